@@ -1,0 +1,88 @@
+//! Builders for what clients submit.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::{Completion, JobSpec, Part, TransactionSpec, Vote};
+
+fn millis(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+impl TransactionSpec {
+    /// Sets the idempotency key. Without one, the client makes one for each call.
+    pub fn key(self, key: impl Into<String>) -> Self {
+        Self { key: key.into(), ..self }
+    }
+
+    /// Adds a part for `shard` to prepare.
+    pub fn part(mut self, shard: impl Into<String>, payload: impl Into<Bytes>) -> Self {
+        self.parts.push(Part { shard: shard.into(), payload: payload.into() });
+        self
+    }
+
+    /// Enqueues `job` if and only if the transaction commits.
+    pub fn job(mut self, job: JobSpec) -> Self {
+        self.jobs.push(job);
+        self
+    }
+
+    /// Completes a running attempt if and only if the transaction commits.
+    pub fn completes(self, completion: Completion) -> Self {
+        Self { completes: Some(completion), ..self }
+    }
+
+    /// Aborts unless every shard has voted within `timeout`.
+    pub fn vote_timeout(self, timeout: Duration) -> Self {
+        Self { vote_timeout_ms: Some(millis(timeout)), ..self }
+    }
+}
+
+impl JobSpec {
+    pub fn new(queue: impl Into<String>, payload: impl Into<Bytes>) -> Self {
+        Self { queue: queue.into(), payload: payload.into(), ..Self::default() }
+    }
+
+    /// Sets the idempotency key. Without one, the client makes one for each call.
+    pub fn key(self, key: impl Into<String>) -> Self {
+        Self { key: key.into(), ..self }
+    }
+
+    /// Within a queue, higher starts first. The default is 0.
+    pub fn priority(self, priority: i32) -> Self {
+        Self { priority, ..self }
+    }
+
+    /// Does not start until `delay` after it is saved.
+    pub fn delay(self, delay: Duration) -> Self {
+        Self { delay_ms: millis(delay), ..self }
+    }
+
+    /// Fails an attempt that runs for longer than `timeout`.
+    pub fn timeout(self, timeout: Duration) -> Self {
+        Self { timeout_ms: Some(millis(timeout)), ..self }
+    }
+
+    /// Makes up to `max_attempts`, waiting `backoff` after the first failure and twice as long after each later one.
+    pub fn retries(self, max_attempts: u32, backoff: Duration) -> Self {
+        Self { max_attempts: Some(max_attempts), backoff_ms: Some(millis(backoff)), ..self }
+    }
+
+    /// Never starts the job a second time. If its worker vanishes, it ends as lost.
+    pub fn at_most_once(self) -> Self {
+        Self { at_most_once: true, ..self }
+    }
+}
+
+impl Vote {
+    /// A promise that the part can be committed, whatever happens. `result` is passed to the client.
+    pub fn yes(result: impl Into<Bytes>) -> Self {
+        Self { yes: true, detail: result.into() }
+    }
+
+    /// A refusal, which aborts the transaction. `reason` is passed to the client.
+    pub fn no(reason: impl Into<String>) -> Self {
+        Self { yes: false, detail: reason.into().into() }
+    }
+}

@@ -1,0 +1,21 @@
+//! Gavel's public protocol: the generated messages, their limits, and their JSON form.
+//!
+//! The definitions, with their documentation, are in `proto/`.
+
+mod builders;
+pub mod json;
+pub mod limits;
+mod problem;
+
+pub use generated::*;
+
+#[allow(clippy::large_enum_variant)]
+mod generated {
+    tonic::include_proto!("gavel.v1");
+}
+
+/// Sent in every [`Hello`], and raised when an old peer could misread a message.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// The encoded `FileDescriptorSet`, for gRPC reflection.
+pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

@@ -1,0 +1,22 @@
+//! The sizes that every replica enforces.
+
+/// The longest idempotency key, in bytes.
+pub const KEY_BYTES: usize = 255;
+/// The longest name of a shard, worker or queue, in bytes.
+pub const NAME_BYTES: usize = 128;
+/// The most parts, and the most jobs, in one transaction.
+pub const PARTS: usize = 64;
+/// All the payloads of one transaction or job together.
+pub const PAYLOAD_BYTES: usize = 1 << 20;
+/// A job's result.
+pub const RESULT_BYTES: usize = 64 << 10;
+/// A shard's result or reason, or a job's error.
+pub const DETAIL_BYTES: usize = 4 << 10;
+/// The most queues that one worker serves.
+pub const WORKER_QUEUES: usize = 1024;
+/// The most jobs that one worker runs at once.
+pub const WORKER_SLOTS: u32 = 10_000;
+/// One gRPC message or HTTP body.
+pub const FRAME_BYTES: usize = 4 << 20;
+/// A sender stops adding items to a frame once it is this big.
+pub const FRAME_TARGET_BYTES: usize = 256 << 10;

@@ -1,0 +1,69 @@
+//! Error codes, and how they travel in gRPC.
+
+use std::fmt;
+
+use crate::{Code, Problem};
+
+const METADATA_KEY: &str = "gavel-code";
+
+impl Code {
+    /// The spelling used in HTTP, the CLI and gRPC metadata, such as `no_quorum`.
+    pub fn name(self) -> String {
+        crate::json::short_name(self.as_str_name(), "CODE_")
+    }
+
+    /// Whether the same request may succeed later.
+    pub fn is_retryable(self) -> bool {
+        matches!(
+            self,
+            Self::NoQuorum | Self::Recovering | Self::ShardUnavailable | Self::Overloaded | Self::OutcomeUnknown
+        )
+    }
+
+    fn grpc(self) -> tonic::Code {
+        match self {
+            Self::NoQuorum | Self::Recovering | Self::ShardUnavailable => tonic::Code::Unavailable,
+            Self::Overloaded => tonic::Code::ResourceExhausted,
+            Self::OutcomeUnknown => tonic::Code::DeadlineExceeded,
+            Self::KeyReused => tonic::Code::AlreadyExists,
+            Self::KeyExpired => tonic::Code::FailedPrecondition,
+            Self::NotFound => tonic::Code::NotFound,
+            Self::Invalid | Self::TooLarge => tonic::Code::InvalidArgument,
+            Self::Unauthenticated => tonic::Code::Unauthenticated,
+            Self::Forbidden => tonic::Code::PermissionDenied,
+            Self::Unspecified => tonic::Code::Unknown,
+        }
+    }
+}
+
+impl Problem {
+    pub fn new(code: Code, detail: impl Into<String>) -> Self {
+        Self { code: code.into(), detail: detail.into() }
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.code().name(), self.detail)
+    }
+}
+
+impl std::error::Error for Problem {}
+
+impl From<Problem> for tonic::Status {
+    fn from(problem: Problem) -> Self {
+        let code = problem.code();
+        let mut status = Self::new(code.grpc(), problem.detail);
+        status.metadata_mut().insert(METADATA_KEY, code.name().parse().expect("names are ASCII"));
+        status
+    }
+}
+
+impl From<tonic::Status> for Problem {
+    /// A status that no replica wrote, such as a broken connection, says nothing about the request's fate.
+    fn from(status: tonic::Status) -> Self {
+        let name = status.metadata().get(METADATA_KEY).and_then(|value| value.to_str().ok());
+        let code = name.and_then(|name| Code::from_str_name(&format!("CODE_{}", name.to_uppercase())));
+        Self::new(code.unwrap_or(Code::OutcomeUnknown), status.message())
+    }
+}

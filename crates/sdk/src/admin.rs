@@ -1,0 +1,60 @@
+//! Operators' calls, each to one particular replica.
+
+use std::time::Duration;
+
+use gavel_proto::{
+    AuditRequest, AuditResponse, GetStatusRequest, Job, ListJobsRequest, ListJobsResponse, ListQueuesRequest,
+    ListShardsRequest, Problem, RetryJobRequest, Status, TrustDiskRequest, gavel_client::GavelClient,
+    list_queues_response::Queue, list_shards_response::Shard,
+};
+use tonic::transport::Channel;
+
+use crate::connection::endpoint;
+
+/// Talks to one replica, and does not retry.
+#[derive(Clone, Debug)]
+pub struct Admin(GavelClient<Channel>);
+
+impl Admin {
+    /// Connects when first used. Each call takes at most `timeout`. Must be called within a Tokio runtime.
+    pub fn new(address: &str, timeout: Duration) -> Result<Self, Problem> {
+        let channel = endpoint(address, None)?.connect_timeout(timeout).timeout(timeout).connect_lazy();
+        Ok(Self(GavelClient::new(channel)))
+    }
+
+    /// The replica's role, epoch and progress. It answers even without a majority.
+    pub async fn status(&self) -> Result<Status, Problem> {
+        Ok(self.0.clone().get_status(GetStatusRequest {}).await?.into_inner())
+    }
+
+    /// The queues that have jobs or workers.
+    pub async fn queues(&self) -> Result<Vec<Queue>, Problem> {
+        Ok(self.0.clone().list_queues(ListQueuesRequest {}).await?.into_inner().queues)
+    }
+
+    /// Every shard that has ever joined.
+    pub async fn shards(&self) -> Result<Vec<Shard>, Problem> {
+        Ok(self.0.clone().list_shards(ListShardsRequest {}).await?.into_inner().shards)
+    }
+
+    /// One page of failed or lost jobs.
+    pub async fn list_jobs(&self, request: ListJobsRequest) -> Result<ListJobsResponse, Problem> {
+        Ok(self.0.clone().list_jobs(request).await?.into_inner())
+    }
+
+    /// Submits a failed or lost job again, as a new job: `KEY.retry` unless `new_key` is given.
+    pub async fn retry_job(&self, key: &str, new_key: Option<&str>) -> Result<Job, Problem> {
+        let request = RetryJobRequest { key: key.into(), new_key: new_key.unwrap_or_default().into() };
+        Ok(self.0.clone().retry_job(request).await?.into_inner())
+    }
+
+    /// Digests of everything the replica holds, to compare with another's. Reads every key.
+    pub async fn audit(&self) -> Result<AuditResponse, Problem> {
+        Ok(self.0.clone().audit(AuditRequest {}).await?.into_inner())
+    }
+
+    /// Declares that the replica's disk is current. If it is not, acknowledged work can be lost.
+    pub async fn trust_disk(&self) -> Result<Status, Problem> {
+        Ok(self.0.clone().trust_disk(TrustDiskRequest {}).await?.into_inner())
+    }
+}

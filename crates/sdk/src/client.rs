@@ -1,0 +1,256 @@
+//! Submits transactions and jobs, and retries them with the same key until there is a definite answer.
+
+use std::time::Duration;
+
+use gavel_proto::{
+    CancelJobRequest, Code, GetJobRequest, GetTransactionRequest, Job, JobSpec, JobWait, Problem, SubmitJobRequest,
+    SubmitTransactionRequest, Transaction, TransactionSpec, TransactionWait, limits, reply, request,
+};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Connection;
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+/// The replica is asked to stop waiting this long before the deadline, so that the state so far arrives in time.
+const ANSWER_MARGIN: Duration = Duration::from_millis(250);
+/// Leaves room in a frame for the items before it.
+const LARGEST_REQUEST: usize = limits::FRAME_BYTES - 2 * limits::FRAME_TARGET_BYTES;
+
+/// Makes an idempotency key that carries its time (a UUIDv7), so that the cluster can forget it safely one day.
+pub fn new_key() -> String {
+    uuid::Uuid::now_v7().to_string()
+}
+
+/// Why a call failed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{problem} (key {key:?})")]
+pub struct Error {
+    /// The request's key, which the client may have made. Use it to try again.
+    pub key: String,
+    pub problem: Problem,
+}
+
+impl Error {
+    pub fn code(&self) -> Code {
+        self.problem.code()
+    }
+
+    /// Whether the request may yet take effect. After any other error, this call had none and never will.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.code() == Code::OutcomeUnknown
+    }
+}
+
+/// A client of the cluster. It is cheap to clone, and any number of calls may be in flight.
+#[derive(Clone, Debug)]
+pub struct Client {
+    connection: Connection,
+    deadline: Duration,
+    retry_for: Duration,
+}
+
+impl Client {
+    /// A client whose calls take at most 40 s: long enough to hear that a transaction's shard never voted.
+    pub fn new(connection: Connection) -> Self {
+        Self { connection, deadline: Duration::from_secs(40), retry_for: Duration::MAX }
+    }
+
+    /// Bounds each call, retries and waiting included. A call whose work is saved by then returns the state so far.
+    pub fn deadline(self, deadline: Duration) -> Self {
+        Self { deadline, ..self }
+    }
+
+    /// Stops retrying once the cluster has been refusing or unreachable for this long, if that is before the deadline.
+    /// With zero, a request is sent at most once, and only if the connection is up.
+    pub fn retry_for(self, retry_for: Duration) -> Self {
+        Self { retry_for, ..self }
+    }
+
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    /// Submits a transaction and waits for its decision. An abort is an outcome, not an error.
+    pub async fn transact(&self, transaction: TransactionSpec) -> Result<Transaction, Error> {
+        self.submit_transaction(transaction, TransactionWait::Decided).await
+    }
+
+    /// Submits a transaction and waits until it is saved, decided or applied.
+    pub async fn submit_transaction(
+        &self,
+        mut transaction: TransactionSpec,
+        wait: TransactionWait,
+    ) -> Result<Transaction, Error> {
+        let key = key_or_new(&mut transaction.key);
+        let request = |wait_ms| {
+            let transaction = Some(transaction.clone());
+            request::Body::SubmitTransaction(SubmitTransactionRequest { transaction, wait: wait.into(), wait_ms })
+        };
+        self.call(&key, request, as_transaction).await
+    }
+
+    /// Reads a transaction. The answer reflects everything acknowledged before the call.
+    pub async fn get_transaction(&self, key: &str) -> Result<Transaction, Error> {
+        self.wait_for_transaction(key, TransactionWait::Saved).await
+    }
+
+    /// Reads a transaction once it is decided or applied.
+    pub async fn wait_for_transaction(&self, key: &str, wait: TransactionWait) -> Result<Transaction, Error> {
+        let request = |wait_ms| {
+            request::Body::GetTransaction(GetTransactionRequest { key: key.into(), wait: wait.into(), wait_ms })
+        };
+        self.call(key, request, as_transaction).await
+    }
+
+    /// Submits a job and waits until it is saved.
+    pub async fn enqueue(&self, job: JobSpec) -> Result<Job, Error> {
+        self.submit_job(job, JobWait::Saved).await
+    }
+
+    /// Submits a job and waits until it is saved, started or finished.
+    pub async fn submit_job(&self, mut job: JobSpec, wait: JobWait) -> Result<Job, Error> {
+        let key = key_or_new(&mut job.key);
+        let request =
+            |wait_ms| request::Body::SubmitJob(SubmitJobRequest { job: Some(job.clone()), wait: wait.into(), wait_ms });
+        self.call(&key, request, as_job).await
+    }
+
+    /// Reads a job. The answer reflects everything acknowledged before the call.
+    pub async fn get_job(&self, key: &str) -> Result<Job, Error> {
+        self.wait_for_job(key, JobWait::Saved).await
+    }
+
+    /// Reads a job once it has started or finished.
+    pub async fn wait_for_job(&self, key: &str, wait: JobWait) -> Result<Job, Error> {
+        let request = |wait_ms| request::Body::GetJob(GetJobRequest { key: key.into(), wait: wait.into(), wait_ms });
+        self.call(key, request, as_job).await
+    }
+
+    /// Cancels a job, and returns its final state: not cancelled, if it had already finished.
+    pub async fn cancel_job(&self, key: &str) -> Result<Job, Error> {
+        self.call(key, |_| request::Body::CancelJob(CancelJobRequest { key: key.into() }), as_job).await
+    }
+
+    async fn call<T>(
+        &self,
+        key: &str,
+        request: impl Fn(Option<u64>) -> request::Body,
+        expected: fn(reply::Body) -> Option<T>,
+    ) -> Result<T, Error> {
+        let deadline = after(Instant::now(), self.deadline);
+        let mut give_up_at = after(Instant::now(), self.retry_for).min(deadline);
+        let mut backoff = FIRST_BACKOFF;
+        let mut doubt = Doubt::default();
+        let problem = loop {
+            let sent_at = Instant::now();
+            let problem = match self.attempt(&request, give_up_at, deadline).await {
+                Ok(reply::Body::Problem(problem)) | Err(problem) => problem,
+                Ok(body) => match expected(body) {
+                    Some(answer) => return Ok(answer),
+                    None => break Problem::new(Code::OutcomeUnknown, "the replica's answer was of the wrong kind"),
+                },
+            };
+            doubt.note(&problem);
+            if problem.code() == Code::OutcomeUnknown && sent_at.elapsed() > 2 * self.retry_for.min(self.deadline) {
+                // That was a long and healthy wait, so the trouble has only now begun.
+                give_up_at = after(Instant::now(), self.retry_for).min(deadline);
+            }
+            // When the stream is lost, the wait for the next one is backoff enough.
+            let pause = match self.connection.replica() {
+                None => Duration::ZERO,
+                Some(_) => backoff.mul_f64(0.5 + fastrand::f64()),
+            };
+            if !problem.code().is_retryable() || Instant::now() + pause >= give_up_at {
+                break doubt.qualify(problem);
+            }
+            if !pause.is_zero() {
+                sleep(pause).await;
+                backoff = (backoff * 2).min(LONGEST_BACKOFF);
+            }
+        };
+        Err(Error { key: key.to_owned(), problem })
+    }
+
+    async fn attempt(
+        &self,
+        request: impl Fn(Option<u64>) -> request::Body,
+        connect_by: Instant,
+        deadline: Instant,
+    ) -> Result<reply::Body, Problem> {
+        timeout_at(connect_by, self.connection.ready()).await.map_err(|_| self.connection.trouble())??;
+        let left = deadline.saturating_duration_since(Instant::now());
+        let body = request(Some((left - ANSWER_MARGIN.min(left / 2)).as_millis() as u64));
+        if body.encoded_len() > LARGEST_REQUEST {
+            let detail = format!("a request's payloads may total {} bytes; send less", limits::PAYLOAD_BYTES);
+            return Err(Problem::new(Code::TooLarge, detail));
+        }
+        let unknown = |why| Problem::new(Code::OutcomeUnknown, format!("{why}; try again with the same key"));
+        match timeout_at(deadline, self.connection.call(body)?.answer()).await {
+            Ok(Some(answer)) => Ok(answer),
+            Ok(None) => Err(unknown("the replica was lost before it answered")),
+            Err(_) => Err(unknown("the deadline passed with no answer")),
+        }
+    }
+}
+
+/// Whether some copy of a request may still be on its way into the log.
+#[derive(Default)]
+struct Doubt(bool);
+
+impl Doubt {
+    fn note(&mut self, problem: &Problem) {
+        self.0 |= problem.code() == Code::OutcomeUnknown;
+    }
+
+    /// A refusal of the latest copy says nothing of an earlier one, unless it holds for every copy.
+    fn qualify(&self, problem: Problem) -> Problem {
+        let holds_for_all = matches!(
+            problem.code(),
+            Code::OutcomeUnknown | Code::KeyReused | Code::KeyExpired | Code::NotFound | Code::TooLarge
+        );
+        if !self.0 || holds_for_all {
+            return problem;
+        }
+        let detail = format!("an earlier try went unanswered, and the last got {problem}; try again with the same key");
+        Problem::new(Code::OutcomeUnknown, detail)
+    }
+}
+
+/// Adds a duration that may stand for "forever".
+fn after(now: Instant, duration: Duration) -> Instant {
+    now + duration.min(Duration::from_secs(10 * 365 * 86_400))
+}
+
+fn key_or_new(key: &mut String) -> String {
+    if key.is_empty() {
+        *key = new_key();
+    }
+    key.clone()
+}
+
+fn as_transaction(body: reply::Body) -> Option<Transaction> {
+    if let reply::Body::Transaction(transaction) = body { Some(transaction) } else { None }
+}
+
+fn as_job(body: reply::Body) -> Option<Job> {
+    if let reply::Body::Job(job) = body { Some(job) } else { None }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_after_an_unanswered_try_is_not_definite() {
+        let mut doubt = Doubt::default();
+        let last = |doubt: &Doubt, code| doubt.qualify(Problem::new(code, "")).code();
+        assert_eq!(last(&doubt, Code::NoQuorum), Code::NoQuorum);
+
+        doubt.note(&Problem::new(Code::OutcomeUnknown, ""));
+        for code in [Code::NoQuorum, Code::Recovering, Code::Overloaded, Code::ShardUnavailable, Code::Invalid] {
+            assert_eq!(last(&doubt, code), Code::OutcomeUnknown);
+        }
+        assert_eq!(last(&doubt, Code::KeyReused), Code::KeyReused);
+    }
+}

@@ -1,0 +1,89 @@
+//! Opens one stream to one replica.
+
+use std::{
+    error::Error,
+    net::IpAddr,
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use gavel_proto::{
+    Code, Hello, Problem, Replies, Request, Requests, Welcome, gavel_client::GavelClient, limits, reply, request,
+};
+use prost::Message;
+use tokio::sync::mpsc;
+use tonic::{Streaming, transport::Endpoint};
+
+use super::switchboard::MAX_CALLS;
+
+const WINDOW_BYTES: u32 = 4 << 20;
+const UNREACHABLE: &str = "cannot reach";
+
+pub(super) struct Stream {
+    pub(super) requests: mpsc::Sender<Request>,
+    pub(super) replies: Streaming<Replies>,
+}
+
+pub(crate) fn endpoint(address: &str, local_address: Option<IpAddr>) -> Result<Endpoint, Problem> {
+    let uri = if address.contains("://") { address.to_owned() } else { format!("http://{address}") };
+    let endpoint = Endpoint::from_shared(uri).ok().filter(|endpoint| endpoint.uri().port().is_some());
+    let endpoint = endpoint
+        .ok_or_else(|| Problem::new(Code::Invalid, format!("{address:?} is not an address; write it as host:port")))?;
+    Ok(endpoint
+        .local_address(local_address)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES))
+}
+
+pub(super) fn unreachable(endpoint: &Endpoint, why: &str) -> Problem {
+    let address = endpoint.uri().authority().map_or("", |authority| authority.as_str());
+    Problem::new(Code::NoQuorum, format!("{UNREACHABLE} {address}: {why}; check that the replicas are running"))
+}
+
+pub(super) fn is_unreachable(problem: &Problem) -> bool {
+    problem.detail.starts_with(UNREACHABLE)
+}
+
+pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<(Stream, Welcome), Problem> {
+    let broken = |error: &dyn Error| {
+        let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+        unreachable(endpoint, &root_cause.to_string())
+    };
+    let channel = endpoint.connect().await.map_err(|error| broken(&error))?;
+    let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
+    requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
+    let mut client = GavelClient::new(channel).max_decoding_message_size(2 * limits::FRAME_BYTES);
+    let mut replies = client.exchange(Frames(queued)).await.map_err(|error| broken(&error))?.into_inner();
+    loop {
+        let frame = replies.message().await.map_err(|error| broken(&error))?;
+        let frame = frame.ok_or_else(|| unreachable(endpoint, "it closed the stream"))?;
+        match frame.items.into_iter().rev().find_map(|reply| reply.body) {
+            Some(reply::Body::Welcome(welcome)) => return Ok((Stream { requests, replies }, welcome)),
+            Some(reply::Body::Problem(problem)) => return Err(problem),
+            Some(reply::Body::Leave(leave)) => {
+                return Err(leave.problem.unwrap_or_else(|| unreachable(endpoint, "it is busy")));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it.
+struct Frames(mpsc::Receiver<Request>);
+
+impl tokio_stream::Stream for Frames {
+    type Item = Requests;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Requests>> {
+        let Some(first) = ready!(self.0.poll_recv(cx)) else { return Poll::Ready(None) };
+        let mut bytes = first.encoded_len();
+        let mut items = vec![first];
+        while bytes < limits::FRAME_TARGET_BYTES
+            && let Ok(next) = self.0.try_recv()
+        {
+            bytes += next.encoded_len();
+            items.push(next);
+        }
+        Poll::Ready(Some(Requests { items }))
+    }
+}

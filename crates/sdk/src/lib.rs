@@ -1,0 +1,39 @@
+//! Client, shard and worker libraries for Gavel.
+//!
+//! Everything starts from a [`Connection`], which finds a live replica and moves when that one fails.
+//! Any number of clients, shards and workers can share one.
+//!
+//! ```no_run
+//! use gavel_sdk::{Client, Connection, JobSpec, TransactionSpec, TransactionState};
+//!
+//! # async fn order() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(Connection::open(["127.0.0.1:7401", "127.0.0.1:7402", "127.0.0.1:7403"])?);
+//! let order = TransactionSpec::default()
+//!     .key("order-1042")
+//!     .part("shard-0", r#"{"item": "sku-1", "add": -3}"#)
+//!     .part("shard-1", r#"{"item": "sku-1", "add": 3}"#)
+//!     .job(JobSpec::new("default", r#"{"ship": 1042}"#));
+//! let outcome = client.transact(order).await?;
+//! if outcome.state() == TransactionState::Aborted {
+//!     println!("refused: {}", outcome.reason().unwrap_or_default());
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod admin;
+mod client;
+mod connection;
+pub mod participant;
+pub mod shard;
+pub mod worker;
+
+pub use admin::Admin;
+pub use bytes::Bytes;
+pub use client::{Client, Error, new_key};
+pub use connection::{Connection, Options, Tap};
+pub use gavel_proto as proto;
+pub use gavel_proto::{
+    AbortCause, Code, Job, JobSpec, JobState, JobWait, Problem, Transaction, TransactionSpec, TransactionState,
+    TransactionWait, Vote,
+};

@@ -1,0 +1,108 @@
+//! What shards and workers share: the fence, and the claim on a name. Nothing here does I/O.
+
+use gavel_proto::{Claim, Problem, SessionOpened, SessionRefused, claim::Intent, session_refused::Reason};
+use serde::{Deserialize, Serialize};
+
+/// Why a shard or worker stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Stopped {
+    #[error("another process has taken the name {0:?}; give each its own")]
+    Replaced(String),
+    #[error("quarantined: {0}")]
+    Quarantined(String),
+    #[error(transparent)]
+    Refused(#[from] Problem),
+    #[error("this data belongs to cluster {ours:?}, not {theirs:?}; check the endpoints and the data directory")]
+    WrongCluster { ours: String, theirs: String },
+    #[error("storage failed: {0}")]
+    Storage(#[from] std::io::Error),
+}
+
+/// Why a participant did not act on a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// It came from an epoch older than the newest seen.
+    Fenced,
+    /// It was meant for another cluster, or another session.
+    Misaddressed,
+    /// Something numbered before it has not arrived. The session must be opened again.
+    Gap,
+}
+
+/// The newest epoch that a participant has seen from its cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    cluster: Option<String>,
+    epoch: u64,
+}
+
+impl Fence {
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Learns the current epoch from a new session. The first session also settles which cluster this is.
+    pub fn open(&mut self, opened: &SessionOpened) -> Result<(), Stopped> {
+        let ours = self.cluster.get_or_insert_with(|| opened.cluster.clone());
+        if *ours != opened.cluster {
+            return Err(Stopped::WrongCluster { ours: ours.clone(), theirs: opened.cluster.clone() });
+        }
+        self.epoch = self.epoch.max(opened.epoch);
+        Ok(())
+    }
+
+    /// Lets a message through, and rises to its epoch, unless it is from an older one.
+    pub fn admit(&mut self, cluster: &str, epoch: u64) -> Result<(), Rejection> {
+        if self.cluster.as_deref() != Some(cluster) {
+            return Err(Rejection::Misaddressed);
+        }
+        if epoch < self.epoch {
+            return Err(Rejection::Fenced);
+        }
+        self.epoch = epoch;
+        Ok(())
+    }
+}
+
+/// A number from the operating system's generator, which two processes started at one instant do not share.
+pub(crate) fn new_incarnation() -> u64 {
+    let (high, low) = uuid::Uuid::new_v4().as_u64_pair();
+    high ^ low
+}
+
+/// One process's claim on a shard's or worker's name.
+///
+/// Taking a name from an earlier process needs two steps: learn its session, then ask to replace exactly that one.
+/// A claim that a dead process left in some queue then names a session that is long gone, and harms nobody.
+#[derive(Clone, Debug)]
+pub struct Claimant {
+    claim: Claim,
+}
+
+impl Claimant {
+    /// `incarnation` must be drawn at random by each process.
+    pub fn new(name: &str, incarnation: u64) -> Self {
+        Self { claim: Claim { name: name.into(), incarnation, intent: None, serial: 0 } }
+    }
+
+    /// The claim to send now.
+    pub fn claim(&mut self) -> Claim {
+        self.claim.serial += 1;
+        self.claim.clone()
+    }
+
+    pub fn opened(&mut self, opened: &SessionOpened) {
+        self.claim.intent = Some(Intent::Resume(opened.session));
+    }
+
+    /// Returns `Ok` if the participant should claim again.
+    pub fn refused(&mut self, refused: SessionRefused) -> Result<(), Stopped> {
+        self.claim.intent = match refused.reason() {
+            Reason::Held => Some(Intent::Replace(refused.current_session)),
+            Reason::Expired => None,
+            Reason::Quarantined => return Err(Stopped::Quarantined(refused.detail)),
+            Reason::Replaced | Reason::Unspecified => return Err(Stopped::Replaced(self.claim.name.clone())),
+        };
+        Ok(())
+    }
+}

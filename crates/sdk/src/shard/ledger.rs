@@ -1,0 +1,253 @@
+//! The participant's side of two-phase commit. It does no I/O but through its backend.
+//!
+//! Deliveries are numbered from the log, and the ledger acts only on the one after its `position`. That one number is
+//! the record of every decision applied and the tombstone of every abort: a prepare at or below it is never run
+//! again, and a decision cannot overtake its prepare. Only parts that await a decision need records of their own.
+
+use std::{collections::BTreeMap, io, mem};
+
+use bytes::Bytes;
+use gavel_proto::{
+    Claim, Deliveries, Delivery, OpenShard, SessionOpened, ShardReport, Vote, delivery::Step, limits,
+    shard_report::PartVote,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Backend, Part, Shard, Store, Writes, store::user_key};
+use crate::participant::{Fence, Rejection, Stopped};
+
+const FORMAT: u8 = 1;
+const HEAD_KEY: &[u8] = b"h";
+const VOTED_PREFIX: &[u8] = b"v";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Head {
+    name: String,
+    fence: Fence,
+    position: u64,
+}
+
+/// A part that has been voted on and awaits its decision.
+#[derive(Debug, Serialize, Deserialize)]
+struct Voted {
+    number: u64,
+    yes: bool,
+    detail: Bytes,
+    payload: Bytes,
+}
+
+/// A ledger's figures, for monitoring.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct LedgerStatus {
+    /// The fence.
+    pub epoch: u64,
+    /// Parts voted for and not yet decided.
+    pub prepared: usize,
+    /// Messages that the fence has rejected since this process started.
+    pub fenced: u64,
+    /// The number of the last delivery acted on.
+    pub position: u64,
+}
+
+/// A [`Shard`] together with everything that makes it safe.
+pub struct Ledger<S, B> {
+    shard: S,
+    backend: B,
+    head: Head,
+    saved_head: Head,
+    voted: BTreeMap<u64, Voted>,
+    unsaved: Writes,
+    votes_owed: Vec<PartVote>,
+    acknowledgements_owed: Vec<u64>,
+    accept_data_loss: bool,
+    fenced: u64,
+}
+
+impl<S, B> Ledger<S, B> {
+    pub fn name(&self) -> &str {
+        &self.head.name
+    }
+
+    pub fn shard(&self) -> &S {
+        &self.shard
+    }
+
+    pub fn status(&self) -> LedgerStatus {
+        LedgerStatus {
+            epoch: self.head.fence.epoch(),
+            prepared: self.voted.values().filter(|part| part.yes).count(),
+            fenced: self.fenced,
+            position: self.head.position,
+        }
+    }
+
+    /// Ends a quarantine by carrying on without what the disk has forgotten. Only a person should decide this.
+    pub fn accept_data_loss(self) -> Self {
+        Self { accept_data_loss: true, ..self }
+    }
+
+    /// The message that opens a session for this ledger.
+    pub fn open_request(&self, claim: Claim) -> OpenShard {
+        OpenShard { claim: Some(claim), position: self.saved_head.position, accept_data_loss: self.accept_data_loss }
+    }
+}
+
+impl<S: Shard, B: Backend> Ledger<S, B> {
+    /// Carries on from what `backend` holds, which must be nothing or the data of the shard called `name`.
+    pub fn open(name: &str, shard: S, backend: B) -> io::Result<Self> {
+        let head = match backend.get(HEAD_KEY)? {
+            Some(bytes) => decode(&bytes)?,
+            None => Head { name: name.into(), fence: Fence::default(), position: 0 },
+        };
+        if head.name != name {
+            let owner = head.name;
+            return Err(io::Error::other(format!("this data belongs to shard {owner:?}; give {name:?} its own")));
+        }
+        let records = backend.scan(VOTED_PREFIX)?;
+        let voted = records.iter().map(|(_, bytes)| decode(bytes).map(|part: Voted| (part.number, part)));
+        Ok(Self {
+            voted: voted.collect::<io::Result<_>>()?,
+            shard,
+            backend,
+            saved_head: head.clone(),
+            head,
+            unsaved: Writes::new(),
+            votes_owed: Vec::new(),
+            acknowledgements_owed: Vec::new(),
+            accept_data_loss: false,
+            fenced: 0,
+        })
+    }
+
+    /// Reads one of the shard's own keys, as last saved.
+    pub fn get(&self, key: impl AsRef<[u8]>) -> io::Result<Option<Bytes>> {
+        self.backend.get(&user_key(key.as_ref()))
+    }
+
+    /// Reads all of the shard's own keys that start with `prefix`, as last saved.
+    pub fn scan(&self, prefix: impl AsRef<[u8]>) -> io::Result<Vec<(Vec<u8>, Bytes)>> {
+        let skip = user_key(b"").len();
+        let entries = self.backend.scan(&user_key(prefix.as_ref()))?;
+        Ok(entries.into_iter().map(|(key, value)| (key[skip..].to_vec(), value)).collect())
+    }
+
+    pub fn open_session(&mut self, opened: &SessionOpened) -> Result<(), Stopped> {
+        self.head.fence.open(opened)?;
+        if self.accept_data_loss && opened.position > self.head.position {
+            tracing::warn!(lost = opened.position - self.head.position, "carrying on without forgotten deliveries");
+            self.head.position = opened.position;
+        }
+        Ok(())
+    }
+
+    /// Acts on a message. Nothing is durable, and nothing is answered, until [`Ledger::save`].
+    pub fn receive(&mut self, deliveries: Deliveries) -> io::Result<Result<(), Rejection>> {
+        if let Err(rejection) = self.head.fence.admit(&deliveries.cluster, deliveries.epoch) {
+            self.fenced += u64::from(rejection == Rejection::Fenced);
+            return Ok(Err(rejection));
+        }
+        for delivery in deliveries.items {
+            if delivery.number > self.head.position + 1 {
+                return Ok(Err(Rejection::Gap));
+            }
+            let Delivery { number, part, transaction_key, step } = delivery;
+            let is_new = number > self.head.position;
+            let named = |payload| Part { transaction_key, payload, number: part, epoch: deliveries.epoch };
+            match step {
+                Some(Step::Prepare(payload)) => {
+                    if is_new {
+                        self.prepare(&named(payload))?;
+                    }
+                    // A repeat gets the same vote, or none if the part has since been decided.
+                    if let Some(Voted { yes, detail, .. }) = self.voted.get(&part) {
+                        self.votes_owed.push(PartVote { part, vote: Some(Vote { yes: *yes, detail: detail.clone() }) });
+                    }
+                }
+                Some(Step::Commit(commit)) => {
+                    if is_new {
+                        self.decide(part, commit, named)?;
+                    }
+                    self.acknowledgements_owed.push(part);
+                }
+                None => return Err(io::Error::other("a delivery is of an unknown kind; upgrade this shard")),
+            }
+            self.head.position = self.head.position.max(number);
+        }
+        Ok(Ok(()))
+    }
+
+    fn prepare(&mut self, part: &Part) -> io::Result<()> {
+        let mut store = Store::new(&self.backend, &self.unsaved);
+        let Vote { yes, detail } = self.shard.prepare(&mut store, part)?;
+        let writes = store.into_writes();
+        if yes {
+            self.unsaved.extend(writes);
+        }
+        let detail = detail.slice(..detail.len().min(limits::DETAIL_BYTES));
+        // A copy, so that a long wait for the decision does not pin the whole frame that the payload came in.
+        let payload = if yes { Bytes::copy_from_slice(&part.payload) } else { Bytes::new() };
+        let voted = Voted { number: part.number, yes, detail, payload };
+        self.unsaved.insert(voted_key(part.number), Some(encode(&voted)));
+        self.voted.insert(part.number, voted);
+        Ok(())
+    }
+
+    fn decide(&mut self, number: u64, commit: bool, named: impl FnOnce(Bytes) -> Part) -> io::Result<()> {
+        let voted = self.voted.remove(&number);
+        self.unsaved.insert(voted_key(number), None);
+        let Some(Voted { yes: true, payload, .. }) = voted else {
+            if commit {
+                // Only a shard that has accepted data loss can have forgotten a yes.
+                tracing::error!(key = named(Bytes::new()).transaction_key, "a committed part is lost; redo it by hand");
+            }
+            return Ok(());
+        };
+        let part = named(payload);
+        let mut store = Store::new(&self.backend, &self.unsaved);
+        if commit { self.shard.commit(&mut store, &part) } else { self.shard.abort(&mut store, &part) }?;
+        let writes = store.into_writes();
+        self.unsaved.extend(writes);
+        Ok(())
+    }
+
+    /// Saves the shard's writes, the fence and the position in one atomic batch, and returns the answers now due.
+    /// After an error the ledger must be dropped.
+    pub fn save(&mut self) -> io::Result<Vec<ShardReport>> {
+        if self.head != self.saved_head {
+            self.unsaved.insert(HEAD_KEY.to_vec(), Some(encode(&self.head)));
+            self.backend.write(mem::take(&mut self.unsaved))?;
+            self.saved_head.clone_from(&self.head);
+        }
+        let mut reports = Vec::new();
+        while !self.votes_owed.is_empty() || !self.acknowledgements_owed.is_empty() {
+            reports.push(ShardReport {
+                position: self.head.position,
+                votes: take_front(&mut self.votes_owed, limits::FRAME_TARGET_BYTES / limits::DETAIL_BYTES),
+                applied: take_front(&mut self.acknowledgements_owed, limits::FRAME_TARGET_BYTES / size_of::<u64>()),
+            });
+        }
+        Ok(reports)
+    }
+}
+
+fn take_front<T>(items: &mut Vec<T>, most: usize) -> Vec<T> {
+    items.drain(..most.min(items.len())).collect()
+}
+
+fn voted_key(number: u64) -> Vec<u8> {
+    [VOTED_PREFIX, &number.to_be_bytes()].concat()
+}
+
+fn encode(record: &impl Serialize) -> Bytes {
+    postcard::to_extend(record, vec![FORMAT]).expect("records always encode").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    match bytes {
+        [FORMAT, record @ ..] => postcard::from_bytes(record).map_err(io::Error::other),
+        _ => Err(io::Error::other("this shard's data is in a newer format; upgrade the shard")),
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,105 @@
+use super::*;
+use crate::shard::Memory;
+
+/// Appends each call to one stored string, and refuses the payload "no".
+struct Diary;
+
+impl Diary {
+    fn note(store: &mut Store, what: &str, part: &Part) -> io::Result<()> {
+        let before = store.get("diary")?.unwrap_or_default();
+        store.put("diary", [&before, format!("{what}{} ", part.number).as_bytes()].concat());
+        Ok(())
+    }
+}
+
+impl Shard for Diary {
+    fn prepare(&mut self, store: &mut Store, part: &Part) -> io::Result<Vote> {
+        Self::note(store, "prepare", part)?;
+        Ok(if part.payload == "no" { Vote::no("asked to") } else { Vote::yes("") })
+    }
+
+    fn commit(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {
+        Self::note(store, "commit", part)
+    }
+
+    fn abort(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {
+        Self::note(store, "abort", part)
+    }
+}
+
+type TestLedger = Ledger<Diary, Memory>;
+
+fn started() -> TestLedger {
+    let mut ledger = Ledger::open("s", Diary, Memory::default()).unwrap();
+    ledger.open_session(&SessionOpened { cluster: "c".into(), epoch: 1, ..Default::default() }).unwrap();
+    ledger
+}
+
+fn restarted(ledger: TestLedger) -> TestLedger {
+    Ledger::open("s", Diary, ledger.backend).unwrap()
+}
+
+fn prepare(number: u64, payload: &'static str) -> Delivery {
+    Delivery { number, part: number, transaction_key: "k".into(), step: Some(Step::Prepare(payload.into())) }
+}
+
+fn decision(number: u64, part: u64, commit: bool) -> Delivery {
+    Delivery { number, part, transaction_key: "k".into(), step: Some(Step::Commit(commit)) }
+}
+
+fn deliver(ledger: &mut TestLedger, epoch: u64, items: Vec<Delivery>) -> Result<Vec<ShardReport>, Rejection> {
+    let verdict = ledger.receive(Deliveries { cluster: "c".into(), epoch, floor: 0, items }).unwrap();
+    let reports = ledger.save().unwrap();
+    verdict.map(|()| reports)
+}
+
+fn diary(ledger: &TestLedger) -> Bytes {
+    ledger.get("diary").unwrap().unwrap_or_default()
+}
+
+#[test]
+fn repeats_are_answered_and_not_acted_on_even_after_a_restart() {
+    let mut ledger = started();
+    let vote = deliver(&mut ledger, 1, vec![prepare(1, "")]).unwrap();
+    let mut ledger = restarted(ledger);
+    assert_eq!(deliver(&mut ledger, 1, vec![prepare(1, "")]).unwrap(), vote);
+
+    let acknowledgement = deliver(&mut ledger, 1, vec![decision(2, 1, true)]).unwrap();
+    let mut ledger = restarted(ledger);
+    assert_eq!(deliver(&mut ledger, 2, vec![decision(2, 1, true)]).unwrap(), acknowledgement);
+    assert_eq!(diary(&ledger), "prepare1 commit1 ");
+}
+
+#[test]
+fn the_fence_rejects_older_epochs_and_survives_a_restart() {
+    let mut ledger = started();
+    deliver(&mut ledger, 3, vec![]).unwrap();
+    let mut ledger = restarted(ledger);
+    assert_eq!(deliver(&mut ledger, 2, vec![prepare(1, "")]), Err(Rejection::Fenced));
+    assert_eq!((diary(&ledger), ledger.status().fenced), (Bytes::new(), 1));
+}
+
+#[test]
+fn an_abort_cannot_overtake_its_prepare_and_a_late_prepare_holds_nothing() {
+    let mut ledger = started();
+    assert_eq!(deliver(&mut ledger, 1, vec![decision(2, 1, false)]), Err(Rejection::Gap));
+    deliver(&mut ledger, 1, vec![prepare(1, ""), decision(2, 1, false)]).unwrap();
+    assert_eq!(deliver(&mut ledger, 1, vec![prepare(1, "")]), Ok(vec![]));
+    assert_eq!((diary(&ledger), ledger.status().prepared), ("prepare1 abort1 ".into(), 0));
+}
+
+#[test]
+fn a_refused_part_leaves_no_trace() {
+    let mut ledger = started();
+    deliver(&mut ledger, 1, vec![prepare(1, "no"), decision(2, 1, false)]).unwrap();
+    assert_eq!(diary(&ledger), "");
+}
+
+#[test]
+fn data_is_tied_to_one_name_and_one_cluster() {
+    let mut ledger = started();
+    ledger.save().unwrap();
+    assert!(Ledger::open("other", Diary, ledger.backend.clone()).is_err());
+    let stranger = SessionOpened { cluster: "other".into(), epoch: 9, ..Default::default() };
+    assert!(matches!(restarted(ledger).open_session(&stranger), Err(Stopped::WrongCluster { .. })));
+}

@@ -1,0 +1,78 @@
+//! Carries messages between a connection and a ledger.
+
+use gavel_proto::{reply, request};
+
+use super::{Backend, Ledger, Shard};
+use crate::{
+    Connection,
+    connection::{Event, Line},
+    participant::{Claimant, Rejection, Stopped, new_incarnation},
+};
+
+const EVENTS_PER_BATCH: usize = 256;
+
+/// Messages that have arrived for a shard and have not been acted on.
+#[derive(Debug)]
+pub struct Incoming(Vec<Event>);
+
+impl Incoming {
+    /// Adds what arrived later, so that one write to the disk covers both.
+    pub fn append(&mut self, later: Incoming) {
+        self.0.extend(later.0);
+    }
+}
+
+/// The two halves of [`serve`](super::serve), for programs that schedule their shards themselves.
+pub struct Session {
+    line: Line,
+    claimant: Claimant,
+}
+
+impl Session {
+    pub fn new<S, B>(connection: &Connection, ledger: &Ledger<S, B>) -> Self {
+        Self { line: connection.line(), claimant: Claimant::new(ledger.name(), new_incarnation()) }
+    }
+
+    /// The id that this session's replies carry, as a [`Tap`](crate::Tap) sees them.
+    pub fn id(&self) -> u64 {
+        self.line.id()
+    }
+
+    /// Waits for messages. Nothing is lost if the future is dropped.
+    pub async fn receive(&mut self) -> Incoming {
+        let mut events = Vec::new();
+        self.line.events.recv_many(&mut events, EVENTS_PER_BATCH).await;
+        Incoming(events)
+    }
+
+    /// Acts on messages, saves the result, and only then answers. Blocks on the disk.
+    pub fn process<S: Shard, B: Backend>(&mut self, batch: Incoming, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
+        let mut must_claim = false;
+        for event in batch.0 {
+            match event {
+                Event::Connected => must_claim = true,
+                Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
+                Event::Message(reply::Body::SessionOpened(opened)) => {
+                    ledger.open_session(&opened)?;
+                    self.claimant.opened(&opened);
+                    tracing::debug!(shard = ledger.name(), epoch = opened.epoch, "session open");
+                }
+                Event::Message(reply::Body::SessionRefused(refused)) => {
+                    self.claimant.refused(refused)?;
+                    must_claim = true;
+                }
+                Event::Message(reply::Body::Deliveries(deliveries)) => {
+                    must_claim |= ledger.receive(deliveries)? == Err(Rejection::Gap);
+                }
+                Event::Message(_) => {}
+            }
+        }
+        for report in ledger.save()? {
+            self.line.send(request::Body::ShardReport(report));
+        }
+        if must_claim {
+            self.line.send(request::Body::OpenShard(ledger.open_request(self.claimant.claim())));
+        }
+        Ok(())
+    }
+}

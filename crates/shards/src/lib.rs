@@ -1,0 +1,3 @@
+//! Ready-made shards, built on the SDK alone.
+
+pub mod stock;
