@@ -41,6 +41,10 @@ impl Fence {
         self.epoch
     }
 
+    pub fn cluster(&self) -> Option<&str> {
+        self.cluster.as_deref()
+    }
+
     /// Learns the current epoch from a new session. The first session also settles which cluster this is.
     pub fn open(&mut self, opened: &SessionOpened) -> Result<(), Stopped> {
         let ours = self.cluster.get_or_insert_with(|| opened.cluster.clone());

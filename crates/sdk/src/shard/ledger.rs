@@ -68,6 +68,12 @@ impl<S, B> Ledger<S, B> {
         &self.head.name
     }
 
+    /// The cluster that this data belongs to, once it has joined one. Give it to the connection, so that a
+    /// misdirected shard is refused before it can take its namesake's place.
+    pub fn cluster(&self) -> Option<&str> {
+        self.head.fence.cluster()
+    }
+
     pub fn shard(&self) -> &S {
         &self.shard
     }
