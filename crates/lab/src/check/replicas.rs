@@ -1,0 +1,33 @@
+//! What the replicas said of themselves. It can show a promise broken, though never that one was kept.
+
+use std::collections::BTreeMap;
+
+use super::{Promise, Tally};
+use crate::{
+    history::{Audit, Observations},
+    workload::Kind,
+};
+
+pub fn check(observations: &Observations, tally: &mut Tally) {
+    let audits = observations.audits.as_deref().unwrap_or_default();
+    for (replica, audit) in (0..).zip(audits) {
+        let detail = match audit {
+            Audit::Failed(why) => format!("it could not be audited: {why}"),
+            _ if *audit != audits[0] => format!("it has {audit:?}, and replica-1 has {:?}", audits[0]),
+            _ => continue,
+        };
+        tally.violate(Promise::ReplicasAgree, Kind::Replica.name(replica), detail);
+    }
+
+    let mut leaders = BTreeMap::new();
+    for sample in observations.samples.iter().filter(|sample| sample.leads()) {
+        if let Some(other) = leaders.insert(sample.epoch, sample.replica).filter(|&other| other != sample.replica) {
+            let detail = format!("it led in epoch {}, and so did {}", sample.epoch, Kind::Replica.name(other));
+            tally.violate(Promise::ReplicasAgree, Kind::Replica.name(sample.replica), detail);
+        }
+    }
+
+    for exit in observations.exits.iter().filter(|exit| !exit.provoked) {
+        tally.violate(Promise::NothingCrashes, exit.node.to_string(), &exit.last_words);
+    }
+}

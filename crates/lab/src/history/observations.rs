@@ -1,0 +1,107 @@
+//! What was done to the cluster, and what was seen of it from outside. Kept as JSON, so that whoever injects
+//! faults by other means can write it.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    clock::Micros,
+    workload::{Action, Kind, Node},
+};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Observations {
+    pub faults: Vec<Injected>,
+    pub exits: Vec<Exit>,
+    /// One for each replica, from the end of the run. Absent if nobody asked for them.
+    pub audits: Option<Vec<Audit>>,
+    /// The size of each replica's directory at the end.
+    pub disk_mib: Vec<f64>,
+    /// What the lab's own processes used after the warm-up.
+    pub lab_cpu_s: BTreeMap<Kind, f64>,
+    pub samples: Vec<Sample>,
+}
+
+/// A fault. It may have been in force from `began` to `lifted`, and certainly was from `bitten` to `lifting`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Injected {
+    #[serde(rename = "do")]
+    pub action: Action,
+    pub name: Option<String>,
+    pub nodes: Vec<Node>,
+    #[serde(default)]
+    pub reboot: bool,
+    pub began: Micros,
+    pub bitten: Micros,
+    pub lifting: Micros,
+    pub lifted: Micros,
+    /// How it is known to have bitten.
+    #[serde(default)]
+    pub evidence: Vec<String>,
+}
+
+/// A process that ended although nobody had signalled it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exit {
+    pub node: Node,
+    pub at: Micros,
+    /// Its disk had been damaged, filled or swapped, so stopping was the right thing to do.
+    pub provoked: bool,
+    pub last_words: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Audit {
+    Digests { state: String, keys: String, key_count: u64 },
+    Failed(String),
+}
+
+/// One replica's own account of itself at one moment, and its use of the machine.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    pub replica: u32,
+    pub at: Micros,
+    /// `None` if it did not answer.
+    pub role: Option<String>,
+    pub epoch: u64,
+    pub applied_operations: u64,
+    pub uncommitted_operations: u64,
+    /// These two are totals over all its lives.
+    pub truncated_operations: u64,
+    pub cpu_s: f64,
+    pub rss_mib: f64,
+    pub peak_rss_mib: f64,
+}
+
+impl Observations {
+    /// A missing file means that nothing was done to the cluster.
+    pub fn read(path: &Path) -> Result<Self> {
+        if !path.exists() {
+            return Ok(Self::default());
+        }
+        serde_json::from_slice(&fs::read(path)?).with_context(|| format!("cannot understand {}", path.display()))
+    }
+
+    pub fn write(&self, path: &Path) -> Result<()> {
+        fs::write(path, serde_json::to_vec(self)?).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+impl Injected {
+    pub fn hits(&self, node: Node) -> bool {
+        self.nodes.contains(&node)
+    }
+
+    pub fn hits_a(&self, kind: Kind) -> bool {
+        self.nodes.first().is_some_and(|node| node.kind == kind)
+    }
+}
+
+impl Sample {
+    pub fn leads(&self) -> bool {
+        self.role.as_deref() == Some("leader")
+    }
+}

@@ -1,0 +1,237 @@
+//! A process of clients. It preloads keys, sends its share of the load on schedule whatever comes back, and at
+//! the end reads every key that it used.
+
+mod calls;
+pub mod control;
+mod pacer;
+mod probe;
+mod sweep;
+
+use std::sync::{
+    Mutex, MutexGuard,
+    atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+};
+
+use anyhow::{Context, Result, bail};
+use gavel_sdk::{Client, Connection, Options};
+use rand::{RngExt, SeedableRng};
+use tokio::{sync::mpsc, task::JoinSet};
+use tokio_util::task::TaskTracker;
+
+use self::control::{Command, Notice};
+use super::{Host, HostArgs};
+use crate::{
+    clock::{self, Micros, SECOND},
+    history::{Purpose, Record},
+    script::{Arrivals, Op, Origin, Random},
+    workload::Kind,
+};
+
+const CONNECT_WITHIN: Micros = 60 * SECOND;
+const PRELOADS_IN_FLIGHT: usize = 1024;
+/// Past this the process waits, and the report shows the generator as late.
+const MOST_IN_FLIGHT: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    host: HostArgs,
+    /// When the warm-up starts, in microseconds of Unix time [default: take commands from standard input]
+    #[arg(long)]
+    start_at_us: Option<Micros>,
+}
+
+/// An operation that has been submitted. Its key follows from these.
+#[derive(Clone, Copy)]
+struct Sent {
+    op: Op,
+    due: Micros,
+}
+
+/// Every key used, for the final reads.
+#[derive(Default)]
+struct Register {
+    preloaded: Vec<Sent>,
+    saved: Vec<Sent>,
+    /// Never acknowledged, so they may be on record or not.
+    doubtful: Vec<Sent>,
+}
+
+struct Caller {
+    client: Client,
+    waiting: AtomicU32,
+}
+
+struct Load {
+    host: Host,
+    callers: Vec<Caller>,
+    /// For each replica, a client that talks to it alone.
+    pinned: Vec<Client>,
+    serial: AtomicU64,
+    register: Mutex<Register>,
+    tasks: TaskTracker,
+}
+
+/// When the load ends, and when everything must have finished.
+#[derive(Clone, Copy)]
+struct Deadlines {
+    load: Micros,
+    drain: Micros,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let host = Host::start(args.host, Kind::Client)?;
+    host.runtime(1)?.block_on(async {
+        // It lives as long as the process, and every task needs it.
+        let load: &'static Load = Box::leak(Box::new(Load::connect(host).await?));
+        load.preload().await?;
+        let mut commands = match args.start_at_us {
+            Some(start) => control::unattended(start),
+            None => control::from_standard_input(),
+        };
+        Notice::Ready.print();
+        let Some(Command::Start(start)) = commands.recv().await else { bail!("the first command must be to start") };
+        let deadlines = load.send(start, commands).await?;
+        sweep::read_every_key(load, deadlines.drain).await;
+        load.host.history.close();
+        Ok(())
+    })
+}
+
+impl Load {
+    async fn connect(host: Host) -> Result<Self> {
+        let deadline = clock::now() + CONNECT_WITHIN;
+        let mut callers = Vec::new();
+        // One at a time, so that starting up is not itself a storm.
+        for _ in host.hosted.clone() {
+            let connection = Connection::with_options(host.options())?;
+            let ready = tokio::time::timeout(clock::until(deadline), connection.ready()).await;
+            ready.context("the clients could not all connect; check --endpoints and the limit on open files")??;
+            callers.push(Caller { client: Client::new(connection), waiting: AtomicU32::new(0) });
+        }
+        let pin = |endpoint: &String| {
+            let options = Options { endpoints: vec![endpoint.clone()], leader_only: false, ..host.options() };
+            Connection::with_options(options).map(Client::new)
+        };
+        let pinned = host.args.endpoints.iter().map(pin).collect::<Result<_, _>>()?;
+        Ok(Self { host, callers, pinned, serial: 0.into(), register: Mutex::default(), tasks: TaskTracker::new() })
+    }
+
+    fn register(&self) -> MutexGuard<'_, Register> {
+        self.register.lock().expect("nothing panics under this lock")
+    }
+
+    /// A new operation, and the source of the choices about how to send it.
+    fn draw(&self, origin: Origin, due: Micros) -> (Sent, Random) {
+        let (workload, process) = (&self.host.script.workload, self.host.args.process);
+        let serial = self.serial.fetch_add(1, Relaxed);
+        let mut rng = Random::seed_from_u64(Op::new(origin, process, serial, false).hash(!workload.seed));
+        let is_job = rng.random_bool(workload.jobs.rate / workload.rate());
+        (Sent { op: Op::new(origin, process, serial, is_job), due }, rng)
+    }
+
+    async fn preload(&'static self) -> Result<()> {
+        let workload = &self.host.script.workload;
+        let processes = u64::from(workload.processes(Kind::Client));
+        let share = (workload.cluster.preloaded_keys + u64::from(self.host.args.process)) / processes;
+        let mut in_flight = JoinSet::new();
+        for caller in self.callers.iter().cycle().take(share as usize) {
+            if in_flight.len() >= PRELOADS_IN_FLIGHT {
+                in_flight.join_next().await.expect("it is not empty")??;
+            }
+            in_flight.spawn(self.submit_and_finish(caller, self.draw(Origin::Preload, clock::now()).0));
+        }
+        in_flight.join_all().await.into_iter().collect()
+    }
+
+    /// Returns once every call has, and the final reads have been asked for.
+    async fn send(&'static self, start: Micros, commands: mpsc::Receiver<Command>) -> Result<Deadlines> {
+        let workload = &self.host.script.workload;
+        let end = start + clock::from_seconds(workload.load_s());
+        let deadlines = Deadlines { load: end, drain: end + clock::from_seconds(workload.drain_s) };
+        self.host.history.record(Record::Began(start));
+        let obeying = tokio::spawn(self.obey(commands, deadlines));
+        if self.host.args.process == 0 && !workload.fault.is_empty() {
+            probe::start(self, start, deadlines.load)?;
+        }
+        let scheduled = tokio::spawn(async move {
+            let pacer = pacer::Pacer::new()?;
+            for due in Arrivals::new(workload, self.host.args.process) {
+                let due = start + clock::from_seconds(due);
+                pacer.wait_until(due).await?;
+                while self.tasks.len() >= MOST_IN_FLIGHT {
+                    tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+                }
+                let (sent, mut rng) = self.draw(Origin::Load, due);
+                let (caller, abandon) =
+                    (rng.random_range(0..self.callers.len()), rng.random_bool(workload.keys.abandon));
+                self.launch(sent, caller, abandon, deadlines);
+                self.follow_up(sent, caller, abandon, &mut rng, deadlines);
+            }
+            pacer.wait_until(end).await
+        });
+        scheduled.await??;
+        self.tasks.close();
+        self.tasks.wait().await;
+        Notice::Answered.print();
+        obeying.await?;
+        self.tasks.wait().await;
+        Ok(deadlines)
+    }
+
+    fn launch(&'static self, sent: Sent, caller: usize, abandon: bool, deadlines: Deadlines) {
+        let purpose = if abandon { Purpose::SubmitOnce } else { Purpose::Submit };
+        self.tasks.spawn(async move {
+            let saved = self.submit(&self.callers[caller], sent, purpose, sent.due, deadlines.drain).await.is_saved();
+            let mut register = self.register();
+            if saved { register.saved.push(sent) } else { register.doubtful.push(sent) }
+        });
+    }
+
+    /// Schedules the status read and the repeat that some operations get.
+    fn follow_up(&'static self, sent: Sent, caller: usize, abandoned: bool, rng: &mut Random, deadlines: Deadlines) {
+        let keys = &self.host.script.workload.keys;
+        if rng.random_bool(keys.status_reads) {
+            // From 1 ms to 10 s, and as often in each decade: early reads race the write, and late ones a failover.
+            let due = (sent.due + 10f64.powf(rng.random_range(3.0..7.0)) as Micros).min(deadlines.load);
+            self.tasks.spawn(self.read_later(sent, rng.random_range(0..self.pinned.len()), due));
+        }
+        if rng.random_bool(keys.repeat) && !abandoned {
+            let due = sent.due + Micros::from(keys.repeat_after_ms.draw(rng)) * clock::MILLISECOND;
+            let other = (caller + rng.random_range(1..self.callers.len().max(2))) % self.callers.len();
+            let preloaded = &self.register().preloaded;
+            let is_old = !preloaded.is_empty() && rng.random_bool(keys.repeat_preloaded);
+            let sent = if is_old { preloaded[rng.random_range(0..preloaded.len())] } else { sent };
+            let changed = rng.random_bool(keys.repeat_changed);
+            if due < deadlines.load {
+                self.tasks.spawn(self.repeat_later(&self.callers[other], sent, changed, due, deadlines.drain));
+            }
+        }
+    }
+
+    /// Returns when told to start the final reads.
+    async fn obey(&'static self, mut commands: mpsc::Receiver<Command>, deadlines: Deadlines) {
+        loop {
+            match commands.recv().await {
+                Some(Command::Burst { operations, abandon }) => {
+                    let due = clock::now();
+                    for caller in (0..self.callers.len()).cycle().take(operations as usize) {
+                        self.launch(self.draw(Origin::Load, due).0, caller, abandon, deadlines);
+                    }
+                }
+                Some(Command::Disconnect(clients)) => {
+                    for client in clients.into_iter().filter(|client| self.host.hosted.contains(client)) {
+                        let caller = &self.callers[(client - self.host.hosted.start) as usize];
+                        if caller.waiting.load(Relaxed) > 0 {
+                            self.host.history.record(Record::Interrupted { client });
+                        }
+                        caller.client.connection().reconnect();
+                    }
+                    Notice::Disconnected.print();
+                }
+                Some(Command::Start(_)) => {}
+                Some(Command::ReadBack) | None => return,
+            }
+        }
+    }
+}

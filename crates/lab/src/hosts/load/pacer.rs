@@ -1,0 +1,45 @@
+//! Sleeps more finely than Tokio's timer, whose whole milliseconds would be added to every latency.
+
+use std::{
+    io,
+    os::fd::{AsFd, AsRawFd, RawFd},
+    time::Duration,
+};
+
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+use tokio::io::unix::AsyncFd;
+
+use crate::clock::{self, Micros};
+
+/// At high rates, operations that fall due within this span are sent together.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(200);
+
+struct Timer(TimerFd);
+
+impl AsRawFd for Timer {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_fd().as_raw_fd()
+    }
+}
+
+pub(super) struct Pacer(AsyncFd<Timer>);
+
+impl Pacer {
+    #[allow(unsafe_code)]
+    pub(super) fn new() -> io::Result<Self> {
+        let timer = Timer(TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_NONBLOCK)?);
+        // SAFETY: the timer owns its descriptor, which stays open and the same until it is dropped.
+        Ok(Self(unsafe { AsyncFd::register(timer) }?))
+    }
+
+    pub(super) async fn wait_until(&self, moment: Micros) -> io::Result<()> {
+        // A generator that has fallen behind must still let its calls run.
+        tokio::task::coop::consume_budget().await;
+        while clock::now() < moment {
+            let sleep = clock::until(moment).max(SHORTEST_SLEEP);
+            self.0.get_ref().0.set(Expiration::OneShot(sleep.into()), TimerSetTimeFlags::empty())?;
+            self.0.readable().await?.clear_ready();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! Single writes to each replica in turn, while there are faults.
+//!
+//! The SDK's client hides refusals by retrying and by moving, which is its job. To see what one replica says when it
+//! is cut off, a probe uses the protocol's unary calls, on a connection of its own, exactly once.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use gavel_sdk::{
+    JobWait, Problem, TransactionWait,
+    proto::{SubmitJobRequest, SubmitTransactionRequest, gavel_client::GavelClient},
+};
+use tokio::time::{sleep, timeout};
+use tonic::transport::Endpoint;
+
+use super::{Load, Sent};
+use crate::{
+    clock::{self, MILLISECOND, Micros},
+    history::{Answer, Purpose},
+    script::Origin,
+};
+
+const EVERY: Micros = 200 * MILLISECOND;
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+
+pub(super) fn start(load: &'static Load, from: Micros, to: Micros) -> Result<()> {
+    for (replica, address) in load.host.args.endpoints.iter().enumerate() {
+        let endpoint = Endpoint::from_shared(format!("http://{}", address.trim_start_matches("http://")))?;
+        let endpoint = endpoint.local_address(load.host.args.local_address);
+        let first = from + EVERY * replica as Micros / load.pinned.len() as Micros;
+        load.tasks.spawn(async move {
+            for due in (first..to).step_by(EVERY as usize) {
+                sleep(clock::until(due)).await;
+                load.tasks.spawn(probe(load, replica, endpoint.clone()));
+            }
+        });
+    }
+    Ok(())
+}
+
+async fn probe(load: &Load, replica: usize, endpoint: Endpoint) {
+    let (sent, _) = load.draw(Origin::Probe, clock::now());
+    let answer = timeout(GIVE_UP_AFTER, write(load, sent, endpoint)).await.ok().flatten().unwrap_or(Answer::Silence);
+    load.note(sent.op, Purpose::SubmitOnce, Some(replica), [sent.due; 2], answer);
+    load.register().doubtful.push(sent);
+}
+
+async fn write(load: &Load, sent: Sent, endpoint: Endpoint) -> Option<Answer> {
+    let (script, key) = (&load.host.script, load.key(sent));
+    let mut client = GavelClient::new(endpoint.connect().await.ok()?);
+    let answer = if sent.op.is_job() {
+        let job = Some(script.job_spec(sent.op, &key, false));
+        let job = client.submit_job(SubmitJobRequest { job, wait: JobWait::Saved.into(), wait_ms: None }).await;
+        job.map(|job| Answer::of_job(&key, job.get_ref()))
+    } else {
+        let transaction = Some(script.transaction_spec(sent.op, &key, false));
+        let request = SubmitTransactionRequest { transaction, wait: TransactionWait::Saved.into(), wait_ms: None };
+        client.submit_transaction(request).await.map(|transaction| Answer::of_transaction(&key, transaction.get_ref()))
+    };
+    match answer {
+        Ok(answer) => Some(answer),
+        Err(status) if status.metadata().contains_key("gavel-code") => {
+            Some(Answer::problem(Problem::from(status).code()))
+        }
+        Err(_) => None,
+    }
+}

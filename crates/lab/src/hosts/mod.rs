@@ -1,0 +1,170 @@
+//! The processes that stand in for the cluster's users: load, shards and workers.
+//!
+//! Each needs only a workload, its own number and the replicas' addresses, so they can be started by `run` or by hand
+//! on separate machines. They reach the cluster through the public SDK, and write down all that they see.
+
+pub mod load;
+pub mod shards;
+pub mod workers;
+
+use std::{
+    net::IpAddr,
+    ops::Range,
+    path::PathBuf,
+    sync::{Arc, RwLock},
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use foldhash::HashMap;
+use gavel_sdk::{
+    Connection, Options,
+    proto::{Reply, delivery, reply::Body},
+};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{
+    clock::{self, Micros},
+    history::{Header, Record, Recorder, Step},
+    script::{KeyCodec, Script},
+    workload::{ConnectTo, Kind, Node, Workload},
+};
+
+const FLUSH_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct HostArgs {
+    /// The workload, exactly as every other process of the run has it
+    pub workload: PathBuf,
+    /// Which process of its kind this is, from 0
+    #[arg(long)]
+    pub process: u32,
+    /// Every replica's address, in the order of their names
+    #[arg(long, value_delimiter = ',', required = true)]
+    pub endpoints: Vec<String>,
+    /// The folder for this process's history file
+    #[arg(long)]
+    pub history: PathBuf,
+    /// The address to connect from
+    #[arg(long)]
+    pub local_address: Option<IpAddr>,
+    /// Added to the monotonic clock to give the run's time [default: whatever gives this machine's Unix time]
+    #[arg(long, allow_hyphen_values = true)]
+    pub clock_offset_us: Option<Micros>,
+    /// How far that time may be from the other machines'; the checker allows for it
+    #[arg(long, default_value_t = 0)]
+    pub clock_error_us: Micros,
+}
+
+/// What every kind of process starts from.
+struct Host {
+    args: HostArgs,
+    script: Script,
+    history: Recorder,
+    /// The numbers of its clients, shards or workers.
+    hosted: Range<u32>,
+}
+
+impl Host {
+    fn start(args: HostArgs, kind: Kind) -> Result<Self> {
+        if let Some(offset) = args.clock_offset_us {
+            clock::set_offset(offset);
+        }
+        let workload = Workload::read(&args.workload, &[], 1.0)?;
+        let (processes, replicas) = (workload.processes(kind), workload.cluster.replicas);
+        ensure!(args.process < processes, "this workload has {processes} {kind} processes, numbered from 0");
+        ensure!(args.endpoints.len() == replicas as usize, "--endpoints must name all {replicas} replicas");
+        let node = Node { kind, index: args.process };
+        let header = Header { node, started: clock::now(), clock_error: args.clock_error_us };
+        Ok(Self {
+            history: Recorder::create(&args.history, header)?,
+            hosted: workload.hosted(kind, args.process),
+            script: Script::new(workload),
+            args,
+        })
+    }
+
+    /// With one thread, the process has no other: thousands of them may share a machine.
+    fn runtime(&self, threads: usize) -> Result<Runtime> {
+        let mut builder = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+        let runtime = builder.worker_threads(threads.max(1)).enable_all().build()?;
+        let history = self.history.clone();
+        runtime.spawn(async move {
+            loop {
+                tokio::time::sleep(FLUSH_EVERY).await;
+                history.flush();
+            }
+        });
+        Ok(runtime)
+    }
+
+    fn options(&self) -> Options {
+        let cluster = &self.script.workload.cluster;
+        let defaults = Options::new(&self.args.endpoints);
+        Options {
+            leader_only: cluster.connect_to == ConnectTo::Leader,
+            patience: cluster.patience_ms.map_or(defaults.patience, Duration::from_millis),
+            local_address: self.args.local_address,
+            ..defaults
+        }
+    }
+
+    /// A connection that records every message for a participant, before the participant can judge it.
+    fn tapped_connection(&self) -> Result<(Connection, Roster)> {
+        let roster = Roster::default();
+        let (listed, history, keys) = (roster.clone(), self.history.clone(), self.script.keys);
+        let tap = move |reply: &Reply| {
+            if let (Some(to), Some(body)) = (listed.number_of(reply.id), &reply.body) {
+                record_arrival(&history, keys, to, body);
+            }
+        };
+        Ok((Connection::with_options(Options { tap: Some(Arc::new(tap)), ..self.options() })?, roster))
+    }
+}
+
+/// Says which shard or worker a reply's id stands for.
+#[derive(Clone, Default)]
+struct Roster(Arc<RwLock<HashMap<u64, u32>>>);
+
+impl Roster {
+    fn enrol(&self, id: u64, number: u32) {
+        self.0.write().expect("nothing panics under this lock").insert(id, number);
+    }
+
+    fn number_of(&self, id: u64) -> Option<u32> {
+        self.0.read().expect("nothing panics under this lock").get(&id).copied()
+    }
+}
+
+fn record_arrival(history: &Recorder, keys: KeyCodec, to: u32, body: &Body) {
+    let message = |epoch: u64| [Record::Message { to, epoch: epoch as u32 }].into_iter();
+    match body {
+        Body::SessionOpened(opened) => history.record_at(clock::now(), message(opened.epoch)),
+        Body::Deliveries(deliveries) => {
+            let items = deliveries.items.iter().filter_map(|item| {
+                let step = match item.step.as_ref()? {
+                    delivery::Step::Prepare(payload) => Step::Prepare { digest: crc32fast::hash(payload) },
+                    &delivery::Step::Commit(commit) => Step::Decide { commit },
+                };
+                Some(Record::Item(keys.op(&item.transaction_key), step))
+            });
+            history.record_at(clock::now(), message(deliveries.epoch).chain(items));
+        }
+        Body::Assignments(assignments) => {
+            let items = assignments.dispatches.iter().map(|item| {
+                let (attempt, digest) = (item.attempt as u16, crc32fast::hash(&item.payload));
+                Record::Item(keys.op(&item.job_key), Step::Dispatch { attempt, token: item.token, digest })
+            });
+            history.record_at(clock::now(), message(assignments.epoch).chain(items));
+        }
+        _ => {}
+    }
+}
+
+/// Starts listening at once, and completes on SIGTERM.
+fn terminated() -> Result<impl Future<Output = ()>> {
+    let mut signal = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate())?;
+    Ok(async move {
+        signal.recv().await;
+    })
+}

@@ -1,0 +1,115 @@
+//! What each fault cost, and what it found in its way.
+
+use std::ops::Range;
+
+use serde::Serialize;
+
+use super::{
+    Figures,
+    latency::{Latency, due_in},
+};
+use crate::{
+    clock::{self, Micros},
+    history::Injected,
+    workload::{Action, Kind, Node},
+};
+
+const AFTERMATH_MS: u32 = 5_000;
+const NORMAL_P99_MS: f64 = 50.0;
+const SLICE_MS: u32 = 100;
+/// Answers that were already on their way when the fault bit do not show that service has resumed.
+const ECHO_MS: u32 = 50;
+
+/// `docs/lab.md` defines each figure.
+#[derive(Serialize)]
+pub struct FaultReport {
+    #[serde(rename = "do")]
+    pub action: Action,
+    pub name: Option<String>,
+    pub nodes: Vec<String>,
+    pub at_s: f64,
+    pub for_s: f64,
+    pub longest_gap: u32,
+    pub longest_gap_once_resumed: u32,
+    pub p99_next_5s: f64,
+    pub normal_after: u32,
+    pub became_normal: bool,
+    pub evidence: Vec<String>,
+
+    pub undelivered_decisions: u64,
+    pub acknowledged_meanwhile: usize,
+    pub stale_messages_afterwards: usize,
+    pub orphans_on_disk: u64,
+    pub clients_waiting: usize,
+    pub led_afterwards: bool,
+    pub serving_after: Option<u32>,
+}
+
+impl FaultReport {
+    pub(super) fn new(figures: &Figures, number: usize, fault: &Injected) -> Self {
+        let (workload, tally, survey) = (figures.workload, figures.tally, figures.survey);
+        let (began, lifted) = (figures.ms(fault.began), figures.ms(fault.lifted));
+        let watched = began..(lifted + AFTERMATH_MS).min(figures.measured.end).max(began);
+        let acknowledgements = &figures.acknowledgements_ms;
+        let resumed = acknowledgements.iter().copied().find(|&ms| ms >= figures.ms(fault.bitten) + ECHO_MS);
+        let normal_after = normal_after(figures, &watched);
+        let in_force = figures.ms(fault.bitten)..figures.ms(fault.lifting);
+        let wholly_within = |series| {
+            due_in(series, &in_force).iter().filter(|it| it.done_ms().is_some_and(|ms| ms < in_force.end)).count()
+        };
+        let is_during = |at: &&Micros| (fault.began..=fault.bitten).contains(*at) && fault.hits_a(Kind::Client);
+        let mut leaders = figures.observations.samples.iter().filter(|it| it.leads() && it.at > fault.lifted);
+        let epoch_then = survey.epochs.iter().filter(|(_, at)| **at <= fault.lifted).map(|(&epoch, _)| epoch).max();
+        Self {
+            action: fault.action,
+            name: fault.name.clone(),
+            nodes: fault.nodes.iter().flat_map(|node| node.victims(workload)).collect(),
+            at_s: figures.seconds(fault.began),
+            for_s: clock::to_seconds(fault.lifted - fault.began),
+            longest_gap: longest_gap(acknowledgements, &watched),
+            longest_gap_once_resumed: longest_gap(acknowledgements, &(resumed.unwrap_or(began)..watched.end)),
+            p99_next_5s: worst_p99(figures, &(began..began + AFTERMATH_MS)),
+            normal_after: normal_after.unwrap_or(watched.end - began),
+            became_normal: normal_after.is_some(),
+            evidence: fault.evidence.clone(),
+            undelivered_decisions: tally.undelivered.get(&number).copied().unwrap_or_default(),
+            acknowledged_meanwhile: wholly_within(&tally.decided) + wholly_within(&tally.saved),
+            stale_messages_afterwards: survey.stale_messages.iter().filter(|&&at| at >= fault.lifting).count(),
+            orphans_on_disk: tally.orphans.get(&number).copied().unwrap_or_default(),
+            clients_waiting: survey.interruptions.iter().filter(is_during).count(),
+            led_afterwards: leaders
+                .any(|it| fault.hits(Node::replica(it.replica)) && it.epoch > epoch_then.unwrap_or_default().into()),
+            serving_after: serving_after(figures, fault),
+        }
+    }
+}
+
+fn longest_gap(acknowledgements_ms: &[u32], span: &Range<u32>) -> u32 {
+    let within = acknowledgements_ms.iter().copied().filter(|ms| span.contains(ms));
+    let edges: Vec<_> = [span.start].into_iter().chain(within).chain([span.end.max(span.start)]).collect();
+    edges.windows(2).map(|edges| edges[1] - edges[0]).max().unwrap_or_default()
+}
+
+fn worst_p99(figures: &Figures, span: &Range<u32>) -> f64 {
+    figures.waits().map(|series| Latency::of(series, span).p99).into_iter().fold(0.0, f64::max)
+}
+
+/// Finds the first slice that is normal and starts a normal second. What fell due before that is the backlog.
+fn normal_after(figures: &Figures, watched: &Range<u32>) -> Option<u32> {
+    let is_normal =
+        |from: u32| [SLICE_MS, 1000].iter().all(|ms| worst_p99(figures, &(from..from + ms)) < NORMAL_P99_MS);
+    let normal_from = watched.clone().step_by(SLICE_MS as usize).find(|&from| is_normal(from))?;
+    let backlog = figures.waits().into_iter().flat_map(|series| due_in(series, &(watched.start..normal_from)));
+    let cleared = backlog.map(|timing| timing.done_ms()).try_fold(normal_from, |latest, done| Some(latest.max(done?)));
+    Some(cleared? - watched.start)
+}
+
+/// From the end of the fault until the last of its replicas has saved a probe, for which it must have caught up.
+fn serving_after(figures: &Figures, fault: &Injected) -> Option<u32> {
+    let served = |node: &Node| {
+        let probes = figures.tally.probes.iter().filter(|probe| Node::replica(probe.replica) == *node);
+        probes.filter(|probe| probe.sent >= fault.lifting && probe.answer.is_saved()).map(|probe| probe.returned).min()
+    };
+    let last = fault.nodes.iter().map(served).try_fold(fault.lifting, |last, at| Some(last.max(at?)))?;
+    Some(figures.ms(last) - figures.ms(fault.lifting))
+}

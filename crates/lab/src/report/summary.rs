@@ -1,0 +1,83 @@
+//! The report in a few lines, for the terminal.
+
+use super::{Report, expect::Verdict, faults::FaultReport, latency::Latency};
+use crate::check::Promise;
+
+const VIOLATIONS_SHOWN_EACH: usize = 3;
+const NODES_SHOWN: usize = 5;
+
+pub(super) fn promise_name(promise: Promise) -> String {
+    serde_json::to_string(&promise).expect("it is a plain name").replace('"', "")
+}
+
+impl FaultReport {
+    pub(super) fn victims(&self) -> String {
+        match &self.nodes[..] {
+            [first, rest @ ..] if rest.len() >= NODES_SHOWN => format!("{first} and {} more", rest.len()),
+            nodes => nodes.join(", "),
+        }
+    }
+
+    pub(super) fn recovery(&self) -> String {
+        format!("{}{} ms", if self.became_normal { "" } else { "over " }, self.normal_after)
+    }
+}
+
+impl Verdict {
+    pub(super) fn found_text(&self) -> String {
+        self.found.map_or("missing".into(), |found| found.to_string())
+    }
+}
+
+impl Report {
+    pub(super) fn verdict(&self) -> String {
+        let unmet = self.expectations.iter().filter(|verdict| !verdict.met).count();
+        match self.violation_counts.values().sum::<u64>() {
+            0 if unmet == 0 => format!("passed: {} keys checked, and no promise broken", self.counts.keys_checked),
+            0 => format!("FAILED: no promise broken, but {unmet} of the workload's expectations not met"),
+            violations => format!("FAILED: {violations} violations, among {} keys", self.counts.keys_checked),
+        }
+    }
+
+    pub fn summary(&self) -> String {
+        let waits = |name, it: Latency| format!("{name} p50 {:.1}, p99 {:.1} ms", it.p50, it.p99);
+        let (transactions, jobs, counts) = (&self.transactions, &self.jobs, &self.counts);
+        let mut lines = Vec::new();
+        if transactions.count > 0 {
+            let (decided, applied) =
+                (waits("decided", transactions.decided_ms), waits("applied", transactions.applied_ms));
+            lines.push(format!("transactions: {:.0}/s; {decided}; {applied}", transactions.per_s));
+        }
+        if jobs.count > 0 {
+            let (saved, started) = (waits("saved", jobs.saved_ms), waits("started", jobs.started_ms));
+            lines.push(format!("jobs: {:.0}/s; {saved}; {started}", jobs.per_s));
+        }
+        lines.push(format!(
+            "{} unanswered, {} unforced aborts, {} leader changes, {} messages fenced; {}",
+            counts.unanswered,
+            counts.unforced_aborts,
+            self.leader_changes,
+            self.fenced,
+            waits("generator late", self.generator_late_ms)
+        ));
+        for fault in &self.faults {
+            let FaultReport { action, at_s, longest_gap, p99_next_5s, .. } = fault;
+            lines.push(format!(
+                "{action} of {} at {at_s:.1} s: gap {longest_gap} ms, p99 {p99_next_5s:.0} ms, normal after {}",
+                fault.victims(),
+                fault.recovery()
+            ));
+        }
+        for verdict in &self.expectations {
+            let mark = if verdict.met { "met" } else { "NOT MET" };
+            lines.push(format!("{mark}: {} is {} ({})", verdict.figure, verdict.found_text(), verdict.wanted));
+        }
+        for kind in self.violations.chunk_by(|a, b| a.promise == b.promise) {
+            let promise = kind[0].promise;
+            lines.push(format!("BROKEN {} times: {}", self.violation_counts[&promise], promise_name(promise)));
+            lines.extend(kind.iter().take(VIOLATIONS_SHOWN_EACH).map(|it| format!("  {}: {}", it.key, it.detail)));
+        }
+        lines.push(self.verdict());
+        lines.join("\n") + "\n"
+    }
+}

@@ -1,0 +1,79 @@
+//! Copying, damaging and searching the data directory of a node that is not running.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io::ErrorKind,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail};
+use rand::{
+    RngExt,
+    seq::{IteratorRandom, SliceRandom},
+};
+
+use super::sys::tool;
+use crate::script::{
+    KeyCodec, Op, Random,
+    key::{TEXT_PREFIX, TEXT_SUFFIX},
+};
+
+/// Every file under `folder`, in a fixed order.
+fn list(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut files: Vec<_> = paths.flat_map(|path| if path.is_dir() { list(&path) } else { vec![path] }).collect();
+    files.sort();
+    files
+}
+
+pub fn size_mib(folder: &Path) -> f64 {
+    let blocks: u64 = list(folder).iter().filter_map(|file| file.metadata().ok()).map(|file| file.blocks()).sum();
+    (blocks / 2048) as f64
+}
+
+/// Removes a file or a folder, if it exists.
+pub fn remove(path: &Path) -> Result<()> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+/// Makes `to` a copy of `from`.
+pub fn replace(to: &Path, from: &Path) -> Result<()> {
+    remove(to)?;
+    tool("cp --archive", &[from, to]).map(drop)
+}
+
+/// Picks a byte that is not zero, since zeros are mostly space that was set aside and never used.
+pub fn flip_a_bit(folder: &Path, under: &str, rng: &mut Random) -> Result<String> {
+    let mut files = list(folder);
+    files.retain(|file| file.to_string_lossy().starts_with(&*folder.join(under).to_string_lossy()));
+    files.shuffle(rng);
+    for path in files {
+        let bytes = fs::read(&path)?;
+        if let Some(offset) = (0..bytes.len()).filter(|&offset| bytes[offset] != 0).choose(rng) {
+            let file = File::options().write(true).open(&path)?;
+            file.write_all_at(&[bytes[offset] ^ 1 << rng.random_range(0..8)], offset as u64)?;
+            return Ok(format!("flipped a bit of byte {offset} of {}", path.strip_prefix(folder)?.display()));
+        }
+    }
+    bail!("{} holds nothing to damage", folder.join(under).display())
+}
+
+/// Finds text keys by their spelling alone, knowing nothing of the files' formats.
+pub fn search_for_keys(folder: &Path, keys: KeyCodec) -> Result<BTreeSet<Op>> {
+    let mut found = BTreeSet::new();
+    for path in list(folder) {
+        let bytes = fs::read(path)?;
+        for start in memchr::memmem::find_iter(&bytes, TEXT_PREFIX) {
+            let digits = bytes[start + TEXT_PREFIX.len()..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+            let key = bytes.get(start..start + TEXT_PREFIX.len() + digits + TEXT_SUFFIX.len());
+            found.extend(key.and_then(|key| str::from_utf8(key).ok()).map(|key| keys.op(key)));
+        }
+    }
+    found.remove(&Op::FOREIGN);
+    Ok(found)
+}

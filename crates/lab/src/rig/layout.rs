@@ -1,0 +1,123 @@
+//! Where each node lives: its address, its files and its command line.
+
+use std::{
+    env, fs,
+    net::{Ipv4Addr, SocketAddrV4, TcpListener},
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{
+    clock,
+    history::{HISTORY_FOLDER, WORKLOAD_FILE},
+    workload::{Kind, Node, Workload},
+};
+
+pub const DATA_FOLDER: &str = "data";
+pub const LOGS_FOLDER: &str = "logs";
+
+pub struct Layout {
+    pub workload: Workload,
+    pub out: PathBuf,
+    pub witnesses: PathBuf,
+    gavel: PathBuf,
+    lab: PathBuf,
+    cluster: String,
+    /// Each run has its own 127.N.0.0/16, so that several can share a machine.
+    network: u8,
+    /// For the API; the next one up is for other replicas. Both are below the ports that the kernel hands out.
+    port: u16,
+}
+
+impl Layout {
+    pub fn new(workload: Workload, out: &Path, gavel: Option<PathBuf>) -> Result<Self> {
+        let lab = env::current_exe()?;
+        let gavel = gavel.unwrap_or_else(|| lab.with_file_name("gavel"));
+        ensure!(gavel.is_file(), "there is no {}; build the whole workspace, or pass --gavel", gavel.display());
+        let is_free = |network, port| TcpListener::bind((Ipv4Addr::new(127, network, 0, 1), port)).is_ok();
+        let (network, port) = (0..100)
+            .map(|_| (rand::random_range(1..255), rand::random_range(10_000..30_000)))
+            .find(|&(network, port)| is_free(network, port) && is_free(network, port + 1))
+            .context("cannot listen on any loopback address")?;
+        let cluster = format!("lab-{:016x}", rand::random::<u64>());
+        let witnesses = Path::new("/dev/shm").join(format!("gavel-{cluster}"));
+        Ok(Self { workload, out: fs::canonicalize(out)?, witnesses, gavel, lab, cluster, network, port })
+    }
+
+    pub fn nodes(&self, kind: Kind) -> impl Iterator<Item = Node> + use<> {
+        (0..self.workload.processes(kind)).map(move |index| Node { kind, index })
+    }
+
+    /// Every process has an address of its own, which is what lets the firewall tell them apart.
+    pub fn address(&self, node: Node) -> Ipv4Addr {
+        let block: u32 = match node.kind {
+            Kind::Replica => 0,
+            Kind::Client => 1,
+            Kind::Shard => 8,
+            Kind::Worker => 128,
+        };
+        Ipv4Addr::from_bits(Ipv4Addr::new(127, self.network, 0, 1).to_bits() + (block << 8) + node.index)
+    }
+
+    pub fn endpoint(&self, replica: Node) -> String {
+        SocketAddrV4::new(self.address(replica), self.port).to_string()
+    }
+
+    /// The folder that stands for a node's disk, and is a mount point if a fault needs that.
+    pub fn disk(&self, node: Node) -> PathBuf {
+        self.out.join(DATA_FOLDER).join(node.to_string())
+    }
+
+    pub fn data(&self, node: Node) -> PathBuf {
+        self.disk(node).join("data")
+    }
+
+    pub fn witness(&self, replica: Node) -> PathBuf {
+        self.witnesses.join(replica.to_string())
+    }
+
+    pub fn log(&self, node: Node) -> PathBuf {
+        self.out.join(LOGS_FOLDER).join(format!("{node}.log"))
+    }
+
+    pub fn format_replica(&self, replica: Node) -> Result<()> {
+        let mut command = Command::new(&self.gavel);
+        command.args(["cluster", "init", "--name", &replica.to_string(), "--cluster", &self.cluster, "--data"]);
+        let output = command.arg(self.data(replica)).output()?;
+        ensure!(output.status.success(), "cannot format {replica}: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    pub fn command(&self, node: Node) -> Command {
+        let subcommand = match node.kind {
+            Kind::Replica => return self.server_command(node),
+            Kind::Shard => "shards",
+            Kind::Worker => "workers",
+            Kind::Client => "load",
+        };
+        let endpoints: Vec<_> = self.nodes(Kind::Replica).map(|replica| self.endpoint(replica)).collect();
+        let mut command = Command::new(&self.lab);
+        command.arg(subcommand).arg(self.out.join(WORKLOAD_FILE));
+        command.args(["--process", &node.index.to_string(), "--endpoints", &endpoints.join(",")]);
+        command.args(["--local-address", &self.address(node).to_string()]);
+        command.args(["--clock-offset-us", &clock::offset().to_string()]);
+        command.arg("--history").arg(self.out.join(HISTORY_FOLDER));
+        if node.kind == Kind::Shard {
+            command.arg("--data").arg(self.data(node));
+        }
+        command
+    }
+
+    fn server_command(&self, replica: Node) -> Command {
+        let peer = |peer| format!("{peer}={}:{}", self.address(peer), self.port + 1);
+        let peers: Vec<_> = self.nodes(Kind::Replica).map(peer).collect();
+        let mut command = Command::new(&self.gavel);
+        command.args(["server", "--name", &replica.to_string(), "--cluster", &self.cluster]);
+        command.args(["--listen", &self.endpoint(replica), "--peers", &peers.join(",")]);
+        command.arg("--data").arg(self.data(replica)).arg("--witness").arg(self.witness(replica));
+        command.args(&self.workload.cluster.server_flags);
+        command
+    }
+}

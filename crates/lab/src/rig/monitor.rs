@@ -1,0 +1,161 @@
+//! Watches the replicas from a thread of its own, and listens for Ctrl-C.
+//!
+//! What they say steers the run and is shown in the report. No promise is judged kept on their word.
+
+use std::{
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::Result;
+use gavel_sdk::{
+    Admin,
+    proto::{Role, Status},
+};
+use tokio::{
+    runtime::{Builder, Runtime},
+    signal::unix::{SignalKind, signal},
+    task::JoinSet,
+};
+
+use super::process;
+use crate::{
+    clock::{self, MILLISECOND, Micros},
+    history::{Audit, Sample},
+};
+
+const ASK_EVERY: Duration = Duration::from_millis(25);
+const ANSWER_WITHIN: Duration = Duration::from_millis(500);
+/// A change of role or epoch is kept whenever it comes.
+const KEEP_EVERY: Micros = 500 * MILLISECOND;
+const AUDIT_WITHIN: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+struct Watched {
+    process: u32,
+    status: Option<Status>,
+    samples: Vec<Sample>,
+}
+
+#[derive(Clone, Default)]
+struct Shared(Arc<Mutex<Watched>>);
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, Watched> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+pub struct Monitor {
+    runtime: Runtime,
+    endpoints: Vec<String>,
+    replicas: Vec<Shared>,
+    interrupted: Arc<AtomicBool>,
+}
+
+impl Monitor {
+    pub fn start(endpoints: Vec<String>) -> Result<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let entered = runtime.enter();
+        let interrupted = Arc::new(AtomicBool::new(false));
+        for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+            let (mut signal, interrupted) = (signal(kind)?, interrupted.clone());
+            runtime.spawn(async move { interrupted.store(signal.recv().await.is_some(), Relaxed) });
+        }
+        let replicas: Vec<_> = endpoints.iter().map(|_| Shared::default()).collect();
+        for (replica, (endpoint, shared)) in (0..).zip(endpoints.iter().zip(&replicas)) {
+            runtime.spawn(watch(replica, Admin::new(endpoint, ANSWER_WITHIN)?, shared.clone()));
+        }
+        drop(entered);
+        Ok(Self { runtime, endpoints, replicas, interrupted })
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupted.load(Relaxed)
+    }
+
+    pub fn started(&self, replica: u32, process: u32) {
+        let mut watched = self.replicas[replica as usize].lock();
+        (watched.process, watched.status) = (process, None);
+    }
+
+    /// Each replica's latest answer, unless the latest question went unanswered.
+    pub fn statuses(&self) -> Vec<Option<Status>> {
+        self.replicas.iter().map(|replica| replica.lock().status.clone()).collect()
+    }
+
+    pub fn samples(&self) -> Vec<Sample> {
+        let mut samples: Vec<_> = self.replicas.iter().flat_map(|replica| replica.lock().samples.clone()).collect();
+        samples.sort_by_key(|sample| sample.at);
+        samples
+    }
+
+    /// Asks all the replicas at once.
+    pub fn audit(&self) -> Vec<Audit> {
+        let audit = |(replica, endpoint): (usize, String)| async move {
+            let audit = match async { Admin::new(&endpoint, AUDIT_WITHIN)?.audit().await }.await {
+                Ok(audit) => {
+                    Audit::Digests { state: audit.state_digest, keys: audit.keys_digest, key_count: audit.keys }
+                }
+                Err(problem) => Audit::Failed(problem.to_string()),
+            };
+            (replica, audit)
+        };
+        let asked = self.endpoints.iter().cloned().enumerate().map(audit);
+        let mut audits = self.runtime.block_on(async { JoinSet::from_iter(asked).join_all().await });
+        audits.sort_by_key(|(replica, _)| *replica);
+        audits.into_iter().map(|(_, audit)| audit).collect()
+    }
+}
+
+async fn watch(replica: u32, admin: Admin, shared: Shared) {
+    let mut sample = Sample { replica, ..Sample::default() };
+    // The process being watched, and the totals of those before it.
+    let (mut life, mut earlier) = (0, sample.clone());
+    loop {
+        let asked = shared.lock().process;
+        if asked != life {
+            (life, earlier) = (asked, sample.clone());
+        }
+        let status = tokio::time::timeout(ANSWER_WITHIN, admin.status()).await.ok().and_then(Result::ok);
+        sample.at = clock::now();
+        sample.role = status.as_ref().map(|status| role_name(status.role()).into());
+        if let Some(cpu_s) = process::cpu_seconds(life) {
+            sample.cpu_s = earlier.cpu_s + cpu_s;
+        }
+        let (rss_mib, peak_rss_mib) = process::memory_mib(life).unwrap_or_default();
+        (sample.rss_mib, sample.peak_rss_mib) = (rss_mib.round(), peak_rss_mib.round().max(sample.peak_rss_mib));
+        {
+            let mut watched = shared.lock();
+            if watched.process != life {
+                continue;
+            }
+            if let Some(status) = &status {
+                sample.epoch = status.epoch;
+                sample.applied_operations = status.applied_operations;
+                sample.uncommitted_operations = status.uncommitted_operations;
+                sample.truncated_operations = earlier.truncated_operations + status.truncated_operations;
+            }
+            let is_news = |kept: &Sample| {
+                (&kept.role, kept.epoch) != (&sample.role, sample.epoch) || sample.at - kept.at >= KEEP_EVERY
+            };
+            if watched.samples.last().is_none_or(is_news) {
+                watched.samples.push(sample.clone());
+            }
+            watched.status = status;
+        }
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+}
+
+fn role_name(role: Role) -> &'static str {
+    match role {
+        Role::Leader => "leader",
+        Role::Follower => "follower",
+        Role::Candidate => "candidate",
+        Role::Recovering | Role::Unspecified => "recovering",
+    }
+}

@@ -1,0 +1,153 @@
+//! One run from start to end: bring the cluster up, load it and hurt it, let it drain, and take it down.
+
+mod inject;
+mod partition;
+mod progress;
+mod timetable;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use gavel_sdk::proto::Status;
+
+use self::{progress::Progress, timetable::Timetable};
+use crate::{
+    clock::{self, MILLISECOND, Micros, SECOND},
+    history::{Audit, HISTORY_FOLDER, OBSERVATIONS_FILE, Observations, WORKLOAD_FILE},
+    hosts::load::control::{Command, Notice},
+    rig::{
+        Rig, files,
+        layout::{DATA_FOLDER, LOGS_FOLDER, Layout},
+        sandbox,
+    },
+    workload::{Kind, Workload},
+};
+
+const START_WITHIN: Micros = 120 * SECOND;
+/// For steps that give up by themselves, and take as long as there are keys.
+const UNBOUNDED: Micros = Micros::MAX;
+const AGREE_WITHIN: Micros = 10 * SECOND;
+
+/// Leaves the histories and observations in `out`. Must be called from the main thread, before any other exists.
+pub fn run(workload: Workload, out: &Path, gavel: Option<PathBuf>) -> Result<()> {
+    sandbox::enter(&workload)?;
+    prepare_directory(&workload, out)?;
+    let progress = Progress::new(&workload);
+    let mut rig = Rig::new(Layout::new(workload, out, gavel)?)?;
+    let mut observations = Observations::default();
+    let outcome = exercise(&mut rig, &progress, &mut observations);
+    // Even after an error, since they may explain it.
+    observations.samples = rig.monitor.samples();
+    observations.exits = rig.exits.clone();
+    observations.write(&out.join(OBSERVATIONS_FILE))?;
+    outcome.with_context(|| format!("the run was cut short; the logs are in {}", out.join(LOGS_FOLDER).display()))
+}
+
+/// The nodes' data is large, and of use only for examining a failure.
+pub fn remove_data(out: &Path) -> Result<()> {
+    files::remove(&out.join(DATA_FOLDER))
+}
+
+fn prepare_directory(workload: &Workload, out: &Path) -> Result<()> {
+    let is_earlier_run = out.join(WORKLOAD_FILE).exists();
+    for name in [DATA_FOLDER, LOGS_FOLDER, HISTORY_FOLDER, OBSERVATIONS_FILE, "report.json", "report.html"] {
+        let path = out.join(name);
+        ensure!(
+            is_earlier_run || !path.exists(),
+            "{} is not from an earlier run; choose another --out",
+            path.display()
+        );
+        files::remove(&path)?;
+    }
+    fs::create_dir_all(out.join(LOGS_FOLDER)).with_context(|| format!("cannot create {}", out.display()))?;
+    Ok(fs::write(out.join(WORKLOAD_FILE), toml::to_string(workload)?)?)
+}
+
+fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations) -> Result<()> {
+    bring_up(rig, progress)?;
+    let workload = rig.layout.workload.clone();
+    let start = clock::now() + 50 * MILLISECOND;
+    rig.clients.tell(|_| Command::Start(start))?;
+
+    progress.stage("warming up");
+    let measured_from = start + clock::from_seconds(workload.warmup_s);
+    while clock::now() < measured_from {
+        progress.advance(start);
+        rig.tick()?;
+    }
+    inject::copy_old_disks(rig)?;
+
+    progress.stage("under load");
+    let hosts = [Kind::Client, Kind::Shard, Kind::Worker];
+    let cpu_before = hosts.map(|kind| rig.cpu_seconds(kind));
+    let end = start + clock::from_seconds(workload.load_s());
+    let mut timetable = Timetable::new(&workload, measured_from);
+    while clock::now() < end {
+        progress.advance(start);
+        timetable.act(rig, progress)?;
+        rig.tick()?;
+    }
+    let used =
+        hosts.into_iter().zip(cpu_before).map(|(kind, before)| (kind, (rig.cpu_seconds(kind) - before).max(0.0)));
+    observations.lab_cpu_s = used.collect();
+    observations.faults = timetable.finish(rig)?;
+
+    drain(rig, progress, end + clock::from_seconds(workload.drain_s))?;
+    progress.stage("comparing the replicas");
+    observations.audits = Some(audit(rig)?);
+    observations.disk_mib =
+        rig.layout.nodes(Kind::Replica).map(|node| files::size_mib(&rig.layout.data(node))).collect();
+    progress.stage("counting the stock");
+    rig.stop_all(Kind::Shard, START_WITHIN)?;
+    rig.stop_all(Kind::Worker, 5 * SECOND)
+}
+
+fn every_replica(rig: &Rig, holds: impl Fn(&Status) -> bool) -> bool {
+    rig.monitor.statuses().iter().all(|status| status.as_ref().is_some_and(&holds))
+}
+
+fn bring_up(rig: &mut Rig, progress: &Progress) -> Result<()> {
+    progress.stage("starting the replicas");
+    rig.start_all(Kind::Replica)?;
+    let serving = |rig: &mut Rig| rig.leader().is_some() && every_replica(rig, |status| status.unavailable.is_none());
+    ensure!(rig.wait(START_WITHIN, serving)?, "the replicas did not form a cluster");
+
+    progress.stage("starting the shards and workers");
+    rig.start_all(Kind::Shard)?;
+    rig.start_all(Kind::Worker)?;
+    let cluster = &rig.layout.workload.cluster;
+    let expected = (cluster.shards.into(), cluster.workers.into());
+    let joined = |rig: &mut Rig| every_replica(rig, |status| (status.shards, status.workers) == expected);
+    ensure!(rig.wait(START_WITHIN, joined)?, "some shards or workers did not join");
+
+    progress.stage("connecting the clients and preloading keys");
+    rig.start_all(Kind::Client)?;
+    rig.wait(UNBOUNDED, |rig| rig.clients.all_said(Notice::Ready)).map(drop)
+}
+
+fn drain(rig: &mut Rig, progress: &Progress, deadline: Micros) -> Result<()> {
+    progress.stage("draining");
+    rig.wait(UNBOUNDED, |rig| rig.clients.all_said(Notice::Answered))?;
+    // The final reads wait for unfinished work themselves. This only keeps them from slowing it down.
+    let is_idle = |status: &Status| status.open_transactions + status.undelivered_decisions + status.open_jobs == 0;
+    let earliest = clock::now() + SECOND;
+    rig.wait(deadline - clock::now(), |rig| clock::now() > earliest && every_replica(rig, is_idle))?;
+
+    progress.stage("reading every key back");
+    rig.clients.tell(|_| Command::ReadBack)?;
+    rig.wait(UNBOUNDED, |rig| rig.layout.nodes(Kind::Client).all(|node| !rig.is_running(node))).map(drop)
+}
+
+/// Replicas apply the log at slightly different moments, so digests that differ are asked for again, for a while.
+fn audit(rig: &mut Rig) -> Result<Vec<Audit>> {
+    let mut audits = rig.monitor.audit();
+    let deadline = clock::now() + AGREE_WITHIN;
+    while audits.iter().any(|audit| *audit != audits[0]) && clock::now() < deadline {
+        rig.wait(500 * MILLISECOND, |_| false)?;
+        audits = rig.monitor.audit();
+    }
+    Ok(audits)
+}

@@ -1,0 +1,110 @@
+//! Fires each fault when it is due, on the nodes that its target then means, and lifts it again.
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::{SeedableRng, seq::SliceRandom};
+
+use super::{inject::Active, progress::Progress};
+use crate::{
+    clock::{self, Micros},
+    history::Injected,
+    hosts::load::control::Command,
+    rig::Rig,
+    script::Random,
+    workload::{Kind, Node, Workload},
+};
+
+pub struct Timetable<'a> {
+    workload: &'a Workload,
+    zero: Micros,
+    rng: Random,
+    /// In the workload's order, each with the moment to lift it, until it has been lifted.
+    fired: Vec<(Active, Option<Micros>)>,
+    /// The next fault is overdue, because there has been no leader to hit.
+    waiting: bool,
+}
+
+impl<'a> Timetable<'a> {
+    pub fn new(workload: &'a Workload, zero: Micros) -> Self {
+        Self { workload, zero, rng: Random::seed_from_u64(workload.seed), fired: Vec::new(), waiting: false }
+    }
+
+    /// Does all that is due. A lifting comes before a firing that is due with it.
+    pub fn act(&mut self, rig: &mut Rig, progress: &Progress) -> Result<()> {
+        loop {
+            self.fired.iter_mut().for_each(|(active, _)| active.watch(rig));
+            let next = self.workload.fault.get(self.fired.len());
+            let fire_at = next.map_or(Micros::MAX, |fault| self.zero + clock::from_seconds(fault.at_s));
+            let horizon = if self.waiting { clock::now() } else { clock::now().min(fire_at) };
+            let liftable = self.fired.iter_mut().filter(|(_, lift_at)| lift_at.is_some_and(|at| at <= horizon));
+            if let Some((active, lift_at)) = liftable.min_by_key(|(_, lift_at)| *lift_at) {
+                *lift_at = None;
+                active.lift(rig)?;
+                progress.event(&format!("undid the {}", active.describe()));
+            } else if fire_at > clock::now() || !self.fire(rig, fire_at, progress)? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns false if the fault has to wait for a leader.
+    fn fire(&mut self, rig: &mut Rig, due: Micros, progress: &Progress) -> Result<bool> {
+        let index = self.fired.len();
+        let fault = &self.workload.fault[index];
+        let failed = || format!("cannot inject the {} at {} s", fault.action, fault.at_s);
+        let Some(nodes) = self.choose(rig, index).with_context(failed)? else {
+            self.waiting = true;
+            return Ok(false);
+        };
+        let from = if std::mem::take(&mut self.waiting) { clock::now() } else { due };
+        let mut active = Active::inject(rig, index, nodes, &mut self.rng).with_context(failed)?;
+        if fault.burst > 0 {
+            let processes = self.workload.processes(Kind::Client);
+            let share = |process| (fault.burst + process) / processes;
+            rig.clients.tell(|process| Command::Burst { operations: share(process), abandon: fault.abandon_burst })?;
+        }
+        active.confirm(rig).with_context(failed)?;
+        progress.event(&active.describe());
+        self.fired.push((active, Some(from + clock::from_seconds(fault.for_s))));
+        Ok(true)
+    }
+
+    fn choose(&mut self, rig: &mut Rig, index: usize) -> Result<Option<Vec<Node>>> {
+        let fault = &self.workload.fault[index];
+        let named = |name: &str| Some(&self.fired[self.workload.fault_named(name, index)?].0.injected.nodes);
+        let (kind, leader) = (self.workload.target_kind(index).expect("it was validated"), rig.leader());
+        let (first, spared) = match fault.target.as_str() {
+            "leader" if leader.is_none() => return Ok(None),
+            "leader" => (leader, leader),
+            "follower" => (None, leader),
+            "replica" | "shard" | "worker" | "client" => (None, None),
+            name => return Ok(named(name).cloned()),
+        };
+        let population =
+            if kind == Kind::Client { self.workload.cluster.clients } else { self.workload.processes(kind) };
+        let excepted = fault.except.as_deref().and_then(named).cloned().unwrap_or_default();
+        let mut others: Vec<_> = (0..population).map(|index| Node { kind, index }).collect();
+        others.retain(|node| Some(*node) != spared && !excepted.contains(node));
+        others.shuffle(&mut self.rng);
+        if kind != Kind::Client {
+            let in_force = || self.fired.iter().filter(|(_, lift_at)| lift_at.is_some());
+            others.sort_by_cached_key(|&node| in_force().filter(|(active, _)| active.injected.hits(node)).count());
+        }
+        // Scaling shrinks the other populations, so there a count that is too large means all of them.
+        let nodes: Vec<_> = first.into_iter().chain(others).take(fault.count as usize).collect();
+        let enough = if kind == Kind::Replica { fault.count as usize } else { 1 };
+        ensure!(nodes.len() >= enough, "only {} nodes fit its target", nodes.len());
+        Ok(Some(nodes))
+    }
+
+    /// Lifts whatever is still in force.
+    pub fn finish(mut self, rig: &mut Rig) -> Result<Vec<Injected>> {
+        if let Some(fault) = self.workload.fault.get(self.fired.len()) {
+            bail!("the load ended before the {} at {} s found its {}", fault.action, fault.at_s, fault.target);
+        }
+        // The latest first, so that a node's disk and network are back before it restarts.
+        for (active, _) in self.fired.iter_mut().rev().filter(|(_, lift_at)| lift_at.is_some()) {
+            active.lift(rig)?;
+        }
+        Ok(self.fired.into_iter().map(|(active, _)| active.injected).collect())
+    }
+}

@@ -1,0 +1,187 @@
+//! What each operation asks for. Everything here is a function of the workload's seed and the operation's number,
+//! so the load, the workers and the checker each work it out alone, and no history has to hold a payload.
+
+mod arrivals;
+pub mod key;
+
+use std::{io::Write, time::Duration};
+
+use gavel_sdk::{JobSpec, TransactionSpec};
+use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use rand_distr::Zipf;
+
+pub use arrivals::Arrivals;
+pub use key::{KeyCodec, Op, Origin};
+
+use crate::workload::{Kind, Workload};
+
+/// What every item starts with: more than any run can take from it.
+pub const INITIAL_STOCK: u64 = 1 << 40;
+/// More than any item can come to hold.
+const TOO_MUCH: i64 = 1 << 60;
+pub const ITEM_PREFIX: &str = "sku-";
+
+pub type Random = Xoshiro256PlusPlus;
+
+pub struct Script {
+    pub workload: Workload,
+    pub keys: KeyCodec,
+    shards: Zipf<f64>,
+    items: Zipf<f64>,
+    queues: Zipf<f64>,
+}
+
+#[derive(Debug)]
+pub struct TransactionPlan {
+    pub parts: Vec<PartPlan>,
+    pub has_job: bool,
+}
+
+#[derive(Debug)]
+pub struct PartPlan {
+    pub shard: u32,
+    pub item: u32,
+    pub add: i64,
+    bytes: u32,
+    padding_seed: u64,
+}
+
+#[derive(Debug)]
+pub struct JobPlan {
+    pub queue: u32,
+    pub run_ms: u32,
+    pub delay_ms: u32,
+    pub fails_first: bool,
+    pub at_most_once: bool,
+    bytes: u32,
+    padding_seed: u64,
+}
+
+impl Script {
+    pub fn new(workload: Workload) -> Self {
+        let zipf = |count: u32, skew| Zipf::new(f64::from(count.max(1)), skew).expect("the workload was validated");
+        Self {
+            keys: KeyCodec::new(&workload),
+            shards: zipf(workload.cluster.shards, workload.transactions.shard_skew),
+            items: zipf(workload.transactions.keys_per_shard, workload.transactions.key_skew),
+            queues: zipf(workload.jobs.queues, workload.jobs.queue_skew),
+            workload,
+        }
+    }
+
+    pub fn transaction(&self, op: Op) -> TransactionPlan {
+        let settings = &self.workload.transactions;
+        let rng = &mut Random::seed_from_u64(op.hash(self.workload.seed));
+        let count = settings.shards_each.draw(rng);
+        let each = rng.random_range(1..10);
+        // The first shard gives, and the others receive.
+        let taken = if rng.random_bool(settings.vote_no) { TOO_MUCH } else { each * i64::from(count - 1) };
+        let mut parts: Vec<PartPlan> = Vec::with_capacity(count as usize);
+        for _ in 0..count {
+            let mut shard = rank(rng, &self.shards);
+            while parts.iter().any(|part| part.shard == shard) {
+                shard = (shard + 1) % self.workload.cluster.shards;
+            }
+            parts.push(PartPlan {
+                shard,
+                item: rank(rng, &self.items),
+                add: if parts.is_empty() { -taken } else { each },
+                bytes: settings.payload_bytes.draw(rng),
+                padding_seed: rng.next_u64(),
+            });
+        }
+        TransactionPlan { parts, has_job: op.origin() == Origin::Load && rng.random_bool(settings.with_job) }
+    }
+
+    pub fn job(&self, op: Op) -> JobPlan {
+        let settings = &self.workload.jobs;
+        let rng = &mut Random::seed_from_u64(op.hash(self.workload.seed));
+        let plan = JobPlan {
+            queue: rank(rng, &self.queues),
+            run_ms: settings.run_ms.draw(rng),
+            delay_ms: settings.delay_ms.draw(rng),
+            fails_first: rng.random_bool(settings.fail_first),
+            at_most_once: rng.random_bool(settings.at_most_once),
+            bytes: settings.payload_bytes.draw(rng),
+            padding_seed: rng.next_u64(),
+        };
+        match op.origin() {
+            Origin::Load => plan,
+            Origin::Preload | Origin::Probe => JobPlan { run_ms: 0, delay_ms: 0, fails_first: false, ..plan },
+        }
+    }
+
+    /// With `changed`, the body differs from the true one, as in a misuse of the key.
+    pub fn transaction_spec(&self, op: Op, key: &str, changed: bool) -> TransactionSpec {
+        let mut plan = self.transaction(op);
+        plan.parts[0].add -= i64::from(changed);
+        let mut spec = TransactionSpec::default().key(key);
+        for part in &plan.parts {
+            spec = spec.part(Kind::Shard.name(part.shard), part.payload());
+        }
+        if plan.has_job { spec.job(self.job_spec(op.enqueued(), "", false)) } else { spec }
+    }
+
+    pub fn job_spec(&self, op: Op, key: &str, changed: bool) -> JobSpec {
+        let mut plan = self.job(op);
+        plan.bytes += u32::from(changed);
+        let spec = JobSpec::new(queue_name(plan.queue), plan.payload());
+        let spec = spec.key(key).delay(Duration::from_millis(plan.delay_ms.into()));
+        if plan.at_most_once { spec.at_most_once() } else { spec }
+    }
+}
+
+pub fn queue_name(queue: u32) -> String {
+    format!("queue-{queue}")
+}
+
+fn rank(rng: &mut Random, zipf: &Zipf<f64>) -> u32 {
+    rng.sample(zipf) as u32 - 1
+}
+
+impl PartPlan {
+    pub fn must_be_refused(&self) -> bool {
+        self.add == -TOO_MUCH
+    }
+
+    /// The stock shard's JSON, padded with random characters.
+    pub fn payload(&self) -> Vec<u8> {
+        const ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+        let mut json = Vec::with_capacity((self.bytes as usize).max(64));
+        write!(json, r#"{{"item":"{ITEM_PREFIX}{}","add":{},"pad":""#, self.item, self.add).expect("it is memory");
+        let start = json.len();
+        json.resize(start.max((self.bytes as usize).saturating_sub(2)), 0);
+        Random::seed_from_u64(self.padding_seed).fill_bytes(&mut json[start..]);
+        json[start..].iter_mut().for_each(|byte| *byte = ALPHABET[usize::from(*byte & 63)]);
+        json.extend(br#""}"#);
+        json
+    }
+}
+
+impl JobPlan {
+    pub fn payload(&self) -> Vec<u8> {
+        let mut payload = vec![0; self.bytes as usize];
+        Random::seed_from_u64(self.padding_seed).fill_bytes(&mut payload);
+        payload
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transactions_conserve_stock_on_distinct_shards_and_follow_the_mixes() {
+        let text = "[transactions]\nrate = 1\nshards_each = { 2 = 0.75, 8 = 0.25 }\nshard_skew = 0.99";
+        let script = Script::new(Workload::parse(text, &[], 1.0).unwrap());
+        let plans: Vec<_> = (0..4000).map(|n| script.transaction(Op::new(Origin::Load, 0, n, false))).collect();
+        for TransactionPlan { parts, .. } in &plans {
+            assert_eq!(parts.iter().map(|part| part.add).sum::<i64>(), 0);
+            assert_eq!(parts.iter().fold(0u8, |seen, part| seen | 1 << part.shard).count_ones(), parts.len() as u32);
+            assert_eq!(parts[0].payload().len(), 128);
+        }
+        let share = |test: fn(&&TransactionPlan) -> bool| plans.iter().filter(test).count() as f64 / 4000.0;
+        assert!((0.22..0.28).contains(&share(|plan| plan.parts.len() == 8)));
+        assert!((0.33..0.40).contains(&share(|plan| plan.parts[0].shard == 0)));
+    }
+}

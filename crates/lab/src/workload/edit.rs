@@ -1,0 +1,56 @@
+//! `--set` and `--scale`.
+
+use anyhow::{Context, Result, ensure};
+use toml::Value;
+
+use super::Workload;
+
+pub(super) fn with_settings(workload: &Workload, settings: &[String]) -> Result<Workload> {
+    let mut document = Value::try_from(workload)?;
+    for setting in settings {
+        set(&mut document, setting).with_context(|| format!("--set {setting}"))?;
+    }
+    Ok(document.try_into()?)
+}
+
+fn set(document: &mut Value, setting: &str) -> Result<()> {
+    let (path, text) = setting.split_once('=').context("write it as key=value, such as cluster.shards=4")?;
+    let mut place = &mut *document;
+    for step in path.trim().split('.') {
+        place = match place {
+            Value::Table(table) => table.entry(step).or_insert_with(|| Value::Table(toml::Table::new())),
+            Value::Array(items) => {
+                let item = step.parse().ok().and_then(|index: usize| items.get_mut(index));
+                item.with_context(|| format!("there is no item {step}; items count from 0"))?
+            }
+            _ => anyhow::bail!("there is nothing called {step}"),
+        };
+    }
+    // A bare word is a string, to spare the user a second layer of quotes.
+    *place = text.trim().parse().unwrap_or_else(|_| Value::String(text.trim().into()));
+    document.clone().try_into::<Workload>()?;
+    Ok(())
+}
+
+pub(super) fn scale(workload: &mut Workload, factor: f64) -> Result<()> {
+    ensure!(factor.is_finite() && factor > 0.0, "--scale must be above 0");
+    if factor == 1.0 {
+        return Ok(());
+    }
+    let scaled = |count: u32, least: u32| ((f64::from(count) * factor).round() as u32).max(least.min(count));
+    let Workload { cluster, transactions, jobs, .. } = workload;
+    transactions.rate *= factor;
+    jobs.rate *= factor;
+    cluster.clients = scaled(cluster.clients, cluster.load_processes.unwrap_or(1));
+    cluster.shards = scaled(cluster.shards, transactions.shards_each.largest());
+    cluster.workers = scaled(cluster.workers, 1);
+    transactions.slow_shards = scaled(transactions.slow_shards, 1);
+    for fault in &mut workload.fault {
+        fault.burst = scaled(fault.burst, 1);
+    }
+    for expectation in workload.expect.iter_mut().filter(|expectation| expectation.scales) {
+        expectation.at_least = expectation.at_least.map(|bound| bound * factor);
+        expectation.at_most = expectation.at_most.map(|bound| bound * factor);
+    }
+    Ok(())
+}

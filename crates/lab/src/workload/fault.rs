@@ -1,0 +1,146 @@
+//! Faults as a workload names them, and the nodes that they hit.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::Workload;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    #[serde(rename = "do")]
+    pub action: Action,
+    pub target: String,
+    pub count: u32,
+    pub for_s: f64,
+    pub reboot: bool,
+    pub name: Option<String>,
+    /// Never pick the nodes of the earlier fault with this name.
+    pub except: Option<String>,
+    /// Extra operations that the clients send all at once, as soon as the fault has bitten.
+    pub burst: u32,
+    pub abandon_burst: bool,
+    /// For `corrupt`: only damage a file whose path in the data directory starts with this.
+    pub file: Option<String>,
+    /// Once the node is down, note every key that its files hold.
+    pub search_disk: bool,
+}
+
+impl Default for Fault {
+    fn default() -> Self {
+        Self {
+            at_s: 10.0,
+            action: Action::Pause,
+            target: "leader".into(),
+            count: 1,
+            for_s: 8.0,
+            reboot: false,
+            name: None,
+            except: None,
+            burst: 0,
+            abandon_burst: false,
+            file: None,
+            search_disk: false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Pause,
+    Kill,
+    PowerLoss,
+    Wipe,
+    OldDisk,
+    Stop,
+    Corrupt,
+    Isolate,
+    Split,
+    Deafen,
+    Strand,
+    CutLink,
+    Lossy,
+    /// Keeps back what a replica sends to shards and workers, while their messages still reach it.
+    Hold,
+    StallDisk,
+    FullDisk,
+}
+
+impl Action {
+    /// The process ends, and undoing the fault starts another.
+    pub fn restarts(self) -> bool {
+        matches!(self, Self::Kill | Self::PowerLoss | Self::Wipe | Self::OldDisk | Self::Stop | Self::Corrupt)
+    }
+
+    pub fn needs_firewall(self) -> bool {
+        use Action::*;
+        matches!(self, Isolate | Split | Deafen | Strand | CutLink | Lossy | Hold)
+    }
+
+    /// The node's data must be on a file system of its own.
+    pub fn needs_volume(self) -> bool {
+        matches!(self, Self::PowerLoss | Self::StallDisk | Self::FullDisk)
+    }
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Replica,
+    Shard,
+    Worker,
+    Client,
+}
+
+impl Kind {
+    /// Replicas are named from 1, and everything else from 0.
+    pub fn name(self, number: u32) -> String {
+        format!("{self}-{}", number + u32::from(self == Self::Replica))
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// One process, counted from 0 within its kind. Among a fault's victims, a client stands for itself instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Node {
+    pub kind: Kind,
+    pub index: u32,
+}
+
+impl Node {
+    pub fn replica(index: u32) -> Self {
+        Self { kind: Kind::Replica, index }
+    }
+
+    /// The names of everything that a fault on this node hits.
+    pub fn victims(self, workload: &Workload) -> impl Iterator<Item = String> {
+        let numbers = match self.kind {
+            Kind::Client => self.index..self.index + 1,
+            kind => workload.hosted(kind, self.index),
+        };
+        numbers.map(move |number| self.kind.name(number))
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.kind {
+            Kind::Replica => f.write_str(&self.kind.name(self.index)),
+            kind => write!(f, "{kind}s-{}", self.index),
+        }
+    }
+}

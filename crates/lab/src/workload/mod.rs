@@ -1,0 +1,306 @@
+//! The workload file: a cluster's shape, its traffic, its faults, and what the run must show.
+//!
+//! `workloads/README.md` describes each key.
+
+mod edit;
+mod fault;
+mod mix;
+mod validate;
+
+use std::{fs, ops::Range, path::Path};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub use fault::{Action, Fault, Kind, Node};
+pub use mix::Mix;
+
+/// What one single-threaded load process carries with room to spare.
+const CLIENTS_PER_LOAD_PROCESS: u32 = 2_000;
+const RATE_PER_LOAD_PROCESS: f64 = 50_000.0;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u64,
+    pub warmup_s: f64,
+    pub duration_s: f64,
+    pub drain_s: f64,
+    pub cluster: Cluster,
+    pub transactions: Transactions,
+    pub jobs: Jobs,
+    pub keys: Keys,
+    pub phase: Vec<Phase>,
+    pub fault: Vec<Fault>,
+    pub expect: Vec<Expectation>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cluster {
+    pub replicas: u32,
+    pub shards: u32,
+    pub workers: u32,
+    pub worker_slots: u32,
+    pub clients: u32,
+    pub shards_per_process: u32,
+    pub workers_per_process: u32,
+    pub preloaded_keys: u64,
+    pub connect_to: ConnectTo,
+    pub shard_sync: bool,
+    pub load_processes: Option<u32>,
+    pub patience_ms: Option<u64>,
+    pub server_flags: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConnectTo {
+    Any,
+    Leader,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Transactions {
+    pub rate: f64,
+    pub shards_each: Mix,
+    pub payload_bytes: Mix,
+    pub shard_skew: f64,
+    pub keys_per_shard: u32,
+    pub key_skew: f64,
+    pub vote_no: f64,
+    pub with_job: f64,
+    pub slow_shards: u32,
+    pub slow_shard_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Jobs {
+    pub rate: f64,
+    pub queues: u32,
+    pub queue_skew: f64,
+    pub payload_bytes: Mix,
+    pub run_ms: Mix,
+    pub delay_ms: Mix,
+    pub fail_first: f64,
+    pub at_most_once: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Keys {
+    pub style: KeyStyle,
+    pub repeat: f64,
+    pub repeat_after_ms: Mix,
+    pub repeat_changed: f64,
+    pub repeat_preloaded: f64,
+    pub status_reads: f64,
+    pub abandon: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyStyle {
+    Uuid7,
+    Uuid4,
+    Text,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Phase {
+    pub at_s: f64,
+    pub rate_factor: f64,
+}
+
+/// A bound on one figure of the report. The run fails if it does not hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expectation {
+    pub figure: String,
+    pub at_least: Option<f64>,
+    pub at_most: Option<f64>,
+    /// Whether `--scale` multiplies the bounds.
+    #[serde(default)]
+    pub scales: bool,
+}
+
+impl Workload {
+    /// Reads a file, applies each `key=value` of `settings`, and then scales the result.
+    pub fn read(path: &Path, settings: &[String], scale: f64) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Self::parse(&text, settings, scale).with_context(|| format!("{} is not a valid workload", path.display()))
+    }
+
+    pub fn parse(text: &str, settings: &[String], scale: f64) -> Result<Self> {
+        // Straight from the text first, so that a mistake in the file is reported with its line.
+        let written: Self = toml::from_str(text)?;
+        let mut workload = edit::with_settings(&written, settings)?;
+        edit::scale(&mut workload, scale)?;
+        // A stable sort, because faults that are due together fire in the file's order.
+        workload.fault.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        workload.phase.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        validate::validate(&workload)?;
+        Ok(workload)
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.transactions.rate + self.jobs.rate
+    }
+
+    /// How long traffic is sent for, the warm-up included.
+    pub fn load_s(&self) -> f64 {
+        self.warmup_s + self.duration_s
+    }
+
+    /// How many processes there are of a kind. Clients share load processes.
+    pub fn processes(&self, kind: Kind) -> u32 {
+        let cluster = &self.cluster;
+        match kind {
+            Kind::Replica => cluster.replicas,
+            Kind::Shard => cluster.shards.div_ceil(cluster.shards_per_process),
+            Kind::Worker => cluster.workers.div_ceil(cluster.workers_per_process),
+            Kind::Client => cluster.load_processes.unwrap_or_else(|| {
+                let peak = self.phase.iter().map(|phase| phase.rate_factor).fold(1.0, f64::max) * self.rate();
+                let for_rate = (peak / RATE_PER_LOAD_PROCESS).ceil() as u32;
+                for_rate.max(cluster.clients.div_ceil(CLIENTS_PER_LOAD_PROCESS)).min(cluster.clients)
+            }),
+        }
+    }
+
+    /// The numbers of the shards, workers or clients that live in one process.
+    pub fn hosted(&self, kind: Kind, process: u32) -> Range<u32> {
+        let cluster = &self.cluster;
+        let chunk = |size: u32, all: u32| process * size..((process + 1) * size).min(all);
+        match kind {
+            Kind::Replica => process..process + 1,
+            Kind::Shard => chunk(cluster.shards_per_process, cluster.shards),
+            Kind::Worker => chunk(cluster.workers_per_process, cluster.workers),
+            Kind::Client => {
+                let edge =
+                    |n: u32| (u64::from(n) * u64::from(cluster.clients) / u64::from(self.processes(kind))) as u32;
+                edge(process)..edge(process + 1)
+            }
+        }
+    }
+
+    /// How late a shard answers. Skew makes the first shards the busiest, so the slow ones are taken from the other end.
+    pub fn slowness_ms(&self, shard: u32) -> u64 {
+        if shard + self.transactions.slow_shards >= self.cluster.shards { self.transactions.slow_shard_ms } else { 0 }
+    }
+
+    /// The kind of node that a fault hits, following the names of earlier faults.
+    pub fn target_kind(&self, fault: usize) -> Option<Kind> {
+        match self.fault[fault].target.as_str() {
+            "leader" | "follower" | "replica" => Some(Kind::Replica),
+            "shard" => Some(Kind::Shard),
+            "worker" => Some(Kind::Worker),
+            "client" => Some(Kind::Client),
+            name => self.target_kind(self.fault_named(name, fault)?),
+        }
+    }
+
+    /// The latest fault with this name among those before `before`.
+    pub fn fault_named(&self, name: &str, before: usize) -> Option<usize> {
+        self.fault[..before].iter().rposition(|fault| fault.name.as_deref() == Some(name))
+    }
+
+    /// Whether some fault that `matches` hits this kind of node.
+    pub fn has_fault(&self, kind: Kind, matches: impl Fn(Action) -> bool) -> bool {
+        (0..self.fault.len()).any(|i| self.target_kind(i) == Some(kind) && matches(self.fault[i].action))
+    }
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            name: "example".into(),
+            seed: 1,
+            warmup_s: 5.0,
+            duration_s: 30.0,
+            drain_s: 60.0,
+            cluster: Cluster::default(),
+            transactions: Transactions::default(),
+            jobs: Jobs::default(),
+            keys: Keys::default(),
+            phase: Vec::new(),
+            fault: Vec::new(),
+            expect: Vec::new(),
+        }
+    }
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        Self {
+            replicas: 5,
+            shards: 8,
+            workers: 16,
+            worker_slots: 16,
+            clients: 64,
+            shards_per_process: 1,
+            workers_per_process: 1,
+            preloaded_keys: 0,
+            connect_to: ConnectTo::Any,
+            shard_sync: true,
+            load_processes: None,
+            patience_ms: None,
+            server_flags: Vec::new(),
+        }
+    }
+}
+
+impl Default for Transactions {
+    fn default() -> Self {
+        Self {
+            rate: 0.0,
+            shards_each: Mix::always(2),
+            payload_bytes: Mix::always(128),
+            shard_skew: 0.0,
+            keys_per_shard: 100_000,
+            key_skew: 0.0,
+            vote_no: 0.0,
+            with_job: 0.0,
+            slow_shards: 0,
+            slow_shard_ms: 0,
+        }
+    }
+}
+
+impl Default for Jobs {
+    fn default() -> Self {
+        Self {
+            rate: 0.0,
+            queues: 1,
+            queue_skew: 0.0,
+            payload_bytes: Mix::always(256),
+            run_ms: Mix::always(0),
+            delay_ms: Mix::always(0),
+            fail_first: 0.0,
+            at_most_once: 0.0,
+        }
+    }
+}
+
+impl Default for Keys {
+    fn default() -> Self {
+        Self {
+            style: KeyStyle::Uuid7,
+            repeat: 0.0,
+            repeat_after_ms: Mix::always(0),
+            repeat_changed: 0.0,
+            repeat_preloaded: 0.05,
+            status_reads: 0.01,
+            abandon: 0.0,
+        }
+    }
+}
+
+impl Default for Phase {
+    fn default() -> Self {
+        Self { at_s: 0.0, rate_factor: 1.0 }
+    }
+}

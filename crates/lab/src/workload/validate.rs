@@ -1,0 +1,143 @@
+//! Refuses a workload that could not be run as written, before anything is started.
+
+use anyhow::{Context, Result, ensure};
+
+use super::{Action, KeyStyle, Kind, Workload};
+
+/// An operation's number has ten bits for the process that made it.
+const MOST_LOAD_PROCESSES: u32 = 1024;
+
+pub(super) fn validate(workload: &Workload) -> Result<()> {
+    let Workload { cluster, transactions, jobs, keys, .. } = workload;
+    let amounts = [
+        ("warmup_s", workload.warmup_s),
+        ("drain_s", workload.drain_s),
+        ("transactions.rate", transactions.rate),
+        ("transactions.shard_skew", transactions.shard_skew),
+        ("transactions.key_skew", transactions.key_skew),
+        ("jobs.rate", jobs.rate),
+        ("jobs.queue_skew", jobs.queue_skew),
+    ];
+    let phases = workload.phase.iter().map(|phase| ("phase.rate_factor", phase.rate_factor));
+    for (name, amount) in amounts.into_iter().chain(phases) {
+        ensure!(amount.is_finite() && amount >= 0.0, "{name} must be 0 or more");
+    }
+    for (name, share) in [
+        ("transactions.vote_no", transactions.vote_no),
+        ("transactions.with_job", transactions.with_job),
+        ("jobs.fail_first", jobs.fail_first),
+        ("jobs.at_most_once", jobs.at_most_once),
+        ("keys.repeat", keys.repeat),
+        ("keys.repeat_changed", keys.repeat_changed),
+        ("keys.repeat_preloaded", keys.repeat_preloaded),
+        ("keys.status_reads", keys.status_reads),
+        ("keys.abandon", keys.abandon),
+    ] {
+        ensure!((0.0..=1.0).contains(&share), "{name} is a share, so it must be from 0 to 1");
+    }
+    for (name, count) in [
+        ("cluster.clients", cluster.clients),
+        ("cluster.worker_slots", cluster.worker_slots),
+        ("cluster.shards_per_process", cluster.shards_per_process),
+        ("cluster.workers_per_process", cluster.workers_per_process),
+        ("transactions.keys_per_shard", transactions.keys_per_shard),
+        ("jobs.queues", jobs.queues),
+    ] {
+        ensure!(count > 0, "{name} must be at least 1");
+    }
+    ensure!(workload.duration_s.is_finite() && workload.duration_s > 0.0, "duration_s must be above 0");
+    ensure!((1..=9).contains(&cluster.replicas), "cluster.replicas must be from 1 to 9");
+    ensure!(workload.rate() > 0.0, "there is no traffic; set transactions.rate or jobs.rate");
+    let most = cluster.clients.min(MOST_LOAD_PROCESSES);
+    ensure!((1..=most).contains(&workload.processes(Kind::Client)), "cluster.load_processes must be from 1 to {most}");
+    if transactions.rate > 0.0 {
+        let fits = transactions.shards_each.values().all(|each| (1..=cluster.shards).contains(&each));
+        ensure!(fits, "transactions.shards_each must be from 1 to cluster.shards, which is {}", cluster.shards);
+    }
+    let has_jobs = jobs.rate > 0.0 || transactions.rate * transactions.with_job > 0.0;
+    ensure!(!has_jobs || cluster.workers > 0, "there are jobs, so cluster.workers must be at least 1");
+    for (index, fault) in workload.fault.iter().enumerate() {
+        validate_fault(workload, index).with_context(|| format!("the {} at {} s", fault.action, fault.at_s))?;
+    }
+    for expectation in &workload.expect {
+        let bounded = expectation.at_least.or(expectation.at_most).is_some();
+        ensure!(bounded, "the expectation of {} needs at_least or at_most", expectation.figure);
+    }
+    Ok(())
+}
+
+fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
+    use Action::*;
+    let fault = &workload.fault[index];
+    let kind = workload.target_kind(index);
+    let kind = kind.context("target must be leader, follower, replica, shard, worker, client or an earlier name")?;
+    ensure!((0.0..workload.duration_s).contains(&fault.at_s), "at_s must be from 0 to below duration_s");
+    ensure!(fault.for_s.is_finite() && fault.for_s >= 0.0, "for_s must be 0 or more");
+    ensure!(fault.count > 0, "count must be at least 1");
+    ensure!(workload.processes(kind) > 0, "the cluster has no {kind}");
+    ensure!(kind != Kind::Replica || fault.count <= workload.cluster.replicas, "there are not that many replicas");
+    if let Some(name) = &fault.except {
+        ensure!(workload.fault_named(name, index).is_some(), "no earlier fault is named {name:?}");
+    }
+    let applies = match kind {
+        Kind::Replica | Kind::Client => true,
+        Kind::Shard => !matches!(fault.action, Strand | CutLink | Hold),
+        Kind::Worker => !matches!(fault.action, Strand | CutLink | Hold | StallDisk | FullDisk | Corrupt),
+    };
+    ensure!(applies, "it would do nothing to a {kind}; choose another fault or target");
+    ensure!(
+        kind != Kind::Shard || fault.action != PowerLoss || workload.cluster.shard_sync,
+        "a shard that does not sync keeps no promise through a power loss; set cluster.shard_sync = true"
+    );
+    ensure!(
+        !fault.search_disk || (fault.action == Kill && kind == Kind::Replica && workload.keys.style == KeyStyle::Text),
+        "search_disk needs a replica to be killed, and keys.style = \"text\""
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, path::Path};
+
+    use super::*;
+
+    fn parse(text: &str, settings: &[&str], scale: f64) -> Result<Workload> {
+        let settings: Vec<String> = settings.iter().map(|&setting| setting.into()).collect();
+        Workload::parse(&format!("[transactions]\nrate = 100\n{text}"), &settings, scale)
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        for (text, settings, named) in [
+            ("colour = 1", &[][..], "colour"),
+            ("", &["cluster.shard=1"], "unknown field `shard`"),
+            ("vote_no = 2", &[], "transactions.vote_no"),
+            ("shards_each = { 9 = 1 }", &[], "shards_each"),
+            ("payload_bytes = { big = 1 }", &[], "whole number"),
+            ("[[fault]]\ndo = 'melt'", &[], "melt"),
+            ("[[fault]]\ntarget = 'nobody'", &[], "target must be"),
+            ("[[fault]]\ndo = 'full_disk'\ntarget = 'worker'", &[], "nothing to a worker"),
+        ] {
+            let error = format!("{:#}", parse(text, settings, 1.0).unwrap_err());
+            assert!(error.contains(named), "{error}");
+        }
+    }
+
+    #[test]
+    fn settings_come_before_scaling() {
+        let settings = ["cluster.workers=100", "keys.style=text", "fault.0.for_s=1.5"];
+        let workload = parse("[[fault]]", &settings, 0.1).unwrap();
+        assert_eq!((workload.cluster.workers, workload.cluster.shards, workload.transactions.rate), (10, 2, 10.0));
+        assert_eq!((workload.keys.style, workload.fault[0].for_s), (KeyStyle::Text, 1.5));
+    }
+
+    #[test]
+    fn every_shipped_workload_is_valid() {
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+        let entries = [root.join("faults"), root].into_iter().flat_map(|folder| fs::read_dir(folder).unwrap());
+        let files = entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension() == Some("toml".as_ref()));
+        let workloads: Vec<_> = files.map(|path| Workload::read(&path, &[], 1.0).unwrap()).collect();
+        assert!(workloads.len() >= 3);
+    }
+}
