@@ -99,14 +99,17 @@ impl Claimant {
         self.claim.intent = Some(Intent::Resume(opened.session));
     }
 
-    /// Returns `Ok` if the participant should claim again.
-    pub fn refused(&mut self, refused: SessionRefused) -> Result<(), Stopped> {
-        self.claim.intent = match refused.reason() {
-            Reason::Held => Some(Intent::Replace(refused.current_session)),
-            Reason::Expired => None,
-            Reason::Quarantined => return Err(Stopped::Quarantined(refused.detail)),
-            Reason::Replaced | Reason::Unspecified => return Err(Stopped::Replaced(self.claim.name.clone())),
+    /// Returns whether the participant must give up any session that it has and claim again.
+    pub fn refused(&mut self, refused: SessionRefused) -> Result<bool, Stopped> {
+        self.claim.intent = match (refused.reason(), self.claim.intent) {
+            (Reason::Quarantined, _) => return Err(Stopped::Quarantined(refused.detail)),
+            (Reason::Replaced | Reason::Unspecified, _) => return Err(Stopped::Replaced(self.claim.name.clone())),
+            (Reason::Held, None | Some(Intent::Replace(_))) => Some(Intent::Replace(refused.session)),
+            (Reason::Expired, Some(Intent::Resume(own))) if own != refused.session => return Ok(false),
+            (Reason::Expired, _) => None,
+            // The answer to an earlier claim. Dropping a live session for it could start its jobs a second time.
+            (Reason::Held, Some(Intent::Resume(_))) => return Ok(false),
         };
-        Ok(())
+        Ok(true)
     }
 }

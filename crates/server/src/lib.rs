@@ -1,1 +1,85 @@
+//! Sockets, threads and timers around Gavel's core.
+//!
+//! - `host` runs the [`gavel_core::Replica`] on one thread, and its disk work on others;
+//! - `peers` connects it to the other replicas, on threads of their own, so no crowd of clients can delay a heartbeat;
+//! - `api` serves gRPC and HTTP on the caller's Tokio runtime;
+//! - [`wire`] validates the public protocol, and translates it to and from the core's types.
 
+mod api;
+mod config;
+mod host;
+mod peers;
+pub mod wire;
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, anyhow};
+use gavel_core::Input;
+use gavel_storage::{DataDirectory, Error, Opened, Owner};
+
+pub use config::{Config, Member, Tuning};
+
+/// An id that no other cluster has, so that its data and its participants cannot be mistaken for another's.
+pub fn new_cluster_id() -> String {
+    format!("gavel-{:012x}", host::random() >> 16)
+}
+
+/// Prepares the data directory of one replica of a new cluster.
+pub fn init(data: &Path, cluster: &str, name: &str) -> anyhow::Result<()> {
+    config::check_name(cluster).map_err(|why| anyhow!("--cluster {why}"))?;
+    config::check_name(name).map_err(|why| anyhow!("--name {why}"))?;
+    let owner = Owner { cluster: cluster.into(), replica: name.into() };
+    DataDirectory::lock(data, owner).and_then(|directory| directory.format()).with_context(|| cannot_use(data))
+}
+
+fn cannot_use(data: &Path) -> String {
+    format!("cannot use the data directory {}", data.display())
+}
+
+/// Runs a replica until `shutdown` completes and it has handed over, or until its disk fails.
+///
+/// Its threads and its peer port are only released when the process ends, which should follow.
+pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let group = Arc::new(config.group()?);
+    let owner = Owner { cluster: config.cluster.clone(), replica: config.name.clone() };
+    let directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
+    let api_listener = api::bind(config.listen)?;
+    let peer_listener = peers::bind(config.peer_listen, &group)?;
+    let opened = open(&directory, &config).with_context(|| cannot_use(&config.data))?;
+    tracing::info!(name = config.name, cluster = config.cluster, disk = ?opened.recovered.contents.hard.standing, "starting");
+
+    let keys = opened.keys.clone();
+    let (replica, mut ended) = host::start(&directory, opened, config.tuning.settings(), group.clone(), peer_listener)?;
+    let stop = async {
+        shutdown.await;
+        tracing::info!("stopping");
+        replica.send(Input::Stop);
+        std::future::pending().await
+    };
+    let serve = api::serve(api_listener, replica.clone(), keys, group);
+    let mut serve = std::pin::pin!(serve);
+    let outcome = tokio::select! {
+        outcome = &mut ended => outcome.context("the replica's thread died")?,
+        failed = &mut serve => return failed,
+        () = stop => unreachable!("it never completes"),
+    };
+    if let Err(Error::Damaged(what)) = &outcome {
+        directory.note_damage(what)?;
+    }
+    outcome.context("the replica has stopped, because its disk cannot be relied on; mend that, and start it again")?;
+    // The last answers are still on their way out.
+    tokio::time::timeout(std::time::Duration::from_millis(50), serve).await.unwrap_or(Ok(()))
+}
+
+fn open(directory: &DataDirectory, config: &Config) -> gavel_storage::Result<Opened> {
+    let open = || directory.open(&config.witness(), config.tuning.log_limits(), config.trust_disk);
+    match open() {
+        // A lone replica has nobody to be rebuilt from, so what is left is for a person to look at.
+        Err(Error::Damaged(what)) if config.peers.len() > 1 => {
+            tracing::error!(what, "the data is damaged; setting it aside, to be rebuilt from the other replicas");
+            directory.set_aside()?;
+            open()
+        }
+        opened => opened,
+    }
+}

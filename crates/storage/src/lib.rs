@@ -1,1 +1,43 @@
+//! What a replica keeps on disk.
+//!
+//! The [`log`] and [`snapshot`]s are written against the [`Disk`] trait, so that a simulator can tear and lose their
+//! writes. [`recover`] puts them together with the [`Witness`], and decides how far the disk can be trusted.
+//! [`DataDirectory`] is all of that on a real file system, with the finished keys beside it.
 
+mod directory;
+mod disk;
+pub mod frame;
+mod keys;
+pub mod log;
+mod recovery;
+pub mod snapshot;
+mod witness;
+
+use std::io;
+
+pub use directory::{DataDirectory, Opened, Owner};
+pub use disk::{Disk, DiskFile, Folder};
+pub use keys::{Attention, KeyStore, Page};
+pub use recovery::{Recovered, format, recover};
+pub use witness::{Witness, WitnessFile};
+
+/// The version of everything in a data directory, including the encoding of the core's types.
+pub const FORMAT: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// What was read is not what was written. The replica must be rebuilt from the others.
+    #[error("the data is damaged: {0}")]
+    Damaged(String),
+    /// The directory is intact, and not for this replica to use.
+    #[error("{0}")]
+    Unusable(String),
+}
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+fn damaged<T>(what: impl Into<String>) -> Result<T> {
+    Err(Error::Damaged(what.into()))
+}

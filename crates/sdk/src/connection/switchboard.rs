@@ -18,6 +18,7 @@ const MAX_UNREAD_EVENTS: usize = 1 << 16;
 
 /// What a participant hears from its connection.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub(crate) enum Event {
     /// There is a new stream, which knows nothing of the participant.
     Connected,

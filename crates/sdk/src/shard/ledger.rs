@@ -94,7 +94,12 @@ impl<S, B> Ledger<S, B> {
 
     /// The message that opens a session for this ledger.
     pub fn open_request(&self, claim: Claim) -> OpenShard {
-        OpenShard { claim: Some(claim), position: self.saved_head.position, accept_data_loss: self.accept_data_loss }
+        OpenShard {
+            claim: Some(claim),
+            position: self.saved_head.position,
+            accept_data_loss: self.accept_data_loss,
+            cluster: self.cluster().unwrap_or_default().into(),
+        }
     }
 }
 

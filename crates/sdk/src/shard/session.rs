@@ -57,10 +57,7 @@ impl Session {
                     self.claimant.opened(&opened);
                     tracing::debug!(shard = ledger.name(), epoch = opened.epoch, "session open");
                 }
-                Event::Message(reply::Body::SessionRefused(refused)) => {
-                    self.claimant.refused(refused)?;
-                    must_claim = true;
-                }
+                Event::Message(reply::Body::SessionRefused(refused)) => must_claim |= self.claimant.refused(refused)?,
                 Event::Message(reply::Body::Deliveries(deliveries)) => {
                     must_claim |= ledger.receive(deliveries)? == Err(Rejection::Gap);
                 }

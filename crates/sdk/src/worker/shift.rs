@@ -6,7 +6,6 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use gavel_proto::{
     Assignments, OpenWorker, WorkerReport, limits, reply, request,
-    session_refused::Reason,
     worker_report::{Ending, ending::Outcome},
 };
 use tokio::{
@@ -127,13 +126,14 @@ impl Shift {
                 self.report(self.desk.unsettled().collect());
             }
             Event::Message(reply::Body::SessionRefused(refused)) => {
-                if refused.reason() == Reason::Expired {
-                    tracing::warn!(worker = self.worker.name, "the lease ran out; abandoning its jobs");
+                if self.claimant.refused(refused)? {
                     let abandoned = self.desk.close_session();
+                    if !abandoned.is_empty() {
+                        tracing::warn!(worker = self.worker.name, jobs = abandoned.len(), "the lease ran out");
+                    }
                     self.stop(abandoned);
+                    self.claim();
                 }
-                self.claimant.refused(refused)?;
-                self.claim();
             }
             Event::Message(reply::Body::Assignments(assignments)) => self.on_assignments(assignments, handler),
             Event::Message(_) => {}

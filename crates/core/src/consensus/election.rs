@@ -1,0 +1,146 @@
+//! When to campaign, when to give up leading, and when to hand over. Only liveness depends on anything here.
+
+use std::time::Duration;
+
+use super::{Consensus, Standing};
+use crate::{BootId, ReplicaId};
+
+const PULSES_PER_TIMEOUT: u32 = 8;
+/// After a leader is lost, the others campaign in turn, this many turns to a failure timeout.
+const TURNS_PER_TIMEOUT: u32 = 12;
+const MOST_DOUBLINGS: u32 = 3;
+/// A leader whose own disk is this late makes way.
+const DISK_STALL: Duration = Duration::from_secs(1);
+
+pub(super) struct Timers {
+    pub(super) failure_timeout: Duration,
+    random: fastrand::Rng,
+    pulse_at: Duration,
+    campaign_at: Duration,
+    /// Since a leader was last known. Each makes the next wait longer, so that slow disks can finish an election.
+    campaigns: u32,
+    handover_until: Duration,
+    retiring: bool,
+}
+
+impl Timers {
+    pub(super) fn new(failure_timeout: Duration, seed: BootId) -> Self {
+        let mut random = fastrand::Rng::with_seed(seed.0);
+        Self {
+            failure_timeout,
+            // Time enough to hear from a leader, if there is one.
+            campaign_at: failure_timeout.mul_f64(0.5 + random.f64() / 2.0),
+            random,
+            pulse_at: Duration::ZERO,
+            campaigns: 0,
+            handover_until: Duration::ZERO,
+            retiring: false,
+        }
+    }
+
+    pub(super) fn pulse_now(&mut self) {
+        self.pulse_at = Duration::ZERO;
+    }
+
+    fn wait_for_election(&mut self, now: Duration) {
+        let patience = self.failure_timeout / 2 * (1 << self.campaigns.saturating_sub(1).min(MOST_DOUBLINGS));
+        self.campaign_at = now + patience.mul_f64(0.5 + self.random.f64());
+    }
+}
+
+impl Consensus {
+    pub(crate) fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    /// Acts on whatever is due. Returns whether every peer should now be sent a pulse.
+    pub(crate) fn tick(&mut self) -> bool {
+        match self.leader() {
+            Some(_) if self.is_leader() => self.check_fitness(),
+            Some(leader) if !self.hears(leader) => {
+                tracing::info!(epoch = self.term().0, "the leader has fallen silent");
+                self.forget_leader();
+            }
+            _ => {}
+        }
+        if self.leader().is_none() && self.now >= self.timers.campaign_at {
+            self.campaign();
+        }
+        let pulse_due = self.now >= self.timers.pulse_at;
+        if pulse_due {
+            self.timers.pulse_at = self.now + self.timers.failure_timeout / PULSES_PER_TIMEOUT;
+            self.node.ping();
+            self.free_read_back();
+        }
+        pulse_due
+    }
+
+    fn campaign(&mut self) {
+        self.call_the_roll();
+        if self.may_campaign() && self.has_majority() && self.unwritten.is_empty() && !self.timers.retiring {
+            self.timers.campaigns += 1;
+            self.timers.wait_for_election(self.now);
+            self.node.campaign().expect("a member may campaign");
+        } else {
+            // Several replicas may be waiting for the same thing, and must not all start at once when it comes.
+            let turn = self.timers.failure_timeout / TURNS_PER_TIMEOUT;
+            self.timers.campaign_at = self.now + turn.mul_f64(2.0 * self.timers.random.f64());
+        }
+    }
+
+    /// The term, the vote or the leader has changed.
+    pub(super) fn note_election_progress(&mut self) {
+        if self.leader().is_some() {
+            self.timers.campaigns = 0;
+        }
+        self.timers.wait_for_election(self.now);
+        self.timers.pulse_now();
+    }
+
+    /// Frees this replica's vote, and books its turn to campaign: the lost leader's neighbour first.
+    pub(super) fn forget_leader(&mut self) {
+        let Some(leader) = self.leader() else { return };
+        let place = |id: ReplicaId| id.0.wrapping_sub(leader.0);
+        let ahead = self.peers().filter(|&id| id != leader && self.hears(id) && place(id) < place(self.id)).count();
+        let turn = self.timers.failure_timeout / TURNS_PER_TIMEOUT;
+        self.timers.campaign_at = self.now + turn / 3 + turn * ahead as u32;
+        self.node.raft.become_follower(self.term().0, raft::INVALID_ID);
+        self.timers.pulse_now();
+    }
+
+    fn check_fitness(&mut self) {
+        let disk_stalled = self.unwritten.front().is_some_and(|write| self.now > write.since + DISK_STALL);
+        if !self.has_majority() || (disk_stalled && !self.peers.is_empty()) {
+            tracing::warn!(epoch = self.term().0, disk_stalled, "stepping down");
+            self.forget_leader();
+            self.timers.wait_for_election(self.now);
+        } else if self.timers.retiring && self.now >= self.timers.handover_until {
+            self.timers.handover_until = self.now + self.timers.failure_timeout;
+            self.node.raft.abort_leader_transfer();
+            if let Some(successor) = self.successor() {
+                self.node.transfer_leader(successor.0);
+            }
+        }
+    }
+
+    fn successor(&mut self) -> Option<ReplicaId> {
+        let fit = |&id: &ReplicaId| self.is_in_touch(id) && self.peers[&id].pulse.is_some_and(|pulse| pulse.confirmed);
+        let mut candidates: Vec<_> = self.peers().filter(fit).collect();
+        // Among equals, a different one each time, in case the last choice is retiring too.
+        self.timers.random.shuffle(&mut candidates);
+        candidates.into_iter().max_by_key(|&id| self.matched(id))
+    }
+
+    /// Hands over the leadership, if this replica has it, and never seeks it again.
+    pub(crate) fn retire(&mut self) {
+        self.timers.retiring = true;
+    }
+
+    /// Whether a retiring replica can go without leaving the others to an election.
+    pub(crate) fn has_retired(&self) -> bool {
+        self.peers.is_empty()
+            || self.standing != Standing::Confirmed
+            || !self.has_majority()
+            || (!self.is_leader() && self.leader().is_some())
+    }
+}

@@ -1,0 +1,391 @@
+//! Keeps the log the same on every replica. This is the only module that knows the Raft library.
+//!
+//! The library decides what is safe: who may vote for whom, what is committed, and where a log must be cut. Around it:
+//!
+//! - `election` keeps all the time. The library is never ticked, so its own random timeouts never fire;
+//! - `rejoin` keeps a replica whose disk may be old out of every quorum;
+//! - `peers` knows who is alive, and which run of each process it is talking to;
+//! - `log` serves entries from memory, or has them read back from the disk.
+//!
+//! The caller performs each [`Action`] in order. It makes writes durable in order, and reports them by
+//! [`Consensus::written`]; votes and acknowledgements are held back here until then.
+
+mod durable;
+mod election;
+mod log;
+mod message;
+mod peers;
+mod rejoin;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use raft::{RaftState, RawNode, SnapshotStatus, StateRole, eraftpb};
+
+pub use durable::{Entry, HardState, RecoveredLog, Standing, Write};
+pub use message::{Ballot, Header, Pulse, RaftBody, RaftMessage};
+
+use crate::{BootId, Epoch, Index, Position, ReplicaId, Settings, WriteNumber};
+use log::Log;
+use peers::Peer;
+
+const APPEND_BYTES: u64 = 256 << 10;
+const APPENDS_IN_FLIGHT: usize = 64;
+/// A follower with this much committed work unapplied, or this much unwritten, takes no more for now.
+const BACKLOG_BYTES: usize = 64 << 20;
+
+/// Who this replica is.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub id: ReplicaId,
+    pub boot: BootId,
+    /// Every member, this one included.
+    pub members: Vec<ReplicaId>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    Send(ReplicaId, Header, RaftMessage),
+    Write(WriteNumber, Write),
+    /// Read back entries of one epoch, from the first to at most the second.
+    ReadLog(Position, Index),
+    FetchSnapshot(ReplicaId),
+    /// These entries were never committed, and are gone.
+    Cut(Vec<Entry>),
+}
+
+/// A write in progress, and what waits for it.
+struct Unwritten {
+    number: WriteNumber,
+    since: Duration,
+    bytes: usize,
+    /// The last of the library's batches that is done when this write is.
+    ready: u64,
+    held: Vec<Action>,
+}
+
+pub(crate) struct Consensus {
+    node: RawNode<Log>,
+    id: ReplicaId,
+    boot: BootId,
+    peers: BTreeMap<ReplicaId, Peer>,
+    standing: Standing,
+    /// Set once the roll has been called: the worst log that this replica may help to elect.
+    minimum: Option<Position>,
+    timers: election::Timers,
+    now: Duration,
+    cache_bytes: usize,
+
+    actions: Vec<Action>,
+    unwritten: VecDeque<Unwritten>,
+    last_write: WriteNumber,
+    written_hard: HardState,
+    reading_log: bool,
+    committed: VecDeque<Entry>,
+    committed_bytes: usize,
+}
+
+impl Consensus {
+    /// `epochs` are the snapshot's, and end with the one that `snapshot` is in.
+    pub(crate) fn new(
+        identity: &Identity,
+        settings: &Settings,
+        recovered: RecoveredLog,
+        snapshot: Index,
+        epochs: &[Position],
+    ) -> Self {
+        let RecoveredLog { hard, base, entries } = recovered;
+        let hard_state = eraftpb::HardState {
+            term: hard.term.0,
+            vote: hard.vote.map_or(raft::INVALID_ID, |vote| vote.0),
+            commit: hard.commit.0.clamp(snapshot.0, snapshot.0 + entries.len() as u64),
+            ..Default::default()
+        };
+        let voters = identity.members.iter().map(|member| member.0);
+        let mut log = Log::new(RaftState::new(hard_state, (voters, []).into()), base, snapshot, epochs);
+        for entry in entries {
+            log.append(entry, &mut Vec::new());
+        }
+        let config = raft::Config {
+            id: identity.id.0,
+            applied: snapshot.0,
+            pre_vote: true,
+            // With no ticks, all this does is refuse votes while a leader is known. `election` does the rest.
+            check_quorum: true,
+            max_size_per_msg: APPEND_BYTES,
+            max_inflight_msgs: APPENDS_IN_FLIGHT,
+            max_committed_size_per_ready: u64::MAX,
+            ..Default::default()
+        };
+        let node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
+        let others = identity.members.iter().filter(|&&member| member != identity.id);
+        Self {
+            node: node.expect("the configuration is valid"),
+            id: identity.id,
+            boot: identity.boot,
+            peers: others.map(|&member| (member, Peer::default())).collect(),
+            standing: hard.standing,
+            minimum: None,
+            timers: election::Timers::new(settings.failure_timeout, identity.boot),
+            now: Duration::ZERO,
+            cache_bytes: settings.log_cache_bytes,
+            actions: Vec::new(),
+            unwritten: VecDeque::new(),
+            last_write: WriteNumber(0),
+            written_hard: hard,
+            reading_log: false,
+            committed: VecDeque::new(),
+            committed_bytes: 0,
+        }
+    }
+
+    /// Takes a message whose header [`Consensus::hear`] has accepted.
+    pub(crate) fn step(&mut self, header: Header, mut message: RaftMessage) {
+        if !self.screen(header, &mut message) {
+            return;
+        }
+        let log = &self.node.raft.raft_log;
+        match message.body {
+            RaftBody::LogStartsAfter { base }
+                if base.index.0 > log.committed && !log.match_term(base.index.0, base.epoch.0) =>
+            {
+                if message.term >= self.term() {
+                    self.actions.push(Action::FetchSnapshot(header.from));
+                }
+                return;
+            }
+            RaftBody::Append { .. } if self.is_backlogged() => return,
+            _ => {}
+        }
+        let before = (self.term(), self.node.raft.vote, self.leader());
+        self.node.step(message.into_library(header.from, self.id)).expect("peers can only send what may be stepped");
+        if before != (self.term(), self.node.raft.vote, self.leader()) {
+            self.note_election_progress();
+        }
+        // This version of the library can be talked, by a late rejection, into probing what is known to match.
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(header.from.0) {
+            progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
+    }
+
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.committed_bytes + self.unwritten.iter().map(|write| write.bytes).sum::<usize>() > BACKLOG_BYTES
+    }
+
+    /// Whether [`Consensus::propose`] may be called.
+    pub(crate) fn can_propose(&self) -> bool {
+        self.is_leader() && self.node.raft.lead_transferee.is_none() && !self.is_backlogged()
+    }
+
+    pub(crate) fn propose(&mut self, data: Bytes) {
+        let mut proposal = eraftpb::Message { from: self.id.0, ..Default::default() };
+        proposal.set_msg_type(eraftpb::MessageType::MsgPropose);
+        proposal.entries.push(eraftpb::Entry { data, ..Default::default() });
+        self.node.raft.step(proposal).expect("a leader that is not handing over takes proposals");
+    }
+
+    /// Every write up to `number` is durable and witnessed.
+    pub(crate) fn written(&mut self, number: WriteNumber) {
+        while let Some(write) = self.unwritten.pop_front_if(|write| write.number <= number) {
+            self.node.on_persist_ready(write.ready);
+            self.actions.extend(write.held);
+        }
+    }
+
+    /// Answers [`Action::ReadLog`]. There are no entries if they have been trimmed meanwhile.
+    pub(crate) fn log_read(&mut self, entries: Vec<Entry>) {
+        self.reading_log = false;
+        if self.is_leader() && !entries.is_empty() {
+            self.node.mut_store().keep_read_back(entries);
+            for follower in self.followers_reading_back() {
+                self.node.raft.send_append(follower.0);
+            }
+        }
+    }
+
+    fn followers_reading_back(&self) -> Vec<ReplicaId> {
+        let in_memory = self.node.store().first_in_memory();
+        self.peers.keys().copied().filter(|&peer| self.next_for(peer) < in_memory).collect()
+    }
+
+    fn next_for(&self, follower: ReplicaId) -> Index {
+        Index(self.node.raft.prs().get(follower.0).map_or(0, |progress| progress.next_idx))
+    }
+
+    fn free_read_back(&mut self) {
+        let followers = if self.is_leader() { self.followers_reading_back() } else { Vec::new() };
+        let needed: Vec<_> = followers.into_iter().map(|follower| self.next_for(follower)).collect();
+        self.node.mut_store().retain_read_back(&needed);
+    }
+
+    pub(crate) fn trimmed(&mut self, base: Index) {
+        self.node.mut_store().trim(base);
+    }
+
+    /// Continues from a snapshot that is on this replica's disk, and was taken by a replica in `term`.
+    /// Returns false if the log already reaches it.
+    pub(crate) fn install(&mut self, snapshot: Position, epochs: &[Position], term: Epoch) -> bool {
+        if snapshot.index <= self.commit() || (self.is_leader() && term <= self.term()) {
+            return false;
+        }
+        // No leader from before the snapshot was committed may be told that our log matches it.
+        let leader = if term > self.term() { raft::INVALID_ID } else { self.node.raft.leader_id };
+        self.node.raft.become_follower(term.max(self.term()).0, leader);
+
+        let mut restart = eraftpb::Snapshot::default();
+        let metadata = restart.mut_metadata();
+        (metadata.term, metadata.index) = (snapshot.epoch.0, snapshot.index.0);
+        metadata.set_conf_state(self.node.store().members().clone());
+        if !self.node.raft.restore(restart) {
+            return false;
+        }
+        let mut cut = Vec::new();
+        self.node.mut_store().restart(snapshot.index, epochs, &mut cut);
+        self.actions.push(Action::Cut(cut));
+        self.node.raft.raft_log.applied = snapshot.index.0;
+        self.committed.clear();
+        self.committed_bytes = 0;
+        true
+    }
+
+    /// The next entry to apply. It is committed, and durable on this replica.
+    pub(crate) fn next_committed(&mut self) -> Option<Entry> {
+        let entry = self.committed.pop_front()?;
+        self.committed_bytes -= entry.bytes();
+        Some(entry)
+    }
+
+    pub(crate) fn take_actions(&mut self) -> Vec<Action> {
+        while self.node.has_ready() || self.standing != self.written_hard.standing {
+            self.take_ready();
+        }
+        if !self.reading_log
+            && let Some((from, through)) = self.node.mut_store().take_wanted()
+        {
+            self.reading_log = true;
+            self.actions.push(Action::ReadLog(from, through));
+        }
+        std::mem::take(&mut self.actions)
+    }
+
+    fn take_ready(&mut self) {
+        let mut ready = self.node.ready();
+        let number = ready.number();
+        // A leader's appends need not wait for its own disk: it is only one of the majority.
+        let (at_once, once_written) = (ready.take_messages(), ready.take_persisted_messages());
+        let committed = ready.take_committed_entries();
+        let entries: Vec<Entry> = ready.take_entries().into_iter().map(Entry::from).collect();
+        let restart = ready.snapshot().get_metadata();
+        let restart_after =
+            (restart.index > 0).then_some(Position { epoch: Epoch(restart.term), index: Index(restart.index) });
+        let must_write = ready.must_sync() || self.standing != self.written_hard.standing;
+        self.node.advance_append_async(ready);
+
+        let mut cut = Vec::new();
+        for entry in &entries {
+            self.node.mut_store().append(entry.clone(), &mut cut);
+        }
+        if !cut.is_empty() {
+            self.actions.push(Action::Cut(cut));
+        }
+        if must_write {
+            self.write(restart_after, entries);
+        }
+        let (at_once, once_written) = (self.address(at_once), self.address(once_written));
+        self.actions.extend(at_once);
+        if let Some(write) = self.unwritten.back_mut() {
+            write.ready = number;
+            write.held.extend(once_written);
+        } else {
+            self.node.on_persist_ready(number);
+            self.actions.extend(once_written);
+        }
+        self.hand_over_committed(committed);
+    }
+
+    fn write(&mut self, restart_after: Option<Position>, entries: Vec<Entry>) {
+        let vote = Some(self.node.raft.vote).filter(|&vote| vote != raft::INVALID_ID).map(ReplicaId);
+        self.written_hard = HardState { term: self.term(), vote, commit: self.commit(), standing: self.standing };
+        self.last_write = self.last_write.next();
+        let bytes = entries.iter().map(Entry::bytes).sum();
+        self.unwritten.push_back(Unwritten {
+            number: self.last_write,
+            since: self.now,
+            bytes,
+            ready: 0,
+            held: Vec::new(),
+        });
+        self.actions.push(Action::Write(self.last_write, Write { hard: self.written_hard, restart_after, entries }));
+    }
+
+    fn address(&mut self, messages: Vec<eraftpb::Message>) -> Vec<Action> {
+        let send = |message: eraftpb::Message| {
+            let to = ReplicaId(message.to);
+            if message.get_msg_type() == eraftpb::MessageType::MsgSnapshot {
+                // The follower does the fetching, so the library must keep probing it rather than wait.
+                self.node.report_snapshot(to.0, SnapshotStatus::Failure);
+            }
+            Action::Send(to, self.header(to), RaftMessage::from_library(message))
+        };
+        messages.into_iter().map(send).collect()
+    }
+
+    fn hand_over_committed(&mut self, committed: Vec<eraftpb::Entry>) {
+        for entry in committed {
+            self.node.raft.raft_log.applied = entry.index;
+            let entry = Entry::from(entry);
+            self.committed_bytes += entry.bytes();
+            self.committed.push_back(entry);
+        }
+        let handed_over = Index(self.node.raft.raft_log.applied);
+        self.node.mut_store().evict(handed_over, self.cache_bytes);
+    }
+
+    pub(crate) fn term(&self) -> Epoch {
+        Epoch(self.node.raft.term)
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    pub(crate) fn is_candidate(&self) -> bool {
+        matches!(self.node.raft.state, StateRole::Candidate | StateRole::PreCandidate)
+    }
+
+    pub(crate) fn leader(&self) -> Option<ReplicaId> {
+        Some(self.node.raft.leader_id).filter(|&leader| leader != raft::INVALID_ID).map(ReplicaId)
+    }
+
+    pub(crate) fn base(&self) -> Index {
+        self.node.store().base()
+    }
+
+    pub(crate) fn commit(&self) -> Index {
+        Index(self.node.raft.raft_log.committed)
+    }
+
+    pub(crate) fn last(&self) -> Position {
+        let log = &self.node.raft.raft_log;
+        Position { epoch: Epoch(log.last_term()), index: Index(log.last_index()) }
+    }
+
+    /// The entries on this replica's disk that it does not know to be committed.
+    pub(crate) fn uncommitted(&self) -> impl Iterator<Item = &Entry> {
+        let persisted = Index(self.node.raft.raft_log.persisted);
+        self.node.store().after(self.commit()).take_while(move |entry| entry.position.index <= persisted)
+    }
+
+    /// On a leader, how far the slowest follower that is alive is known to have got.
+    pub(crate) fn slowest_follower(&self) -> Option<Index> {
+        let alive = self.peers.keys().filter(|&&peer| self.is_leader() && self.is_in_touch(peer));
+        alive.map(|&peer| self.matched(peer)).min()
+    }
+
+    fn matched(&self, follower: ReplicaId) -> Index {
+        Index(self.node.raft.prs().get(follower.0).map_or(0, |progress| progress.matched))
+    }
+}

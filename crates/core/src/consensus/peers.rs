@@ -1,0 +1,95 @@
+//! Who is alive, and which run of each process is at the other end.
+
+use std::time::Duration;
+
+use super::{Consensus, Header, Pulse, Standing};
+use crate::{BootId, ReplicaId};
+
+#[derive(Debug, Default)]
+pub(super) struct Peer {
+    pub(super) boot: Option<BootId>,
+    pub(super) counts: bool,
+    heard_at: Option<Duration>,
+    /// The latest that was addressed to this run of ours.
+    pub(super) pulse: Option<Pulse>,
+}
+
+impl Consensus {
+    pub(crate) fn header(&self, to: ReplicaId) -> Header {
+        Header { from: self.id, from_boot: self.boot, to_boot: self.peers[&to].boot, counts: self.counts() }
+    }
+
+    /// Notes a sign of life. Returns whether the message is for this run of this replica.
+    pub(crate) fn hear(&mut self, header: Header) -> bool {
+        let Some(peer) = self.peers.get(&header.from) else { return false };
+        if peer.boot != Some(header.from_boot) {
+            self.meet(header.from, header.from_boot);
+        }
+        let peer = self.peers.get_mut(&header.from).expect("it was just found");
+        peer.heard_at = Some(self.now);
+        peer.counts = header.counts;
+        header.to_boot == Some(self.boot)
+    }
+
+    /// A restarted peer may have lost anything, so all that was known of its log, or said on that basis, is dropped.
+    fn meet(&mut self, id: ReplicaId, boot: BootId) {
+        self.peers.insert(id, Peer { boot: Some(boot), ..Peer::default() });
+        self.node.raft.msgs.retain(|message| message.to != id.0);
+        let next = self.last().index.0;
+        let progress = self.node.raft.mut_prs().get_mut(id.0).expect("every peer is a member");
+        *progress = raft::Progress::new(next.max(1), super::APPENDS_IN_FLIGHT);
+        self.lose(id);
+        self.timers.pulse_now();
+    }
+
+    /// The peer's process is gone, or its connection is.
+    pub(crate) fn lose(&mut self, id: ReplicaId) {
+        if self.leader() == Some(id) {
+            self.forget_leader();
+        }
+    }
+
+    pub(crate) fn take_pulse(&mut self, from: ReplicaId, pulse: Pulse) {
+        self.peers.get_mut(&from).expect("it has been heard").pulse = Some(pulse);
+        if self.leader() == Some(from) && pulse.term >= self.term() && pulse.leader != Some(from) {
+            self.forget_leader();
+        }
+        self.call_the_roll();
+    }
+
+    pub(crate) fn pulse(&self, to: ReplicaId) -> Pulse {
+        Pulse {
+            term: self.term(),
+            last: self.last(),
+            leader: self.leader(),
+            confirmed: self.standing == Standing::Confirmed,
+            hears_you: self.hears(to),
+        }
+    }
+
+    pub(crate) fn peers(&self) -> impl Iterator<Item = ReplicaId> {
+        self.peers.keys().copied()
+    }
+
+    pub(super) fn hears(&self, id: ReplicaId) -> bool {
+        self.peers[&id].heard_at.is_some_and(|at| self.now < at + self.timers.failure_timeout)
+    }
+
+    /// Whether messages have lately got through in both directions.
+    pub(crate) fn is_in_touch(&self, id: ReplicaId) -> bool {
+        id == self.id || (self.hears(id) && self.peers[&id].pulse.is_some_and(|pulse| pulse.hears_you))
+    }
+
+    /// Whether this replica, and those that it is in touch with, could make a quorum.
+    pub(crate) fn has_majority(&self) -> bool {
+        let others = self.peers.iter().filter(|&(&id, peer)| peer.counts && self.is_in_touch(id)).count();
+        2 * (others + usize::from(self.counts())) > self.peers.len() + 1
+    }
+
+    /// Whether others follow a leader that this replica cannot reach.
+    pub(crate) fn is_cut_off_from_leader(&self) -> bool {
+        let heard = self.peers.iter().filter(|&(&id, _)| self.hears(id)).filter_map(|(_, peer)| peer.pulse);
+        let mut leaders = heard.filter(|pulse| pulse.term >= self.term()).filter_map(|pulse| pulse.leader);
+        leaders.any(|leader| self.peers.contains_key(&leader) && !self.is_in_touch(leader))
+    }
+}

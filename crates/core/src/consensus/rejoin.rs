@@ -1,0 +1,90 @@
+//! Keeps a replica whose disk may be old from doing harm.
+//!
+//! An amnesiac's acknowledgements are as dangerous as its votes, so until it *counts* it gives neither. There are
+//! three ways to come to count:
+//!
+//! 1. The witness vouches for the disk at start. Storage then reports it as [`Standing::Confirmed`].
+//! 2. It applies an entry that admits this run. That entry is newer than all that its earlier runs did, and a majority
+//!    stored it without their help.
+//! 3. Its disk is merely unvouched, and *every* other replica answers this run. Between them they know each term it
+//!    can have voted in and each entry it can have acknowledged. It then counts, within those limits, but is not
+//!    confirmed until the second way admits it.
+
+use super::{Consensus, Header, RaftBody, RaftMessage, Standing};
+use crate::{BootId, Epoch, ReplicaId};
+
+impl Consensus {
+    pub(crate) fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    pub(super) fn counts(&self) -> bool {
+        self.standing == Standing::Confirmed || self.minimum.is_some()
+    }
+
+    pub(super) fn may_campaign(&self) -> bool {
+        self.counts() && self.minimum.is_none_or(|minimum| self.last() >= minimum)
+    }
+
+    /// Takes out of a message whatever an amnesiac, at either end, could get wrong. Returns whether any is left.
+    pub(super) fn screen(&self, header: Header, message: &mut RaftMessage) -> bool {
+        match &mut message.body {
+            RaftBody::AskVote { last, .. } => self.counts() && self.minimum.is_none_or(|minimum| *last >= minimum),
+            RaftBody::TakeOver => self.may_campaign(),
+            RaftBody::Appended { through } if !header.counts => {
+                *through = self.commit().min(*through);
+                true
+            }
+            _ => true,
+        }
+    }
+
+    pub(super) fn call_the_roll(&mut self) {
+        if self.standing != Standing::Unvouched {
+            return;
+        }
+        let Some(answers) = self.peers.values().map(|peer| peer.pulse).collect::<Option<Vec<_>>>() else { return };
+        let best = answers.iter().map(|answer| answer.last).max().unwrap_or_default();
+        if self.minimum.is_none() {
+            let highest = answers.iter().map(|answer| answer.term).max().unwrap_or_default();
+            tracing::info!(term = highest.0, "every replica has answered; this one now counts, pending admission");
+            self.start_counting(highest);
+        }
+        // Any full set of answers is a valid roll. Taking the mildest spares us from waiting for a log that is gone.
+        self.minimum = Some(self.minimum.map_or(best, |minimum| minimum.min(best)));
+    }
+
+    /// This run has applied its admission, or an operator has vouched for the disk.
+    pub(crate) fn confirm(&mut self) {
+        if !self.counts() {
+            self.start_counting(self.term());
+        }
+        self.standing = Standing::Confirmed;
+        self.minimum = None;
+        self.timers.pulse_now();
+    }
+
+    fn start_counting(&mut self, spent: Epoch) {
+        let raft = &mut self.node.raft;
+        // What was said before must not go out under a header that says it counts.
+        raft.msgs.clear();
+        if spent.0 > raft.term {
+            raft.become_follower(spent.0, raft::INVALID_ID);
+        }
+        // An earlier run may have given this term's vote to anybody. Nobody asks us to vote for ourselves.
+        raft.vote = self.id.0;
+        self.timers.pulse_now();
+    }
+
+    /// The runs, this one included, that are waiting to be admitted.
+    pub(crate) fn unconfirmed(&self) -> impl Iterator<Item = (ReplicaId, BootId)> {
+        let waiting = self.peers.iter().filter(|(_, peer)| peer.pulse.is_some_and(|pulse| !pulse.confirmed));
+        let own = (self.standing != Standing::Confirmed).then_some((self.id, self.boot));
+        waiting.filter_map(|(&id, peer)| Some((id, peer.boot?))).chain(own)
+    }
+
+    /// The replicas that have not answered this run.
+    pub(crate) fn absent(&self) -> impl Iterator<Item = ReplicaId> {
+        self.peers.iter().filter(|(_, peer)| peer.pulse.is_none()).map(|(&id, _)| id)
+    }
+}

@@ -1,0 +1,88 @@
+//! What a front is asked, and what it answers. Requests have been validated before they get here.
+
+use std::time::Duration;
+
+use crate::{
+    Epoch, Fingerprint, JobSpec, Key, KeyId, Keyed, Milestone, Refusal, Sequence, SessionId, Status, TransactionSpec,
+    state::{Delivery, Dismissal, Dispatch, OpenShard, OpenWorker, ShardReport, WorkerReport},
+};
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Makes the stream a lasting one, which gets signs of life and is told when to leave.
+    Hello {
+        leader_only: bool,
+        movable: bool,
+    },
+    Call(Call),
+    OpenShard(OpenShard),
+    ShardReport(ShardReport),
+    OpenWorker(OpenWorker),
+    WorkerReport(WorkerReport),
+}
+
+/// A client's request: do something about a key, then wait until it has got far enough.
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub key: Key,
+    pub id: KeyId,
+    pub action: Action,
+    pub until: Milestone,
+    /// After this long, the state so far is the answer.
+    pub wait: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Read,
+    Cancel,
+    Begin(Box<Keyed<TransactionSpec>>),
+    Enqueue(Box<Keyed<JobSpec>>),
+}
+
+impl Action {
+    /// That of the body, if this is a submission.
+    pub(super) fn fingerprint(&self) -> Option<Fingerprint> {
+        match self {
+            Self::Read | Self::Cancel => None,
+            Self::Begin(transaction) => Some(transaction.fingerprint),
+            Self::Enqueue(job) => Some(job.fingerprint),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Welcome,
+    /// Go to another replica: at once if there is a reason, and otherwise at leisure.
+    Leave(Option<Refusal>),
+    Refused(Refusal),
+    Status {
+        key: Key,
+        status: Status,
+        duplicate: bool,
+    },
+    Opened {
+        epoch: Epoch,
+        session: SessionId,
+        position: Sequence,
+        running: Vec<Sequence>,
+        lease: Duration,
+    },
+    Dismissed(Dismissal),
+    Deliveries {
+        epoch: Epoch,
+        floor: Sequence,
+        items: Vec<Delivery>,
+    },
+    Assignments(Assignments),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Assignments {
+    pub epoch: Epoch,
+    pub session: SessionId,
+    pub dispatches: Vec<Dispatch>,
+    pub settled: Vec<Sequence>,
+    pub revoked: Vec<Sequence>,
+}

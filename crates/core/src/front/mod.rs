@@ -1,0 +1,230 @@
+//! Talks to clients, shards and workers. Every replica is a front, and keeps its streams through an election.
+//!
+//! A front sends commands to the leader, and learns their fate as every replica does: by applying the log.
+//! So all that it ever says comes from committed state.
+
+mod api;
+mod calls;
+mod outbox;
+mod participants;
+mod streams;
+
+use std::time::Duration;
+
+pub use api::*;
+
+use crate::{
+    BootId, Code, Output, Refusal, Relay, Settings, StreamId, Ticket,
+    state::{Applied, Command, State},
+};
+use streams::Wishes;
+
+const SWEEP_EVERY: Duration = Duration::from_millis(20);
+const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
+const TIDY_EVERY: Duration = Duration::from_millis(400);
+/// With this much on its way to the log, even reports are refused, by sending their streams away.
+const OUTBOX_BYTES: usize = 128 << 20;
+
+/// One client's request or one participant, on one stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Address {
+    stream: StreamId,
+    id: u64,
+}
+
+/// Who wants the verdict on a command.
+#[derive(Clone, Copy)]
+enum Waiter {
+    Nobody,
+    Call(Ticket),
+    Claim(Address),
+}
+
+pub(crate) struct Front {
+    settings: Settings,
+    now: Duration,
+    /// Why it takes no requests.
+    closed: Option<Refusal>,
+    /// Whether another replica is known to lead.
+    follows: bool,
+    streams: streams::Streams,
+    calls: calls::Calls,
+    participants: participants::Participants,
+    outbox: outbox::Outbox,
+    /// How many streams each serving front would have if they were spread evenly.
+    fair_share: usize,
+    sweep_at: Duration,
+    report_alive_at: Duration,
+    tidy_at: Duration,
+    oldest_look_up: Option<Duration>,
+}
+
+fn not_the_leader() -> Refusal {
+    Refusal::new(Code::NoQuorum, "this replica is not the leader, which the stream asked for; try another")
+}
+
+impl Front {
+    pub(crate) fn new(boot: BootId, settings: Settings) -> Self {
+        Self {
+            settings,
+            now: Duration::ZERO,
+            closed: Some(Refusal::new(Code::Recovering, "this replica is starting; try another")),
+            follows: false,
+            streams: Default::default(),
+            calls: Default::default(),
+            participants: Default::default(),
+            outbox: outbox::Outbox::new(boot),
+            fair_share: 0,
+            sweep_at: Duration::ZERO,
+            report_alive_at: Duration::ZERO,
+            tidy_at: Duration::ZERO,
+            oldest_look_up: None,
+        }
+    }
+
+    pub(crate) fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    pub(crate) fn take_requests(&mut self, stream: StreamId, requests: Vec<(u64, Request)>, state: &State) {
+        self.streams.open(stream, self.now);
+        for (id, request) in requests {
+            let from = Address { stream, id };
+            match (request, self.refusal()) {
+                (Request::Call(_), Some(why)) => self.streams.send(from, Reply::Refused(why)),
+                (_, Some(why)) => self.streams.send(from, Reply::Leave(Some(why))),
+                (Request::Hello { leader_only: true, .. }, None) if self.follows => {
+                    self.streams.send(from, Reply::Leave(Some(not_the_leader())));
+                }
+                (Request::Hello { leader_only, movable }, None) => {
+                    self.streams.welcome(from, Wishes { leader_only, movable })
+                }
+                (Request::Call(call), None) => self.take_call(from, call, state),
+                (Request::OpenShard(open), None) => self.take_claim(from, &Command::OpenShard(open)),
+                (Request::OpenWorker(open), None) => self.take_claim(from, &Command::OpenWorker(open)),
+                (Request::ShardReport(report), None) => self.take_shard_report(from, report),
+                (Request::WorkerReport(report), None) => self.take_worker_report(from, report),
+            }
+        }
+    }
+
+    /// Why requests are being refused, if they are.
+    pub(crate) fn refusal(&self) -> Option<Refusal> {
+        let swamped = || Refusal::new(Code::Overloaded, "this replica has too much to pass on; try another");
+        self.closed.clone().or_else(|| (self.outbox.bytes() > OUTBOX_BYTES).then(swamped))
+    }
+
+    pub(crate) fn close_stream(&mut self, stream: StreamId) {
+        for id in self.streams.close(stream).map(|closed| closed.participants).unwrap_or_default() {
+            self.hang_up(Address { stream, id });
+        }
+    }
+
+    /// Acts on an entry that `state` has just applied.
+    pub(crate) fn take_applied(&mut self, applied: &mut Applied, state: &State) {
+        for effect in applied.effects.drain(..) {
+            self.take_effect(effect, state);
+        }
+        for (id, record) in &applied.finished {
+            self.note_finished(*id, record);
+        }
+        for (parcel, verdicts) in applied.verdicts.drain(..) {
+            for (waiter, verdict) in self.outbox.applied(parcel, self.now).into_iter().zip(verdicts) {
+                match waiter {
+                    Waiter::Nobody => {}
+                    Waiter::Call(ticket) => self.take_call_verdict(ticket, verdict, state),
+                    Waiter::Claim(from) => self.take_claim_verdict(from, verdict, state),
+                }
+            }
+        }
+    }
+
+    /// The next thing to send to the leader of the epoch that was last applied.
+    pub(crate) fn next_relay(&mut self) -> Option<Relay> {
+        if self.now >= self.report_alive_at && !self.participants.alive.is_empty() {
+            self.report_alive_at = self.now + REPORT_ALIVE_EVERY;
+            return Some(Relay::Alive(self.participants.alive.drain().collect()));
+        }
+        self.outbox.next_relay(self.now)
+    }
+
+    pub(crate) fn resend_from(&mut self, parcel: u64) {
+        self.outbox.resend_from(parcel);
+    }
+
+    pub(crate) fn set_following(&mut self, follows: bool) {
+        if follows && !self.follows {
+            self.streams.send_away(&not_the_leader(), |wishes| wishes.leader_only);
+        }
+        self.follows = follows;
+    }
+
+    /// Takes the number of streams on each of the other fronts that are serving.
+    pub(crate) fn set_others_streams(&mut self, others: impl Iterator<Item = usize>) {
+        let (fronts, streams) = others.fold((1, self.streams()), |(fronts, sum), streams| (fronts + 1, sum + streams));
+        self.fair_share = streams / fronts;
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.closed.is_none()
+    }
+
+    pub(crate) fn open(&mut self) {
+        self.closed = None;
+    }
+
+    /// Refuses new requests and sends every stream away, but sees through the calls that it has.
+    pub(crate) fn wind_down(&mut self, why: Refusal) {
+        self.streams.send_away(&why, |_| true);
+        self.closed = Some(why);
+    }
+
+    /// Like [`Front::wind_down`], but answers its calls at once.
+    pub(crate) fn close(&mut self, why: Refusal, state: &State) {
+        let ticket = |waiter| if let Waiter::Call(ticket) = waiter { Some(ticket) } else { None };
+        let in_doubt = self.outbox.abandon().into_iter().filter_map(ticket).collect();
+        self.abandon_calls(&why, &in_doubt, state);
+        self.participants = Default::default();
+        self.oldest_look_up = None;
+        self.wind_down(why);
+    }
+
+    pub(crate) fn calls(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub(crate) fn streams(&self) -> usize {
+        self.streams.lasting()
+    }
+
+    /// How long the disk has kept a call waiting.
+    pub(crate) fn look_up_delay(&self) -> Duration {
+        self.oldest_look_up.map_or(Duration::ZERO, |since| self.now - since)
+    }
+
+    /// Must come after the records of all that `state` has applied have been handed over to be stored.
+    pub(crate) fn flush(&mut self, state: &State, out: &mut impl FnMut(Output)) {
+        if self.now >= self.sweep_at {
+            self.sweep_at = self.now + SWEEP_EVERY;
+            self.end_overdue_waits(state);
+            self.streams.show_signs_of_life(self.now);
+            self.oldest_look_up = self.calls.oldest_look_up();
+        }
+        if self.now >= self.tidy_at {
+            self.tidy_at = self.now + TIDY_EVERY;
+            self.participants.wake_settled();
+            self.shed_streams();
+        }
+        if !self.calls.look_ups.is_empty() {
+            out(Output::LookUp(std::mem::take(&mut self.calls.look_ups)));
+        }
+        self.flush_participants(state);
+        self.streams.flush(self.now, out);
+    }
+
+    /// Asks a few streams to move if this front has clearly more than its share, as it will after another's outage.
+    fn shed_streams(&mut self) {
+        let excess = self.streams().saturating_sub(self.fair_share + self.fair_share / 10 + 2);
+        self.streams.ask_to_move(excess.div_ceil(8));
+    }
+}

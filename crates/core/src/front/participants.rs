@@ -1,0 +1,244 @@
+//! The shards and workers attached to this front: their reports go to the log, and committed work goes to them.
+//!
+//! Attaching goes through the log, so it starts from everything committed until then. From there on, each message
+//! is stamped with the epoch of the state that it came from.
+
+use std::{collections::hash_map::Entry, mem};
+
+use super::{Address, Assignments, Front, Reply, Waiter};
+use crate::{
+    HashMap, HashSet, Sequence, SessionId,
+    state::{
+        Command, Delivery, Dismissal, Dispatch, Effect, Grant, Participant, ShardId, ShardReport, State, Step, Verdict,
+        WorkerReport,
+    },
+};
+
+/// A message is closed once its payloads reach this size.
+const MESSAGE_BYTES: usize = 256 << 10;
+const ITEM_OVERHEAD_BYTES: usize = 300;
+
+struct Line {
+    address: Address,
+    grant: Grant,
+    deliveries: Vec<Delivery>,
+    dispatches: Vec<Dispatch>,
+    /// Never worth a packet of their own, until many have waited.
+    settled: Vec<Sequence>,
+    revoked: Vec<Sequence>,
+    is_due: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Participants {
+    lines: HashMap<SessionId, Line>,
+    by_address: HashMap<Address, SessionId>,
+    by_shard: HashMap<ShardId, SessionId>,
+    due: Vec<SessionId>,
+    /// The workers heard from since the leader was last told.
+    pub(super) alive: HashSet<SessionId>,
+}
+
+impl Participants {
+    fn at(&self, address: Address) -> Option<Grant> {
+        self.by_address.get(&address).map(|session| self.lines[session].grant)
+    }
+
+    fn detach(&mut self, session: SessionId) -> Option<Line> {
+        let line = self.lines.remove(&session)?;
+        self.by_address.remove(&line.address);
+        if let Participant::Shard(shard) = line.grant.participant {
+            self.by_shard.remove(&shard);
+        }
+        Some(line)
+    }
+
+    /// The session's line, if it is attached here, which will be sent a message at the next flush.
+    fn wake(&mut self, session: SessionId) -> Option<&mut Line> {
+        let line = self.lines.get_mut(&session)?;
+        if !mem::replace(&mut line.is_due, true) {
+            self.due.push(session);
+        }
+        Some(line)
+    }
+
+    fn wake_all(&mut self, chosen: impl Fn(&Line) -> bool) {
+        for (&session, line) in &mut self.lines {
+            if chosen(line) && !mem::replace(&mut line.is_due, true) {
+                self.due.push(session);
+            }
+        }
+    }
+
+    pub(super) fn wake_settled(&mut self) {
+        self.wake_all(|line| !line.settled.is_empty());
+    }
+}
+
+/// Splits items into messages of bounded size. There is always at least one.
+fn in_messages<T>(items: Vec<T>, payload_bytes: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let size = |item: &T| payload_bytes(item) + ITEM_OVERHEAD_BYTES;
+    if items.iter().map(size).sum::<usize>() <= MESSAGE_BYTES {
+        return vec![items];
+    }
+    let mut messages = Vec::new();
+    let mut bytes = MESSAGE_BYTES;
+    for item in items {
+        if bytes >= MESSAGE_BYTES {
+            messages.push(Vec::new());
+            bytes = 0;
+        }
+        bytes += size(&item);
+        messages.last_mut().expect("one was just started").push(item);
+    }
+    messages
+}
+
+impl Front {
+    pub(super) fn take_claim(&mut self, from: Address, command: &Command) {
+        self.streams.add_participant(from);
+        self.outbox.push(command, Waiter::Claim(from));
+    }
+
+    /// A report from a shard that is not attached is dropped: attaching repeats every question without an answer.
+    pub(super) fn take_shard_report(&mut self, from: Address, report: ShardReport) {
+        if let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from) {
+            self.outbox.push(&Command::ShardReport(shard, session, report), Waiter::Nobody);
+        }
+    }
+
+    /// Likewise for a worker, which repeats its unsettled endings once it is attached.
+    pub(super) fn take_worker_report(&mut self, from: Address, report: WorkerReport) {
+        if let Some(Grant { participant: Participant::Worker, session, .. }) = self.participants.at(from) {
+            self.participants.alive.insert(session);
+            if report.goodbye || !report.endings.is_empty() {
+                self.outbox.push(&Command::WorkerReport(session, report), Waiter::Nobody);
+            }
+        }
+    }
+
+    pub(super) fn take_claim_verdict(&mut self, from: Address, verdict: Verdict, state: &State) {
+        let grant = match verdict {
+            Verdict::Opened(grant) => grant,
+            Verdict::Dismissed(why) => return self.streams.send(from, Reply::Dismissed(why)),
+            _ => return,
+        };
+        match state.check_grant(grant) {
+            Ok(()) if self.streams.is_open(from.stream) => self.attach(from, grant, state),
+            Ok(()) => self.report_detached(grant),
+            Err(Some(why)) => self.streams.send(from, Reply::Dismissed(why)),
+            Err(None) => {}
+        }
+    }
+
+    fn attach(&mut self, address: Address, grant: Grant, state: &State) {
+        let Grant { session, participant, .. } = grant;
+        self.hang_up(address);
+        let (position, deliveries, dispatches) = match participant {
+            Participant::Shard(shard) => {
+                self.participants.by_shard.insert(shard, session);
+                (state.shard_position(shard), state.unanswered(shard), Vec::new())
+            }
+            Participant::Worker => {
+                self.participants.alive.insert(session);
+                let (issued, dispatches) = state.dispatches(session);
+                (issued, Vec::new(), dispatches)
+            }
+        };
+        let running = dispatches.iter().map(|dispatch| dispatch.number).collect();
+        let lease = self.settings.worker_lease;
+        self.streams.send(address, Reply::Opened { epoch: state.epoch(), session, position, running, lease });
+
+        let has_work = !deliveries.is_empty() || !dispatches.is_empty();
+        let line = Line { address, grant, deliveries, dispatches, settled: vec![], revoked: vec![], is_due: false };
+        let Entry::Vacant(vacant) = self.participants.lines.entry(session) else {
+            unreachable!("a claim's effect detaches its session before its verdict attaches it");
+        };
+        vacant.insert(line);
+        self.participants.by_address.insert(address, session);
+        if has_work {
+            self.participants.wake(session);
+        }
+    }
+
+    /// Detaches whoever is at `address`.
+    pub(super) fn hang_up(&mut self, address: Address) {
+        if let Some(grant) = self.participants.at(address) {
+            self.participants.detach(grant.session);
+            self.report_detached(grant);
+        }
+    }
+
+    fn report_detached(&mut self, grant: Grant) {
+        if grant.participant == Participant::Worker {
+            self.outbox.push(&Command::DetachWorker(grant.session, grant.serial), Waiter::Nobody);
+        }
+    }
+
+    pub(super) fn take_effect(&mut self, effect: Effect, state: &State) {
+        let participants = &mut self.participants;
+        match effect {
+            Effect::EpochOpened => {
+                participants.wake_all(|_| true);
+                self.outbox.open_epoch();
+            }
+            Effect::Underway(id) => self.note_underway(id, state),
+            Effect::Deliver(shard, delivery) => {
+                if let Some(line) =
+                    participants.by_shard.get(&shard).copied().and_then(|session| participants.wake(session))
+                {
+                    line.deliveries.push(delivery);
+                }
+            }
+            Effect::Dispatch(session, dispatch) => {
+                if let Some(line) = participants.wake(session) {
+                    line.dispatches.push(dispatch);
+                }
+            }
+            Effect::Revoke(session, dispatch) => {
+                if let Some(line) = participants.wake(session) {
+                    line.revoked.push(dispatch);
+                }
+            }
+            Effect::Settle(session, dispatch) => {
+                if let Some(line) = participants.lines.get_mut(&session) {
+                    line.settled.push(dispatch);
+                }
+            }
+            Effect::SessionMoved(session) => _ = participants.detach(session),
+            Effect::SessionEnded(session, why) => self.dismiss(session, why),
+        }
+    }
+
+    fn dismiss(&mut self, session: SessionId, why: Dismissal) {
+        if let Some(line) = self.participants.detach(session) {
+            self.streams.send(line.address, Reply::Dismissed(why));
+        }
+    }
+
+    pub(super) fn flush_participants(&mut self, state: &State) {
+        let epoch = state.epoch();
+        for session in self.participants.due.drain(..) {
+            let Some(line) = self.participants.lines.get_mut(&session).filter(|line| line.is_due) else { continue };
+            line.is_due = false;
+            if let Participant::Shard(shard) = line.grant.participant {
+                let size =
+                    |delivery: &Delivery| if let Step::Prepare(payload) = &delivery.step { payload.len() } else { 0 };
+                for items in in_messages(mem::take(&mut line.deliveries), size) {
+                    self.streams.send(line.address, Reply::Deliveries { epoch, floor: state.floor(shard), items });
+                }
+                continue;
+            }
+            let mut messages: Vec<_> = in_messages(mem::take(&mut line.dispatches), |dispatch| dispatch.payload.len())
+                .into_iter()
+                .map(|dispatches| Assignments { epoch, session, dispatches, ..Assignments::default() })
+                .collect();
+            // The end of a dispatch must not arrive before the dispatch.
+            let last = messages.last_mut().expect("there is always one");
+            (last.settled, last.revoked) = (mem::take(&mut line.settled), mem::take(&mut line.revoked));
+            for message in messages {
+                self.streams.send(line.address, Reply::Assignments(message));
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The front's connections: what each is owed, and which should move elsewhere.
+
+use std::time::Duration;
+
+use super::{Address, Reply};
+use crate::{HashMap, Output, Refusal, StreamId};
+
+/// A stream that is owed something hears from the front at least this often.
+const SIGN_OF_LIFE_EVERY: Duration = Duration::from_millis(80);
+
+#[derive(Default)]
+pub(super) struct Stream {
+    replies: Vec<(u64, Reply)>,
+    /// It has said hello, and has not been told to leave.
+    lasting: Option<Wishes>,
+    calls: usize,
+    /// The ids of its shards and workers.
+    pub(super) participants: Vec<u64>,
+    quiet_since: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Wishes {
+    pub(super) leader_only: bool,
+    pub(super) movable: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Streams {
+    open: HashMap<StreamId, Stream>,
+    with_replies: Vec<StreamId>,
+    lasting: usize,
+}
+
+impl Streams {
+    pub(super) fn open(&mut self, id: StreamId, now: Duration) {
+        let stream = self.open.entry(id).or_default();
+        if !stream.is_owed() {
+            stream.quiet_since = now;
+        }
+    }
+
+    pub(super) fn close(&mut self, id: StreamId) -> Option<Stream> {
+        self.open.remove(&id).inspect(|stream| self.lasting -= usize::from(stream.lasting.is_some()))
+    }
+
+    pub(super) fn is_open(&self, id: StreamId) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    pub(super) fn is_lasting(&self, id: StreamId) -> bool {
+        self.open.get(&id).is_some_and(|stream| stream.lasting.is_some())
+    }
+
+    pub(super) fn lasting(&self) -> usize {
+        self.lasting
+    }
+
+    pub(super) fn welcome(&mut self, to: Address, wishes: Wishes) {
+        if let Some(stream) = self.open.get_mut(&to.stream) {
+            self.lasting += usize::from(stream.lasting.replace(wishes).is_none());
+            self.send(to, Reply::Welcome);
+        }
+    }
+
+    pub(super) fn add_participant(&mut self, at: Address) {
+        if let Some(stream) = self.open.get_mut(&at.stream).filter(|stream| !stream.participants.contains(&at.id)) {
+            stream.participants.push(at.id);
+        }
+    }
+
+    pub(super) fn add_call(&mut self, stream: StreamId) {
+        if let Some(stream) = self.open.get_mut(&stream) {
+            stream.calls += 1;
+        }
+    }
+
+    pub(super) fn end_call(&mut self, to: Address, reply: Reply) {
+        if let Some(stream) = self.open.get_mut(&to.stream) {
+            stream.calls -= 1;
+            self.send(to, reply);
+        }
+    }
+
+    pub(super) fn send(&mut self, to: Address, reply: Reply) {
+        if let Some(stream) = self.open.get_mut(&to.stream) {
+            if stream.replies.is_empty() {
+                self.with_replies.push(to.stream);
+            }
+            stream.replies.push((to.id, reply));
+        }
+    }
+
+    /// Tells the lasting streams that `chosen` picks to go to another replica at once.
+    pub(super) fn send_away(&mut self, why: &Refusal, chosen: impl Fn(Wishes) -> bool) {
+        let leaving = self
+            .open
+            .iter_mut()
+            .filter_map(|(&id, stream)| stream.lasting.take_if(|wishes| chosen(*wishes)).map(|_| id));
+        for stream in leaving.collect::<Vec<_>>() {
+            self.lasting -= 1;
+            self.send(Address { stream, id: 0 }, Reply::Leave(Some(why.clone())));
+        }
+    }
+
+    /// Asks up to `most` streams to move when it suits them. None is asked twice.
+    pub(super) fn ask_to_move(&mut self, most: usize) {
+        let asked = self
+            .open
+            .iter_mut()
+            .filter_map(|(&id, stream)| std::mem::take(&mut stream.lasting.as_mut()?.movable).then_some(id));
+        for stream in asked.take(most).collect::<Vec<_>>() {
+            self.send(Address { stream, id: 0 }, Reply::Leave(None));
+        }
+    }
+
+    /// Says "still waiting", so that an election moves nobody.
+    pub(super) fn show_signs_of_life(&mut self, now: Duration) {
+        for (&id, stream) in &self.open {
+            let is_due = stream.is_owed() && now >= stream.quiet_since + SIGN_OF_LIFE_EVERY;
+            if is_due && stream.lasting.is_some() && stream.replies.is_empty() {
+                self.with_replies.push(id);
+            }
+        }
+    }
+
+    pub(super) fn flush(&mut self, now: Duration, out: &mut impl FnMut(Output)) {
+        for id in self.with_replies.drain(..) {
+            if let Some(stream) = self.open.get_mut(&id) {
+                stream.quiet_since = now;
+                out(Output::Reply(id, std::mem::take(&mut stream.replies)));
+            }
+        }
+    }
+}
+
+impl Stream {
+    fn is_owed(&self) -> bool {
+        self.calls > 0 || !self.participants.is_empty()
+    }
+}

@@ -1,0 +1,137 @@
+//! Everything that goes into a [`Replica`](crate::Replica), and everything that it asks of its host.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Epoch, Index, KeyId, LogTime, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis, WriteNumber,
+    consensus::{Entry, Header, Pulse, RaftMessage, Write},
+    front::{Reply, Request},
+    state::{Image, Parcel},
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Since any fixed moment. It never goes back.
+    pub monotonic: Duration,
+    pub wall: UnixMillis,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Peer(Envelope),
+    /// A peer's connection was closed from its side, which usually means that its process has died.
+    PeerLost(ReplicaId),
+    /// Each with the id that its replies will carry.
+    Requests(StreamId, Vec<(u64, Request)>),
+    StreamClosed(StreamId),
+    /// Every write up to this one is durable and witnessed.
+    Written(WriteNumber),
+    /// Answers [`Output::ReadLog`], with no entries if they are gone.
+    LogRead(Vec<Entry>),
+    /// The disk no longer holds the entries up to this one.
+    Trimmed(Index),
+    /// This many records have been stored.
+    KeysStored(usize),
+    Found(Vec<Found>),
+    SnapshotSaved(Index),
+    /// Answers [`Output::FetchSnapshot`]. The snapshot, and the keys that it leaves out, are on this replica's disk.
+    SnapshotFetched(Option<Box<Snapshot>>),
+    /// An operator's word that the disk is current.
+    TrustDisk,
+    /// Hand over and finish, until [`Replica::has_stopped`](crate::Replica::has_stopped).
+    Stop,
+}
+
+/// Writes are performed in order. So are the outputs about keys and snapshots: a look-up sees every record stored
+/// before it, and a snapshot is saved only once those records are durable.
+#[derive(Debug)]
+pub enum Output {
+    /// It may be lost, delayed or repeated.
+    Send(ReplicaId, Envelope),
+    Reply(StreamId, Vec<(u64, Reply)>),
+    Write(WriteNumber, Write),
+    /// Read back a run of committed entries of one epoch. Any number from one up will do.
+    ReadLog {
+        from: Position,
+        through: Index,
+    },
+    /// Entries up to `snapshot` may be deleted to make room. A follower would still like those after `wanted_after`.
+    Trim {
+        snapshot: Index,
+        wanted_after: Index,
+    },
+    StoreKeys(Vec<(KeyId, Record)>),
+    LookUp(Vec<LookUp>),
+    SaveSnapshot(Box<Snapshot>),
+    /// Copy a peer's snapshot, and the keys that finished after `since`.
+    FetchSnapshot {
+        from: ReplicaId,
+        since: Index,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The term of the replica that took it, which is no earlier than the term that committed it.
+    pub term: Epoch,
+    pub image: Image,
+}
+
+#[derive(Debug)]
+pub struct LookUp {
+    pub ticket: Ticket,
+    pub key: KeyId,
+    /// The keys of the jobs that a transaction would enqueue.
+    pub job_keys: Vec<KeyId>,
+}
+
+#[derive(Debug)]
+pub struct Found {
+    pub ticket: Ticket,
+    pub record: Option<Box<Record>>,
+    /// The position of the first of the job keys that has a record.
+    pub taken_job: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub header: Header,
+    pub message: Message,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Pulse(Pulse, Gossip),
+    Raft(RaftMessage),
+    /// From a front to the leader of an epoch, and good for no other.
+    ToLeader(Epoch, Relay),
+    /// From the leader of an epoch to a front: your parcels from this number on have not arrived.
+    Resend(Epoch, u64),
+}
+
+/// What fronts tell each other.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Gossip {
+    /// The time of the last entry applied.
+    pub time: LogTime,
+    /// How many streams it has, if it is serving.
+    pub streams: Option<usize>,
+}
+
+/// In each, `oldest` is the number of the oldest parcel that the front still cares about.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Relay {
+    Parcel {
+        oldest: u64,
+        parcel: Parcel,
+    },
+    /// Every parcel below `next` has been sent.
+    Sent {
+        oldest: u64,
+        next: u64,
+    },
+    /// These workers have been heard from.
+    Alive(Vec<SessionId>),
+}

@@ -1,0 +1,184 @@
+//! What clients submit, and what becomes of it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{Epoch, Fingerprint, Index, Key, KeyId, Kind, Token, UnixMillis};
+
+/// The name of a shard, worker or queue.
+pub type Name = SmolStr;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransactionSpec {
+    pub parts: Vec<PartSpec>,
+    pub jobs: Vec<Keyed<JobSpec>>,
+    pub completes: Option<Box<Completion>>,
+    pub vote_timeout: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartSpec {
+    pub shard: Name,
+    pub payload: Bytes,
+}
+
+/// The attempt that a transaction completes if it commits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Completion {
+    pub job: KeyId,
+    pub token: Token,
+    pub result: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    pub queue: Name,
+    pub payload: Bytes,
+    pub priority: i32,
+    pub delay: Duration,
+    pub timeout: Option<Duration>,
+    pub retries: Retries,
+    pub retry_of: Option<Key>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Retries {
+    AtMostOnce,
+    UpTo { attempts: u32, backoff: Duration },
+}
+
+/// A submission with its digests, which are computed once, off the replica's thread.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Keyed<T> {
+    pub key: Key,
+    pub id: KeyId,
+    pub fingerprint: Fingerprint,
+    pub spec: T,
+}
+
+impl<T: Serialize> Keyed<T> {
+    pub fn new(kind: Kind, key: Key, spec: T) -> Self {
+        Self { id: KeyId::new(kind, &key), fingerprint: Fingerprint::of(&spec), key, spec }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vote {
+    pub yes: bool,
+    /// The shard's result or reason.
+    pub detail: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    Commit,
+    Abort(AbortCause),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AbortCause {
+    Refused,
+    TimedOut,
+    StaleAttempt,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransactionStatus {
+    pub decision: Option<Decision>,
+    /// When it was decided or, until then, begun.
+    pub epoch: Epoch,
+    pub applied: bool,
+    /// Each part's shard, and its vote if that came before the decision.
+    pub parts: Vec<(Name, Option<Vote>)>,
+    pub jobs: Vec<Key>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobState {
+    Waiting,
+    Running,
+    Succeeded(Bytes),
+    Cancelled,
+    /// Keeps the job, so that a person can examine and retry it.
+    Failed(Box<Keyed<JobSpec>>),
+    Lost(Box<Keyed<JobSpec>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub state: JobState,
+    pub queue: Name,
+    pub attempts: u32,
+    pub error: Option<SmolStr>,
+    pub retry_of: Option<Key>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Status {
+    Transaction(TransactionStatus),
+    Job(JobStatus),
+}
+
+/// How far a transaction or job has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Milestone {
+    Saved,
+    /// A transaction is decided; a job has been started.
+    Underway,
+    /// A transaction is applied by every shard; a job is in a final state.
+    Finished,
+}
+
+/// All that is remembered of a finished transaction or job. It never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// It is forgotten when the horizon passes this. First, so that storage can read it alone.
+    pub expires: Option<UnixMillis>,
+    pub finished_at: Index,
+    pub fingerprint: Fingerprint,
+    pub status: Status,
+}
+
+impl Record {
+    pub fn has_expired(&self, horizon: UnixMillis) -> bool {
+        self.expires.is_some_and(|expires| expires < horizon)
+    }
+}
+
+/// Why a request failed, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub code: Code,
+    pub detail: String,
+}
+
+impl Refusal {
+    pub fn new(code: Code, detail: impl Into<String>) -> Self {
+        Self { code, detail: detail.into() }
+    }
+
+    pub(crate) fn key_expired(key: &str) -> Self {
+        let detail = format!(
+            "key {key:?} is older than the retention period; it may have run once, and was not run now. \
+             Look for its effect before using a new key"
+        );
+        Self::new(Code::KeyExpired, detail)
+    }
+}
+
+/// The codes of the public protocol that a replica's core can give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Code {
+    NoQuorum,
+    Recovering,
+    ShardUnavailable,
+    Overloaded,
+    OutcomeUnknown,
+    KeyReused,
+    KeyExpired,
+    NotFound,
+    Invalid,
+}

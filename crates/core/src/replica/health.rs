@@ -1,0 +1,201 @@
+//! Whether this replica should be serving, and if not, why.
+//!
+//! Only liveness is at stake. A front that served when it should not would still say nothing untrue: it would only
+//! keep its clients waiting.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::Replica;
+use crate::{Code, Gossip, Index, Refusal, ReplicaId, consensus::Standing, state::Batch};
+
+/// How long requests are held while nothing commits, as during an election.
+const HOLD: Duration = Duration::from_millis(1200);
+/// A replica whose state is older than the leader's by this much is catching up.
+const LAG: Duration = Duration::from_millis(500);
+const SLOW_LOOK_UP: Duration = Duration::from_millis(1500);
+/// How long a stopping replica waits for its calls to finish and for a successor.
+const STOP_WITHIN: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(super) struct Health {
+    pub(super) gossip: BTreeMap<ReplicaId, Gossip>,
+    /// When this replica last applied an entry that left it level with the current leader.
+    fresh_at: Option<Duration>,
+    cut_off_since: Option<Duration>,
+    trouble: Option<Trouble>,
+    stop_by: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Trouble {
+    StaleDisk,
+    UnvouchedDisk { absent: usize },
+    NoMajority,
+    CutOffFromLeader,
+    NoLeader,
+    Behind,
+    SlowDisk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Leader,
+    Follower,
+    Candidate,
+    Recovering,
+}
+
+#[derive(Clone, Debug)]
+pub struct ReplicaStatus {
+    pub role: Role,
+    pub leader: Option<ReplicaId>,
+    pub base: Index,
+    pub last: Index,
+    pub commit: Index,
+    pub snapshot: Index,
+    pub uncommitted_operations: u64,
+    pub truncated_operations: u64,
+    pub streams: usize,
+}
+
+impl Trouble {
+    fn refusal(self) -> Refusal {
+        const TRUST: &str = "If you are sure that its disk is current, run `gavel cluster trust-disk` against it";
+        let (code, detail) = match self {
+            Self::StaleDisk => (
+                Code::Recovering,
+                "this replica's disk is empty, damaged or older than it was, so it waits for a majority of the others \
+                 to bring it up to date; try another replica. A new cluster needs `gavel cluster init` first"
+                    .into(),
+            ),
+            Self::UnvouchedDisk { absent: 0 } => {
+                (Code::Recovering, "this replica is waiting to be admitted; try again shortly".into())
+            }
+            Self::UnvouchedDisk { absent } => (
+                Code::Recovering,
+                format!(
+                    "this replica cannot tell whether its disk is current, as after a reboot, so it waits for a leader \
+                     or for every other replica, and {absent} have not answered; start them. {TRUST}"
+                ),
+            ),
+            Self::NoMajority => (
+                Code::NoQuorum,
+                "this replica cannot reach a majority of replicas with confirmed disks; try another, or start the rest"
+                    .into(),
+            ),
+            Self::CutOffFromLeader => (Code::NoQuorum, "this replica cannot reach the leader; try another".into()),
+            Self::NoLeader => (Code::NoQuorum, "no leader is committing entries; try again shortly".into()),
+            Self::Behind => (Code::Recovering, "this replica is catching up; try another".into()),
+            Self::SlowDisk => (Code::Recovering, "this replica's disk is not answering; try another".into()),
+        };
+        Refusal { code, detail }
+    }
+}
+
+fn stopping() -> Refusal {
+    Refusal::new(Code::Recovering, "this replica is shutting down; try another")
+}
+
+impl Replica {
+    pub(super) fn note_freshness(&mut self) {
+        if self.settled_leader().is_some() && !self.is_behind() {
+            self.health.fresh_at = Some(self.uptime);
+        }
+    }
+
+    fn is_behind(&self) -> bool {
+        let Some(leader) = self.consensus.leader().filter(|&leader| leader != self.id) else { return false };
+        self.health.gossip.get(&leader).is_none_or(|gossip| gossip.time.since(self.state.time()) > LAG)
+    }
+
+    fn trouble(&mut self) -> Option<Trouble> {
+        let health = &mut self.health;
+        // In an ordinary failover the others give up on the leader a moment after we do.
+        health.cut_off_since =
+            self.consensus.is_cut_off_from_leader().then(|| health.cut_off_since.unwrap_or(self.uptime));
+        let is_cut_off =
+            health.cut_off_since.is_some_and(|since| self.uptime > since + self.settings.failure_timeout / 2);
+        let is_fresh = health.fresh_at.is_some_and(|at| self.uptime < at + HOLD);
+        Some(match self.consensus.standing() {
+            Standing::Stale => Trouble::StaleDisk,
+            Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent().count() },
+            _ if !self.consensus.has_majority() => Trouble::NoMajority,
+            _ if is_cut_off => Trouble::CutOffFromLeader,
+            _ if !is_fresh && self.is_behind() => Trouble::Behind,
+            _ if !is_fresh => Trouble::NoLeader,
+            _ if self.front.look_up_delay() > SLOW_LOOK_UP => Trouble::SlowDisk,
+            _ => return None,
+        })
+    }
+
+    pub(super) fn check_health(&mut self) {
+        self.front.set_following(self.consensus.leader().is_some_and(|leader| leader != self.id));
+        let in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
+        self.front.set_others_streams(in_touch.filter_map(|(_, gossip)| gossip.streams));
+
+        let trouble = self.trouble();
+        if let Some(stop_by) = self.health.stop_by {
+            if self.front.calls() > 0 && (trouble.is_some() || self.uptime >= stop_by) {
+                self.close_front(stopping());
+            }
+            return;
+        }
+        match trouble {
+            None if !self.front.is_open() => {
+                tracing::info!(epoch = self.state.epoch().0, "serving");
+                self.front.open();
+            }
+            Some(trouble) if Some(trouble) != self.health.trouble => {
+                if self.front.is_open() {
+                    tracing::warn!(why = ?trouble, "refusing requests");
+                }
+                self.close_front(trouble.refusal());
+            }
+            _ => {}
+        }
+        self.health.trouble = trouble;
+    }
+
+    /// It opens again only after it has applied a further entry of the current leader's.
+    pub(super) fn close_front(&mut self, why: Refusal) {
+        self.health.fresh_at = None;
+        self.front.close(why, &self.state);
+    }
+
+    pub(super) fn stop(&mut self) {
+        self.health.stop_by.get_or_insert(self.uptime + STOP_WITHIN);
+        self.consensus.retire();
+        self.front.wind_down(stopping());
+    }
+
+    /// Whether a replica that was told to stop has finished what it could.
+    pub fn has_stopped(&self) -> bool {
+        let is_done = |by| self.front.calls() == 0 && (self.consensus.has_retired() || self.uptime >= by);
+        self.health.stop_by.is_some_and(is_done)
+    }
+
+    /// Why requests are being refused, if they are.
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.front.refusal()
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let role = match self.consensus.standing() {
+            _ if self.consensus.is_leader() => Role::Leader,
+            Standing::Stale | Standing::Unvouched => Role::Recovering,
+            Standing::Confirmed if self.consensus.is_candidate() => Role::Candidate,
+            Standing::Confirmed => Role::Follower,
+        };
+        ReplicaStatus {
+            role,
+            leader: self.consensus.leader(),
+            base: self.consensus.base(),
+            last: self.consensus.last().index,
+            commit: self.consensus.commit(),
+            snapshot: self.snapshots.saved,
+            uncommitted_operations: self.consensus.uncommitted().map(|entry| Batch::operations_in(&entry.data)).sum(),
+            truncated_operations: self.truncated_operations,
+            streams: self.front.streams(),
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! One replica: consensus, the state, the front and, while it leads, the sequencer.
+
+mod health;
+mod snapshots;
+
+use std::time::Duration;
+
+pub use health::{ReplicaStatus, Role};
+
+use crate::{
+    BootId, Envelope, Gossip, Input, LogTime, Message, Now, Output, ReplicaId, Settings, Snapshot,
+    consensus::{Action, Consensus, Identity, RecoveredLog, Standing},
+    front::Front,
+    sequencer::Sequencer,
+    state::{Batch, State},
+};
+
+/// A longer gap between two steps means that this process was not running, which says nothing about anybody else.
+const LONGEST_STEP: Duration = Duration::from_millis(50);
+/// One step applies about this much, so that catching up does not silence the replica.
+const APPLY_BYTES_PER_STEP: usize = 2 << 20;
+/// Applying pauses while this many records are waiting for the disk.
+const UNSTORED_KEYS: usize = 1 << 19;
+
+/// The host calls [`Replica::advance`], then [`Replica::handle`] for whatever has arrived, then [`Replica::drain`].
+/// It does so every few milliseconds at least, and at once if [`Replica::has_more`].
+pub struct Replica {
+    id: ReplicaId,
+    boot: BootId,
+    settings: Settings,
+    consensus: Consensus,
+    state: State,
+    front: Front,
+    sequencer: Option<Sequencer>,
+    health: health::Health,
+    snapshots: snapshots::Snapshots,
+
+    now: Now,
+    /// Time that passes only while this process runs. Every timeout uses it.
+    uptime: Duration,
+    /// The log's time, and this machine's when it was last advanced.
+    log_time: (LogTime, Duration),
+    messages: Vec<(ReplicaId, Message)>,
+    unstored_keys: usize,
+    truncated_operations: u64,
+    has_more: bool,
+}
+
+impl Replica {
+    pub fn new(
+        identity: &Identity,
+        settings: Settings,
+        log: RecoveredLog,
+        snapshot: Option<Snapshot>,
+        now: Now,
+    ) -> Self {
+        let image = snapshot.map(|snapshot| snapshot.image).unwrap_or_default();
+        let consensus = Consensus::new(identity, &settings, log, image.position().index, image.epochs());
+        let state = State::restore(image);
+        Self {
+            id: identity.id,
+            boot: identity.boot,
+            consensus,
+            front: Front::new(identity.boot, settings.clone()),
+            sequencer: None,
+            health: health::Health::default(),
+            snapshots: snapshots::Snapshots::new(state.applied()),
+            now,
+            uptime: Duration::ZERO,
+            log_time: (state.time(), now.monotonic),
+            messages: Vec::new(),
+            unstored_keys: 0,
+            truncated_operations: 0,
+            has_more: false,
+            state,
+            settings,
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.has_more
+    }
+
+    pub fn advance(&mut self, now: Now) {
+        self.uptime += now.monotonic.saturating_sub(self.now.monotonic).min(LONGEST_STEP);
+        self.now = now;
+        self.consensus.set_time(self.uptime);
+        self.front.set_time(self.uptime);
+    }
+
+    pub fn handle(&mut self, input: Input) {
+        match input {
+            Input::Peer(envelope) => self.take_envelope(envelope),
+            Input::PeerLost(peer) => self.consensus.lose(peer),
+            Input::Requests(stream, requests) => self.front.take_requests(stream, requests, &self.state),
+            Input::StreamClosed(stream) => self.front.close_stream(stream),
+            Input::Written(number) => self.consensus.written(number),
+            Input::LogRead(entries) => self.consensus.log_read(entries),
+            Input::Trimmed(base) => self.consensus.trimmed(base),
+            Input::KeysStored(count) => self.unstored_keys -= count,
+            Input::Found(found) => found.into_iter().for_each(|found| self.front.take_found(found, &self.state)),
+            Input::SnapshotSaved(index) => self.snapshot_saved(index),
+            Input::SnapshotFetched(snapshot) => self.snapshot_fetched(snapshot),
+            Input::TrustDisk => {
+                tracing::warn!("an operator has vouched for this replica's disk");
+                self.consensus.confirm();
+            }
+            Input::Stop => self.stop(),
+        }
+    }
+
+    fn take_envelope(&mut self, Envelope { header, message }: Envelope) {
+        if !self.consensus.hear(header) {
+            return;
+        }
+        match message {
+            Message::Raft(message) => self.consensus.step(header, message),
+            Message::Pulse(pulse, gossip) => {
+                self.consensus.take_pulse(header.from, pulse);
+                self.health.gossip.insert(header.from, gossip);
+            }
+            Message::ToLeader(epoch, relay) => {
+                if let Some(sequencer) = self.sequencer.as_mut().filter(|sequencer| sequencer.epoch() == epoch)
+                    && let Some(from) = sequencer.take(header.from_boot, relay, self.now)
+                {
+                    self.messages.push((header.from, Message::Resend(epoch, from)));
+                }
+            }
+            Message::Resend(epoch, from) if epoch == self.state.epoch() => self.front.resend_from(from),
+            Message::Resend(..) => {}
+        }
+    }
+
+    /// Does all the work that is due, and hands each output to `out` as soon as it is known.
+    pub fn drain(&mut self, out: &mut impl FnMut(Output)) {
+        let pulse_due = self.consensus.tick();
+        self.sequence(out);
+        self.apply(out);
+        self.check_health();
+        self.sequence(out);
+        self.front.flush(&self.state, out);
+        self.tend_snapshots(out);
+        if pulse_due {
+            let gossip =
+                Gossip { time: self.state.time(), streams: self.front.is_open().then(|| self.front.streams()) };
+            let pulses = self.consensus.peers().map(|peer| (peer, Message::Pulse(self.consensus.pulse(peer), gossip)));
+            self.messages.extend(pulses);
+        }
+        self.send_messages(out);
+    }
+
+    fn send_messages(&mut self, out: &mut impl FnMut(Output)) {
+        for (to, message) in self.messages.drain(..) {
+            out(Output::Send(to, Envelope { header: self.consensus.header(to), message }));
+        }
+    }
+
+    /// The leader whose opening entry this replica has applied. Its log matches that leader's through that entry.
+    fn settled_leader(&self) -> Option<ReplicaId> {
+        self.consensus.leader().filter(|_| self.state.epoch() == self.consensus.term())
+    }
+
+    /// Moves the front's commands towards the log, and the log towards the disk and the other replicas.
+    fn sequence(&mut self, out: &mut impl FnMut(Output)) {
+        let (leader, epoch) = (self.settled_leader(), self.state.epoch());
+        if leader != Some(self.id) {
+            self.sequencer = None;
+        } else if self.sequencer.as_ref().is_none_or(|sequencer| sequencer.epoch() != epoch) {
+            self.sequencer = Some(Sequencer::new(epoch, self.log_time, &self.settings));
+        }
+        while let Some(leader) = leader
+            && let Some(relay) = self.front.next_relay()
+        {
+            match &mut self.sequencer {
+                Some(sequencer) => _ = sequencer.take(self.boot, relay, self.now),
+                None => self.messages.push((leader, Message::ToLeader(epoch, relay))),
+            }
+        }
+        self.send_messages(out);
+        if let Some(sequencer) = &mut self.sequencer {
+            while sequencer.propose(&mut self.consensus, &self.state, &self.settings, self.now) {}
+        }
+        for action in self.consensus.take_actions() {
+            match action {
+                Action::Send(to, header, message) => {
+                    out(Output::Send(to, Envelope { header, message: Message::Raft(message) }))
+                }
+                Action::Write(number, write) => out(Output::Write(number, write)),
+                Action::ReadLog(from, through) => out(Output::ReadLog { from, through }),
+                Action::FetchSnapshot(from) => self.fetch_snapshot(from, out),
+                Action::Cut(entries) => {
+                    let operations: u64 = entries.iter().map(|entry| Batch::operations_in(&entry.data)).sum();
+                    tracing::info!(entries = entries.len(), operations, "cut what was never committed from the log");
+                    self.truncated_operations += operations;
+                }
+            }
+        }
+    }
+
+    fn apply(&mut self, out: &mut impl FnMut(Output)) {
+        let mut finished = Vec::new();
+        let mut bytes = 0;
+        while bytes < APPLY_BYTES_PER_STEP
+            && self.unstored_keys < UNSTORED_KEYS
+            && let Some(entry) = self.consensus.next_committed()
+        {
+            bytes += entry.bytes();
+            let epoch = self.state.epoch();
+            let mut applied = self.state.apply(&entry, self.boot);
+            self.front.take_applied(&mut applied, &self.state);
+            finished.append(&mut applied.finished);
+            if self.state.epoch() > epoch && self.settled_leader().is_some() {
+                tracing::info!(
+                    epoch = self.state.epoch().0,
+                    leading = self.consensus.is_leader(),
+                    "a new epoch has opened"
+                );
+            }
+        }
+        self.has_more = bytes >= APPLY_BYTES_PER_STEP;
+        if bytes > 0 {
+            self.snapshots.note_applied(bytes);
+            self.note_progress();
+        }
+        if !finished.is_empty() {
+            self.unstored_keys += finished.len();
+            out(Output::StoreKeys(finished));
+        }
+    }
+
+    /// The state has moved forward, by entries or by a snapshot.
+    fn note_progress(&mut self) {
+        if self.state.time() != self.log_time.0 {
+            self.log_time = (self.state.time(), self.now.monotonic);
+        }
+        if self.consensus.standing() != Standing::Confirmed && self.state.admitted(self.id) == Some(self.boot) {
+            tracing::info!("this replica has caught up and been admitted");
+            self.consensus.confirm();
+        }
+        self.note_freshness();
+    }
+}

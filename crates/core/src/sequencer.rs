@@ -1,0 +1,170 @@
+//! The leader's own work: put the fronts' parcels in order, stamp them with the time, and watch the workers' leases.
+//!
+//! It opens no parcel and counts no vote, and nothing here needs to outlive the epoch.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::{
+    BootId, Epoch, HashMap, HashSet, LogTime, Now, Relay, ReplicaId, SessionId, Settings, UnixMillis,
+    consensus::Consensus,
+    state::{Batch, Directive, Parcel, State},
+};
+
+/// While this many entries await their commit, parcels gather. So entries grow with the load, and never wait without it.
+const ENTRIES_IN_FLIGHT: u64 = 2;
+/// An entry this big does not wait.
+const FULL_ENTRY_BYTES: usize = 128 << 10;
+/// An entry is appended at least this often. Fronts take it as proof that the cluster still commits.
+const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(200);
+const CHECK_EVERY: Duration = Duration::from_millis(25);
+/// After this long without a commit, silence is no fault of a shard's or a worker's.
+const STALL: Duration = Duration::from_millis(750);
+
+pub(crate) struct Sequencer {
+    epoch: Epoch,
+    /// The log's time at one moment of this machine's monotonic clock.
+    origin: (LogTime, Duration),
+    parcels: VecDeque<Parcel>,
+    parcel_bytes: usize,
+    /// For each front, the number of the parcel that it should send next.
+    expected: HashMap<BootId, u64>,
+    directives: Vec<Directive>,
+    last_entry: LogTime,
+    last_check: LogTime,
+    admitting: HashSet<(ReplicaId, BootId)>,
+    /// When each worker was last heard from, or `None` once its expiry has been proposed.
+    leases: HashMap<SessionId, Option<LogTime>>,
+}
+
+impl Sequencer {
+    /// `origin` is the time of the last entry applied, and when it was applied. The log's clock carries on from
+    /// there, so it counts the election too, and can only fall behind the last leader's, never run ahead.
+    pub(crate) fn new(epoch: Epoch, origin: (LogTime, Duration), settings: &Settings) -> Self {
+        Self {
+            epoch,
+            origin,
+            parcels: VecDeque::new(),
+            parcel_bytes: 0,
+            expected: HashMap::default(),
+            directives: vec![Directive::RestartDeadlines, Directive::KeepRecentKeys(settings.recent_keys)],
+            last_entry: origin.0,
+            last_check: LogTime(0),
+            admitting: HashSet::default(),
+            leases: HashMap::default(),
+        }
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    fn time(&self, now: Now) -> LogTime {
+        self.origin.0 + now.monotonic.saturating_sub(self.origin.1)
+    }
+
+    /// Takes each parcel once, and in order. Returns the number from which the front must send again, if any.
+    ///
+    /// Each front limits what it has outstanding, which bounds the queue here.
+    pub(crate) fn take(&mut self, front: BootId, relay: Relay, now: Now) -> Option<u64> {
+        match relay {
+            Relay::Parcel { oldest, parcel } => {
+                let expected = self.expected(front, oldest);
+                if parcel.number == *expected {
+                    *expected += 1;
+                    self.parcel_bytes += parcel.commands.len();
+                    self.parcels.push_back(parcel);
+                }
+                None
+            }
+            Relay::Sent { oldest, next } => Some(*self.expected(front, oldest)).filter(|&expected| expected < next),
+            Relay::Alive(sessions) => {
+                let time = self.time(now);
+                for session in sessions {
+                    if let Some(Some(heard)) = self.leases.get_mut(&session) {
+                        *heard = time;
+                    }
+                }
+                None
+            }
+        }
+    }
+
+    fn expected(&mut self, front: BootId, oldest: u64) -> &mut u64 {
+        let expected = self.expected.entry(front).or_default();
+        *expected = oldest.max(*expected);
+        expected
+    }
+
+    /// Appends an entry if one is due. Returns whether it did.
+    pub(crate) fn propose(&mut self, consensus: &mut Consensus, state: &State, settings: &Settings, now: Now) -> bool {
+        let time = self.time(now);
+        let stalled = time.since(state.time()) > STALL;
+        if stalled {
+            self.leases.retain(|_, heard| heard.is_none());
+        }
+        if time.since(self.last_check) >= CHECK_EVERY {
+            self.last_check = time;
+            self.check_leases(state, settings.worker_lease, time);
+            self.admit_replicas(consensus, state);
+        }
+
+        let has_work = !self.parcels.is_empty()
+            || !self.directives.is_empty()
+            || state.next_timer().is_some_and(|due| self.last_entry < due && due <= time)
+            || time.since(self.last_entry) >= IDLE_ENTRY_EVERY;
+        let has_room = consensus.last().index.0 - consensus.commit().0 < ENTRIES_IN_FLIGHT;
+        if !(consensus.can_propose() && ((has_work && has_room) || self.parcel_bytes >= FULL_ENTRY_BYTES)) {
+            return false;
+        }
+        if stalled {
+            self.directives.push(Directive::RestartDeadlines);
+        }
+        let retention = settings.key_retention.as_millis().try_into().unwrap_or(u64::MAX);
+        let batch = Batch {
+            time,
+            wall: now.wall,
+            horizon: UnixMillis(now.wall.0.saturating_sub(retention)),
+            directives: std::mem::take(&mut self.directives),
+            parcels: self.take_parcels(),
+        };
+        consensus.propose(batch.encode());
+        self.last_entry = time;
+        true
+    }
+
+    fn take_parcels(&mut self) -> Vec<Parcel> {
+        let mut bytes = 0;
+        let mut taken = Vec::new();
+        while bytes < 2 * FULL_ENTRY_BYTES
+            && let Some(parcel) = self.parcels.pop_front()
+        {
+            bytes += parcel.commands.len();
+            taken.push(parcel);
+        }
+        self.parcel_bytes -= bytes;
+        taken
+    }
+
+    /// A session's lease starts when this leader first sees it, so an election gives each a full period.
+    fn check_leases(&mut self, state: &State, lease: Duration, time: LogTime) {
+        let mut renewed = HashMap::with_capacity_and_hasher(self.leases.len(), Default::default());
+        for session in state.worker_sessions() {
+            let mut heard = self.leases.get(&session).copied().unwrap_or(Some(time));
+            if heard.take_if(|heard| time.since(*heard) > lease).is_some() {
+                tracing::info!(session = session.0, "a worker's lease has run out");
+                self.directives.push(Directive::ExpireWorker(session));
+            }
+            renewed.insert(session, heard);
+        }
+        self.leases = renewed;
+    }
+
+    fn admit_replicas(&mut self, consensus: &Consensus, state: &State) {
+        self.admitting.retain(|&(replica, boot)| state.admitted(replica) != Some(boot));
+        for (replica, boot) in consensus.unconfirmed() {
+            if state.admitted(replica) != Some(boot) && self.admitting.insert((replica, boot)) {
+                self.directives.push(Directive::Admit(replica, boot));
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! What can be tuned. No setting affects a promise, and replicas need not agree on any.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How long a replica may be silent before the others act without it.
+    pub failure_timeout: Duration,
+    /// How long a worker may be silent before its jobs are taken away.
+    pub worker_lease: Duration,
+    /// How long a key that carries its time is remembered.
+    pub key_retention: Duration,
+    /// How many of the latest finished keys stay in memory, to cover the time between a look-up and its entry.
+    pub recent_keys: usize,
+    /// How much log is applied between snapshots.
+    pub snapshot_every_bytes: usize,
+    /// How much applied log stays in memory for followers that are slightly behind.
+    pub log_cache_bytes: usize,
+    /// The most unfinished parts that one shard may have.
+    pub shard_backlog: usize,
+    /// The memory that open transactions may take, and likewise open jobs.
+    pub backlog_bytes: usize,
+    /// The most requests that this replica works on at once.
+    pub max_calls: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            failure_timeout: Duration::from_millis(200),
+            worker_lease: Duration::from_secs(4),
+            key_retention: Duration::from_secs(24 * 3600),
+            recent_keys: 1 << 17,
+            snapshot_every_bytes: 64 << 20,
+            log_cache_bytes: 32 << 20,
+            shard_backlog: 50_000,
+            backlog_bytes: 512 << 20,
+            max_calls: 100_000,
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! What log entries hold.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{
+    BootId, Index, JobSpec, KeyId, Keyed, LogTime, Name, ReplicaId, Sequence, SessionId, TransactionSpec, UnixMillis,
+    Vote,
+};
+
+/// One log entry. The exception is the entry that opens an epoch, which is empty.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub time: LogTime,
+    /// The leader's wall clock.
+    pub wall: UnixMillis,
+    /// Where the leader would have the horizon of keys. The state moves towards it at a bounded rate.
+    pub horizon: UnixMillis,
+    pub directives: Vec<Directive>,
+    pub parcels: Vec<Parcel>,
+}
+
+impl Batch {
+    pub fn encode(&self) -> Bytes {
+        let size = 64 + self.parcels.iter().map(|parcel| parcel.commands.len() + 32).sum::<usize>();
+        postcard::to_extend(self, Vec::with_capacity(size)).expect("batches always encode").into()
+    }
+
+    pub fn decode(data: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(data)
+    }
+
+    /// How many transactions and jobs an entry submits.
+    pub fn operations_in(data: &[u8]) -> u64 {
+        Self::decode(data).map_or(0, |batch| batch.parcels.iter().map(|parcel| u64::from(parcel.operations)).sum())
+    }
+}
+
+/// What the leader itself decides.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Directive {
+    /// Gives every vote and attempt its full time again, after a spell in which nobody could have been heard.
+    RestartDeadlines,
+    KeepRecentKeys(usize),
+    /// Confirms a replica's run once that run has applied this.
+    Admit(ReplicaId, BootId),
+    ExpireWorker(SessionId),
+}
+
+/// Commands from one front, encoded there and not opened until they are applied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parcel {
+    pub origin: BootId,
+    pub number: u64,
+    /// How many of the commands submit a transaction or a job.
+    pub operations: u32,
+    pub commands: Bytes,
+}
+
+impl Parcel {
+    pub fn commands(&self) -> impl Iterator<Item = postcard::Result<Command>> {
+        let mut rest = &self.commands[..];
+        std::iter::from_fn(move || {
+            let bytes = std::mem::take(&mut rest);
+            (!bytes.is_empty()).then(|| {
+                let command;
+                (command, rest) = postcard::take_from_bytes(bytes)?;
+                Ok(command)
+            })
+        })
+    }
+}
+
+/// What a front asks of the state. Repeating any command is harmless.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Begin(Keyed<TransactionSpec>, KeyCheck),
+    Enqueue(Keyed<JobSpec>, KeyCheck),
+    Cancel(KeyId),
+    /// Changes nothing. A front that applies its own barrier has applied all that was acknowledged before it was sent.
+    Barrier,
+    OpenShard(OpenShard),
+    ShardReport(ShardId, SessionId, ShardReport),
+    OpenWorker(OpenWorker),
+    WorkerReport(SessionId, WorkerReport),
+    /// The stream on which the worker made the claim with this serial has closed, so it gets no more jobs for now.
+    DetachWorker(SessionId, u64),
+}
+
+/// A front's word on what its disk held, which spares every replica from reading its own while it applies.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyCheck {
+    /// The submission's own key was not among those finished by this entry.
+    pub through: Index,
+    /// The position of one of the transaction's jobs whose key was.
+    pub taken_job: Option<usize>,
+}
+
+/// A shard's place in the order of joining.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShardId(pub(super) usize);
+
+/// A process's claim on a shard's or worker's name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub name: Name,
+    pub incarnation: u64,
+    pub serial: u64,
+    pub intent: Intent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    StartIfFree,
+    Replace(SessionId),
+    Resume(SessionId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenShard {
+    pub claim: Claim,
+    pub position: Sequence,
+    pub accept_data_loss: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardReport {
+    /// How far the shard's disk had got.
+    pub position: Sequence,
+    pub votes: Vec<(Sequence, Vote)>,
+    pub applied: Vec<Sequence>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenWorker {
+    pub claim: Claim,
+    /// In order, without repeats.
+    pub queues: Vec<Name>,
+    pub slots: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerReport {
+    pub endings: Vec<(Sequence, Ending)>,
+    pub goodbye: bool,
+}
+
+/// How an attempt ends. A worker reports the first two; the state decides the others.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    Succeeded(Bytes),
+    Failed { error: SmolStr, permanent: bool },
+    TimedOut,
+    WorkerLost,
+    Cancelled,
+}

@@ -1,0 +1,96 @@
+//! What applying an entry asks the front to do. Every effect follows from committed work.
+
+use bytes::Bytes;
+
+use super::ShardId;
+use crate::{Key, KeyId, Name, Record, Refusal, Sequence, SessionId, Token};
+
+#[derive(Debug, Default)]
+pub struct Applied {
+    pub effects: Vec<Effect>,
+    /// To be stored, and to answer whoever waits for them.
+    pub finished: Vec<(KeyId, Record)>,
+    /// For each of this replica's own parcels: its number, and a verdict on each command.
+    pub verdicts: Vec<(u64, Vec<Verdict>)>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Effect {
+    EpochOpened,
+    /// A transaction was decided, or a job started.
+    Underway(KeyId),
+    Deliver(ShardId, Delivery),
+    Dispatch(SessionId, Dispatch),
+    /// The attempt's end is in the log.
+    Settle(SessionId, Sequence),
+    /// The attempt was ended for the worker, which should stop it.
+    Revoke(SessionId, Sequence),
+    /// The session has made a new claim, so the stream of its earlier one no longer speaks for it.
+    SessionMoved(SessionId),
+    SessionEnded(SessionId, Dismissal),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Delivery {
+    pub number: Sequence,
+    /// The number of the part's prepare.
+    pub part: Sequence,
+    pub transaction: Key,
+    pub step: Step,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Prepare(Bytes),
+    Commit,
+    Abort,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Dispatch {
+    pub number: Sequence,
+    pub job: Key,
+    pub queue: Name,
+    pub payload: Bytes,
+    pub attempt: u32,
+    pub token: Token,
+}
+
+/// Why a claim failed or a session ended.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Dismissal {
+    Held(SessionId),
+    Replaced,
+    Expired(SessionId),
+    Quarantined(String),
+}
+
+/// What became of one command.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Verdict {
+    /// There is nothing to tell.
+    Done,
+    /// The submission is on record from now on.
+    Accepted,
+    /// The key was on record already.
+    Duplicate,
+    /// The front's look at its disk is too old to rely on. It must look again.
+    CheckAgain,
+    Refused(Refusal),
+    /// A claim was granted.
+    Opened(Grant),
+    Dismissed(Dismissal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Grant {
+    pub participant: Participant,
+    pub session: SessionId,
+    pub serial: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Participant {
+    Shard(ShardId),
+    Worker,
+}

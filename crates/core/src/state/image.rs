@@ -1,0 +1,88 @@
+//! The state's rows at one entry: what a snapshot holds.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Head, State,
+    jobs::Job,
+    keys::{KeyRows, Keys},
+    shards::{Shard, Shards},
+    table::Table,
+    transactions::Transaction,
+    workers::Worker,
+};
+use crate::{Name, Position, Token, UnixMillis};
+
+/// Cheap to take, and unaffected by later entries, so another thread can save it at leisure.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Image {
+    head: Head,
+    keys: KeyRows,
+    shards: Vec<Shard>,
+    workers: Vec<Worker>,
+    queues: BTreeMap<Name, Token>,
+    transactions: Table<Transaction>,
+    jobs: Table<Job>,
+}
+
+impl Image {
+    /// The last entry that it reflects.
+    pub fn position(&self) -> Position {
+        self.head.applied
+    }
+
+    /// The entries that opened the latest epochs, oldest first.
+    pub fn epochs(&self) -> &[Position] {
+        &self.head.epochs
+    }
+
+    pub fn horizon(&self) -> UnixMillis {
+        self.keys.horizon()
+    }
+
+    /// A hash of all the work that it holds. The passing of time alone does not change it.
+    pub fn digest(&self) -> [u8; 32] {
+        let mut transactions: Vec<_> = self.transactions.iter().map(|(_, row)| row).collect();
+        transactions.sort_by_key(|transaction| transaction.serial);
+        let mut jobs: Vec<_> = self.jobs.iter().map(|(_, row)| row).collect();
+        jobs.sort_by_key(|job| job.serial);
+        let work = (&self.head.counters, &self.shards, &self.workers, &self.queues, transactions, jobs);
+        postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
+    }
+}
+
+impl State {
+    pub fn image(&self) -> Image {
+        Image {
+            head: self.head.clone(),
+            keys: self.keys.rows.clone(),
+            shards: self.shards.rows.clone(),
+            workers: self.workers.rows(),
+            queues: self.queues.rows(),
+            transactions: self.transactions.rows.clone(),
+            jobs: self.jobs.rows.clone(),
+        }
+    }
+
+    pub fn restore(image: Image) -> Self {
+        let Image { head, keys, shards, workers, queues, transactions, jobs } = image;
+        let mut state = Self { head, keys: Keys::restore(keys), shards: Shards::restore(shards), ..Self::default() };
+        for worker in workers {
+            state.workers.add(worker);
+        }
+        for (queue, served) in queues {
+            state.queues.ensure(&queue, served);
+        }
+        state.transactions.rows = transactions;
+        for slot in state.transactions.rows.slots() {
+            state.index_transaction(slot);
+        }
+        state.jobs.rows = jobs;
+        for slot in state.jobs.rows.slots() {
+            state.index_job(slot);
+        }
+        state
+    }
+}

@@ -1,0 +1,106 @@
+//! Decides whether a key is new, without reading the disk.
+//!
+//! The front has looked on its disk as of some entry. What finished after that entry is among the recent keys here;
+//! if the entry is too old for them to cover, the front is asked to look again.
+
+use std::{collections::VecDeque, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{State, Verdict};
+use crate::{Code, HashSet, Index, KeyId, Keyed, Refusal, UnixMillis};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct KeyRows {
+    /// An unknown key made before this may have run and been forgotten. Unset until the first batch.
+    horizon: Option<Duration>,
+    capacity: usize,
+    recent: VecDeque<(Index, KeyId)>,
+    /// Every key that finished after this entry is in `recent`.
+    covers_after: Index,
+}
+
+impl KeyRows {
+    pub(super) fn horizon(&self) -> UnixMillis {
+        UnixMillis(self.horizon.unwrap_or_default().as_millis() as u64)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Keys {
+    pub(super) rows: KeyRows,
+    recent: HashSet<KeyId>,
+}
+
+/// Why a key cannot be used for new work.
+pub(super) enum NotFree {
+    OnRecord,
+    /// An undecided transaction will enqueue a job with it, or release it.
+    Reserved,
+    Expired,
+    Unchecked,
+}
+
+impl Keys {
+    pub(super) fn restore(rows: KeyRows) -> Self {
+        Self { recent: rows.recent.iter().map(|&(_, id)| id).collect(), rows }
+    }
+
+    /// The horizon runs at most an eighth faster than the log's own time, so a wild wall clock does little harm.
+    pub(super) fn move_horizon(&mut self, wanted: UnixMillis, elapsed: Duration) {
+        let wanted = Duration::from_millis(wanted.0);
+        let horizon = self.rows.horizon.get_or_insert(wanted);
+        *horizon = wanted.clamp(*horizon, *horizon + elapsed + elapsed / 8);
+    }
+
+    pub(super) fn keep_recent(&mut self, count: usize) {
+        self.rows.capacity = count;
+    }
+
+    pub(super) fn note_finished(&mut self, id: KeyId, at: Index) {
+        assert!(self.recent.insert(id), "a key finishes once");
+        self.rows.recent.push_back((at, id));
+        while self.rows.recent.len() > self.rows.capacity
+            && let Some((at, oldest)) = self.rows.recent.pop_front()
+        {
+            self.recent.remove(&oldest);
+            self.rows.covers_after = at;
+        }
+    }
+}
+
+impl State {
+    /// The time before which unknown keys are refused.
+    pub fn horizon(&self) -> UnixMillis {
+        self.keys.rows.horizon()
+    }
+
+    pub(super) fn check_free(&self, id: KeyId, checked_through: Index) -> Result<(), NotFree> {
+        if self.open(id).is_some() || self.keys.recent.contains(&id) {
+            Err(NotFree::OnRecord)
+        } else if checked_through < self.keys.rows.covers_after {
+            Err(NotFree::Unchecked)
+        } else if self.transactions.reserves(id) {
+            Err(NotFree::Reserved)
+        } else if id.time().is_some_and(|made| made < self.horizon()) {
+            Err(NotFree::Expired)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl NotFree {
+    pub(super) fn verdict<T>(self, submission: &Keyed<T>) -> Verdict {
+        let key = &submission.key;
+        match self {
+            Self::OnRecord => Verdict::Duplicate,
+            Self::Unchecked => Verdict::CheckAgain,
+            Self::Expired => Verdict::Refused(Refusal::key_expired(key)),
+            Self::Reserved => Verdict::Refused(Refusal::new(
+                Code::Overloaded,
+                format!("job key {key:?} is held by a transaction that is not decided yet; try again shortly"),
+            )),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! The replicated state machine: open transactions and jobs, shards and workers.
+//!
+//! Applying an entry reads nothing but the entry and the state: no disk, clock or setting. Even decisions and the
+//! choice of a worker for each job are made here, from votes and times in the log, so a new leader has nothing to
+//! recover. Finished work leaves as [`Record`]s, and memory holds only what is open.
+//!
+//! Each component keeps rows, which go into an [`Image`], and indexes, which are rebuilt from the rows.
+
+mod command;
+mod effect;
+mod image;
+mod jobs;
+mod keys;
+mod queues;
+mod session;
+mod shards;
+mod table;
+mod transactions;
+mod workers;
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub use command::*;
+pub use effect::*;
+pub use image::Image;
+pub use queues::QueueSummary;
+pub use shards::ShardSummary;
+
+use crate::{
+    BootId, Epoch, Fingerprint, Index, KeyId, LogTime, Milestone, Position, Record, ReplicaId, SessionId, Status,
+    Token, UnixMillis, consensus::Entry,
+};
+
+/// How many epochs' openings are remembered. The log cannot be sent to a follower from before the oldest.
+const EPOCH_HISTORY: usize = 1024;
+/// Roughly what an open transaction or job takes in memory besides its payloads.
+const ROW_BYTES: usize = 512;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Head {
+    applied: Position,
+    /// The entries that opened the latest epochs, oldest first.
+    epochs: Vec<Position>,
+    time: LogTime,
+    wall: UnixMillis,
+    admitted: BTreeMap<ReplicaId, BootId>,
+    counters: Counters,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Counters {
+    /// Transactions and jobs accepted. It also puts them in order.
+    operations: u64,
+    session: SessionId,
+    token: Token,
+}
+
+#[derive(Debug, Default)]
+pub struct State {
+    head: Head,
+    keys: keys::Keys,
+    transactions: transactions::Transactions,
+    shards: shards::Shards,
+    jobs: jobs::Jobs,
+    queues: queues::Queues,
+    workers: workers::Workers,
+    out: Applied,
+}
+
+/// An open transaction or job.
+#[derive(Clone, Copy, Debug)]
+pub struct Open {
+    pub fingerprint: Fingerprint,
+    pub milestone: Milestone,
+}
+
+impl State {
+    /// Applies the next committed entry. Verdicts are kept only for parcels from `listener`.
+    pub fn apply(&mut self, entry: &Entry, listener: BootId) -> Applied {
+        assert_eq!(entry.position.index, self.head.applied.index.next(), "entries are applied in order");
+        let opens_epoch = entry.position.epoch > self.epoch();
+        self.head.applied = entry.position;
+        if opens_epoch {
+            if self.head.epochs.len() == EPOCH_HISTORY {
+                self.head.epochs.remove(0);
+            }
+            self.head.epochs.push(entry.position);
+            self.out.effects.push(Effect::EpochOpened);
+        } else {
+            self.apply_batch(Batch::decode(&entry.data).expect("a committed entry is readable"), listener);
+        }
+        std::mem::take(&mut self.out)
+    }
+
+    fn apply_batch(&mut self, batch: Batch, listener: BootId) {
+        self.keys.move_horizon(batch.horizon, batch.time.since(self.head.time));
+        self.head.time = self.head.time.max(batch.time);
+        self.head.wall = batch.wall;
+        for directive in batch.directives {
+            self.obey(directive);
+        }
+        for parcel in batch.parcels {
+            let commands = parcel.commands().map(|command| command.expect("a committed parcel is readable"));
+            let verdicts = commands.map(|command| self.execute(command));
+            if parcel.origin == listener {
+                let verdicts = verdicts.collect();
+                self.out.verdicts.push((parcel.number, verdicts));
+            } else {
+                verdicts.for_each(drop);
+            }
+        }
+        self.abort_overdue_transactions();
+        self.run_job_timers();
+        self.assign_jobs();
+    }
+
+    fn obey(&mut self, directive: Directive) {
+        match directive {
+            Directive::RestartDeadlines => {
+                self.restart_vote_deadlines();
+                self.restart_attempt_deadlines();
+            }
+            Directive::KeepRecentKeys(count) => self.keys.keep_recent(count),
+            Directive::Admit(replica, boot) => _ = self.head.admitted.insert(replica, boot),
+            Directive::ExpireWorker(session) => self.end_worker(session, Dismissal::Expired(session)),
+        }
+    }
+
+    fn execute(&mut self, command: Command) -> Verdict {
+        match command {
+            Command::Begin(transaction, check) => return self.begin(transaction, check),
+            Command::Enqueue(job, check) => return self.enqueue(job, check),
+            Command::OpenShard(open) => return self.open_shard(open),
+            Command::OpenWorker(open) => return self.open_worker(open),
+            Command::Cancel(job) => self.cancel(job),
+            Command::Barrier => {}
+            Command::ShardReport(shard, session, report) => self.take_shard_report(shard, session, report),
+            Command::WorkerReport(session, report) => self.take_worker_report(session, report),
+            Command::DetachWorker(session, serial) => self.detach_worker(session, serial),
+        }
+        Verdict::Done
+    }
+
+    /// Hands a finished transaction or job over to the disk.
+    fn finish(&mut self, id: KeyId, fingerprint: Fingerprint, status: Status) {
+        let finished_at = self.head.applied.index;
+        let expires = id.time().map(|made| made.max(self.head.wall));
+        self.keys.note_finished(id, finished_at);
+        self.out.finished.push((id, Record { expires, finished_at, fingerprint, status }));
+    }
+
+    fn next_operation(&mut self) -> u64 {
+        self.head.counters.operations += 1;
+        self.head.counters.operations
+    }
+
+    /// The newest epoch whose opening entry has been applied.
+    pub fn epoch(&self) -> Epoch {
+        self.head.applied.epoch
+    }
+
+    pub fn applied(&self) -> Index {
+        self.head.applied.index
+    }
+
+    pub fn time(&self) -> LogTime {
+        self.head.time
+    }
+
+    pub fn operations(&self) -> u64 {
+        self.head.counters.operations
+    }
+
+    /// The run of `replica` that was last admitted.
+    pub fn admitted(&self, replica: ReplicaId) -> Option<BootId> {
+        self.head.admitted.get(&replica).copied()
+    }
+
+    /// When an entry is next needed for a deadline or a delay to take effect.
+    pub fn next_timer(&self) -> Option<LogTime> {
+        self.transactions.next_deadline().into_iter().chain(self.jobs.next_timer()).min()
+    }
+
+    pub fn open(&self, id: KeyId) -> Option<Open> {
+        self.transactions.open(id).or_else(|| self.jobs.open(id))
+    }
+
+    /// The status of an open transaction or job.
+    pub fn status(&self, id: KeyId) -> Option<Status> {
+        self.transaction_status(id).map(Status::Transaction).or_else(|| self.jobs.status(id).map(Status::Job))
+    }
+}

@@ -1,0 +1,112 @@
+//! A slab that is cheap to clone, so that taking a snapshot does not hold up commits.
+
+use std::{
+    ops::{Index, IndexMut},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
+
+const PAGE: usize = 64;
+
+/// Where a row is. Slots differ from replica to replica, so nothing replicated may depend on their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Slot(u32);
+
+/// A clone shares its pages with the original, which copies each one when it next writes to it.
+#[derive(Clone, Debug)]
+pub(super) struct Table<T> {
+    pages: Vec<Arc<[Option<T>; PAGE]>>,
+    free: Vec<Slot>,
+}
+
+impl<T> Default for Table<T> {
+    fn default() -> Self {
+        Self { pages: Vec::new(), free: Vec::new() }
+    }
+}
+
+impl<T> Table<T> {
+    pub(super) fn len(&self) -> usize {
+        self.pages.len() * PAGE - self.free.len()
+    }
+
+    pub(super) fn slots(&self) -> Vec<Slot> {
+        self.iter().map(|(slot, _)| slot).collect()
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
+        let cells = self.pages.iter().flat_map(|page| page.iter());
+        (0..).zip(cells).filter_map(|(slot, cell)| Some((Slot(slot), cell.as_ref()?)))
+    }
+}
+
+impl<T: Clone> Table<T> {
+    pub(super) fn insert(&mut self, row: T) -> Slot {
+        if self.free.is_empty() {
+            let first = u32::try_from(self.pages.len() * PAGE).expect("backlogs are bounded");
+            self.pages.push(Arc::new([const { None }; PAGE]));
+            self.free.extend((first..first + PAGE as u32).rev().map(Slot));
+        }
+        let slot = self.free.pop().expect("a page was just added");
+        *self.cell(slot) = Some(row);
+        slot
+    }
+
+    pub(super) fn remove(&mut self, slot: Slot) -> T {
+        self.free.push(slot);
+        self.cell(slot).take().expect("an index names an empty slot")
+    }
+
+    fn cell(&mut self, Slot(slot): Slot) -> &mut Option<T> {
+        &mut Arc::make_mut(&mut self.pages[slot as usize / PAGE])[slot as usize % PAGE]
+    }
+}
+
+impl<T> Index<Slot> for Table<T> {
+    type Output = T;
+
+    fn index(&self, Slot(slot): Slot) -> &T {
+        self.pages[slot as usize / PAGE][slot as usize % PAGE].as_ref().expect("an index names an empty slot")
+    }
+}
+
+impl<T: Clone> IndexMut<Slot> for Table<T> {
+    fn index_mut(&mut self, slot: Slot) -> &mut T {
+        self.cell(slot).as_mut().expect("an index names an empty slot")
+    }
+}
+
+impl<T: Serialize> Serialize for Table<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut rows = serializer.serialize_seq(Some(self.len()))?;
+        self.iter().try_for_each(|(_, row)| rows.serialize_element(row))?;
+        rows.end()
+    }
+}
+
+impl<'de, T: Clone + Deserialize<'de>> Deserialize<'de> for Table<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut table = Self::default();
+        for row in Vec::deserialize(deserializer)? {
+            table.insert(row);
+        }
+        Ok(table)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clone_does_not_see_later_changes() {
+        let mut table = Table::default();
+        let slots: Vec<_> = (0..100).map(|row| table.insert(row)).collect();
+        let frozen = table.clone();
+        table[slots[3]] = -1;
+        table.remove(slots[99]);
+        assert!(frozen.iter().map(|(_, &row)| row).eq(0..100));
+        assert_eq!((table.len(), table[slots[3]]), (99, -1));
+    }
+}

@@ -1,0 +1,330 @@
+//! Two-phase commit: begin, count votes, decide, and retire once every shard has applied the decision.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Delivery, Effect, KeyCheck, Open, ROW_BYTES, ShardId, State, Step, Verdict,
+    jobs::Pinning,
+    keys::NotFree,
+    table::{Slot, Table},
+};
+use crate::{
+    AbortCause, Code, Completion, Decision, Epoch, Fingerprint, HashMap, HashSet, JobSpec, Key, KeyId, Keyed, LogTime,
+    Milestone, Refusal, Sequence, Status, TransactionSpec, TransactionStatus, Vote,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Transaction {
+    /// Its place in the order of arrival.
+    pub(super) serial: u64,
+    key: Key,
+    id: KeyId,
+    fingerprint: Fingerprint,
+    /// When it was decided or, until then, begun.
+    epoch: Epoch,
+    bytes: usize,
+    parts: Vec<Part>,
+    job_keys: Vec<Key>,
+    phase: Phase,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Phase {
+    Voting(Voting),
+    Decided(Decision),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Voting {
+    timeout: Duration,
+    deadline: LogTime,
+    jobs: Vec<Keyed<JobSpec>>,
+    completes: Option<Box<Completion>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Part {
+    shard: ShardId,
+    prepare: Sequence,
+    bytes: usize,
+    /// Kept until the shard has voted, even after an abort, so that its deliveries have no gap.
+    payload: Option<Bytes>,
+    vote: Option<Vote>,
+    decision: Option<Sequence>,
+    applied: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PartRef {
+    slot: Slot,
+    position: usize,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Transactions {
+    pub(super) rows: Table<Transaction>,
+    by_key: HashMap<KeyId, Slot>,
+    /// Those that are voting.
+    deadlines: BTreeSet<(LogTime, u64, Slot)>,
+    reserved_job_keys: HashSet<KeyId>,
+    bytes: usize,
+}
+
+impl Transaction {
+    fn decision(&self) -> Option<Decision> {
+        match self.phase {
+            Phase::Voting(_) => None,
+            Phase::Decided(decision) => Some(decision),
+        }
+    }
+
+    fn prepare(&self, part: &Part) -> Option<Delivery> {
+        let step = Step::Prepare(part.payload.clone()?);
+        Some(Delivery { number: part.prepare, part: part.prepare, transaction: self.key.clone(), step })
+    }
+
+    fn notice(&self, part: &Part) -> Option<Delivery> {
+        let step = if self.decision()? == Decision::Commit { Step::Commit } else { Step::Abort };
+        Some(Delivery { number: part.decision?, part: part.prepare, transaction: self.key.clone(), step })
+    }
+}
+
+impl Transactions {
+    pub(super) fn open(&self, id: KeyId) -> Option<Open> {
+        let transaction = &self.rows[*self.by_key.get(&id)?];
+        let milestone = if transaction.decision().is_some() { Milestone::Underway } else { Milestone::Saved };
+        Some(Open { fingerprint: transaction.fingerprint, milestone })
+    }
+
+    pub(super) fn reserves(&self, job: KeyId) -> bool {
+        self.reserved_job_keys.contains(&job)
+    }
+
+    pub(super) fn next_deadline(&self) -> Option<LogTime> {
+        self.deadlines.first().map(|&(deadline, ..)| deadline)
+    }
+
+    pub(super) fn unanswered(&self, at: PartRef) -> impl Iterator<Item = Delivery> {
+        let transaction = &self.rows[at.slot];
+        let part = &transaction.parts[at.position];
+        transaction.prepare(part).into_iter().chain(transaction.notice(part))
+    }
+}
+
+impl State {
+    pub(super) fn begin(&mut self, submission: Keyed<TransactionSpec>, check: KeyCheck) -> Verdict {
+        let shards = match self.vet(&submission, check) {
+            Ok(shards) => shards,
+            Err(verdict) => return verdict,
+        };
+        match submission.spec.completes.as_deref().map(|completion| self.pin_attempt(completion)) {
+            None | Some(Pinning::Pinned) => self.start_voting(submission, shards),
+            Some(Pinning::Stale) => self.abort_unasked(submission),
+            Some(Pinning::Taken) => {
+                let detail =
+                    "another transaction that would complete this attempt is not decided yet; try again shortly";
+                return Verdict::Refused(Refusal::new(Code::Overloaded, detail));
+            }
+        }
+        Verdict::Accepted
+    }
+
+    /// Its own key is checked first: a retry must find its transaction, whatever else has changed since.
+    fn vet(&self, submission: &Keyed<TransactionSpec>, check: KeyCheck) -> Result<Vec<ShardId>, Verdict> {
+        self.check_free(submission.id, check.through).map_err(|why| why.verdict(submission))?;
+        for (position, job) in submission.spec.jobs.iter().enumerate() {
+            let on_disk = if check.taken_job == Some(position) { Err(NotFree::OnRecord) } else { Ok(()) };
+            on_disk.and_then(|()| self.check_free(job.id, check.through)).map_err(|why| match why {
+                NotFree::OnRecord => Verdict::Refused(Refusal::new(
+                    Code::KeyReused,
+                    format!("job key {:?} belongs to another job; give this transaction's job a new key", job.key),
+                )),
+                why => why.verdict(job),
+            })?;
+        }
+        let shards = submission.spec.parts.iter().map(|part| {
+            self.shards.named(&part.shard).ok_or_else(|| {
+                let detail = format!("shard {:?} has never joined; check its name, or start it", part.shard);
+                Verdict::Refused(Refusal::new(Code::Invalid, detail))
+            })
+        });
+        shards.collect()
+    }
+
+    fn start_voting(&mut self, submission: Keyed<TransactionSpec>, shards: Vec<ShardId>) {
+        let Keyed { key, id, fingerprint, spec } = submission;
+        let parts = spec.parts.into_iter().zip(shards).map(|(part, shard)| Part {
+            shard,
+            prepare: self.shards.next_number(shard),
+            bytes: part.payload.len(),
+            payload: Some(part.payload),
+            vote: None,
+            decision: None,
+            applied: false,
+        });
+        let parts: Vec<_> = parts.collect();
+        let payloads = parts.iter().map(|part| part.bytes).chain(spec.jobs.iter().map(|job| job.spec.payload.len()));
+        let transaction = Transaction {
+            serial: self.next_operation(),
+            key,
+            id,
+            fingerprint,
+            epoch: self.epoch(),
+            bytes: payloads.map(|bytes| bytes + ROW_BYTES).sum(),
+            parts,
+            job_keys: spec.jobs.iter().map(|job| job.key.clone()).collect(),
+            phase: Phase::Voting(Voting {
+                timeout: spec.vote_timeout,
+                deadline: self.time() + spec.vote_timeout,
+                jobs: spec.jobs,
+                completes: spec.completes,
+            }),
+        };
+        for part in &transaction.parts {
+            self.out.effects.extend(transaction.prepare(part).map(|prepare| Effect::Deliver(part.shard, prepare)));
+        }
+        let slot = self.transactions.rows.insert(transaction);
+        self.index_transaction(slot);
+    }
+
+    pub(super) fn index_transaction(&mut self, slot: Slot) {
+        let Transactions { rows, by_key, deadlines, reserved_job_keys, bytes } = &mut self.transactions;
+        let transaction = &rows[slot];
+        by_key.insert(transaction.id, slot);
+        *bytes += transaction.bytes;
+        if let Phase::Voting(voting) = &transaction.phase {
+            deadlines.insert((voting.deadline, transaction.serial, slot));
+            reserved_job_keys.extend(voting.jobs.iter().map(|job| job.id));
+        }
+        for (position, part) in transaction.parts.iter().enumerate().filter(|(_, part)| !part.applied) {
+            self.shards.add_part(part.shard, part.prepare, PartRef { slot, position }, part.bytes);
+        }
+    }
+
+    /// Records the abort of a transaction that cannot commit, without troubling its shards.
+    fn abort_unasked(&mut self, submission: Keyed<TransactionSpec>) {
+        self.next_operation();
+        let status = TransactionStatus {
+            decision: Some(Decision::Abort(AbortCause::StaleAttempt)),
+            epoch: self.epoch(),
+            applied: true,
+            parts: submission.spec.parts.into_iter().map(|part| (part.shard, None)).collect(),
+            jobs: submission.spec.jobs.into_iter().map(|job| job.key).collect(),
+        };
+        self.finish(submission.id, submission.fingerprint, Status::Transaction(status));
+    }
+
+    pub(super) fn take_vote(&mut self, at: PartRef, vote: Vote) {
+        let transaction = &mut self.transactions.rows[at.slot];
+        let is_first = transaction.parts[at.position].payload.take().is_some();
+        // A vote that comes after the decision is not shown, so that every answer about the transaction is the same.
+        if !is_first || transaction.decision().is_some() {
+            return;
+        }
+        let yes = vote.yes;
+        transaction.parts[at.position].vote = Some(vote);
+        if !yes {
+            self.decide(at.slot, Decision::Abort(AbortCause::Refused));
+        } else if transaction.parts.iter().all(|part| part.vote.is_some()) {
+            self.decide(at.slot, Decision::Commit);
+        }
+    }
+
+    fn decide(&mut self, slot: Slot, decision: Decision) {
+        let epoch = self.epoch();
+        let transaction = &mut self.transactions.rows[slot];
+        let Phase::Voting(voting) = std::mem::replace(&mut transaction.phase, Phase::Decided(decision)) else {
+            unreachable!("a transaction is decided once");
+        };
+        transaction.epoch = epoch;
+        self.transactions.deadlines.remove(&(voting.deadline, transaction.serial, slot));
+        for part in &mut transaction.parts {
+            part.decision = Some(self.shards.next_number(part.shard));
+        }
+        for part in &transaction.parts {
+            self.out.effects.extend(transaction.notice(part).map(|notice| Effect::Deliver(part.shard, notice)));
+        }
+        self.out.effects.push(Effect::Underway(transaction.id));
+
+        let commit = decision == Decision::Commit;
+        for job in voting.jobs {
+            self.transactions.reserved_job_keys.remove(&job.id);
+            if commit {
+                self.add_job(job);
+            }
+        }
+        if let Some(completion) = voting.completes {
+            self.unpin_attempt(*completion, commit);
+        }
+    }
+
+    pub(super) fn take_acknowledgement(&mut self, at: PartRef) {
+        let transaction = &mut self.transactions.rows[at.slot];
+        let part = &mut transaction.parts[at.position];
+        if part.decision.is_none() {
+            return;
+        }
+        part.applied = true;
+        part.payload = None;
+        self.shards.remove_part(part.shard, part.prepare, part.bytes);
+        if transaction.parts.iter().all(|part| part.applied) {
+            let transaction = self.transactions.rows.remove(at.slot);
+            self.transactions.by_key.remove(&transaction.id);
+            self.transactions.bytes -= transaction.bytes;
+            self.finish(transaction.id, transaction.fingerprint, Status::Transaction(self.describe(transaction)));
+        }
+    }
+
+    pub(super) fn abort_overdue_transactions(&mut self) {
+        while let Some(&(deadline, _, slot)) = self.transactions.deadlines.first()
+            && deadline <= self.time()
+        {
+            self.decide(slot, Decision::Abort(AbortCause::TimedOut));
+        }
+    }
+
+    pub(super) fn restart_vote_deadlines(&mut self) {
+        for (_, serial, slot) in std::mem::take(&mut self.transactions.deadlines) {
+            let Phase::Voting(voting) = &mut self.transactions.rows[slot].phase else {
+                unreachable!("only a transaction that is voting has a deadline");
+            };
+            voting.deadline = self.head.time + voting.timeout;
+            self.transactions.deadlines.insert((voting.deadline, serial, slot));
+        }
+    }
+
+    pub(super) fn transaction_status(&self, id: KeyId) -> Option<TransactionStatus> {
+        let slot = *self.transactions.by_key.get(&id)?;
+        Some(self.describe(self.transactions.rows[slot].clone()))
+    }
+
+    fn describe(&self, transaction: Transaction) -> TransactionStatus {
+        TransactionStatus {
+            decision: transaction.decision(),
+            epoch: transaction.epoch,
+            applied: transaction.parts.iter().all(|part| part.applied),
+            parts: transaction
+                .parts
+                .into_iter()
+                .map(|part| (self.shards.name(part.shard).clone(), part.vote))
+                .collect(),
+            jobs: transaction.job_keys,
+        }
+    }
+
+    pub fn open_transactions(&self) -> usize {
+        self.transactions.rows.len()
+    }
+
+    /// How many are decided, and not yet applied by every shard.
+    pub fn undelivered_decisions(&self) -> usize {
+        self.transactions.rows.len() - self.transactions.deadlines.len()
+    }
+
+    pub fn transaction_bytes(&self) -> usize {
+        self.transactions.bytes
+    }
+}

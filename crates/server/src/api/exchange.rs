@@ -1,0 +1,108 @@
+//! The streaming call: frames of requests in, frames of replies out.
+
+use std::{
+    collections::VecDeque,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use gavel_proto::{self as proto, limits, reply::Body};
+use prost::Message;
+use tokio::sync::mpsc;
+use tonic::{Status, Streaming};
+
+use super::service::Service;
+use crate::{
+    host::{Replies, Stream},
+    wire,
+};
+
+/// How many answers to bad requests may be unread before the stream's further requests wait.
+const UNREAD_PROBLEMS: usize = 64;
+
+pub(super) fn open(service: Arc<Service>, requests: Streaming<proto::Requests>) -> Frames {
+    let (stream, replies) = service.core.open_stream();
+    let (rejections, rejected) = mpsc::channel(UNREAD_PROBLEMS);
+    let reader = tokio::spawn(read(service.clone(), requests, stream, rejections));
+    Frames { service, replies, rejected, ready: VecDeque::new(), reader }
+}
+
+async fn read(
+    service: Arc<Service>,
+    mut requests: Streaming<proto::Requests>,
+    stream: Stream,
+    rejections: mpsc::Sender<Result<proto::Reply, Status>>,
+) {
+    loop {
+        let frame = match requests.message().await {
+            Ok(Some(frame)) => frame,
+            // The sender has no more to say, but may be waiting for answers.
+            Ok(None) => return rejections.closed().await,
+            Err(status) => return drop(rejections.send(Err(status)).await),
+        };
+        let bytes = frame.encoded_len();
+        let mut accepted = Vec::with_capacity(frame.items.len());
+        for proto::Request { id, body } in frame.items {
+            let is_hello = matches!(body, Some(proto::request::Body::Hello(_)));
+            match wire::request(body, &service.sender.cluster) {
+                Ok(request) => accepted.push((id, request)),
+                Err(problem) => {
+                    let _ = rejections.send(Ok(proto::Reply { id, body: Some(Body::Problem(problem)) })).await;
+                    if is_hello {
+                        return;
+                    }
+                }
+            }
+        }
+        if !stream.send(accepted, bytes).await {
+            return;
+        }
+    }
+}
+
+/// Sends whatever has queued up as one frame.
+pub(super) struct Frames {
+    service: Arc<Service>,
+    replies: mpsc::Receiver<Replies>,
+    rejected: mpsc::Receiver<Result<proto::Reply, Status>>,
+    /// Taken from the core, and left over from the last frame.
+    ready: VecDeque<(u64, gavel_core::front::Reply)>,
+    reader: tokio::task::JoinHandle<()>,
+}
+
+impl tokio_stream::Stream for Frames {
+    type Item = Result<proto::Replies, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if let Poll::Ready(Some(rejection)) = self.rejected.poll_recv(cx) {
+            return Poll::Ready(Some(rejection.map(|reply| proto::Replies { items: vec![reply] })));
+        }
+        if self.ready.is_empty() {
+            match std::task::ready!(self.replies.poll_recv(cx)) {
+                Some(replies) => self.ready = replies.into(),
+                None => return Poll::Ready(None),
+            }
+        }
+        let mut items = Vec::with_capacity(self.ready.len());
+        let mut bytes = 0;
+        while bytes < limits::FRAME_TARGET_BYTES {
+            if let Some((id, reply)) = self.ready.pop_front() {
+                let body = self.service.sender.reply(reply);
+                bytes += body.encoded_len();
+                items.push(proto::Reply { id, body: Some(body) });
+            } else if let Ok(replies) = self.replies.try_recv() {
+                self.ready = replies.into();
+            } else {
+                break;
+            }
+        }
+        Poll::Ready(Some(Ok(proto::Replies { items })))
+    }
+}
+
+impl Drop for Frames {
+    fn drop(&mut self) {
+        self.reader.abort();
+    }
+}

@@ -1,0 +1,76 @@
+//! The gRPC service.
+
+use std::sync::Arc;
+
+use gavel_proto::{gavel_server::Gavel, request::Body, *};
+use tonic::{Request, Response, Streaming};
+
+use super::{
+    exchange,
+    service::{self, Service},
+};
+
+type Answer<T> = Result<Response<T>, tonic::Status>;
+
+fn answer<T>(result: service::Result<T>) -> Answer<T> {
+    Ok(Response::new(result?))
+}
+
+pub(super) struct Grpc(pub(super) Arc<Service>);
+
+#[tonic::async_trait]
+impl Gavel for Grpc {
+    type ExchangeStream = exchange::Frames;
+
+    async fn exchange(&self, request: Request<Streaming<Requests>>) -> Answer<exchange::Frames> {
+        answer(Ok(exchange::open(self.0.clone(), request.into_inner())))
+    }
+
+    async fn submit_transaction(&self, request: Request<SubmitTransactionRequest>) -> Answer<Transaction> {
+        answer(self.0.transaction(Body::SubmitTransaction(request.into_inner())).await)
+    }
+
+    async fn get_transaction(&self, request: Request<GetTransactionRequest>) -> Answer<Transaction> {
+        answer(self.0.transaction(Body::GetTransaction(request.into_inner())).await)
+    }
+
+    async fn submit_job(&self, request: Request<SubmitJobRequest>) -> Answer<Job> {
+        answer(self.0.job(Body::SubmitJob(request.into_inner())).await)
+    }
+
+    async fn get_job(&self, request: Request<GetJobRequest>) -> Answer<Job> {
+        answer(self.0.job(Body::GetJob(request.into_inner())).await)
+    }
+
+    async fn cancel_job(&self, request: Request<CancelJobRequest>) -> Answer<Job> {
+        answer(self.0.job(Body::CancelJob(request.into_inner())).await)
+    }
+
+    async fn retry_job(&self, request: Request<RetryJobRequest>) -> Answer<Job> {
+        answer(self.0.retry_job(request.into_inner()).await)
+    }
+
+    async fn list_jobs(&self, request: Request<ListJobsRequest>) -> Answer<ListJobsResponse> {
+        answer(self.0.list_jobs(request.into_inner()).await)
+    }
+
+    async fn get_status(&self, _: Request<GetStatusRequest>) -> Answer<Status> {
+        answer(self.0.status().await)
+    }
+
+    async fn list_queues(&self, _: Request<ListQueuesRequest>) -> Answer<ListQueuesResponse> {
+        answer(self.0.queues().await.map(|queues| ListQueuesResponse { queues }))
+    }
+
+    async fn list_shards(&self, _: Request<ListShardsRequest>) -> Answer<ListShardsResponse> {
+        answer(self.0.shards().await.map(|shards| ListShardsResponse { shards }))
+    }
+
+    async fn audit(&self, _: Request<AuditRequest>) -> Answer<AuditResponse> {
+        answer(self.0.audit().await)
+    }
+
+    async fn trust_disk(&self, _: Request<TrustDiskRequest>) -> Answer<Status> {
+        answer(self.0.trust_disk().await)
+    }
+}

@@ -1,0 +1,88 @@
+//! The JSON bodies of submissions. A field that is not known here is refused, so a misspelt one is never ignored.
+
+use bytes::Bytes;
+use gavel_proto::{self as proto, Code, Problem, json};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Transaction {
+    parts: Vec<Part>,
+    jobs: Option<Vec<Job>>,
+    completes: Option<Completion>,
+    vote_timeout_ms: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Part {
+    shard: String,
+    payload: Box<RawValue>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Completion {
+    job_key: String,
+    token: u64,
+    result: Option<Box<RawValue>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Job {
+    key: Option<String>,
+    queue: String,
+    payload: Box<RawValue>,
+    priority: Option<i32>,
+    delay_ms: Option<u64>,
+    timeout_ms: Option<u64>,
+    max_attempts: Option<u32>,
+    backoff_ms: Option<u64>,
+    at_most_once: Option<bool>,
+}
+
+impl Transaction {
+    pub(super) fn spec(self, key: String) -> Result<proto::TransactionSpec, Problem> {
+        let part = |part: Part| Ok(proto::Part { shard: part.shard, payload: json::payload(&part.payload)? });
+        Ok(proto::TransactionSpec {
+            key,
+            parts: self.parts.into_iter().map(part).collect::<Result<_, Problem>>()?,
+            jobs: self.jobs.into_iter().flatten().map(Job::spec).collect::<Result<_, _>>()?,
+            completes: self.completes.map(Completion::spec).transpose()?,
+            vote_timeout_ms: self.vote_timeout_ms,
+        })
+    }
+}
+
+impl Completion {
+    fn spec(self) -> Result<proto::Completion, Problem> {
+        let result = self.result.map_or(Ok(Bytes::new()), |result| json::payload(&result))?;
+        Ok(proto::Completion { job_key: self.job_key, token: self.token, result })
+    }
+}
+
+impl Job {
+    /// For a job whose key is in the path.
+    pub(super) fn spec_at(self, key: String) -> Result<proto::JobSpec, Problem> {
+        if self.key.as_ref().is_some_and(|own| *own != key) {
+            return Err(Problem::new(Code::Invalid, "key differs from the key in the path; leave it out"));
+        }
+        Ok(self.spec()?.key(key))
+    }
+
+    fn spec(self) -> Result<proto::JobSpec, Problem> {
+        Ok(proto::JobSpec {
+            key: self.key.unwrap_or_default(),
+            queue: self.queue,
+            payload: json::payload(&self.payload)?,
+            priority: self.priority.unwrap_or_default(),
+            delay_ms: self.delay_ms.unwrap_or_default(),
+            timeout_ms: self.timeout_ms,
+            max_attempts: self.max_attempts,
+            backoff_ms: self.backoff_ms,
+            at_most_once: self.at_most_once.unwrap_or_default(),
+        })
+    }
+}

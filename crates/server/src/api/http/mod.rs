@@ -1,0 +1,190 @@
+//! The HTTP/JSON API. `openapi.json` describes it.
+
+mod body;
+mod problem;
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::State,
+    http::{StatusCode, header},
+    response::{Html, IntoResponse, Response},
+    routing::{get, post},
+};
+use gavel_proto::{
+    CancelJobRequest, GetJobRequest, GetTransactionRequest, Job, JobState, JobWait, ListJobsRequest, RetryJobRequest,
+    SubmitJobRequest, SubmitTransactionRequest, Transaction, TransactionState, TransactionWait, request::Body,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+pub(super) use problem::no_such_path;
+use problem::{Failure, JsonBody, Key, Params};
+
+use super::{metrics, service::Service};
+
+type Api = State<Arc<Service>>;
+type Answer = Result<Response, Failure>;
+
+pub(super) fn router(service: Arc<Service>) -> Router {
+    let json = [(header::CONTENT_TYPE, "application/json")];
+    Router::new()
+        .route("/v1/transactions/{key}", get(get_transaction).put(put_transaction))
+        .route("/v1/jobs", get(list_jobs))
+        .route("/v1/jobs/{key}", get(get_job).put(put_job))
+        .route("/v1/jobs/{key}/cancel", post(cancel_job))
+        .route("/v1/jobs/{key}/retry", post(retry_job))
+        .route("/v1/queues", get(async |State(api): Api| ok(json!({ "queues": api.queues().await? }))))
+        .route("/v1/shards", get(async |State(api): Api| ok(json!({ "shards": api.shards().await? }))))
+        .route("/v1/status", get(async |State(api): Api| ok(api.status().await?)))
+        .route("/metrics", get(get_metrics))
+        .route("/healthz", get(async |State(api): Api| api.status().await.map(|_| "ok\n").map_err(Failure::from)))
+        .route("/readyz", get(async |State(api): Api| api.check_ready().await.map(|()| "ok\n").map_err(Failure::from)))
+        .route("/openapi.json", get((json, include_str!("openapi.json"))))
+        .route("/", get(Html(include_str!("index.html"))))
+        .method_not_allowed_fallback(problem::no_such_method)
+        .with_state(service)
+}
+
+fn ok(body: impl Serialize) -> Answer {
+    so_far(true, body)
+}
+
+/// 202 says that the wait ran out first.
+fn so_far(is_there: bool, body: impl Serialize) -> Answer {
+    Ok((if is_there { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(body)).into_response())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Wait<T> {
+    wait: Option<T>,
+    wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum TransactionStage {
+    Saved,
+    Decided,
+    Applied,
+}
+
+impl TransactionStage {
+    fn wait(self) -> i32 {
+        i32::from(match self {
+            Self::Saved => TransactionWait::Saved,
+            Self::Decided => TransactionWait::Decided,
+            Self::Applied => TransactionWait::Applied,
+        })
+    }
+
+    fn answer(self, transaction: Transaction) -> Answer {
+        let is_there = match self {
+            Self::Saved => true,
+            Self::Decided => transaction.state() != TransactionState::Pending,
+            Self::Applied => transaction.applied,
+        };
+        so_far(is_there, transaction)
+    }
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum JobStage {
+    #[default]
+    Saved,
+    Started,
+    Finished,
+}
+
+impl JobStage {
+    fn wait(self) -> i32 {
+        i32::from(match self {
+            Self::Saved => JobWait::Saved,
+            Self::Started => JobWait::Started,
+            Self::Finished => JobWait::Finished,
+        })
+    }
+
+    fn answer(self, job: Job) -> Answer {
+        let is_there = match self {
+            Self::Saved => true,
+            Self::Started => job.attempts > 0 || job.state().is_final(),
+            Self::Finished => job.state().is_final(),
+        };
+        so_far(is_there, job)
+    }
+}
+
+async fn put_transaction(
+    State(api): Api,
+    Key(key): Key,
+    Params(Wait { wait, wait_ms }): Params<Wait<TransactionStage>>,
+    JsonBody(body): JsonBody<body::Transaction>,
+) -> Answer {
+    let stage = wait.unwrap_or(TransactionStage::Decided);
+    let request = SubmitTransactionRequest { transaction: Some(body.spec(key)?), wait: stage.wait(), wait_ms };
+    stage.answer(api.transaction(Body::SubmitTransaction(request)).await?)
+}
+
+async fn get_transaction(
+    State(api): Api,
+    Key(key): Key,
+    Params(Wait { wait, wait_ms }): Params<Wait<TransactionStage>>,
+) -> Answer {
+    let stage = wait.unwrap_or(TransactionStage::Saved);
+    stage.answer(
+        api.transaction(Body::GetTransaction(GetTransactionRequest { key, wait: stage.wait(), wait_ms })).await?,
+    )
+}
+
+async fn put_job(
+    State(api): Api,
+    Key(key): Key,
+    Params(Wait { wait, wait_ms }): Params<Wait<JobStage>>,
+    JsonBody(body): JsonBody<body::Job>,
+) -> Answer {
+    let stage = wait.unwrap_or_default();
+    let request = SubmitJobRequest { job: Some(body.spec_at(key)?), wait: stage.wait(), wait_ms };
+    stage.answer(api.job(Body::SubmitJob(request)).await?)
+}
+
+async fn get_job(State(api): Api, Key(key): Key, Params(Wait { wait, wait_ms }): Params<Wait<JobStage>>) -> Answer {
+    let stage = wait.unwrap_or_default();
+    stage.answer(api.job(Body::GetJob(GetJobRequest { key, wait: stage.wait(), wait_ms })).await?)
+}
+
+async fn cancel_job(State(api): Api, Key(key): Key) -> Answer {
+    JobStage::Finished.answer(api.job(Body::CancelJob(CancelJobRequest { key })).await?)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Retry {
+    #[serde(default)]
+    new_key: String,
+}
+
+async fn retry_job(State(api): Api, Key(key): Key, Params(Retry { new_key }): Params<Retry>) -> Answer {
+    ok(api.retry_job(RetryJobRequest { key, new_key }).await?)
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Listing {
+    state: String,
+    queue: String,
+    limit: Option<u32>,
+    page: String,
+}
+
+async fn list_jobs(State(api): Api, Params(Listing { state, queue, limit, page }): Params<Listing>) -> Answer {
+    let state = [JobState::Failed, JobState::Lost].into_iter().find(|known| known.name() == state).unwrap_or_default();
+    ok(api.list_jobs(ListJobsRequest { state: state.into(), queue, limit, page }).await?)
+}
+
+async fn get_metrics(State(api): Api) -> Answer {
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::render(&api.status().await?)).into_response())
+}

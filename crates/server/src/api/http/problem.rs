@@ -1,0 +1,116 @@
+//! Errors as `application/problem+json`, and extractors that fail in that form.
+
+use axum::{
+    extract::{FromRequest, FromRequestParts, Path, Query, Request},
+    http::{HeaderValue, Method, StatusCode, Uri, header, request::Parts},
+    response::{IntoResponse, Response},
+};
+use bytes::BytesMut;
+use gavel_proto::{Code, Problem, limits};
+use serde::de::DeserializeOwned;
+use tokio_stream::StreamExt;
+
+/// An oversized body is read this far and thrown away, since many clients cannot hear an answer while still sending.
+const DISCARD_BYTES: usize = 64 << 20;
+
+pub(crate) struct Failure(StatusCode, Problem);
+
+impl From<Problem> for Failure {
+    fn from(problem: Problem) -> Self {
+        let status = match problem.code() {
+            Code::NoQuorum | Code::Recovering | Code::ShardUnavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
+            Code::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
+            Code::KeyExpired => StatusCode::GONE,
+            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::Invalid => StatusCode::BAD_REQUEST,
+            Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Code::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Code::Forbidden => StatusCode::FORBIDDEN,
+            Code::Unspecified => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        Self(status, problem)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let Self(status, problem) = self;
+        let body = serde_json::json!({
+            "code": problem.code().name(),
+            "detail": problem.detail,
+            "status": status.as_u16(),
+            "title": status.canonical_reason(),
+        });
+        let mut response =
+            (status, [(header::CONTENT_TYPE, "application/problem+json")], body.to_string()).into_response();
+        if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}
+
+fn invalid(detail: String) -> Failure {
+    Problem::new(Code::Invalid, detail).into()
+}
+
+pub(crate) async fn no_such_path(uri: Uri) -> Failure {
+    Problem::new(Code::NotFound, format!("there is no {}; see /openapi.json", uri.path())).into()
+}
+
+pub(super) async fn no_such_method(method: Method, uri: Uri) -> Failure {
+    let Failure(_, problem) = invalid(format!("{} does not take {method}; see /openapi.json", uri.path()));
+    Failure(StatusCode::METHOD_NOT_ALLOWED, problem)
+}
+
+/// The key in the path.
+pub(super) struct Key(pub(super) String);
+
+impl<S: Send + Sync> FromRequestParts<S> for Key {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
+        let key = Path::from_request_parts(parts, state).await;
+        key.map(|Path(key)| Self(key)).map_err(|_| invalid("key must be percent-encoded UTF-8".into()))
+    }
+}
+
+/// The query string.
+pub(super) struct Params<T>(pub(super) T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        Query::try_from_uri(&parts.uri).map(|Query(params)| Self(params)).map_err(|why| invalid(why.body_text()))
+    }
+}
+
+/// A JSON body, whatever its content type is said to be, so that `curl -d` needs no header.
+pub(super) struct JsonBody<T>(pub(super) T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
+        let mut chunks = request.into_body().into_data_stream();
+        let (mut body, mut length) = (BytesMut::new(), 0);
+        while length <= DISCARD_BYTES
+            && let Some(chunk) = chunks.next().await
+        {
+            let chunk = chunk.map_err(|why| invalid(format!("the body could not be read: {why}")))?;
+            length += chunk.len();
+            if length <= limits::FRAME_BYTES {
+                body.extend_from_slice(&chunk);
+            }
+        }
+        if length > limits::FRAME_BYTES {
+            let detail = format!("a request's payloads may total {} bytes; send less", limits::PAYLOAD_BYTES);
+            return Err(Problem::new(Code::TooLarge, detail).into());
+        }
+        let parsed = serde_json::from_slice(&body);
+        parsed.map(Self).map_err(|why| invalid(format!("the body is not as /openapi.json describes: {why}")))
+    }
+}

@@ -1,0 +1,85 @@
+//! The public API: gRPC and HTTP/JSON on one port, both over the same [`Service`].
+
+mod exchange;
+mod grpc;
+mod http;
+mod metrics;
+mod service;
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use gavel_proto::{gavel_server::GavelServer, limits};
+use gavel_storage::KeyStore;
+use tokio::net::{TcpListener, TcpSocket};
+use tonic::{
+    service::Routes,
+    transport::{Server, server::TcpIncoming},
+};
+use tonic_health::{ServingStatus, server::HealthReporter};
+
+use crate::{config::Group, host::Handle};
+use service::Service;
+
+/// When a replica fails, thousands of its clients arrive here at once.
+const ACCEPT_BACKLOG: u32 = 16_384;
+const WINDOW_BYTES: u32 = 2 << 20;
+/// Frees the connections of machines that vanish.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+const REPORT_HEALTH_EVERY: Duration = Duration::from_millis(100);
+
+pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let listen = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(ACCEPT_BACKLOG)
+    };
+    listen().with_context(|| format!("cannot listen on {address}; free that port, or choose another with --listen"))
+}
+
+pub(crate) async fn serve(
+    listener: TcpListener,
+    core: Handle,
+    keys: KeyStore,
+    group: Arc<Group>,
+) -> anyhow::Result<()> {
+    let service = Arc::new(Service::new(core, keys, group));
+    let (reporter, health) = tonic_health::server::health_reporter();
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(gavel_proto::DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let grpc =
+        Routes::new(GavelServer::new(grpc::Grpc(service.clone())).max_decoding_message_size(limits::FRAME_BYTES))
+            .add_service(health)
+            .add_service(reflection().build_v1()?)
+            .add_service(reflection().build_v1alpha()?);
+    let routes = grpc.into_axum_router().merge(http::router(service.clone())).fallback(http::no_such_path);
+
+    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(KEEPALIVE));
+    let server = Server::builder()
+        .accept_http1(true)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(2 * WINDOW_BYTES)
+        .add_routes(routes.into())
+        .serve_with_incoming(incoming);
+    tokio::select! {
+        served = server => served.context("the API stopped"),
+        () = report_health(reporter, &service) => unreachable!("it never completes"),
+    }
+}
+
+async fn report_health(reporter: HealthReporter, service: &Service) {
+    let mut reported = None;
+    loop {
+        let status =
+            if service.check_ready().await.is_ok() { ServingStatus::Serving } else { ServingStatus::NotServing };
+        if reported.replace(status) != Some(status) {
+            reporter.set_service_status("", status).await;
+            reporter.set_service_status(gavel_proto::gavel_server::SERVICE_NAME, status).await;
+        }
+        tokio::time::sleep(REPORT_HEALTH_EVERY).await;
+    }
+}

@@ -1,0 +1,250 @@
+//! What the API does, apart from how it is spoken.
+
+use std::sync::Arc;
+
+use gavel_core::{
+    Index, Input, JobState, KeyId, Record, Replica, Role, Status,
+    front::{Reply, Request},
+};
+use gavel_proto::{
+    self as proto, Code, Problem, limits, list_queues_response::Queue, list_shards_response::Shard, reply,
+    request::Body,
+};
+use gavel_storage::{Attention, KeyStore, Page};
+use prost::Message;
+
+use crate::{config::Group, host::Handle, wire};
+
+const DEFAULT_PAGE: u32 = 100;
+const LARGEST_PAGE: u32 = 1000;
+
+pub(super) type Result<T> = std::result::Result<T, Problem>;
+
+pub(super) struct Service {
+    pub(super) core: Handle,
+    pub(super) sender: wire::Sender,
+    keys: KeyStore,
+    group: Arc<Group>,
+}
+
+fn stopped() -> Problem {
+    Problem::new(Code::Recovering, "this replica has stopped; try another")
+}
+
+impl Service {
+    pub(super) fn new(core: Handle, keys: KeyStore, group: Arc<Group>) -> Self {
+        let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.member(group.own).name.clone() };
+        Self { core, sender, keys, group }
+    }
+
+    /// Puts one request to the front, on a stream of its own.
+    async fn ask(&self, request: Request, bytes: usize) -> Result<Reply> {
+        let (stream, mut replies) = self.core.open_stream();
+        stream.send(vec![(0, request)], bytes).await;
+        match replies.recv().await.and_then(|mut replies| replies.pop()) {
+            Some((_, Reply::Refused(why))) => Err(wire::problem(why)),
+            Some((_, reply)) => Ok(reply),
+            None => Err(Problem::new(Code::OutcomeUnknown, "this replica has stopped; try another with the same key")),
+        }
+    }
+
+    async fn call(&self, body: Body) -> Result<Reply> {
+        let bytes = body.encoded_len();
+        self.ask(wire::request(Some(body), &self.group.cluster)?, bytes).await
+    }
+
+    pub(super) async fn transaction(&self, body: Body) -> Result<proto::Transaction> {
+        match self.sender.reply(self.call(body).await?) {
+            reply::Body::Transaction(transaction) => Ok(transaction),
+            other => unreachable!("a transaction's key was answered with {other:?}"),
+        }
+    }
+
+    pub(super) async fn job(&self, body: Body) -> Result<proto::Job> {
+        Ok(self.as_job(self.call(body).await?))
+    }
+
+    fn as_job(&self, reply: Reply) -> proto::Job {
+        match self.sender.reply(reply) {
+            reply::Body::Job(job) => job,
+            other => unreachable!("a job's key was answered with {other:?}"),
+        }
+    }
+
+    pub(super) async fn retry_job(&self, retry: proto::RetryJobRequest) -> Result<proto::Job> {
+        let get = proto::GetJobRequest { key: retry.key, ..Default::default() };
+        let Reply::Status { key, status: Status::Job(job), .. } = self.call(Body::GetJob(get)).await? else {
+            unreachable!("a job's key is answered with a job");
+        };
+        let (JobState::Failed(original) | JobState::Lost(original)) = job.state else {
+            let state = wire::job(&key, job).state().name();
+            return Err(Problem::new(
+                Code::Invalid,
+                format!("job {key:?} is {state}; only failed and lost jobs can be retried"),
+            ));
+        };
+        let bytes = original.spec.payload.len();
+        Ok(self.as_job(self.ask(wire::retry(*original, &retry.new_key)?, bytes).await?))
+    }
+
+    pub(super) async fn list_jobs(&self, list: proto::ListJobsRequest) -> Result<proto::ListJobsResponse> {
+        let invalid = |detail| Problem::new(Code::Invalid, detail);
+        let kind = match list.state() {
+            proto::JobState::Failed => Attention::Failed,
+            proto::JobState::Lost => Attention::Lost,
+            _ => return Err(invalid("state must be failed or lost")),
+        };
+        let limit = Some(list.limit.unwrap_or(DEFAULT_PAGE)).filter(|limit| (1..=LARGEST_PAGE).contains(limit));
+        let limit = limit.ok_or_else(|| invalid("limit must be from 1 to 1000"))? as usize;
+        let page = match list.page.as_str() {
+            "" => None,
+            text => Some(parse_page(text).ok_or_else(|| invalid("page must be the next_page of an earlier answer"))?),
+        };
+        self.catch_up().await?;
+        let horizon = self.inspect(|replica| replica.state().horizon()).await?;
+        self.read_keys(move |keys| {
+            let mut listed = proto::ListJobsResponse::default();
+            let (mut last, mut bytes) = (None, 0);
+            for entry in keys.needing_attention(kind, page) {
+                let (id, record) = entry?;
+                let at = (record.finished_at, id);
+                let wanted = |job: &proto::Job| list.queue.is_empty() || job.queue == list.queue;
+                let Some(job) =
+                    Some(record).filter(|record| !record.has_expired(horizon)).and_then(listing).filter(wanted)
+                else {
+                    continue;
+                };
+                if listed.jobs.len() == limit || bytes > limits::PAYLOAD_BYTES {
+                    listed.next_page = last.map(format_page).unwrap_or_default();
+                    break;
+                }
+                (last, bytes) = (Some(at), bytes + job.encoded_len());
+                listed.jobs.push(job);
+            }
+            Ok(listed)
+        })
+        .await
+    }
+
+    /// Returns once the key store holds everything that had finished before the call, which is what any read waits for.
+    async fn catch_up(&self) -> Result<()> {
+        let absent = proto::GetJobRequest { key: uuid::Uuid::new_v4().to_string(), ..Default::default() };
+        match self.call(Body::GetJob(absent)).await {
+            Err(problem) if problem.code() != Code::NotFound => Err(problem),
+            _ => Ok(()),
+        }
+    }
+
+    async fn inspect<T: Send + 'static>(&self, look: impl FnOnce(&Replica) -> T + Send + 'static) -> Result<T> {
+        self.core.inspect(look).await.ok_or_else(stopped)
+    }
+
+    async fn read_keys<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&KeyStore) -> gavel_storage::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (keys, core) = (self.keys.clone(), self.core.clone());
+        tokio::task::spawn_blocking(move || core.check(read(&keys))).await.ok().flatten().ok_or_else(stopped)
+    }
+
+    pub(super) async fn check_ready(&self) -> Result<()> {
+        self.inspect(Replica::refusal).await?.map_or(Ok(()), |why| Err(wire::problem(why)))
+    }
+
+    pub(super) async fn status(&self) -> Result<proto::Status> {
+        let group = self.group.clone();
+        self.inspect(move |replica| describe(replica, &group)).await
+    }
+
+    pub(super) async fn queues(&self) -> Result<Vec<Queue>> {
+        let queues = self.inspect(|replica| replica.state().queues()).await?.into_iter().map(|(name, queue)| Queue {
+            name: name.into(),
+            ready: queue.ready as u64,
+            delayed: queue.delayed as u64,
+            running: queue.running as u64,
+            workers: queue.workers as u64,
+        });
+        Ok(queues.collect())
+    }
+
+    pub(super) async fn shards(&self) -> Result<Vec<Shard>> {
+        let mut shards = self.inspect(|replica| replica.state().shards().collect::<Vec<_>>()).await?;
+        shards.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+        let shards = shards.into_iter().map(|shard| Shard {
+            name: shard.name.into(),
+            backlog: shard.parts as u64,
+            quarantined: shard.quarantined,
+        });
+        Ok(shards.collect())
+    }
+
+    pub(super) async fn audit(&self) -> Result<proto::AuditResponse> {
+        let image = self.inspect(|replica| replica.state().image()).await?;
+        self.read_keys(move |store| {
+            let (mut hasher, mut keys) = (blake3::Hasher::new(), 0);
+            for entry in store.records() {
+                let entry = entry?;
+                if !entry.1.has_expired(image.horizon()) {
+                    hasher.update(&postcard::to_stdvec(&entry).expect("records always encode"));
+                    keys += 1;
+                }
+            }
+            let state_digest = blake3::Hash::from(image.digest()).to_string();
+            Ok(proto::AuditResponse { state_digest, keys_digest: hasher.finalize().to_string(), keys })
+        })
+        .await
+    }
+
+    pub(super) async fn trust_disk(&self) -> Result<proto::Status> {
+        self.core.send(Input::TrustDisk);
+        self.status().await
+    }
+}
+
+fn listing(record: Record) -> Option<proto::Job> {
+    let Status::Job(job) = record.status else { return None };
+    let (JobState::Failed(original) | JobState::Lost(original)) = &job.state else { return None };
+    Some(wire::job(&original.key.clone(), job))
+}
+
+fn format_page((index, id): Page) -> String {
+    format!("{index}-{:032x}", u128::from_be_bytes(id.0))
+}
+
+fn parse_page(text: &str) -> Option<Page> {
+    let (index, id) = text.split_once('-')?;
+    Some((Index(index.parse().ok()?), KeyId(u128::from_str_radix(id, 16).ok()?.to_be_bytes())))
+}
+
+fn describe(replica: &Replica, group: &Group) -> proto::Status {
+    let (status, state) = (replica.status(), replica.state());
+    let role = match status.role {
+        Role::Leader => proto::Role::Leader,
+        Role::Follower => proto::Role::Follower,
+        Role::Candidate => proto::Role::Candidate,
+        Role::Recovering => proto::Role::Recovering,
+    };
+    proto::Status {
+        cluster: group.cluster.clone(),
+        name: group.member(group.own).name.clone(),
+        role: role.into(),
+        epoch: state.epoch().0,
+        leader: status.leader.map(|leader| group.member(leader).name.clone()).unwrap_or_default(),
+        unavailable: replica.refusal().map(wire::problem),
+        replicas: group.names(),
+        first_index: status.base.next().0,
+        last_index: status.last.0,
+        commit_index: status.commit.0,
+        applied_index: state.applied().0,
+        snapshot_index: status.snapshot.0,
+        applied_operations: state.operations(),
+        uncommitted_operations: status.uncommitted_operations,
+        truncated_operations: status.truncated_operations,
+        open_transactions: state.open_transactions() as u64,
+        undelivered_decisions: state.undelivered_decisions() as u64,
+        open_jobs: state.open_jobs() as u64,
+        shards: state.shards().len() as u64,
+        workers: state.worker_sessions().len() as u64,
+        streams: status.streams as u64,
+    }
+}

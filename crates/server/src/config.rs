@@ -1,0 +1,181 @@
+//! A replica's settings.
+
+use std::{net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
+
+use anyhow::{Context, ensure};
+use clap::{Args, value_parser};
+use gavel_core::{ReplicaId, Settings};
+use gavel_storage::log::Limits;
+
+const MIB: u64 = 1 << 20;
+
+#[derive(Args, Clone, Debug)]
+pub struct Config {
+    /// This replica's name, as it appears in --peers
+    #[arg(long, env = "GAVEL_NAME", value_parser = check_name)]
+    pub name: String,
+
+    /// The cluster's id, as printed by `gavel cluster init`
+    #[arg(long, env = "GAVEL_CLUSTER", value_parser = check_name)]
+    pub cluster: String,
+
+    /// Where to keep the log, snapshots and keys
+    #[arg(long, env = "GAVEL_DATA", value_name = "DIR")]
+    pub data: PathBuf,
+
+    /// Where to serve gRPC and HTTP
+    #[arg(long, env = "GAVEL_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
+    pub listen: SocketAddr,
+
+    /// Every replica, this one included, with the address at which the others reach it
+    #[arg(long, env = "GAVEL_PEERS", value_name = "NAME=HOST:PORT", value_delimiter = ',', required = true)]
+    pub peers: Vec<Member>,
+
+    /// Where to listen for the other replicas, if not at this replica's address in --peers
+    #[arg(long, env = "GAVEL_PEER_LISTEN", value_name = "IP:PORT")]
+    pub peer_listen: Option<SocketAddr>,
+
+    /// A small file that shows whether the data directory has gone back in time. It must not be copied or restored
+    /// along with that directory [default: under /dev/shm]
+    #[arg(long, env = "GAVEL_WITNESS", value_name = "FILE")]
+    pub witness: Option<PathBuf>,
+
+    /// Take the disk as current after a reboot, without waiting for the other replicas to confirm it. If it has been
+    /// restored from a copy, acknowledged work can be lost
+    #[arg(long, env = "GAVEL_TRUST_DISK")]
+    pub trust_disk: bool,
+
+    #[command(flatten)]
+    pub tuning: Tuning,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Tuning")]
+pub struct Tuning {
+    /// How long a key that carries its time (UUIDv7 or ULID) is remembered. Any other key is remembered for good
+    #[arg(long, default_value_t = Settings::default().key_retention.into(), value_parser = at_least("1s"))]
+    pub key_retention: humantime::Duration,
+
+    /// How long a worker may be silent before its jobs are taken away
+    #[arg(long, default_value_t = Settings::default().worker_lease.into(), value_parser = at_least("1s"))]
+    pub worker_lease: humantime::Duration,
+
+    /// How long a replica may be silent before the others act without it
+    #[arg(long, default_value_t = Settings::default().failure_timeout.into(), value_parser = at_least("50ms"))]
+    pub failure_timeout: humantime::Duration,
+
+    /// The most unfinished transactions that one shard may have
+    #[arg(long, default_value_t = Settings::default().shard_backlog as u64, value_parser = value_parser!(u64).range(1..))]
+    pub shard_backlog: u64,
+
+    /// The memory that open transactions may take, and likewise open jobs
+    #[arg(long, default_value_t = Settings::default().backlog_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=1 << 20))]
+    pub backlog_mib: u64,
+
+    /// How much log is applied between snapshots
+    #[arg(long, default_value_t = Settings::default().snapshot_every_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=1 << 20))]
+    pub snapshot_every_mib: u64,
+
+    /// How much log to keep for replicas that fall behind. One that is further behind copies a snapshot
+    #[arg(long, default_value_t = 2048, value_parser = value_parser!(u64).range(1..=1 << 30))]
+    pub log_mib: u64,
+}
+
+fn at_least(least: &'static str) -> impl Fn(&str) -> Result<humantime::Duration, String> + Clone {
+    move |text| {
+        let parse =
+            |text: &str| text.parse::<humantime::Duration>().map_err(|error| format!("{error}; write it like {least}"));
+        let (duration, shortest) = (parse(text)?, parse(least)?);
+        let allowed = *shortest..=Duration::from_secs(100 * 365 * 86_400);
+        if allowed.contains(&duration) { Ok(duration) } else { Err(format!("it must be from {least} to 100 years")) }
+    }
+}
+
+pub(crate) fn check_name(name: &str) -> Result<String, String> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    let fits = (1..=64).contains(&name.len());
+    (is_plain && fits).then(|| name.to_owned()).ok_or_else(|| "must be 1 to 64 letters, digits, '-', '_' or '.'".into())
+}
+
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub name: String,
+    /// `host:port`. The host is looked up at each connection.
+    pub address: String,
+}
+
+impl FromStr for Member {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let has_port = |address: &str| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        let (name, address) =
+            text.split_once('=').filter(|(_, address)| has_port(address)).ok_or("write it as NAME=HOST:PORT")?;
+        Ok(Self { name: check_name(name).map_err(|why| format!("the name {why}"))?, address: address.into() })
+    }
+}
+
+/// The cluster, and this replica's place in it.
+#[derive(Debug)]
+pub(crate) struct Group {
+    pub(crate) cluster: String,
+    pub(crate) own: ReplicaId,
+    /// In order of name, which gives each its id.
+    members: Vec<Member>,
+}
+
+impl Group {
+    pub(crate) fn ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        (1..=self.members.len() as u64).map(ReplicaId)
+    }
+
+    pub(crate) fn member(&self, id: ReplicaId) -> &Member {
+        &self.members[id.0 as usize - 1]
+    }
+
+    pub(crate) fn names(&self) -> Vec<String> {
+        self.members.iter().map(|member| member.name.clone()).collect()
+    }
+}
+
+impl Config {
+    pub(crate) fn group(&self) -> anyhow::Result<Group> {
+        let mut members = self.peers.clone();
+        members.sort_by(|a, b| a.name.cmp(&b.name));
+        ensure!(matches!(members.len(), 1 | 3 | 5 | 7), "--peers lists {} replicas; list 1, 3, 5 or 7", members.len());
+        for (at, member) in members.iter().enumerate() {
+            let is_twin = |other: &Member| other.name == member.name || other.address == member.address;
+            ensure!(!members[..at].iter().any(is_twin), "--peers lists the name or address of {} twice", member.name);
+        }
+        let own = members.iter().position(|member| member.name == self.name);
+        let own = own.with_context(|| format!("--peers does not list this replica; add {}=HOST:PORT", self.name))?;
+        ensure!(
+            !std::path::absolute(self.witness())?.starts_with(std::path::absolute(&self.data)?),
+            "--witness is inside --data, where it would be restored along with it; put it elsewhere, such as /dev/shm"
+        );
+        Ok(Group { cluster: self.cluster.clone(), own: ReplicaId(own as u64 + 1), members })
+    }
+
+    pub(crate) fn witness(&self) -> PathBuf {
+        self.witness.clone().unwrap_or_else(|| format!("/dev/shm/{}.{}.witness", self.cluster, self.name).into())
+    }
+}
+
+impl Tuning {
+    pub(crate) fn settings(&self) -> Settings {
+        Settings {
+            key_retention: *self.key_retention,
+            worker_lease: *self.worker_lease,
+            failure_timeout: *self.failure_timeout,
+            shard_backlog: self.shard_backlog as usize,
+            backlog_bytes: (self.backlog_mib * MIB) as usize,
+            snapshot_every_bytes: (self.snapshot_every_mib * MIB) as usize,
+            ..Settings::default()
+        }
+    }
+
+    pub(crate) fn log_limits(&self) -> Limits {
+        let budget_bytes = self.log_mib * MIB;
+        Limits { segment_bytes: (budget_bytes / 4).min(16 * MIB), budget_bytes }
+    }
+}

@@ -1,0 +1,100 @@
+//! How other threads and tasks reach the core.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+use crossbeam_channel::{Receiver, Sender};
+use gavel_core::{
+    Input, Replica, StreamId,
+    front::{Reply, Request},
+};
+use gavel_storage::{Error, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+/// How many bytes of requests may be waiting for the core. Small, because heartbeats wait in the same queue.
+const ALLOWANCE_BYTES: u32 = 8 << 20;
+/// What a request is taken to cost besides its own bytes.
+const REQUEST_BYTES: usize = 512;
+/// How many batches of replies a stream may leave unread.
+const UNREAD_REPLIES: usize = 8192;
+
+pub(crate) type Replies = Vec<(u64, Reply)>;
+
+pub(super) enum Event {
+    Input(Input, Option<OwnedSemaphorePermit>),
+    StreamOpened(StreamId, mpsc::Sender<Replies>),
+    Inspect(Box<dyn FnOnce(&Replica) + Send>),
+    Failed(Error),
+}
+
+#[derive(Clone)]
+pub(crate) struct Handle {
+    events: Sender<Event>,
+    allowance: Arc<Semaphore>,
+    last_stream: Arc<AtomicU64>,
+}
+
+/// The sending half of a connection to the front. Dropping it closes the connection.
+pub(crate) struct Stream {
+    handle: Handle,
+    id: StreamId,
+    replies: mpsc::WeakSender<Replies>,
+}
+
+impl Handle {
+    pub(super) fn new() -> (Self, Receiver<Event>) {
+        let (events, receiver) = crossbeam_channel::unbounded();
+        let allowance = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
+        (Self { events, allowance, last_stream: Arc::default() }, receiver)
+    }
+
+    fn post(&self, event: Event) {
+        // Once the core has stopped, the process is about to end.
+        let _ = self.events.send(event);
+    }
+
+    pub(crate) fn send(&self, input: Input) {
+        self.post(Event::Input(input, None));
+    }
+
+    /// Passes a value on, or stops the replica: nothing can be promised once its disk has failed.
+    pub(crate) fn check<T>(&self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.post(Event::Failed(error))).ok()
+    }
+
+    /// Runs `look` on the core's thread, between two steps. It must be quick.
+    pub(crate) async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Replica) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        self.post(Event::Inspect(Box::new(|replica| _ = reply.send(look(replica)))));
+        answer.await.ok()
+    }
+
+    pub(crate) fn open_stream(&self) -> (Stream, mpsc::Receiver<Replies>) {
+        let id = StreamId(self.last_stream.fetch_add(1, Ordering::Relaxed));
+        let (sender, replies) = mpsc::channel(UNREAD_REPLIES);
+        let stream = Stream { handle: self.clone(), id, replies: sender.downgrade() };
+        self.post(Event::StreamOpened(id, sender));
+        (stream, replies)
+    }
+}
+
+impl Stream {
+    /// Waits while the core is behind, which in turn slows the sender. Returns false if the front has closed the stream.
+    pub(crate) async fn send(&self, requests: Vec<(u64, Request)>, bytes: usize) -> bool {
+        let cost = (bytes + requests.len() * REQUEST_BYTES).min(ALLOWANCE_BYTES as usize) as u32;
+        let share = self.handle.allowance.clone().acquire_many_owned(cost).await.expect("it is never closed");
+        self.handle.post(Event::Input(Input::Requests(self.id, requests), Some(share)));
+        self.replies.strong_count() > 0
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.handle.send(Input::StreamClosed(self.id));
+    }
+}

@@ -1,0 +1,121 @@
+//! The threads that store and look up finished keys, save snapshots, and sweep out expired keys.
+
+use std::{thread, time::Duration};
+
+use crossbeam_channel::{Receiver, Sender};
+use gavel_core::{Index, Input, KeyId, LookUp, Record, Snapshot, UnixMillis};
+use gavel_storage::{Folder, KeyStore, Result, snapshot};
+
+use super::{Handle, spawn};
+
+/// Each sweep starts from the oldest key, and must step over what the last one deleted.
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+
+enum Task {
+    Store(Vec<(KeyId, Record)>),
+    LookUp(Vec<LookUp>),
+    /// It passes through this queue so that it is saved after every record sent before it has been stored.
+    Save(Save),
+}
+
+struct Save {
+    snapshot: Box<Snapshot>,
+    report: fn(Box<Snapshot>) -> Input,
+}
+
+#[derive(Clone)]
+pub(crate) struct KeyKeeper {
+    tasks: Sender<Task>,
+    pub(crate) store: KeyStore,
+    /// Where the snapshot is.
+    pub(crate) folder: Folder,
+}
+
+impl KeyKeeper {
+    pub(super) fn start(store: KeyStore, folder: Folder, saved: Option<&Snapshot>, core: &Handle) -> Self {
+        let (tasks, queued_tasks) = crossbeam_channel::unbounded();
+        let (saves, queued_saves) = crossbeam_channel::unbounded();
+        let (horizons, latest_horizon) = crossbeam_channel::bounded(1);
+        let keeper = Self { tasks, store, folder };
+        let saved = saved.map(|snapshot| snapshot.image.position().index).unwrap_or_default();
+        keeper.spawn("keys", core, move |keeper, core| keeper.serve(queued_tasks, &saves, core));
+        keeper
+            .spawn("snapshots", core, move |keeper, core| keeper.save_snapshots(queued_saves, saved, &horizons, core));
+        keeper.spawn("key-sweeper", core, |keeper, _| keeper.sweep(latest_horizon));
+        keeper
+    }
+
+    fn spawn(&self, name: &str, core: &Handle, work: impl FnOnce(&Self, &Handle) -> Result<()> + Send + 'static) {
+        let (keeper, core) = (self.clone(), core.clone());
+        spawn(name, move || _ = core.check(work(&keeper, &core)));
+    }
+
+    fn send(&self, task: Task) {
+        // If the thread has failed, the core is about to hear of it.
+        let _ = self.tasks.send(task);
+    }
+
+    pub(super) fn store(&self, records: Vec<(KeyId, Record)>) {
+        self.send(Task::Store(records));
+    }
+
+    pub(super) fn look_up(&self, look_ups: Vec<LookUp>) {
+        self.send(Task::LookUp(look_ups));
+    }
+
+    pub(super) fn save_own(&self, snapshot: Box<Snapshot>) {
+        self.send(Task::Save(Save { snapshot, report: |saved| Input::SnapshotSaved(saved.image.position().index) }));
+    }
+
+    /// Saves a peer's snapshot, whose keys have been stored, and then offers it to the core.
+    pub(crate) fn save_fetched(&self, snapshot: Box<Snapshot>) {
+        self.send(Task::Save(Save { snapshot, report: |saved| Input::SnapshotFetched(Some(saved)) }));
+    }
+
+    fn serve(&self, tasks: Receiver<Task>, saves: &Sender<Save>, core: &Handle) -> Result<()> {
+        for task in tasks {
+            match task {
+                Task::Store(records) => {
+                    self.store.store(&records)?;
+                    core.send(Input::KeysStored(records.len()));
+                }
+                Task::LookUp(look_ups) => {
+                    let found = look_ups.iter().map(|look_up| self.store.look_up(look_up));
+                    core.send(Input::Found(found.collect::<Result<_>>()?));
+                }
+                Task::Save(save) => _ = saves.send(save),
+            }
+        }
+        Ok(())
+    }
+
+    fn save_snapshots(
+        &self,
+        saves: Receiver<Save>,
+        mut saved: Index,
+        horizons: &Sender<UnixMillis>,
+        core: &Handle,
+    ) -> Result<()> {
+        for Save { snapshot, report } in saves {
+            let index = snapshot.image.position().index;
+            if index > saved {
+                self.store.checkpoint(index)?;
+                snapshot::save(&self.folder, &snapshot)?;
+                saved = index;
+                // If the sweeper is busy, it will get a later one.
+                let _ = horizons.try_send(snapshot.image.horizon());
+            }
+            core.send(report(snapshot));
+        }
+        Ok(())
+    }
+
+    fn sweep(&self, horizons: Receiver<UnixMillis>) -> Result<()> {
+        for horizon in horizons {
+            let swept = self.store.sweep(horizon)?;
+            tracing::debug!(swept, "deleted expired keys");
+            thread::sleep(SWEEP_EVERY);
+        }
+        Ok(())
+    }
+}

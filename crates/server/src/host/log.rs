@@ -1,0 +1,82 @@
+//! The log's threads: one that writes and syncs, in order, and one for slow chores that must not delay it.
+
+use crossbeam_channel::{Receiver, Sender};
+use gavel_core::{Index, Input, Position, WriteNumber, consensus::Write};
+use gavel_storage::{
+    Folder, Result, WitnessFile,
+    log::{self, Log, Segment},
+};
+
+use super::{Handle, spawn};
+
+pub(super) enum Task {
+    Write(WriteNumber, Write),
+    Read { from: Position, through: Index },
+    Trim { snapshot: Index, wanted_after: Index },
+}
+
+/// In one queue, so that a segment is never removed before an earlier read of it.
+enum Chore {
+    Read(Vec<Segment>, Position, Index),
+    Remove(Vec<Segment>),
+}
+
+pub(super) struct LogKeeper(Sender<Task>);
+
+impl LogKeeper {
+    pub(super) fn start(log: Log<Folder, WitnessFile>, folder: Folder, core: &Handle) -> Self {
+        let (tasks, queued_tasks) = crossbeam_channel::unbounded();
+        let (chores, queued_chores) = crossbeam_channel::unbounded();
+        let (writer, reader) = (core.clone(), core.clone());
+        spawn("log", move || _ = writer.check(write(log, &queued_tasks, &chores, &writer)));
+        spawn("log-chores", move || _ = reader.check(do_chores(&folder, queued_chores, &reader)));
+        Self(tasks)
+    }
+
+    pub(super) fn send(&self, task: Task) {
+        // If the thread has failed, the core is about to hear of it.
+        let _ = self.0.send(task);
+    }
+}
+
+fn write(
+    mut log: Log<Folder, WitnessFile>,
+    tasks: &Receiver<Task>,
+    chores: &Sender<Chore>,
+    core: &Handle,
+) -> Result<()> {
+    while let Ok(first) = tasks.recv() {
+        // Whatever queued up during the last sync shares the next.
+        let mut unsynced = None;
+        for task in [first].into_iter().chain(tasks.try_iter().take(tasks.len())) {
+            match task {
+                Task::Write(number, write) => {
+                    log.append(&write);
+                    unsynced = Some(number);
+                }
+                Task::Read { from, through } => _ = chores.send(Chore::Read(log.locate(from.index), from, through)),
+                Task::Trim { snapshot, wanted_after } => {
+                    let _ = chores.send(Chore::Remove(log.trim(snapshot, wanted_after)));
+                    core.send(Input::Trimmed(log.base()));
+                }
+            }
+        }
+        if let Some(number) = unsynced {
+            log.sync()?;
+            core.send(Input::Written(number));
+        }
+    }
+    Ok(())
+}
+
+fn do_chores(folder: &Folder, chores: Receiver<Chore>, core: &Handle) -> Result<()> {
+    for chore in chores {
+        match chore {
+            Chore::Read(segments, from, through) => {
+                core.send(Input::LogRead(log::read(folder, &segments, from, through)?))
+            }
+            Chore::Remove(segments) => segments.into_iter().try_for_each(|segment| segment.remove(folder))?,
+        }
+    }
+    Ok(())
+}

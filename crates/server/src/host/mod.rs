@@ -1,0 +1,132 @@
+//! Runs the core on one thread, which never waits for a disk or a socket, and performs its outputs on others.
+//!
+//! The channels between these threads have no limit of their own. The core bounds what it has outstanding on each,
+//! and requests from outside must hold a share of [`Handle`]'s allowance.
+
+mod handle;
+mod keys;
+mod log;
+
+use std::{
+    net::TcpListener,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use crossbeam_channel::Receiver;
+use foldhash::HashMap;
+use gavel_core::{BootId, Input, Now, Output, Replica, Settings, StreamId, UnixMillis, consensus::Identity};
+use gavel_storage::{DataDirectory, Opened, Result};
+use tokio::sync::{mpsc, oneshot};
+
+use handle::Event;
+pub(crate) use handle::{Handle, Replies, Stream};
+pub(crate) use keys::KeyKeeper;
+
+use crate::{config::Group, peers::Peers};
+
+/// How often the core's timers are looked at when nothing arrives.
+const TICK: Duration = Duration::from_millis(4);
+/// The most events taken between two drains.
+const EVENTS_PER_STEP: usize = 1024;
+
+pub(crate) fn random() -> u64 {
+    let (high, low) = uuid::Uuid::new_v4().as_u64_pair();
+    high ^ low
+}
+
+pub(crate) fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+    thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started");
+}
+
+struct Host {
+    replica: Replica,
+    started: Instant,
+    events: Receiver<Event>,
+    outputs: Outputs,
+}
+
+struct Outputs {
+    handle: Handle,
+    streams: HashMap<StreamId, mpsc::Sender<Replies>>,
+    peers: Peers,
+    log: log::LogKeeper,
+    keys: KeyKeeper,
+}
+
+/// Starts the replica. The receiver tells how it ended.
+pub(crate) fn start(
+    directory: &DataDirectory,
+    Opened { recovered, snapshot, keys: store }: Opened,
+    settings: Settings,
+    group: Arc<Group>,
+    peer_listener: TcpListener,
+) -> anyhow::Result<(Handle, oneshot::Receiver<Result<()>>)> {
+    let (handle, events) = Handle::new();
+    let identity = Identity { id: group.own, boot: BootId(random()), members: group.ids().collect() };
+    let keys = KeyKeeper::start(store, directory.root(), snapshot.as_ref(), &handle);
+    let outputs = Outputs {
+        streams: HashMap::default(),
+        peers: Peers::start(peer_listener, group, handle.clone(), keys.clone())?,
+        log: log::LogKeeper::start(recovered.log, directory.log(), &handle),
+        keys,
+        handle: handle.clone(),
+    };
+    let started = Instant::now();
+    let replica = Replica::new(&identity, settings, recovered.contents, snapshot, now(started));
+    let (report, ended) = oneshot::channel();
+    spawn("core", move || _ = report.send(Host { replica, started, events, outputs }.run()));
+    Ok((handle, ended))
+}
+
+fn now(started: Instant) -> Now {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now { monotonic: started.elapsed(), wall: UnixMillis(wall.as_millis() as u64) }
+}
+
+impl Host {
+    fn run(mut self) -> Result<()> {
+        while !self.replica.has_stopped() {
+            let first = self.events.recv_timeout(if self.replica.has_more() { Duration::ZERO } else { TICK }).ok();
+            self.replica.advance(now(self.started));
+            for event in first.into_iter().chain(self.events.try_iter()).take(EVENTS_PER_STEP) {
+                match event {
+                    Event::Input(input, _allowance) => {
+                        if let Input::StreamClosed(stream) = input {
+                            self.outputs.streams.remove(&stream);
+                        }
+                        self.replica.handle(input);
+                    }
+                    Event::StreamOpened(stream, replies) => _ = self.outputs.streams.insert(stream, replies),
+                    Event::Inspect(inspect) => inspect(&self.replica),
+                    Event::Failed(error) => return Err(error),
+                }
+            }
+            self.replica.drain(&mut |output| self.outputs.perform(output));
+        }
+        Ok(())
+    }
+}
+
+impl Outputs {
+    fn perform(&mut self, output: Output) {
+        match output {
+            Output::Send(to, envelope) => self.peers.send(to, envelope),
+            Output::Reply(stream, replies) => {
+                // Nothing may be skipped on a stream, so one that is not being read is closed.
+                if self.streams.get(&stream).is_some_and(|queue| queue.try_send(replies).is_err()) {
+                    self.streams.remove(&stream);
+                    self.handle.send(Input::StreamClosed(stream));
+                }
+            }
+            Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),
+            Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),
+            Output::Trim { snapshot, wanted_after } => self.log.send(log::Task::Trim { snapshot, wanted_after }),
+            Output::StoreKeys(records) => self.keys.store(records),
+            Output::LookUp(look_ups) => self.keys.look_up(look_ups),
+            Output::SaveSnapshot(snapshot) => self.keys.save_own(snapshot),
+            Output::FetchSnapshot { from, since } => self.peers.fetch_snapshot(from, since),
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! One TCP connection between two replicas: a greeting, and then checksummed frames.
+
+use std::{
+    io::{self, BufReader, Read, Write},
+    net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs},
+    time::Duration,
+};
+
+use gavel_core::{Index, ReplicaId};
+use gavel_storage::frame;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use socket2::{Domain, Socket, Type};
+
+use crate::config::Group;
+
+/// Raised whenever the encoding of anything that replicas exchange changes.
+const VERSION: u32 = 1;
+const FRAME_BYTES: usize = 32 << 20;
+const CONNECT_WITHIN: Duration = Duration::from_millis(300);
+const GREET_WITHIN: Duration = Duration::from_secs(1);
+/// TCP's own retries back off for minutes. A fresh connection notices a healed network much sooner.
+const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(1);
+const TRANSFER_STALL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Purpose {
+    Messages,
+    Snapshot { since: Index },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    cluster: String,
+    members: Vec<String>,
+    from: ReplicaId,
+    to: ReplicaId,
+    purpose: Purpose,
+}
+
+pub(super) struct Link {
+    reader: BufReader<TcpStream>,
+    incoming: Vec<u8>,
+    outgoing: Vec<u8>,
+}
+
+impl Link {
+    fn new(socket: TcpStream) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(GREET_WITHIN))?;
+        Ok(Self { reader: BufReader::with_capacity(64 << 10, socket), incoming: Vec::new(), outgoing: Vec::new() })
+    }
+
+    /// Fails with [`io::ErrorKind::InvalidInput`] if the two replicas are not set up to work together.
+    pub(super) fn dial(group: &Group, to: ReplicaId, source: IpAddr, purpose: Purpose) -> io::Result<Self> {
+        let addresses: Vec<_> = group.member(to).address.to_socket_addrs()?.collect();
+        let same_family = addresses.iter().find(|address| address.is_ipv4() == source.is_ipv4());
+        let address = *same_family.or(addresses.first()).ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        if same_family.is_some() && !source.is_unspecified() {
+            socket.bind(&SocketAddr::new(source, 0).into())?;
+        }
+        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
+        socket.connect_timeout(&address.into(), CONNECT_WITHIN)?;
+
+        let mut link = Self::new(socket.into())?;
+        link.queue(&VERSION);
+        link.send(&Greeting { cluster: group.cluster.clone(), members: group.names(), from: group.own, to, purpose })?;
+        link.receive::<Result<(), String>>()?.map_err(|why| io::Error::new(io::ErrorKind::InvalidInput, why))?;
+        link.socket().set_read_timeout(Some(TRANSFER_STALL))?;
+        Ok(link)
+    }
+
+    pub(super) fn answer(socket: TcpStream, group: &Group) -> io::Result<(Self, ReplicaId, Purpose)> {
+        let mut link = Self::new(socket)?;
+        let greeting = match link.receive()? {
+            VERSION => link.receive::<Greeting>()?.check(group),
+            other => {
+                Err(format!("it speaks version {VERSION} of the replicas' protocol, not {other}; run the same gavel"))
+            }
+        };
+        link.send(&greeting.as_ref().map(drop))?;
+        link.socket().set_write_timeout(Some(TRANSFER_STALL))?;
+        let Greeting { from, purpose, .. } = greeting.map_err(io::Error::other)?;
+        Ok((link, from, purpose))
+    }
+
+    pub(super) fn socket(&self) -> &TcpStream {
+        self.reader.get_ref()
+    }
+
+    pub(super) fn queue(&mut self, value: &impl Serialize) {
+        frame::append(&mut self.outgoing, 0, value);
+    }
+
+    pub(super) fn queued_bytes(&self) -> usize {
+        self.outgoing.len()
+    }
+
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        self.socket().write_all(&self.outgoing)?;
+        self.outgoing.clear();
+        Ok(())
+    }
+
+    pub(super) fn send(&mut self, value: &impl Serialize) -> io::Result<()> {
+        self.queue(value);
+        self.flush()
+    }
+
+    pub(super) fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let garbled = || io::Error::new(io::ErrorKind::InvalidData, "a frame is garbled");
+        let mut header = [0; frame::HEADER_BYTES];
+        self.reader.read_exact(&mut header)?;
+        let length = frame::length(&header).filter(|&length| length <= FRAME_BYTES).ok_or_else(garbled)?;
+        self.incoming.clear();
+        self.incoming.extend(header);
+        self.reader.by_ref().take((length - header.len()) as u64).read_to_end(&mut self.incoming)?;
+        frame::take(&mut &self.incoming[..], 0).map(|(value, _)| value).ok_or_else(garbled)
+    }
+}
+
+impl Greeting {
+    /// The error is for the dialler's log.
+    fn check(self, group: &Group) -> Result<Self, String> {
+        if self.cluster != group.cluster {
+            Err(format!("it is in cluster {:?}, not {:?}; check --cluster and --peers", group.cluster, self.cluster))
+        } else if self.members != group.names() {
+            Err(format!("it lists the replicas as {:?}; give every replica the same names in --peers", group.names()))
+        } else if self.to != group.own || self.from == group.own || !group.ids().any(|id| id == self.from) {
+            Err(format!("that address is {}'s; check --peers", group.member(group.own).name))
+        } else {
+            Ok(self)
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Traffic between replicas. Each sends on a connection of its own making, and fetches snapshots on another.
+
+mod link;
+mod transfer;
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{IpAddr, Shutdown, SocketAddr, TcpListener, TcpStream},
+    sync::{Arc, Mutex},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Context;
+use crossbeam_channel::{Receiver, Sender};
+use gavel_core::{Envelope, Index, Input, ReplicaId};
+
+use crate::{
+    config::Group,
+    host::{Handle, KeyKeeper, spawn},
+};
+use link::{Link, Purpose};
+
+/// Beyond this many waiting messages, further ones are dropped. The core sends again whatever matters.
+const QUEUED_MESSAGES: usize = 4096;
+const WRITE_BYTES: usize = 256 << 10;
+const RECONNECT_AFTER: Duration = Duration::from_millis(25);
+const AFTER_REFUSAL: Duration = Duration::from_secs(2);
+/// Enough for each peer's messages and a transfer, with room for connections that have not yet timed out.
+const MAX_CONNECTIONS: usize = 64;
+
+pub(crate) fn bind(address: Option<SocketAddr>, group: &Group) -> anyhow::Result<TcpListener> {
+    let address = address.map_or_else(|| group.member(group.own).address.clone(), |address| address.to_string());
+    TcpListener::bind(&address)
+        .with_context(|| format!("cannot listen for replicas on {address}; free that port, or set --peer-listen"))
+}
+
+struct Shared {
+    group: Arc<Group>,
+    /// Connections are made from the address that is listened on, so that a firewall sees one address for a replica.
+    source: IpAddr,
+    core: Handle,
+    keys: KeyKeeper,
+    /// Each peer's latest connection to us.
+    inbound: Mutex<BTreeMap<ReplicaId, Arc<TcpStream>>>,
+}
+
+pub(crate) struct Peers {
+    shared: Arc<Shared>,
+    queues: BTreeMap<ReplicaId, Sender<Envelope>>,
+}
+
+impl Peers {
+    pub(crate) fn start(listener: TcpListener, group: Arc<Group>, core: Handle, keys: KeyKeeper) -> io::Result<Self> {
+        let shared =
+            Arc::new(Shared { source: listener.local_addr()?.ip(), group, core, keys, inbound: Mutex::default() });
+        let mut queues = BTreeMap::new();
+        for peer in shared.group.ids().filter(|&id| id != shared.group.own) {
+            let (queue, queued) = crossbeam_channel::bounded(QUEUED_MESSAGES);
+            queues.insert(peer, queue);
+            let shared = shared.clone();
+            spawn("peer-out", move || shared.keep_sending(peer, &queued));
+        }
+        let acceptor = shared.clone();
+        spawn("peer-accept", move || acceptor.accept(&listener));
+        Ok(Self { shared, queues })
+    }
+
+    pub(crate) fn send(&self, to: ReplicaId, envelope: Envelope) {
+        let _ = self.queues[&to].try_send(envelope);
+    }
+
+    pub(crate) fn fetch_snapshot(&self, from: ReplicaId, since: Index) {
+        let shared = self.shared.clone();
+        spawn("snapshot-fetch", move || {
+            let Shared { group, source, core, keys, .. } = &*shared;
+            let link = Link::dial(group, from, *source, Purpose::Snapshot { since });
+            match link.and_then(|link| transfer::receive(link, keys, core)) {
+                Ok(snapshot) => keys.save_fetched(snapshot),
+                Err(error) => {
+                    tracing::warn!(from = group.member(from).name, %error, "could not fetch a snapshot");
+                    core.send(Input::SnapshotFetched(None));
+                }
+            }
+        });
+    }
+}
+
+impl Shared {
+    fn keep_sending(&self, peer: ReplicaId, queued: &Receiver<Envelope>) {
+        let name = &self.group.member(peer).name;
+        loop {
+            let pause = match Link::dial(&self.group, peer, self.source, Purpose::Messages) {
+                Ok(link) => {
+                    // What waited for this connection is out of date.
+                    queued.try_iter().take(queued.len()).for_each(drop);
+                    let Err(error) = send_all(link, queued) else { return };
+                    tracing::info!(peer = name, %error, "lost the connection to a replica");
+                    Duration::ZERO
+                }
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                    tracing::error!(peer = name, %error, "a replica refuses to talk to this one");
+                    AFTER_REFUSAL
+                }
+                Err(_) => RECONNECT_AFTER,
+            };
+            thread::sleep(pause);
+        }
+    }
+
+    fn accept(self: Arc<Self>, listener: &TcpListener) {
+        let connections = Arc::new(());
+        loop {
+            match listener.accept() {
+                Ok((socket, _)) if Arc::strong_count(&connections) <= MAX_CONNECTIONS => {
+                    let (shared, counted) = (self.clone(), connections.clone());
+                    spawn("peer-in", move || {
+                        let _counted = counted;
+                        if let Err(error) = shared.serve(socket) {
+                            tracing::debug!(%error, "a replica's connection ended");
+                        }
+                    });
+                }
+                Ok(_) => {}
+                Err(_) => thread::sleep(RECONNECT_AFTER),
+            }
+        }
+    }
+
+    fn serve(&self, socket: TcpStream) -> io::Result<()> {
+        match Link::answer(socket, &self.group)? {
+            (link, peer, Purpose::Messages) => self.receive_all(link, peer),
+            (link, _, Purpose::Snapshot { since }) => transfer::send(link, since, &self.keys, &self.core),
+        }
+    }
+
+    fn receive_all(&self, mut link: Link, peer: ReplicaId) -> io::Result<()> {
+        let inbound = || self.inbound.lock().expect("nothing panics under this lock");
+        let socket = Arc::new(link.socket().try_clone()?);
+        socket.set_read_timeout(None)?;
+        if let Some(earlier) = inbound().insert(peer, socket.clone()) {
+            let _ = earlier.shutdown(Shutdown::Both);
+        }
+        let error = loop {
+            match link.receive::<Envelope>() {
+                Ok(envelope) if envelope.header.from == peer => self.core.send(Input::Peer(envelope)),
+                Ok(_) => break io::Error::other("a message is not from the replica that connected"),
+                Err(error) => break error,
+            }
+        };
+        let _ = socket.shutdown(Shutdown::Both);
+        if inbound().get(&peer).is_some_and(|latest| Arc::ptr_eq(latest, &socket)) {
+            self.core.send(Input::PeerLost(peer));
+        }
+        Err(error)
+    }
+}
+
+fn send_all(mut link: Link, queued: &Receiver<Envelope>) -> io::Result<()> {
+    for first in queued {
+        link.queue(&first);
+        while link.queued_bytes() < WRITE_BYTES
+            && let Ok(next) = queued.try_recv()
+        {
+            link.queue(&next);
+        }
+        link.flush()?;
+    }
+    Ok(())
+}

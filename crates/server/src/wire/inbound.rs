@@ -1,0 +1,265 @@
+//! Checks requests, fills in their defaults, and computes their digests.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use gavel_core::{
+    Completion, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Retries, Sequence, SessionId, Token,
+    TransactionSpec, Vote, derived_job_key,
+    front::{Action, Call, Request},
+    state::{Claim, Ending, Intent, OpenShard, OpenWorker, ShardReport, WorkerReport},
+};
+use gavel_proto::{
+    self as proto, Code, JobWait, PROTOCOL_VERSION, Problem, TransactionWait, limits, request::Body,
+    worker_report::ending::Outcome,
+};
+
+const DEFAULT_WAIT: Duration = Duration::from_secs(30);
+const DEFAULT_VOTE_TIMEOUT: Duration = Duration::from_secs(30);
+const DEFAULT_ATTEMPTS: u32 = 10;
+const DEFAULT_BACKOFF: Duration = Duration::from_secs(1);
+const LONGEST_MS: u64 = 10 * 366 * 86_400_000;
+/// A transaction's key may be followed by the suffix that names one of its jobs.
+const DERIVED_KEY_BYTES: usize = limits::KEY_BYTES + 16;
+
+type Result<T> = std::result::Result<T, Problem>;
+
+fn invalid(detail: impl Into<String>) -> Problem {
+    Problem::new(Code::Invalid, detail)
+}
+
+fn required<T>(field: &str, value: Option<T>) -> Result<T> {
+    value.ok_or_else(|| invalid(format!("{field} is missing; set it")))
+}
+
+fn at_most(what: &str, found: usize, limit: usize) -> Result<()> {
+    let detail = || format!("{what} may be at most {limit}, and is {found}; send less");
+    if found <= limit { Ok(()) } else { Err(Problem::new(Code::TooLarge, detail())) }
+}
+
+fn text(field: &str, value: &str, limit: usize) -> Result<Name> {
+    if value.is_empty() || value.len() > limit || value.chars().any(char::is_control) {
+        return Err(invalid(format!("{field} must be 1 to {limit} bytes of text, without control characters")));
+    }
+    Ok(value.into())
+}
+
+fn name(field: &str, value: &str) -> Result<Name> {
+    text(field, value, limits::NAME_BYTES)
+}
+
+fn duration(field: &str, millis: u64, least: u64) -> Result<Duration> {
+    let detail = || format!("{field} must be from {least} to {LONGEST_MS} (ten years)");
+    (least..=LONGEST_MS).contains(&millis).then(|| Duration::from_millis(millis)).ok_or_else(|| invalid(detail()))
+}
+
+fn timeout(field: &str, millis: Option<u64>) -> Result<Option<Duration>> {
+    millis.map(|millis| duration(field, millis, 1)).transpose()
+}
+
+fn bounded(what: &str, bytes: Bytes, limit: usize) -> Result<Bytes> {
+    at_most(what, bytes.len(), limit).map(|()| bytes)
+}
+
+/// `cluster` is this replica's.
+pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
+    let body = body.ok_or_else(|| invalid("this request is empty, or newer than this replica; upgrade the cluster"))?;
+    Ok(match body {
+        Body::Hello(greeting) => hello(&greeting, cluster)?,
+        Body::SubmitTransaction(submit) => {
+            let until = transaction_milestone(submit.wait, Milestone::Underway)?;
+            let submission = transaction(required("transaction", submit.transaction)?)?;
+            call(submission.key.clone(), submission.id, Action::Begin(Box::new(submission)), until, submit.wait_ms)
+        }
+        Body::SubmitJob(submit) => {
+            let spec = required("job", submit.job)?;
+            let submission = job(text("key", &spec.key, limits::KEY_BYTES)?, spec)?;
+            enqueue(submission, job_milestone(submit.wait)?, submit.wait_ms)
+        }
+        Body::GetTransaction(get) => about(
+            Kind::Transaction,
+            &get.key,
+            Action::Read,
+            transaction_milestone(get.wait, Milestone::Saved)?,
+            get.wait_ms,
+        )?,
+        Body::GetJob(get) => about(Kind::Job, &get.key, Action::Read, job_milestone(get.wait)?, get.wait_ms)?,
+        Body::CancelJob(cancel) => about(Kind::Job, &cancel.key, Action::Cancel, Milestone::Finished, None)?,
+        Body::OpenShard(open) => Request::OpenShard(open_shard(open, cluster)?),
+        Body::ShardReport(report) => Request::ShardReport(shard_report(report)?),
+        Body::OpenWorker(open) => Request::OpenWorker(open_worker(open)?),
+        Body::WorkerReport(report) => Request::WorkerReport(worker_report(report)?),
+    })
+}
+
+/// Submits a failed or lost job again, at once.
+pub(crate) fn retry(original: Keyed<JobSpec>, new_key: &str) -> Result<Request> {
+    let key = if new_key.is_empty() { &format!("{}.retry", original.key) } else { new_key };
+    let spec = JobSpec { delay: Duration::ZERO, retry_of: Some(original.key), ..original.spec };
+    Ok(enqueue(Keyed::new(Kind::Job, text("new_key", key, limits::KEY_BYTES)?, spec), Milestone::Saved, None))
+}
+
+fn same_cluster(expected: &str, cluster: &str) -> Result<()> {
+    let detail =
+        || format!("this is cluster {cluster:?}, not {expected:?}; check the endpoints, and any data directory");
+    if expected.is_empty() || expected == cluster { Ok(()) } else { Err(invalid(detail())) }
+}
+
+fn hello(hello: &proto::Hello, cluster: &str) -> Result<Request> {
+    if hello.protocol_version != PROTOCOL_VERSION {
+        let theirs = hello.protocol_version;
+        return Err(invalid(format!(
+            "this replica speaks protocol {PROTOCOL_VERSION}, not {theirs}; upgrade the older side"
+        )));
+    }
+    same_cluster(&hello.cluster, cluster)?;
+    Ok(Request::Hello { leader_only: hello.leader_only, movable: hello.movable })
+}
+
+fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u64>) -> Request {
+    Request::Call(Call { key, id, action, until, wait: wait_ms.map_or(DEFAULT_WAIT, Duration::from_millis) })
+}
+
+fn enqueue(job: Keyed<JobSpec>, until: Milestone, wait_ms: Option<u64>) -> Request {
+    call(job.key.clone(), job.id, Action::Enqueue(Box::new(job)), until, wait_ms)
+}
+
+fn about(kind: Kind, key: &str, action: Action, until: Milestone, wait_ms: Option<u64>) -> Result<Request> {
+    Ok(call(text("key", key, DERIVED_KEY_BYTES)?, KeyId::new(kind, key), action, until, wait_ms))
+}
+
+fn transaction_milestone(wait: i32, default: Milestone) -> Result<Milestone> {
+    Ok(match wait.try_into().map_err(|_| invalid("wait must be saved, decided or applied"))? {
+        TransactionWait::Unspecified => default,
+        TransactionWait::Saved => Milestone::Saved,
+        TransactionWait::Decided => Milestone::Underway,
+        TransactionWait::Applied => Milestone::Finished,
+    })
+}
+
+fn job_milestone(wait: i32) -> Result<Milestone> {
+    Ok(match wait.try_into().map_err(|_| invalid("wait must be saved, started or finished"))? {
+        JobWait::Unspecified | JobWait::Saved => Milestone::Saved,
+        JobWait::Started => Milestone::Underway,
+        JobWait::Finished => Milestone::Finished,
+    })
+}
+
+fn transaction(spec: proto::TransactionSpec) -> Result<Keyed<TransactionSpec>> {
+    let key = text("key", &spec.key, limits::KEY_BYTES)?;
+    if !(1..=limits::PARTS).contains(&spec.parts.len()) || spec.jobs.len() > limits::PARTS {
+        return Err(invalid(format!("a transaction must have 1 to {0} parts, and at most {0} jobs", limits::PARTS)));
+    }
+    let payloads = spec.parts.iter().map(|part| &part.payload).chain(spec.jobs.iter().map(|job| &job.payload));
+    at_most("the bytes of all payloads together", payloads.map(Bytes::len).sum(), limits::PAYLOAD_BYTES)?;
+
+    let part = |part: proto::Part| Ok(PartSpec { shard: name("shard", &part.shard)?, payload: part.payload });
+    let parts = spec.parts.into_iter().map(part).collect::<Result<_>>()?;
+    let mut jobs: Vec<Keyed<JobSpec>> = Vec::new();
+    for (position, spec) in spec.jobs.into_iter().enumerate() {
+        let job_key = match spec.key.as_str() {
+            "" => derived_job_key(&key, position),
+            given => text("a job's key", given, limits::KEY_BYTES)?,
+        };
+        if jobs.iter().any(|earlier| earlier.key == job_key) {
+            return Err(invalid(format!("two jobs have the key {job_key:?}; give each its own")));
+        }
+        jobs.push(job(job_key, spec)?);
+    }
+    let completes = spec.completes.map(completion).transpose()?.map(Box::new);
+    let vote_timeout = timeout("vote_timeout_ms", spec.vote_timeout_ms)?.unwrap_or(DEFAULT_VOTE_TIMEOUT);
+    Ok(Keyed::new(Kind::Transaction, key, TransactionSpec { parts, jobs, completes, vote_timeout }))
+}
+
+fn completion(completion: proto::Completion) -> Result<Completion> {
+    Ok(Completion {
+        job: KeyId::new(Kind::Job, &text("completes.job_key", &completion.job_key, DERIVED_KEY_BYTES)?),
+        token: Token(completion.token),
+        result: bounded("the bytes of a result", completion.result, limits::RESULT_BYTES)?,
+    })
+}
+
+fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
+    let retries = match (spec.at_most_once, spec.max_attempts) {
+        (_, Some(0)) => return Err(invalid("max_attempts must be at least 1")),
+        (true, None | Some(1)) => Retries::AtMostOnce,
+        (true, Some(_)) => return Err(invalid("an at_most_once job has one attempt; leave out max_attempts")),
+        (false, attempts) => Retries::UpTo {
+            attempts: attempts.unwrap_or(DEFAULT_ATTEMPTS),
+            backoff: spec.backoff_ms.map_or(Ok(DEFAULT_BACKOFF), |millis| duration("backoff_ms", millis, 0))?,
+        },
+    };
+    let spec = JobSpec {
+        queue: name("queue", &spec.queue)?,
+        payload: bounded("the bytes of a payload", spec.payload, limits::PAYLOAD_BYTES)?,
+        priority: spec.priority,
+        delay: duration("delay_ms", spec.delay_ms, 0)?,
+        timeout: timeout("timeout_ms", spec.timeout_ms)?,
+        retries,
+        retry_of: None,
+    };
+    Ok(Keyed::new(Kind::Job, key, spec))
+}
+
+fn claim(claim: Option<proto::Claim>) -> Result<Claim> {
+    let claim = required("claim", claim)?;
+    let intent = match claim.intent {
+        None => Intent::StartIfFree,
+        Some(proto::claim::Intent::Replace(session)) => Intent::Replace(SessionId(session)),
+        Some(proto::claim::Intent::Resume(session)) => Intent::Resume(SessionId(session)),
+    };
+    Ok(Claim { name: name("name", &claim.name)?, incarnation: claim.incarnation, serial: claim.serial, intent })
+}
+
+fn open_shard(open: proto::OpenShard, cluster: &str) -> Result<OpenShard> {
+    same_cluster(&open.cluster, cluster)?;
+    Ok(OpenShard {
+        claim: claim(open.claim)?,
+        position: Sequence(open.position),
+        accept_data_loss: open.accept_data_loss,
+    })
+}
+
+fn shard_report(report: proto::ShardReport) -> Result<ShardReport> {
+    let vote = |cast: proto::shard_report::PartVote| {
+        let proto::Vote { yes, detail } = required("vote", cast.vote)?;
+        Ok((Sequence(cast.part), Vote { yes, detail: bounded("the bytes of a vote", detail, limits::DETAIL_BYTES)? }))
+    };
+    Ok(ShardReport {
+        position: Sequence(report.position),
+        votes: report.votes.into_iter().map(vote).collect::<Result<_>>()?,
+        applied: report.applied.into_iter().map(Sequence).collect(),
+    })
+}
+
+fn open_worker(open: proto::OpenWorker) -> Result<OpenWorker> {
+    if !(1..=limits::WORKER_QUEUES).contains(&open.queues.len()) || open.slots > limits::WORKER_SLOTS {
+        let (queues, slots) = (limits::WORKER_QUEUES, limits::WORKER_SLOTS);
+        return Err(invalid(format!("a worker must serve 1 to {queues} queues, with at most {slots} slots")));
+    }
+    let mut queues = open.queues.iter().map(|queue| name("queue", queue)).collect::<Result<Vec<_>>>()?;
+    queues.sort_unstable();
+    queues.dedup();
+    Ok(OpenWorker { claim: claim(open.claim)?, queues, slots: open.slots })
+}
+
+fn worker_report(report: proto::WorkerReport) -> Result<WorkerReport> {
+    let failed = |error: String, permanent| {
+        at_most("the bytes of an error", error.len(), limits::DETAIL_BYTES)?;
+        Ok(Ending::Failed { error: error.into(), permanent })
+    };
+    let ending = |ended: proto::worker_report::Ending| {
+        let ending = match required("outcome", ended.outcome)? {
+            Outcome::Result(result) => {
+                bounded("the bytes of a result", result, limits::RESULT_BYTES).map(Ending::Succeeded)
+            }
+            Outcome::Error(error) => failed(error, false),
+            Outcome::PermanentError(error) => failed(error, true),
+        };
+        Ok((Sequence(ended.dispatch), ending?))
+    };
+    Ok(WorkerReport {
+        endings: report.endings.into_iter().map(ending).collect::<Result<_>>()?,
+        goodbye: report.goodbye,
+    })
+}

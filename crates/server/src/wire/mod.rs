@@ -1,0 +1,9 @@
+//! Translates between the public protocol and the core. Nothing gets in without being checked here.
+
+mod inbound;
+mod outbound;
+
+pub use inbound::request;
+pub(crate) use inbound::retry;
+pub use outbound::Sender;
+pub(crate) use outbound::{job, problem};

@@ -1,0 +1,181 @@
+//! Puts the core's replies into the public protocol.
+
+use gavel_core::{
+    AbortCause, Code, Decision, JobSpec, JobState, JobStatus, Keyed, Refusal, Retries, Sequence, Status,
+    TransactionStatus,
+    front::{Assignments, Reply},
+    state::{Delivery, Dismissal, Dispatch, Step},
+};
+use gavel_proto::{self as proto, Problem, reply::Body, session_refused::Reason};
+
+/// The replica that replies come from.
+#[derive(Clone, Debug)]
+pub struct Sender {
+    pub cluster: String,
+    pub replica: String,
+}
+
+impl Sender {
+    pub fn reply(&self, reply: Reply) -> Body {
+        let cluster = || self.cluster.clone();
+        match reply {
+            Reply::Welcome => Body::Welcome(proto::Welcome { cluster: cluster(), replica: self.replica.clone() }),
+            Reply::Leave(why) => Body::Leave(proto::Leave { problem: why.map(problem) }),
+            Reply::Refused(why) => Body::Problem(problem(why)),
+            Reply::Status { key, status: Status::Transaction(status), duplicate } => {
+                Body::Transaction(proto::Transaction { duplicate, ..transaction(&key, status) })
+            }
+            Reply::Status { key, status: Status::Job(status), duplicate } => {
+                Body::Job(proto::Job { duplicate, ..job(&key, status) })
+            }
+            Reply::Opened { epoch, session, position, running, lease } => Body::SessionOpened(proto::SessionOpened {
+                cluster: cluster(),
+                epoch: epoch.0,
+                session: session.0,
+                position: position.0,
+                running: numbers(running),
+                lease_ms: lease.as_millis() as u64,
+            }),
+            Reply::Dismissed(why) => Body::SessionRefused(dismissal(why)),
+            Reply::Deliveries { epoch, floor, items } => Body::Deliveries(proto::Deliveries {
+                cluster: cluster(),
+                epoch: epoch.0,
+                floor: floor.0,
+                items: items.into_iter().map(delivery).collect(),
+            }),
+            Reply::Assignments(Assignments { epoch, session, dispatches, settled, revoked }) => {
+                Body::Assignments(proto::Assignments {
+                    cluster: cluster(),
+                    epoch: epoch.0,
+                    session: session.0,
+                    dispatches: dispatches.into_iter().map(dispatch).collect(),
+                    settled: numbers(settled),
+                    revoked: numbers(revoked),
+                })
+            }
+        }
+    }
+}
+
+fn numbers(sequence: Vec<Sequence>) -> Vec<u64> {
+    sequence.into_iter().map(|number| number.0).collect()
+}
+
+pub(crate) fn problem(refusal: Refusal) -> Problem {
+    let code = match refusal.code {
+        Code::NoQuorum => proto::Code::NoQuorum,
+        Code::Recovering => proto::Code::Recovering,
+        Code::ShardUnavailable => proto::Code::ShardUnavailable,
+        Code::Overloaded => proto::Code::Overloaded,
+        Code::OutcomeUnknown => proto::Code::OutcomeUnknown,
+        Code::KeyReused => proto::Code::KeyReused,
+        Code::KeyExpired => proto::Code::KeyExpired,
+        Code::NotFound => proto::Code::NotFound,
+        Code::Invalid => proto::Code::Invalid,
+    };
+    Problem::new(code, refusal.detail)
+}
+
+fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
+    let (state, abort_cause) = match status.decision {
+        None => (proto::TransactionState::Pending, proto::AbortCause::Unspecified),
+        Some(Decision::Commit) => (proto::TransactionState::Committed, proto::AbortCause::Unspecified),
+        Some(Decision::Abort(cause)) => (
+            proto::TransactionState::Aborted,
+            match cause {
+                AbortCause::Refused => proto::AbortCause::Refused,
+                AbortCause::TimedOut => proto::AbortCause::TimedOut,
+                AbortCause::StaleAttempt => proto::AbortCause::StaleAttempt,
+            },
+        ),
+    };
+    let parts = status.parts.into_iter().map(|(shard, vote)| proto::PartStatus {
+        shard: shard.into(),
+        vote: vote.map(|vote| proto::Vote { yes: vote.yes, detail: vote.detail }),
+    });
+    proto::Transaction {
+        key: key.into(),
+        state: state.into(),
+        epoch: status.epoch.0,
+        duplicate: false,
+        applied: status.applied,
+        abort_cause: abort_cause.into(),
+        parts: parts.collect(),
+        jobs: status.jobs.into_iter().map(Into::into).collect(),
+    }
+}
+
+pub(crate) fn job(key: &str, status: JobStatus) -> proto::Job {
+    let (state, result, spec) = match status.state {
+        JobState::Waiting => (proto::JobState::Waiting, None, None),
+        JobState::Running => (proto::JobState::Running, None, None),
+        JobState::Succeeded(result) => (proto::JobState::Succeeded, Some(result), None),
+        JobState::Cancelled => (proto::JobState::Cancelled, None, None),
+        JobState::Failed(spec) => (proto::JobState::Failed, None, Some(spec)),
+        JobState::Lost(spec) => (proto::JobState::Lost, None, Some(spec)),
+    };
+    proto::Job {
+        key: key.into(),
+        state: state.into(),
+        queue: status.queue.into(),
+        attempts: status.attempts,
+        duplicate: false,
+        result: result.unwrap_or_default(),
+        error: status.error.unwrap_or_default().into(),
+        retry_of: status.retry_of.unwrap_or_default().into(),
+        spec: spec.map(|spec| job_spec(*spec)),
+    }
+}
+
+fn job_spec(Keyed { key, spec, .. }: Keyed<JobSpec>) -> proto::JobSpec {
+    let (max_attempts, backoff) = match spec.retries {
+        Retries::AtMostOnce => (1, None),
+        Retries::UpTo { attempts, backoff } => (attempts, Some(backoff)),
+    };
+    proto::JobSpec {
+        key: key.into(),
+        queue: spec.queue.into(),
+        payload: spec.payload,
+        priority: spec.priority,
+        delay_ms: spec.delay.as_millis() as u64,
+        timeout_ms: spec.timeout.map(|timeout| timeout.as_millis() as u64),
+        max_attempts: Some(max_attempts),
+        backoff_ms: backoff.map(|backoff| backoff.as_millis() as u64),
+        at_most_once: spec.retries == Retries::AtMostOnce,
+    }
+}
+
+fn dismissal(why: Dismissal) -> proto::SessionRefused {
+    let (reason, session, detail) = match why {
+        Dismissal::Held(session) => (Reason::Held, session.0, "the name is held by another session".into()),
+        Dismissal::Replaced => (Reason::Replaced, 0, "a later process has taken the name".into()),
+        Dismissal::Expired(session) => (Reason::Expired, session.0, "the session has ended".into()),
+        Dismissal::Quarantined(detail) => (Reason::Quarantined, 0, detail),
+    };
+    proto::SessionRefused { reason: reason.into(), session, detail }
+}
+
+fn delivery(delivery: Delivery) -> proto::Delivery {
+    let step = match delivery.step {
+        Step::Prepare(payload) => proto::delivery::Step::Prepare(payload),
+        Step::Commit => proto::delivery::Step::Commit(true),
+        Step::Abort => proto::delivery::Step::Commit(false),
+    };
+    proto::Delivery {
+        number: delivery.number.0,
+        part: delivery.part.0,
+        transaction_key: delivery.transaction.into(),
+        step: Some(step),
+    }
+}
+
+fn dispatch(dispatch: Dispatch) -> proto::Dispatch {
+    proto::Dispatch {
+        number: dispatch.number.0,
+        job_key: dispatch.job.into(),
+        queue: dispatch.queue.into(),
+        payload: dispatch.payload,
+        attempt: dispatch.attempt,
+        token: dispatch.token.0,
+    }
+}

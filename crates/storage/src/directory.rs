@@ -1,0 +1,171 @@
+//! A replica's data directory.
+//!
+//! ```text
+//! identity    the format, the cluster and the replica, as text
+//! log/        segments
+//! snapshot    open work as of one entry
+//! keys/       finished keys
+//! damaged/    what was set aside the last time damage was found; safe to delete
+//! ```
+
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    path::{Path, PathBuf},
+};
+
+use gavel_core::Snapshot;
+
+use crate::{
+    Disk, Error, FORMAT, Folder, KeyStore, Recovered, Result, WitnessFile, disk, log::Limits, recover, snapshot,
+};
+
+const IDENTITY: &str = "identity";
+const LOG: &str = "log";
+const KEYS: &str = "keys";
+const SET_ASIDE: &str = "damaged";
+/// Left by a replica that found damage while running, for its next start.
+const DAMAGE_NOTE: &str = "damage-found";
+
+/// Whose data it is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Owner {
+    pub cluster: String,
+    pub replica: String,
+}
+
+/// A directory that this process has to itself for as long as the value lives.
+pub struct DataDirectory {
+    path: PathBuf,
+    owner: Owner,
+    _lock: File,
+}
+
+pub struct Opened {
+    pub recovered: Recovered<Folder, WitnessFile>,
+    pub snapshot: Option<Snapshot>,
+    pub keys: KeyStore,
+}
+
+fn identity_text(owner: &Owner) -> String {
+    let text = format!("format {FORMAT}\ncluster {}\nreplica {}\n", owner.cluster, owner.replica);
+    format!("{text}checksum {:08x}\n", crc32fast::hash(text.as_bytes()))
+}
+
+impl DataDirectory {
+    /// Locks the directory, and creates it if need be. It must be empty or belong to `owner`.
+    pub fn lock(path: &Path, owner: Owner) -> Result<Self> {
+        fs::create_dir_all(path)?;
+        let lock = File::open(path)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                Error::Unusable("it is in use by another process; stop that one, or choose another directory".into())
+            }
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let directory = Self { path: path.to_owned(), owner, _lock: lock };
+        directory.check_identity()?;
+        Ok(directory)
+    }
+
+    fn check_identity(&self) -> Result<()> {
+        let expected = identity_text(&self.owner);
+        let found = disk::read_if_present(&self.root(), IDENTITY)?.unwrap_or_default();
+        if found == expected.as_bytes() {
+            return Ok(());
+        }
+        // Another replica's file differs in its checksum as well, so one bit of difference is rot, and is mended.
+        let is_rotten = found.len() == expected.len() && differing_bits(&found, expected.as_bytes()) == 1;
+        if !is_rotten && (!found.is_empty() || self.has_log()) {
+            return Err(Error::Unusable(self.describe_stranger(&String::from_utf8_lossy(&found))));
+        }
+        disk::replace(&self.root(), IDENTITY, expected.as_bytes())?;
+        // The directory itself may be new.
+        Ok(Folder(self.path.join("..")).sync()?)
+    }
+
+    fn describe_stranger(&self, identity: &str) -> String {
+        let field = |name: &str| identity.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        let Owner { cluster, replica } = &self.owner;
+        match (field("format").and_then(|format| format.parse::<u32>().ok()), field("cluster"), field("replica")) {
+            (Some(format), ..) if format > FORMAT => {
+                format!("it is in format {format}, which is newer than this version's {FORMAT}; upgrade gavel")
+            }
+            (_, Some(its_cluster), Some(its_replica)) if (its_cluster, its_replica) != (cluster, replica) => format!(
+                "it belongs to replica {its_replica:?} of cluster {its_cluster:?}, not to {replica:?} of {cluster:?}; \
+                 check --data, --name and --cluster"
+            ),
+            _ => "its identity file is missing or damaged; empty it, and the replica will be rebuilt from the others"
+                .into(),
+        }
+    }
+
+    /// Where the snapshot is.
+    pub fn root(&self) -> Folder {
+        Folder(self.path.clone())
+    }
+
+    pub fn log(&self) -> Folder {
+        Folder(self.path.join(LOG))
+    }
+
+    fn has_log(&self) -> bool {
+        self.log().list().is_ok_and(|segments| !segments.is_empty())
+    }
+
+    fn create_log_folder(&self) -> Result<()> {
+        fs::create_dir_all(self.log().0)?;
+        Ok(self.root().sync()?)
+    }
+
+    /// Makes this a founding replica of a new cluster.
+    pub fn format(&self) -> Result<()> {
+        if self.has_log() {
+            return Err(Error::Unusable("it has a log already; to start afresh, choose an empty directory".into()));
+        }
+        self.create_log_folder()?;
+        crate::format(self.log())
+    }
+
+    /// Reads everything back. After [`Error::Damaged`], call [`DataDirectory::set_aside`] and try again.
+    pub fn open(&self, witness: &Path, limits: Limits, trust_disk: bool) -> Result<Opened> {
+        if let Some(note) = disk::read_if_present(&self.root(), DAMAGE_NOTE)? {
+            return Err(Error::Damaged(String::from_utf8_lossy(&note).into_owned()));
+        }
+        self.create_log_folder()?;
+        let snapshot = snapshot::load(&self.root())?;
+        let index = snapshot.as_ref().map(|snapshot| snapshot.image.position().index);
+        let keys = KeyStore::open(&self.path.join(KEYS), index.unwrap_or_default())?;
+        let witness = WitnessFile::open(witness, &identity_text(&self.owner)).map_err(|error| {
+            Error::Unusable(format!(
+                "its witness {} cannot be opened: {error}; choose another with --witness",
+                witness.display()
+            ))
+        })?;
+        let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), trust_disk)?;
+        Ok(Opened { recovered, snapshot, keys })
+    }
+
+    /// Makes the next start treat the directory as damaged.
+    pub fn note_damage(&self, what: &str) -> Result<()> {
+        Ok(disk::replace(&self.root(), DAMAGE_NOTE, what.as_bytes())?)
+    }
+
+    /// Empties the directory. The log goes first, and without it the replica knows that it is stale.
+    pub fn set_aside(&self) -> Result<()> {
+        let unless_absent =
+            |done: io::Result<()>| done.or_else(|e| if e.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(e) });
+        let aside = self.path.join(SET_ASIDE);
+        unless_absent(fs::remove_dir_all(&aside))?;
+        fs::create_dir(&aside)?;
+        for name in [LOG, snapshot::NAME, KEYS, DAMAGE_NOTE] {
+            unless_absent(fs::rename(self.path.join(name), aside.join(name)))?;
+            self.root().sync()?;
+        }
+        Ok(())
+    }
+}
+
+fn differing_bits(a: &[u8], b: &[u8]) -> u32 {
+    a.iter().zip(b).map(|(a, b)| (a ^ b).count_ones()).sum()
+}

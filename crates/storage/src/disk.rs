@@ -1,0 +1,110 @@
+//! The few things that the log and snapshots need from a directory.
+
+use std::{
+    fs::{self, File, OpenOptions},
+    io::{self, Read, Write},
+    path::PathBuf,
+};
+
+/// A flat directory. A file's contents are durable once it is synced, and its name once the directory is.
+pub trait Disk {
+    type File: DiskFile;
+
+    /// Each file's name and size.
+    fn list(&self) -> io::Result<Vec<(String, u64)>>;
+    /// Reads up to `limit` bytes from the start of a file.
+    fn read(&self, name: &str, limit: u64) -> io::Result<Vec<u8>>;
+    /// Opens a file for writing from its start, and creates it if need be. What it holds stays until overwritten.
+    fn open(&self, name: &str) -> io::Result<Self::File>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+pub trait DiskFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()>;
+    fn truncate(&mut self, length: u64) -> io::Result<()>;
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+/// A real directory.
+#[derive(Clone, Debug)]
+pub struct Folder(pub PathBuf);
+
+impl Disk for Folder {
+    type File = File;
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.0)? {
+            let entry = entry?;
+            match entry.metadata() {
+                Ok(metadata) => files.push((entry.file_name().to_string_lossy().into_owned(), metadata.len())),
+                // Another thread has just removed it.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(files)
+    }
+
+    fn read(&self, name: &str, limit: u64) -> io::Result<Vec<u8>> {
+        let file = File::open(self.0.join(name))?;
+        let mut bytes = Vec::with_capacity(file.metadata()?.len().min(limit) as usize);
+        file.take(limit).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn open(&self, name: &str) -> io::Result<File> {
+        OpenOptions::new().write(true).create(true).truncate(false).open(self.0.join(name))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.0.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        File::open(&self.0)?.sync_all()
+    }
+}
+
+impl DiskFile for File {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write_all(bytes)
+    }
+
+    fn truncate(&mut self, length: u64) -> io::Result<()> {
+        self.set_len(length)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+/// Gives a file new contents, such that a crash leaves either those or the old ones.
+pub(crate) fn replace(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    // Syncing as it goes keeps a large file from holding up the log's syncs behind one huge flush.
+    const SYNC_EVERY: usize = 4 << 20;
+    let draft = format!("{name}.new");
+    let mut file = disk.open(&draft)?;
+    file.truncate(0)?;
+    for chunk in bytes.chunks(SYNC_EVERY) {
+        file.write(chunk)?;
+        file.sync()?;
+    }
+    disk.rename(&draft, name)?;
+    disk.sync()
+}
+
+/// Reads a whole file, if it exists.
+pub(crate) fn read_if_present(disk: &impl Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
+    match disk.read(name, u64::MAX) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}

@@ -1,0 +1,43 @@
+//! A length, a checksum and a value: the unit of the log, of snapshots and of traffic between replicas.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// The length, then the checksum.
+pub const HEADER_BYTES: usize = 12;
+
+/// Appends a frame, and returns its checksum. A frame can only be read back with the same `seed`, so using each
+/// checksum as the next seed chains frames together: none can be dropped, repeated or left over from earlier.
+pub fn append(out: &mut Vec<u8>, seed: u32, value: &impl Serialize) -> u32 {
+    let start = out.len();
+    out.resize(start + HEADER_BYTES, 0);
+    *out = postcard::to_extend(value, std::mem::take(out)).expect("our types always encode");
+    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    let checksum = checksum(seed, body);
+    header[..8].copy_from_slice(&(body.len() as u64).to_le_bytes());
+    header[8..].copy_from_slice(&checksum.to_le_bytes());
+    checksum
+}
+
+/// The length of the whole frame that starts with `header`, if the header is to be believed.
+pub fn length(header: &[u8; HEADER_BYTES]) -> Option<usize> {
+    usize::try_from(u64::from_le_bytes(*header.first_chunk()?)).ok()?.checked_add(HEADER_BYTES)
+}
+
+/// Takes the first frame off `bytes`, if it is whole and intact. Returns its value and its checksum.
+pub fn take<T: DeserializeOwned>(bytes: &mut &[u8], seed: u32) -> Option<(T, u32)> {
+    let header = bytes.first_chunk()?;
+    let (frame, rest) = bytes.split_at_checked(length(header)?)?;
+    let body = &frame[HEADER_BYTES..];
+    let checksum = checksum(seed, body);
+    let value = (header[8..] == checksum.to_le_bytes()).then(|| postcard::from_bytes(body).ok())??;
+    *bytes = rest;
+    Some((value, checksum))
+}
+
+fn checksum(seed: u32, body: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&seed.to_le_bytes());
+    hasher.update(&(body.len() as u64).to_le_bytes());
+    hasher.update(body);
+    hasher.finalize()
+}

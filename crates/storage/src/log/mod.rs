@@ -1,0 +1,137 @@
+//! The log: a chain of checksummed frames, in numbered segment files.
+//!
+//! Each frame is one [`Write`], and nothing is ever changed in place. Cutting a conflicting suffix is itself an
+//! appended write, so a crash can lose the cut together with its replacement, but can never revive part of a suffix.
+
+mod replay;
+mod segment;
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use gavel_core::{
+    Index, Position,
+    consensus::{Entry, HardState, Write},
+};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use replay::Replay;
+pub use segment::Segment;
+use segment::{Preamble, Summary};
+
+use crate::{Disk, DiskFile, Result, Witness, damaged, frame};
+
+/// While a follower still wants the oldest entries, the log may grow to this many times its budget.
+const GRACE: u64 = 4;
+
+/// Names one frame of one history: a different frame in the same place has a different mark.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    frames: u64,
+    checksum: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub segment_bytes: u64,
+    /// How much to keep for followers that fall behind.
+    pub budget_bytes: u64,
+}
+
+/// The writing end of the log. After any error it must be dropped: what reached the disk is then unknown.
+pub struct Log<D: Disk, W> {
+    disk: D,
+    witness: W,
+    limits: Limits,
+    /// Oldest first. The last is the one being written.
+    segments: VecDeque<Segment>,
+    file: D::File,
+    summary: Summary,
+    unwritten: Vec<u8>,
+}
+
+impl<D: Disk, W: Witness> Log<D, W> {
+    /// Continues, in a new segment, from `summary`.
+    fn start(disk: D, witness: W, limits: Limits, mut segments: VecDeque<Segment>, summary: Summary) -> Result<Self> {
+        let number = segments.back().map_or(1, |last| last.number + 1);
+        let (segment, file) = Segment::create(&disk, Preamble { number, before: summary })?;
+        segments.push_back(segment);
+        Ok(Self { disk, witness, limits, segments, file, summary, unwritten: Vec::new() })
+    }
+
+    pub(crate) fn create(disk: D, witness: W, limits: Limits, hard: HardState) -> Result<Self> {
+        Self::start(disk, witness, limits, VecDeque::new(), Summary::empty(hard))
+    }
+
+    /// Queues a write. Nothing is durable until [`Log::sync`].
+    pub fn append(&mut self, write: &Write) {
+        let checksum = frame::append(&mut self.unwritten, self.summary.mark.checksum, write);
+        self.summary.take(write, checksum);
+    }
+
+    /// Makes every write so far durable, and then tells the witness. Only after that may any be acknowledged.
+    pub fn sync(&mut self) -> Result<()> {
+        self.file.write(&self.unwritten)?;
+        self.file.sync()?;
+        self.witness.record(self.summary.mark)?;
+
+        let current = self.segments.back_mut().expect("there is always a segment");
+        current.bytes += self.unwritten.len() as u64;
+        self.unwritten.clear();
+        if current.bytes >= self.limits.segment_bytes {
+            let preamble = Preamble { number: current.number + 1, before: self.summary };
+            let (segment, file) = Segment::create(&self.disk, preamble)?;
+            self.segments.push_back(segment);
+            self.file = file;
+        }
+        Ok(())
+    }
+
+    /// The entries after this one can be read back.
+    pub fn base(&self) -> Index {
+        self.segments[0].after.max(self.summary.restarted_after)
+    }
+
+    /// Gives up the oldest segments beyond the budget, if `snapshot` covers them. The caller must then
+    /// [`Segment::remove`] each, in order, which can be slow and need not hold up writes.
+    pub fn trim(&mut self, snapshot: Index, wanted_after: Index) -> Vec<Segment> {
+        let mut bytes: u64 = self.segments.iter().map(|segment| segment.bytes).sum();
+        let mut trimmed = Vec::new();
+        while let Some(next) = self.segments.get(1).filter(|next| next.after <= snapshot) {
+            let grace = if next.after > wanted_after { GRACE } else { 1 };
+            if bytes <= self.limits.budget_bytes.saturating_mul(grace) {
+                break;
+            }
+            bytes -= self.segments[0].bytes;
+            trimmed.extend(self.segments.pop_front());
+        }
+        trimmed
+    }
+
+    /// The segments that may hold an entry, for [`read`]. There are none if it has been trimmed.
+    pub fn locate(&self, index: Index) -> Vec<Segment> {
+        let first = self.segments.iter().rposition(|segment| segment.after < index).filter(|_| index > self.base());
+        first.map(|first| self.segments.range(first..).cloned().collect()).unwrap_or_default()
+    }
+}
+
+/// Reads back committed entries of one epoch, from `from` to `through` or the end of its segment.
+pub fn read(disk: &impl Disk, segments: &[Segment], from: Position, through: Index) -> Result<Vec<Entry>> {
+    let mut run: Vec<Entry> = Vec::new();
+    for segment in segments {
+        let bytes = disk.read(&segment.name(), segment.bytes)?;
+        // An index and an epoch together name one entry, whatever else was written at that index before or after.
+        for entry in segment::frames(&bytes).flat_map(|(write, ..)| write.entries) {
+            let wanted = Position { index: Index(from.index.0 + run.len() as u64), ..from };
+            if entry.position == wanted && wanted.index <= through {
+                run.push(entry);
+            }
+        }
+        if !run.is_empty() {
+            return Ok(run);
+        }
+    }
+    if segments.is_empty() { Ok(run) } else { damaged(format!("entry {} is missing from the log", from.index)) }
+}

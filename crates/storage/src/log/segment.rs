@@ -1,0 +1,108 @@
+//! One file of the log: a preamble, and then writes.
+
+use gavel_core::{
+    Index, Position,
+    consensus::{HardState, Write},
+};
+use serde::{Deserialize, Serialize};
+
+use super::Mark;
+use crate::{Disk, DiskFile, FORMAT, Result, frame};
+
+const EXTENSION: &str = ".log";
+const PREAMBLE_BYTES: u64 = 256;
+
+/// What the log amounts to at one frame, apart from its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub(super) mark: Mark,
+    pub(super) hard: HardState,
+    pub(super) last: Position,
+    pub(super) restarted_after: Index,
+}
+
+impl Summary {
+    pub(super) fn empty(hard: HardState) -> Self {
+        Self { mark: Mark::default(), hard, last: Position::default(), restarted_after: Index(0) }
+    }
+
+    pub(super) fn take(&mut self, write: &Write, checksum: u32) {
+        self.mark = Mark { frames: self.mark.frames + 1, checksum };
+        self.hard = write.hard;
+        if let Some(snapshot) = write.restart_after {
+            (self.last, self.restarted_after) = (snapshot, snapshot.index);
+        }
+        self.last = write.entries.last().map_or(self.last, |entry| entry.position);
+    }
+}
+
+/// Lets a segment be read without those before it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Preamble {
+    pub(super) number: u64,
+    pub(super) before: Summary,
+}
+
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub(super) number: u64,
+    /// The log's last entry when the segment was started. Every later one is in this segment or a newer one.
+    pub(super) after: Index,
+    pub(super) bytes: u64,
+}
+
+pub(super) fn name(number: u64) -> String {
+    format!("{number:012}{EXTENSION}")
+}
+
+pub(super) fn number(name: &str) -> Option<u64> {
+    name.strip_suffix(EXTENSION)?.parse().ok()
+}
+
+impl Segment {
+    pub(super) fn create<D: Disk>(disk: &D, preamble: Preamble) -> Result<(Self, D::File)> {
+        let mut bytes = Vec::new();
+        frame::append(&mut bytes, FORMAT, &preamble);
+        let mut file = disk.open(&name(preamble.number))?;
+        file.truncate(0)?;
+        file.write(&bytes)?;
+        file.sync()?;
+        disk.sync()?;
+        Ok((Self::described(preamble, bytes.len() as u64), file))
+    }
+
+    pub(super) fn described(preamble: Preamble, bytes: u64) -> Self {
+        Self { number: preamble.number, after: preamble.before.last.index, bytes }
+    }
+
+    pub(super) fn name(&self) -> String {
+        name(self.number)
+    }
+
+    pub fn remove(self, disk: &impl Disk) -> Result<()> {
+        Ok(disk.remove(&self.name())?)
+    }
+}
+
+/// A segment's preamble, if it is intact.
+pub(super) fn read_preamble(disk: &impl Disk, number: u64) -> Result<Option<Preamble>> {
+    let bytes = disk.read(&name(number), PREAMBLE_BYTES)?;
+    let preamble = frame::take::<Preamble>(&mut &bytes[..], FORMAT);
+    Ok(preamble.map(|(preamble, _)| preamble).filter(|preamble| preamble.number == number))
+}
+
+/// Each write up to the first that is torn or damaged, with its checksum and the offset at which it ends.
+pub(super) fn frames(segment: &[u8]) -> impl Iterator<Item = (Write, u32, usize)> {
+    let mut rest = segment;
+    let mut seed = frame::take::<Preamble>(&mut rest, FORMAT).map(|(preamble, _)| preamble.before.mark.checksum);
+    std::iter::from_fn(move || {
+        let (write, checksum) = frame::take(&mut rest, seed?)?;
+        seed = Some(checksum);
+        Some((write, checksum, segment.len() - rest.len()))
+    })
+}
+
+/// The length of a segment with no writes.
+pub(super) fn preamble_length(segment: &[u8]) -> usize {
+    segment.first_chunk().and_then(frame::length).unwrap_or_default()
+}

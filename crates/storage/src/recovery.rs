@@ -1,0 +1,79 @@
+//! Starts a replica from its disk, and decides how far that disk can be trusted.
+
+use gavel_core::{
+    Epoch, Index, Snapshot,
+    consensus::{HardState, RecoveredLog, Standing, Write},
+};
+
+use crate::{
+    Disk, Result, Witness,
+    log::{Limits, Log, Mark, Replay},
+};
+
+pub struct Recovered<D: Disk, W> {
+    pub log: Log<D, W>,
+    pub contents: RecoveredLog,
+}
+
+fn blank(standing: Standing) -> HardState {
+    HardState { term: Epoch(0), vote: None, commit: Index(0), standing }
+}
+
+/// Starts the log of a new cluster's replica.
+///
+/// It is unvouched, not confirmed, so the cluster starts only when every replica has answered the roll. Formatting a
+/// member of a living cluster by mistake is then no worse than giving it an old disk.
+pub fn format(disk: impl Disk) -> Result<()> {
+    struct Absent;
+
+    impl Witness for Absent {
+        fn recall(&self) -> Option<Mark> {
+            None
+        }
+
+        fn record(&mut self, _: Mark) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
+    Log::create(disk, Absent, limits, blank(Standing::Unvouched)).map(drop)
+}
+
+/// Reads the log from `snapshot` on, and durably records the disk's standing before anything else happens.
+///
+/// `trust_disk` is an operator's word that a disk with no witness is current.
+pub fn recover<D: Disk, W: Witness>(
+    disk: D,
+    witness: W,
+    limits: Limits,
+    snapshot: Option<&Snapshot>,
+    trust_disk: bool,
+) -> Result<Recovered<D, W>> {
+    let (snapshot_term, position) =
+        snapshot.map(|snapshot| (snapshot.term, snapshot.image.position())).unwrap_or_default();
+    let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
+        Some(mut replay) => {
+            let standing = judge(replay.hard().standing, replay.reaches_witness, trust_disk);
+            let (hard, entries) = (HardState { standing, ..replay.hard() }, replay.entries.take());
+            (replay.resume(disk, witness, limits)?, hard, entries)
+        }
+        None => (Log::create(disk, witness, limits, blank(Standing::Stale))?, blank(Standing::Stale), None),
+    };
+    // A fetched snapshot reaches the disk before the log hears of it.
+    if snapshot_term > hard.term {
+        (hard.term, hard.vote) = (snapshot_term, None);
+    }
+    log.append(&Write { hard, restart_after: entries.is_none().then_some(position), entries: Vec::new() });
+    log.sync()?;
+    Ok(Recovered { contents: RecoveredLog { hard, base: log.base(), entries: entries.unwrap_or_default() }, log })
+}
+
+fn judge(recorded: Standing, reaches_witness: Option<bool>, trust_disk: bool) -> Standing {
+    match (recorded, reaches_witness) {
+        (Standing::Stale, _) | (_, Some(false)) => Standing::Stale,
+        _ if trust_disk => Standing::Confirmed,
+        (recorded, Some(true)) => recorded,
+        (_, None) => Standing::Unvouched,
+    }
+}

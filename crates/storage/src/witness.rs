@@ -1,0 +1,54 @@
+//! Evidence, kept outside the data directory, of how far the log had got.
+//!
+//! An old copy of a disk looks healthy from inside. The witness is updated after each sync and before any reply, so
+//! a disk that reaches its mark holds everything that was acknowledged. It is never synced, and so is good for one
+//! boot of the machine only.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use crate::{frame, log::Mark};
+
+pub trait Witness {
+    /// The last mark recorded since the machine started.
+    fn recall(&self) -> Option<Mark>;
+    fn record(&mut self, mark: Mark) -> io::Result<()>;
+}
+
+/// A witness in a small file, best kept in memory, as under `/dev/shm`.
+#[derive(Debug)]
+pub struct WitnessFile {
+    file: File,
+    /// Stands for the machine's boot and the replica, so that any other's record fails its checksum.
+    seed: u32,
+}
+
+impl WitnessFile {
+    /// `subject` names the cluster and the replica.
+    pub fn open(path: &Path, subject: &str) -> io::Result<Self> {
+        let machine_boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        if let Some(parent) = path.parent() {
+            fs::create_dir_all(parent)?;
+        }
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        Ok(Self { file, seed: crc32fast::hash(format!("{machine_boot}{subject}").as_bytes()) })
+    }
+}
+
+impl Witness for WitnessFile {
+    fn recall(&self) -> Option<Mark> {
+        let mut bytes = [0; 64];
+        let length = self.file.read_at(&mut bytes, 0).ok()?;
+        frame::take(&mut &bytes[..length], self.seed).map(|(mark, _)| mark)
+    }
+
+    fn record(&mut self, mark: Mark) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(64);
+        frame::append(&mut bytes, self.seed, &mark);
+        self.file.write_all_at(&bytes, 0)
+    }
+}
