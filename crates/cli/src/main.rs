@@ -1,1 +1,96 @@
-fn main() {}
+//! The `gavel` command. `nodes` are the long-running processes, `client` holds the commands that ask a cluster
+//! something, and `dev` starts a whole cluster on one machine.
+
+mod client;
+mod dev;
+mod endpoints;
+mod exit;
+mod nodes;
+mod output;
+mod process;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use tokio::runtime;
+
+use exit::Exit;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated coordinator that decides transactions across shards and dispatches jobs.
+#[derive(Parser)]
+#[command(name = "gavel", version, max_term_width = 120, after_help = "New here? Run `gavel dev`.")]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole cluster on this machine, to try things and to break them
+    Dev(dev::Args),
+    /// Run one replica
+    Server(Box<gavel_server::Config>),
+    /// Run a shard that counts stock
+    Shard(nodes::shard::Args),
+    /// Run a program for each job
+    Worker(nodes::worker::Args),
+    /// Submit and read transactions
+    #[command(subcommand, after_help = exit::HELP)]
+    Txn(client::txn::Command),
+    /// Submit, read, cancel, retry and list jobs
+    #[command(subcommand, after_help = exit::HELP)]
+    Job(client::job::Command),
+    /// Look at the job queues
+    #[command(subcommand)]
+    Queue(client::queue::Command),
+    /// Create, inspect and repair a cluster
+    #[command(subcommand)]
+    Cluster(client::cluster::Command),
+}
+
+impl Command {
+    async fn run(self) -> anyhow::Result<Exit> {
+        match self {
+            Self::Dev(args) => dev::run(args).await?,
+            Self::Server(config) => nodes::server::run(*config).await?,
+            Self::Shard(args) => nodes::shard::run(args).await?,
+            Self::Worker(args) => nodes::worker::run(args).await?,
+            Self::Txn(command) => return command.run().await,
+            Self::Job(command) => return command.run().await,
+            Self::Queue(command) => return command.run().await,
+            Self::Cluster(command) => return command.run().await,
+        }
+        Ok(Exit::Success)
+    }
+}
+
+fn run(command: Command) -> anyhow::Result<Exit> {
+    process::abort_on_panic();
+    process::die_with_parent_if_asked()?;
+    process::log_to_stderr()?;
+    let mut runtime = match command {
+        Command::Server(_) => runtime::Builder::new_multi_thread(),
+        _ => runtime::Builder::new_current_thread(),
+    };
+    let runtime = runtime.enable_all().build()?;
+    let exit = runtime.block_on(command.run());
+    // A thread that is stuck on a disk must not keep a finished process alive.
+    runtime.shutdown_background();
+    exit
+}
+
+fn main() -> ExitCode {
+    let exit = run(Cli::parse().command).unwrap_or_else(|error| {
+        output::warn(format_args!("error: {error:#}"));
+        Exit::of_error(&error)
+    });
+    ExitCode::from(exit as u8)
+}
+
+#[test]
+fn the_arguments_are_consistent() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
+}

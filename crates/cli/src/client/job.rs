@@ -1,0 +1,254 @@
+//! `gavel job`: jobs.
+
+use std::time::Duration;
+
+use gavel_sdk::{
+    Job, JobSpec, JobState, JobWait, Problem,
+    proto::{ListJobsRequest, ListJobsResponse},
+};
+
+use super::{Common, millis, payload::Encoding};
+use crate::{
+    exit::Exit,
+    output::{cell, table},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Submit a job. Repeating it with the same key has no further effect
+    Submit {
+        #[command(flatten)]
+        draft: Draft,
+        /// What to wait for
+        #[arg(long, value_enum, default_value_t = Wait::Saved)]
+        wait: Wait,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Read a job
+    Get {
+        /// The key it was submitted with
+        key: String,
+        /// Wait for this, and exit as `submit` would
+        #[arg(long, value_enum)]
+        wait: Option<Wait>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Cancel a job, and stop it if it is running
+    Cancel {
+        /// The key it was submitted with
+        key: String,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Submit a failed or lost job again, as a new job
+    Retry {
+        /// The key of the failed or lost job
+        key: String,
+        /// The new job's key [default: KEY.retry]
+        #[arg(long, value_name = "KEY")]
+        new_key: Option<String>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// List failed or lost jobs, oldest first
+    List {
+        #[command(flatten)]
+        filter: Filter,
+        #[command(flatten)]
+        common: Common,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Draft {
+    /// The idempotency key [default: a new one]
+    key: Option<String>,
+
+    /// The queue to put it in
+    #[arg(long, value_name = "NAME", default_value = "default")]
+    queue: String,
+
+    /// JSON, or @FILE, or @- for standard input
+    #[arg(long, default_value = "null", allow_negative_numbers = true)]
+    payload: String,
+
+    #[command(flatten)]
+    encoding: Encoding,
+
+    /// Within a queue, higher starts first
+    #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
+    priority: i32,
+
+    /// Do not start it until this much later
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
+    delay: Duration,
+
+    /// Fail an attempt that runs for longer [default: no limit]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    attempt_timeout: Option<Duration>,
+
+    /// Give up after this many attempts [default: 10]
+    #[arg(long, value_name = "N")]
+    max_attempts: Option<u32>,
+
+    /// The wait after the first failure, doubled after each later one [default: 1s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    backoff: Option<Duration>,
+
+    /// Never start it a second time. If its worker vanishes, it ends as lost
+    #[arg(long, conflicts_with_all = ["max_attempts", "backoff"])]
+    at_most_once: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Filter {
+    /// Which jobs to list
+    #[arg(long, value_enum, default_value_t = Listed::Failed)]
+    state: Listed,
+
+    /// Only those of this queue
+    #[arg(long, value_name = "NAME")]
+    queue: Option<String>,
+
+    /// The most to list, up to 1000 [default: 100]
+    #[arg(long, value_name = "N")]
+    limit: Option<u32>,
+
+    /// Carry on from where an earlier list ended
+    #[arg(long, value_name = "TOKEN")]
+    page: Option<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Listed {
+    Failed,
+    Lost,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Wait {
+    /// It is on the disks of a majority
+    Saved,
+    /// It has been given to a worker
+    Started,
+    /// It will never change again
+    Finished,
+}
+
+impl From<Wait> for JobWait {
+    fn from(wait: Wait) -> Self {
+        match wait {
+            Wait::Saved => Self::Saved,
+            Wait::Started => Self::Started,
+            Wait::Finished => Self::Finished,
+        }
+    }
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<Exit> {
+        match self {
+            Self::Submit { draft, wait, common } => common.conclude(submit(draft, wait, &common).await),
+            Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
+            Self::Cancel { key, common } => common.conclude(cancel(&key, &common).await),
+            Self::Retry { key, new_key, common } => common.conclude(retry(&key, new_key.as_deref(), &common).await),
+            Self::List { filter, common } => common.conclude(list(filter, &common).await),
+        }
+    }
+}
+
+async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
+    let spec = draft.into_spec()?;
+    let job = common.client()?.submit_job(spec, wait.into()).await?;
+    common.format.print(&job, describe);
+    Ok(verdict(&job, wait))
+}
+
+async fn get(key: &str, wait: Option<Wait>, common: &Common) -> anyhow::Result<Exit> {
+    let job = common.client()?.wait_for_job(key, wait.unwrap_or(Wait::Saved).into()).await?;
+    common.format.print(&job, describe);
+    Ok(wait.map_or(Exit::Success, |wait| verdict(&job, wait)))
+}
+
+async fn cancel(key: &str, common: &Common) -> anyhow::Result<Exit> {
+    let job = common.client()?.cancel_job(key).await?;
+    common.format.print(&job, describe);
+    Ok(if job.state() == JobState::Cancelled { Exit::Success } else { Exit::Unsuccessful })
+}
+
+async fn retry(key: &str, new_key: Option<&str>, common: &Common) -> anyhow::Result<Exit> {
+    let job = common.admin().await?.retry_job(key, new_key).await?;
+    common.format.print(&job, describe);
+    Ok(Exit::Success)
+}
+
+async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
+    let state = match filter.state {
+        Listed::Failed => JobState::Failed,
+        Listed::Lost => JobState::Lost,
+    };
+    let request = ListJobsRequest {
+        state: state.into(),
+        queue: filter.queue.unwrap_or_default(),
+        limit: filter.limit,
+        page: filter.page.unwrap_or_default(),
+    };
+    let page = common.admin().await?.list_jobs(request).await?;
+    common.format.print(&page, |page| describe_page(page, state));
+    Ok(Exit::Success)
+}
+
+impl Draft {
+    fn into_spec(self) -> Result<JobSpec, Problem> {
+        Ok(JobSpec {
+            key: self.key.unwrap_or_default(),
+            queue: self.queue,
+            payload: self.encoding.read(&self.payload)?,
+            priority: self.priority,
+            delay_ms: millis(self.delay),
+            timeout_ms: self.attempt_timeout.map(millis),
+            max_attempts: self.max_attempts,
+            backoff_ms: self.backoff.map(millis),
+            at_most_once: self.at_most_once,
+        })
+    }
+}
+
+fn verdict(job: &Job, wait: Wait) -> Exit {
+    match (job.state(), wait) {
+        (JobState::Failed | JobState::Cancelled | JobState::Lost, _) => Exit::Unsuccessful,
+        (JobState::Succeeded, _) | (_, Wait::Saved) => Exit::Success,
+        (_, Wait::Started) if job.attempts > 0 => Exit::Success,
+        _ => Exit::StillWaiting,
+    }
+}
+
+fn describe(job: &Job) -> String {
+    let repeat = if job.duplicate { " (already on record)" } else { "" };
+    let headline = format!("job {}: {}{repeat}", cell(&job.key), job.state().name());
+    let fields = [
+        ("queue", cell(&job.queue)),
+        ("attempts", job.attempts.to_string()),
+        ("retry of", cell(&job.retry_of)),
+        ("payload", job.spec.as_ref().map(|spec| cell(&spec.payload)).unwrap_or_default()),
+        ("result", cell(&job.result)),
+        ("error", cell(&job.error)),
+    ];
+    let rows = fields.iter().filter(|(_, value)| !value.is_empty()).map(|(name, value)| format!("  {name}\t{value}"));
+    table([headline].into_iter().chain(rows))
+}
+
+fn describe_page(page: &ListJobsResponse, state: JobState) -> String {
+    let mut rows = match page.jobs.len() {
+        0 => vec![format!("no {} jobs", state.name())],
+        _ => vec!["KEY\tQUEUE\tATTEMPTS\tERROR".to_owned()],
+    };
+    let row = |job: &Job| format!("{}\t{}\t{}\t{}", cell(&job.key), job.queue, job.attempts, cell(&job.error));
+    rows.extend(page.jobs.iter().map(row));
+    if !page.next_page.is_empty() {
+        rows.push(format!("for more, add --page {}", page.next_page));
+    }
+    table(rows)
+}

@@ -1,0 +1,70 @@
+//! The commands that ask a cluster something, print the answer and exit.
+
+pub mod cluster;
+pub mod job;
+mod payload;
+pub mod queue;
+mod survey;
+pub mod txn;
+
+use std::time::Duration;
+
+use gavel_sdk::{Admin, Client, Code, Problem};
+use serde_json::json;
+
+use crate::{
+    endpoints::Endpoints,
+    exit::Exit,
+    output::{self, Format},
+};
+
+/// The options that all these commands share.
+#[derive(clap::Args)]
+pub struct Common {
+    #[command(flatten)]
+    format: Format,
+
+    #[command(flatten)]
+    endpoints: Endpoints,
+
+    /// The longest that the command may take, waiting included
+    #[arg(long, value_name = "TIME", default_value = "40s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+
+    /// How long to keep trying while the cluster refuses or cannot be reached
+    #[arg(long, value_name = "TIME", default_value = "1500ms", value_parser = humantime::parse_duration)]
+    retry_for: Duration,
+}
+
+impl Common {
+    fn client(&self) -> Result<Client, Problem> {
+        Ok(Client::new(self.endpoints.connect()?).deadline(self.timeout).retry_for(self.retry_for))
+    }
+
+    /// The replica that is best placed to answer.
+    async fn admin(&self) -> Result<Admin, Problem> {
+        let address = survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout)).await?;
+        Admin::new(&address, self.timeout)
+    }
+
+    /// Reports a refusal with its code, so that `--json` prints JSON whatever the cluster says.
+    fn conclude(&self, outcome: anyhow::Result<Exit>) -> anyhow::Result<Exit> {
+        let (problem, key) = match outcome.map_err(anyhow::Error::downcast::<gavel_sdk::Error>) {
+            Ok(exit) => return Ok(exit),
+            Err(Ok(error)) => (error.problem, Some(error.key)),
+            Err(Err(other)) => (other.downcast::<Problem>()?, None),
+        };
+        output::warn(format_args!("error: {problem}"));
+        if let (Code::OutcomeUnknown, Some(key)) = (problem.code(), &key) {
+            output::warn(format_args!("the key to try again with is {key}"));
+        }
+        if self.format.json {
+            output::say(json!({"code": problem.code().name(), "detail": problem.detail, "key": key}));
+        }
+        Ok(Exit::of_code(problem.code()))
+    }
+}
+
+fn millis(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}

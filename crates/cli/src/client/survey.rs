@@ -1,0 +1,82 @@
+//! Asks each replica how it is.
+
+use std::time::Duration;
+
+use gavel_sdk::{
+    Admin, Code, Problem,
+    proto::{Role, Status},
+};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+
+use crate::endpoints::Endpoints;
+
+const ANSWER_WITHIN: Duration = Duration::from_millis(750);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+pub struct Sighting {
+    pub address: String,
+    /// Absent if nothing answered.
+    pub status: Option<Status>,
+}
+
+impl Sighting {
+    pub fn takes_writes(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.unavailable.is_none())
+    }
+
+    fn leads(&self) -> bool {
+        self.takes_writes() && self.status.as_ref().is_some_and(|status| status.role() == Role::Leader)
+    }
+}
+
+/// Asks all at once, until `enough` is said of an answer. The answers are in the order of the endpoints.
+pub async fn survey(endpoints: &Endpoints, enough: fn(&Sighting) -> bool) -> Result<Vec<Sighting>, Problem> {
+    let mut asking = JoinSet::new();
+    for address in endpoints.addresses.iter().cloned() {
+        let admin = Admin::new(&address, ANSWER_WITHIN)?;
+        asking.spawn(async move { Sighting { address, status: admin.status().await.ok() } });
+    }
+    let mut sightings = Vec::new();
+    while !sightings.last().is_some_and(enough)
+        && let Some(sighting) = asking.join_next().await
+    {
+        let sighting = sighting.expect("a panic ends the process");
+        if let (Some(wanted), Some(Status { cluster, .. })) = (&endpoints.cluster, &sighting.status)
+            && cluster != wanted
+        {
+            let detail = format!("{} is in cluster {cluster:?}, not {wanted:?}; check the endpoints", sighting.address);
+            return Err(Problem::new(Code::Invalid, detail));
+        }
+        sightings.push(sighting);
+    }
+    sightings.sort_by_key(|sighting| endpoints.addresses.iter().position(|address| *address == sighting.address));
+    Ok(sightings)
+}
+
+/// The leader's address, as it knows the most, or else that of any replica that is in touch with it.
+pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<String, Problem> {
+    let started = Instant::now();
+    loop {
+        let asked = Instant::now();
+        let sightings = survey(endpoints, Sighting::leads).await?;
+        if let Some(best) = sightings.iter().filter(|seen| seen.takes_writes()).max_by_key(|seen| seen.leads()) {
+            return Ok(best.address.clone());
+        }
+        if started.elapsed() + ASK_AGAIN_AFTER + asked.elapsed() >= retry_for {
+            return Err(trouble(&sightings));
+        }
+        sleep(ASK_AGAIN_AFTER).await;
+    }
+}
+
+/// Why none of these takes writes.
+pub fn trouble(sightings: &[Sighting]) -> Problem {
+    sightings.iter().find_map(|seen| seen.status.as_ref()?.unavailable.clone()).unwrap_or_else(|| {
+        let addresses = sightings.iter().map(|seen| seen.address.as_str()).collect::<Vec<_>>().join(", ");
+        let detail = format!("no replica answers at {addresses}; check --endpoints, or start some with `gavel dev`");
+        Problem::new(Code::NoQuorum, detail)
+    })
+}

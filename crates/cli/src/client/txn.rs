@@ -1,0 +1,167 @@
+//! `gavel txn`: transactions.
+
+use std::time::Duration;
+
+use gavel_sdk::{
+    JobSpec, Problem, Transaction, TransactionSpec, TransactionState, TransactionWait,
+    proto::{Completion, PartStatus},
+};
+
+use super::{
+    Common, millis,
+    payload::{Addressed, Encoding},
+};
+use crate::{
+    exit::Exit,
+    output::{cell, table},
+};
+
+const EXAMPLE: &str = r#"A PAYLOAD is JSON, or @FILE, or @- for standard input. For example:
+
+  gavel txn submit order-1 --part 'shard-0={"item": "sku-1", "add": -3}' \
+      --part 'shard-1={"item": "sku-1", "add": 3}' --job 'default={"ship": "order-1"}'"#;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Submit a transaction. Repeating it with the same key has no further effect
+    #[command(after_help = EXAMPLE)]
+    Submit {
+        #[command(flatten)]
+        draft: Draft,
+        /// What to wait for
+        #[arg(long, value_enum, default_value_t = Wait::Decided)]
+        wait: Wait,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Read a transaction
+    Get {
+        /// The key it was submitted with
+        key: String,
+        /// Wait for this, and exit as `submit` would
+        #[arg(long, value_enum)]
+        wait: Option<Wait>,
+        #[command(flatten)]
+        common: Common,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Draft {
+    /// The idempotency key [default: a new one]
+    key: Option<String>,
+
+    /// One shard's share; repeat it for each shard
+    #[arg(long = "part", value_name = "SHARD=PAYLOAD", value_parser = Addressed::parse, required = true)]
+    parts: Vec<Addressed>,
+
+    /// A job to enqueue if the transaction commits; repeat it for more
+    #[arg(long = "job", value_name = "QUEUE=PAYLOAD", value_parser = Addressed::parse)]
+    jobs: Vec<Addressed>,
+
+    /// A running job that succeeds if and only if the transaction commits
+    #[arg(long, value_name = "JOB_KEY", requires = "token")]
+    completes: Option<String>,
+
+    /// The fencing token of the attempt that completes it
+    #[arg(long, requires = "completes")]
+    token: Option<u64>,
+
+    /// The result of the job that it completes
+    #[arg(long, value_name = "PAYLOAD", requires = "completes")]
+    result: Option<String>,
+
+    /// Abort unless every shard has voted in this time [default: 30s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    vote_timeout: Option<Duration>,
+
+    #[command(flatten)]
+    encoding: Encoding,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Wait {
+    /// It is on the disks of a majority
+    Saved,
+    /// It has committed or aborted
+    Decided,
+    /// Every shard has acted on the decision
+    Applied,
+}
+
+impl From<Wait> for TransactionWait {
+    fn from(wait: Wait) -> Self {
+        match wait {
+            Wait::Saved => Self::Saved,
+            Wait::Decided => Self::Decided,
+            Wait::Applied => Self::Applied,
+        }
+    }
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<Exit> {
+        match self {
+            Self::Submit { draft, wait, common } => common.conclude(submit(draft, wait, &common).await),
+            Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
+        }
+    }
+}
+
+async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
+    let spec = draft.into_spec()?;
+    let transaction = common.client()?.submit_transaction(spec, wait.into()).await?;
+    common.format.print(&transaction, describe);
+    Ok(verdict(&transaction, wait))
+}
+
+async fn get(key: &str, wait: Option<Wait>, common: &Common) -> anyhow::Result<Exit> {
+    let transaction = common.client()?.wait_for_transaction(key, wait.unwrap_or(Wait::Saved).into()).await?;
+    common.format.print(&transaction, describe);
+    Ok(wait.map_or(Exit::Success, |wait| verdict(&transaction, wait)))
+}
+
+impl Draft {
+    fn into_spec(self) -> Result<TransactionSpec, Problem> {
+        let mut spec = TransactionSpec::default().key(self.key.unwrap_or_default());
+        spec.vote_timeout_ms = self.vote_timeout.map(millis);
+        for part in self.parts {
+            spec = spec.part(part.name, self.encoding.read(&part.payload)?);
+        }
+        for job in self.jobs {
+            spec = spec.job(JobSpec::new(job.name, self.encoding.read(&job.payload)?));
+        }
+        if let Some((job_key, token)) = self.completes.zip(self.token) {
+            let result = self.result.map(|result| self.encoding.read(&result)).transpose()?.unwrap_or_default();
+            spec = spec.completes(Completion { job_key, token, result });
+        }
+        Ok(spec)
+    }
+}
+
+fn verdict(transaction: &Transaction, wait: Wait) -> Exit {
+    match (transaction.state(), wait) {
+        (TransactionState::Aborted, _) => Exit::Unsuccessful,
+        (_, Wait::Saved) | (TransactionState::Committed, Wait::Decided) => Exit::Success,
+        (TransactionState::Committed, Wait::Applied) if transaction.applied => Exit::Success,
+        _ => Exit::StillWaiting,
+    }
+}
+
+fn describe(transaction: &Transaction) -> String {
+    let Transaction { key, epoch, .. } = transaction;
+    let mut headline = format!("transaction {}: {} (epoch {epoch}", cell(key), transaction.state().name());
+    headline += if transaction.applied { ", applied by every shard" } else { "" };
+    headline += if transaction.duplicate { ", already on record)" } else { ")" };
+
+    let mut rows = vec![headline];
+    rows.extend(transaction.reason().map(|reason| format!("  reason\t{}", cell(reason))));
+    rows.extend(transaction.parts.iter().map(|PartStatus { shard, vote }| match vote {
+        Some(vote) => format!("  {shard}\t{}\t{}", if vote.yes { "yes" } else { "no" }, cell(&vote.detail)),
+        None => format!("  {shard}\tno vote"),
+    }));
+    if transaction.state() != TransactionState::Aborted {
+        rows.extend(transaction.jobs.iter().map(|job| format!("  job\t{}", cell(job))));
+    }
+    table(rows)
+}

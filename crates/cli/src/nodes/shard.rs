@@ -1,0 +1,87 @@
+//! `gavel shard`: the stock shard, on a disk of its own.
+
+use std::{
+    future,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
+
+use anyhow::{Context, bail, ensure};
+use gavel_sdk::shard::{self, Disk, Durability, Ledger};
+use gavel_shards::stock::{self, Stock};
+use tokio::net::TcpListener;
+
+use crate::{endpoints::Endpoints, process::StopSignals};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// The name that transactions call it by
+    #[arg(long)]
+    name: String,
+
+    /// Its data directory, which is created if missing
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+
+    /// Serve GET /stock/ITEM and GET /status here
+    #[arg(long, value_name = "IP:PORT")]
+    http: Option<SocketAddr>,
+
+    /// What an item holds before its first transaction
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    initial_stock: u64,
+
+    /// Do not wait for the disk. A power cut can then lose data, and the shard is quarantined
+    #[arg(long)]
+    no_sync: bool,
+
+    /// End a quarantine by carrying on without what the disk has forgotten. Pass it for one start only
+    #[arg(long)]
+    accept_data_loss: bool,
+
+    #[command(flatten)]
+    endpoints: Endpoints,
+}
+
+pub async fn run(mut args: Args) -> anyhow::Result<()> {
+    let mut signals = StopSignals::catch()?;
+    let ledger = open_ledger(&args)?;
+    if let Some(ours) = ledger.cluster() {
+        let wanted = args.endpoints.cluster.get_or_insert_with(|| ours.into());
+        ensure!(wanted == ours, "{} belongs to cluster {ours:?}, not {wanted:?}; check --data", args.data.display());
+    }
+    let ledger = Arc::new(Mutex::new(ledger));
+    let listener = match args.http {
+        Some(address) => Some(
+            TcpListener::bind(address)
+                .await
+                .with_context(|| format!("cannot listen on {address}; choose another address with --http"))?,
+        ),
+        None => None,
+    };
+    let http = async {
+        match listener {
+            Some(listener) => axum::serve(listener, stock::router(ledger.clone())).await,
+            None => future::pending().await,
+        }
+    };
+    let connection = super::join(&args.endpoints)?;
+    tracing::info!("{} is keeping stock in {}", args.name, args.data.display());
+    // Whatever the shard has answered is already saved, so it can stop at any moment.
+    tokio::select! {
+        stopped = shard::serve(&connection, ledger.clone()) => bail!("{} stopped: {stopped}", args.name),
+        served = http => served.context("the HTTP server failed"),
+        () = signals.next() => Ok(()),
+    }
+}
+
+fn open_ledger(args: &Args) -> anyhow::Result<Ledger<Stock, Disk>> {
+    let durability = if args.no_sync { Durability::Unsynced } else { Durability::Synced };
+    let stock = Stock { initial_count: args.initial_stock };
+    let ledger = Disk::open(&args.data, durability)
+        .and_then(|disk| Ledger::open(&args.name, stock, disk))
+        .with_context(|| format!("cannot open {}", args.data.display()))?;
+    Ok(if args.accept_data_loss { ledger.accept_data_loss() } else { ledger })
+}

@@ -1,0 +1,68 @@
+//! How a `gavel` process logs, panics and is told to stop.
+
+use std::{
+    env,
+    io::{self, IsTerminal},
+    os::unix::process::parent_id,
+    panic,
+};
+
+use anyhow::{Context, ensure};
+use nix::sys::{prctl, signal::Signal::SIGKILL};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// A parent that sets this variable to its own process id takes the child with it when it dies, however it dies.
+pub const PARENT_VARIABLE: &str = "GAVEL_DIE_WITH_PARENT";
+
+const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn";
+
+/// A panic means a broken invariant. Stopping is safe, and carrying on with one task missing is not.
+pub fn abort_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        report(info);
+        std::process::abort();
+    }));
+}
+
+pub fn die_with_parent_if_asked() -> anyhow::Result<()> {
+    if let Ok(parent) = env::var(PARENT_VARIABLE) {
+        prctl::set_pdeathsig(SIGKILL)?;
+        // The parent may have died before the call above.
+        ensure!(parent == parent_id().to_string(), "{PARENT_VARIABLE} is {parent}, which is not the parent; unset it");
+    }
+    Ok(())
+}
+
+pub fn log_to_stderr() -> anyhow::Result<()> {
+    let filter = env::var("GAVEL_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    let filter = EnvFilter::try_new(filter).context("GAVEL_LOG is not a filter; try `debug` or `warn`")?;
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        .log_internal_errors(false)
+        .init();
+    Ok(())
+}
+
+/// SIGTERM and Ctrl-C. From the moment this is made, neither ends the process by itself.
+pub struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl StopSignals {
+    pub fn catch() -> io::Result<Self> {
+        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    pub async fn next(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}
