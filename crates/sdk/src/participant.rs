@@ -1,7 +1,18 @@
 //! What shards and workers share: the fence, and the claim on a name. Nothing here does I/O.
 
-use gavel_proto::{Claim, Problem, SessionOpened, SessionRefused, claim::Intent, session_refused::Reason};
+use gavel_proto::{Claim, Problem, SessionOpened, SessionRefused, claim::Intent, reply, session_refused::Reason};
 use serde::{Deserialize, Serialize};
+
+/// What a participant hears from its connection.
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
+pub enum Event {
+    /// There is a new stream, which knows nothing of the participant.
+    Connected,
+    /// Every endpoint has refused the connection for good.
+    Refused(Problem),
+    Message(reply::Body),
+}
 
 /// Why a shard or worker stopped.
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +42,7 @@ pub enum Rejection {
 
 /// The newest epoch that a participant has seen from its cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fence {
+pub(crate) struct Fence {
     cluster: Option<String>,
     epoch: u64,
 }
@@ -79,7 +90,7 @@ pub(crate) fn new_incarnation() -> u64 {
 /// Taking a name from an earlier process needs two steps: learn its session, then ask to replace exactly that one.
 /// A claim that a dead process left in some queue then names a session that is long gone, and harms nobody.
 #[derive(Clone, Debug)]
-pub struct Claimant {
+pub(crate) struct Claimant {
     claim: Claim,
 }
 

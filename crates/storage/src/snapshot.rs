@@ -22,5 +22,7 @@ pub fn save(disk: &impl Disk, snapshot: &Snapshot) -> Result<()> {
 }
 
 pub fn load(disk: &impl Disk) -> Result<Option<Snapshot>> {
+    // A killed process may have renamed it into place without making that durable.
+    disk.sync()?;
     disk::read_if_present(disk, NAME)?.map(|bytes| decode(&bytes)).transpose()
 }

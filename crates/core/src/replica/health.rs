@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::Replica;
-use crate::{Code, Gossip, Index, Refusal, ReplicaId, consensus::Standing, state::Batch};
+use crate::{Code, Epoch, Gossip, Index, Refusal, ReplicaId, consensus::Standing, state::Batch};
 
 /// How long requests are held while nothing commits, as during an election.
 const HOLD: Duration = Duration::from_millis(1200);
@@ -48,6 +48,8 @@ pub enum Role {
 #[derive(Clone, Debug)]
 pub struct ReplicaStatus {
     pub role: Role,
+    pub standing: Standing,
+    pub term: Epoch,
     pub leader: Option<ReplicaId>,
     pub base: Index,
     pub last: Index,
@@ -188,6 +190,8 @@ impl Replica {
         };
         ReplicaStatus {
             role,
+            standing: self.consensus.standing(),
+            term: self.consensus.term(),
             leader: self.consensus.leader(),
             base: self.consensus.base(),
             last: self.consensus.last().index,

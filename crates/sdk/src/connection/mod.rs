@@ -14,8 +14,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use dial::endpoint;
-pub(crate) use switchboard::Event;
 use switchboard::{Link, Switchboard};
+
+use crate::participant::Event;
 
 /// Sees every reply as it arrives, before anything judges it. For tracing and for tests.
 pub type Tap = Arc<dyn Fn(&Reply) + Send + Sync>;

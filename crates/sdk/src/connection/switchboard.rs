@@ -12,20 +12,11 @@ use tokio::{
     time::Instant,
 };
 
+use crate::participant::Event;
+
 /// The most calls in flight on one connection.
 pub(super) const MAX_CALLS: usize = 1 << 17;
 const MAX_UNREAD_EVENTS: usize = 1 << 16;
-
-/// What a participant hears from its connection.
-#[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
-pub(crate) enum Event {
-    /// There is a new stream, which knows nothing of the participant.
-    Connected,
-    /// Every endpoint has refused the connection for good.
-    Refused(Problem),
-    Message(reply::Body),
-}
 
 #[derive(Clone, Debug)]
 pub(super) enum Link {

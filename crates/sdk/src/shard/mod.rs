@@ -53,7 +53,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use disk::{Disk, Durability};
 pub use ledger::{Ledger, LedgerStatus};
-pub use session::{Incoming, Session};
+pub use session::{Clerk, Incoming, Session};
 pub use store::{Backend, Memory, Store, Writes};
 
 use crate::{Connection, participant::Stopped};

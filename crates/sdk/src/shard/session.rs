@@ -5,8 +5,8 @@ use gavel_proto::{reply, request};
 use super::{Backend, Ledger, Shard};
 use crate::{
     Connection,
-    connection::{Event, Line},
-    participant::{Claimant, Rejection, Stopped, new_incarnation},
+    connection::Line,
+    participant::{Claimant, Event, Rejection, Stopped, new_incarnation},
 };
 
 const EVENTS_PER_BATCH: usize = 256;
@@ -25,12 +25,12 @@ impl Incoming {
 /// The two halves of [`serve`](super::serve), for programs that schedule their shards themselves.
 pub struct Session {
     line: Line,
-    claimant: Claimant,
+    clerk: Clerk,
 }
 
 impl Session {
     pub fn new<S, B>(connection: &Connection, ledger: &Ledger<S, B>) -> Self {
-        Self { line: connection.line(), claimant: Claimant::new(ledger.name(), new_incarnation()) }
+        Self { line: connection.line(), clerk: Clerk::new(ledger.name(), new_incarnation()) }
     }
 
     /// The id that this session's replies carry, as a [`Tap`](crate::Tap) sees them.
@@ -47,29 +47,46 @@ impl Session {
 
     /// Acts on messages, saves the result, and only then answers. Blocks on the disk.
     pub fn process<S: Shard, B: Backend>(&mut self, batch: Incoming, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
+        self.clerk.process(batch.0, ledger)?.into_iter().for_each(|message| self.line.send(message));
+        Ok(())
+    }
+}
+
+/// A shard's side of the conversation, apart from any connection.
+pub struct Clerk(Claimant);
+
+impl Clerk {
+    /// `incarnation` must be drawn at random by each process.
+    pub fn new(name: &str, incarnation: u64) -> Self {
+        Self(Claimant::new(name, incarnation))
+    }
+
+    /// Acts on events, saves the result, and returns what to send.
+    pub fn process<S: Shard, B: Backend>(
+        &mut self,
+        events: Vec<Event>,
+        ledger: &mut Ledger<S, B>,
+    ) -> Result<Vec<request::Body>, Stopped> {
+        let Self(claimant) = self;
         let mut must_claim = false;
-        for event in batch.0 {
+        for event in events {
             match event {
                 Event::Connected => must_claim = true,
                 Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
                 Event::Message(reply::Body::SessionOpened(opened)) => {
                     ledger.open_session(&opened)?;
-                    self.claimant.opened(&opened);
+                    claimant.opened(&opened);
                     tracing::debug!(shard = ledger.name(), epoch = opened.epoch, "session open");
                 }
-                Event::Message(reply::Body::SessionRefused(refused)) => must_claim |= self.claimant.refused(refused)?,
+                Event::Message(reply::Body::SessionRefused(refused)) => must_claim |= claimant.refused(refused)?,
                 Event::Message(reply::Body::Deliveries(deliveries)) => {
                     must_claim |= ledger.receive(deliveries)? == Err(Rejection::Gap);
                 }
                 Event::Message(_) => {}
             }
         }
-        for report in ledger.save()? {
-            self.line.send(request::Body::ShardReport(report));
-        }
-        if must_claim {
-            self.line.send(request::Body::OpenShard(ledger.open_request(self.claimant.claim())));
-        }
-        Ok(())
+        let reports = ledger.save()?.into_iter().map(request::Body::ShardReport);
+        let claim = must_claim.then(|| request::Body::OpenShard(ledger.open_request(claimant.claim())));
+        Ok(reports.chain(claim).collect())
     }
 }

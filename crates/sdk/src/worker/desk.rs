@@ -1,149 +1,122 @@
-//! Which dispatches a worker starts, stops and answers. Nothing here does I/O.
+//! A worker's side of the conversation, apart from any connection. Nothing here does I/O.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use gavel_proto::{
-    Assignments, Dispatch, SessionOpened,
+    Dispatch, OpenWorker, WorkerReport, limits, reply, request,
     worker_report::{Ending, ending::Outcome},
 };
 
-use crate::participant::{Fence, Rejection, Stopped};
+use super::docket::Docket;
+use crate::participant::{Claimant, Event, Rejection, Stopped};
 
-/// What the worker must do about a message.
-#[derive(Debug, Default, PartialEq)]
+const HEARTBEATS_PER_LEASE: u32 = 5;
+const ENDINGS_PER_REPORT: usize = limits::FRAME_BYTES / limits::RESULT_BYTES / 2;
+
+/// What the worker must do about an event.
+#[derive(Debug, Default)]
 pub struct Orders {
-    pub start: Vec<Dispatch>,
     /// The numbers of dispatches to abandon. They are never among those to start.
     pub stop: Vec<u64>,
+    pub start: Vec<Dispatch>,
+    /// That of the message that brought the dispatches.
+    pub epoch: u64,
+    pub send: Vec<request::Body>,
 }
 
-/// A worker's record of its session. It starts each dispatch at most once, and keeps each ending until it is in the log.
-#[derive(Debug, Default)]
+/// Claims a session, keeps it, and decides which dispatches to start and stop.
+#[derive(Debug)]
 pub struct Desk {
-    fence: Fence,
-    session: Option<u64>,
-    /// The number of the last dispatch accounted for.
-    position: u64,
-    /// At or below `position`, and announced when the session was opened, but not yet received.
-    announced: BTreeSet<u64>,
-    /// Started and not settled, with the outcome once there is one.
-    held: BTreeMap<u64, Option<Outcome>>,
+    claimant: Claimant,
+    docket: Docket,
+    queues: Vec<String>,
+    slots: u32,
+    /// Whether the latest claim has been granted.
+    is_open: bool,
+    heartbeat_every: Duration,
 }
 
 impl Desk {
-    pub fn epoch(&self) -> u64 {
-        self.fence.epoch()
+    /// `incarnation` must be drawn at random by each process.
+    pub fn new(name: &str, incarnation: u64, queues: Vec<String>, slots: u32) -> Self {
+        let claimant = Claimant::new(name, incarnation);
+        Self {
+            claimant,
+            docket: Docket::default(),
+            queues,
+            slots,
+            is_open: false,
+            heartbeat_every: Duration::from_secs(1),
+        }
+    }
+
+    /// How often to send a report, even if nothing has ended.
+    pub fn heartbeat_every(&self) -> Duration {
+        self.heartbeat_every
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_open
     }
 
     /// Whether the cluster expects nothing more of this worker.
     pub fn is_clear(&self) -> bool {
-        self.held.is_empty() && self.announced.is_empty()
+        self.docket.is_clear()
     }
 
-    /// Catches up with what happened while there was no stream. Returns the dispatches to abandon.
-    pub fn open_session(&mut self, opened: &SessionOpened) -> Result<Vec<u64>, Stopped> {
-        self.fence.open(opened)?;
-        let mut stop = if self.session == Some(opened.session) { Vec::new() } else { self.close_session() };
-        self.session = Some(opened.session);
-
-        let running: BTreeSet<u64> = opened.running.iter().copied().collect();
-        let ended = self.held.extract_if(..=opened.position, |number, _| !running.contains(number));
-        stop.extend(ended.map(|(number, _)| number));
-        self.announced.retain(|number| running.contains(number));
-        self.announced.extend(running.range(self.position + 1..));
-        self.position = self.position.max(opened.position);
-        Ok(stop)
-    }
-
-    /// Forgets the session, but not the fence. Returns the dispatches to abandon.
-    pub fn close_session(&mut self) -> Vec<u64> {
-        let closed = std::mem::take(self);
-        self.fence = closed.fence;
-        closed.held.into_keys().collect()
-    }
-
-    pub fn receive(&mut self, assignments: Assignments) -> Result<Orders, Rejection> {
-        self.fence.admit(&assignments.cluster, assignments.epoch)?;
-        if self.session != Some(assignments.session) {
-            return Err(Rejection::Misaddressed);
-        }
-        let new = assignments.dispatches.iter().map(|dispatch| dispatch.number).filter(|&n| n > self.position);
-        if !new.zip(self.position + 1..).all(|(number, expected)| number == expected) {
-            return Err(Rejection::Gap);
-        }
-
+    pub fn take_event(&mut self, event: Event) -> Result<Orders, Stopped> {
         let mut orders = Orders::default();
-        for dispatch in assignments.dispatches {
-            if dispatch.number > self.position || self.announced.remove(&dispatch.number) {
-                self.position = self.position.max(dispatch.number);
-                if !assignments.revoked.contains(&dispatch.number) {
-                    self.held.insert(dispatch.number, None);
-                    orders.start.push(dispatch);
+        match event {
+            Event::Connected => orders.send.push(self.claim()),
+            Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
+            Event::Message(reply::Body::SessionOpened(opened)) => {
+                orders.stop = self.docket.open_session(&opened)?;
+                orders.send = reports(self.docket.unsettled().collect());
+                self.claimant.opened(&opened);
+                self.is_open = true;
+                self.heartbeat_every = Duration::from_millis(opened.lease_ms) / HEARTBEATS_PER_LEASE;
+            }
+            Event::Message(reply::Body::SessionRefused(refused)) => {
+                if self.claimant.refused(refused)? {
+                    orders.stop = self.docket.close_session();
+                    orders.send.push(self.claim());
                 }
             }
-        }
-        for number in assignments.settled {
-            self.announced.remove(&number);
-            self.held.remove(&number);
-        }
-        for number in assignments.revoked {
-            self.announced.remove(&number);
-            orders.stop.extend(self.held.remove(&number).map(|_| number));
+            Event::Message(reply::Body::Assignments(assignments)) => match self.docket.receive(assignments) {
+                Ok(accepted) => orders = accepted,
+                Err(Rejection::Gap) => orders.send.push(self.claim()),
+                Err(rejection) => tracing::debug!(?rejection, "a message was rejected"),
+            },
+            Event::Message(_) => {}
         }
         Ok(orders)
     }
 
-    /// Records how a dispatch ended. Returns what to report, unless the cluster has stopped caring.
-    pub fn finish(&mut self, dispatch: u64, outcome: Outcome) -> Option<Ending> {
-        *self.held.get_mut(&dispatch)? = Some(outcome.clone());
-        Some(Ending { dispatch, outcome: Some(outcome) })
+    /// Records how dispatches ended, and returns what to send. With none, that is a heartbeat.
+    pub fn report(&mut self, ended: impl IntoIterator<Item = (u64, Outcome)>) -> Vec<request::Body> {
+        let endings = ended.into_iter().filter_map(|(dispatch, outcome)| self.docket.finish(dispatch, outcome));
+        let reports = reports(endings.collect());
+        if reports.is_empty() { vec![request::Body::WorkerReport(WorkerReport::default())] } else { reports }
     }
 
-    /// The endings to report again on a new stream.
-    pub fn unsettled(&self) -> impl Iterator<Item = Ending> {
-        let finished = self.held.iter().filter(|(_, outcome)| outcome.is_some());
-        finished.map(|(&dispatch, outcome)| Ending { dispatch, outcome: outcome.clone() })
+    /// Asks for no more jobs. Returns what to send.
+    pub fn wind_down(&mut self) -> request::Body {
+        self.slots = 0;
+        self.claim()
+    }
+
+    fn claim(&mut self) -> request::Body {
+        self.is_open = false;
+        request::Body::OpenWorker(OpenWorker {
+            claim: Some(self.claimant.claim()),
+            queues: self.queues.clone(),
+            slots: self.slots,
+        })
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn open(desk: &mut Desk, position: u64, running: &[u64]) -> Vec<u64> {
-        let opened =
-            SessionOpened { cluster: "c".into(), epoch: 2, session: 7, position, running: running.into(), lease_ms: 0 };
-        desk.open_session(&opened).unwrap()
-    }
-
-    fn started(desk: &mut Desk, epoch: u64, numbers: &[u64]) -> Result<Vec<u64>, Rejection> {
-        let dispatches = numbers.iter().map(|&number| Dispatch { number, ..Default::default() }).collect();
-        let orders =
-            desk.receive(Assignments { cluster: "c".into(), epoch, session: 7, dispatches, ..Default::default() })?;
-        Ok(orders.start.iter().map(|dispatch| dispatch.number).collect())
-    }
-
-    #[test]
-    fn starts_no_repeat_skips_no_gap_and_obeys_the_fence() {
-        let mut desk = Desk::default();
-        open(&mut desk, 0, &[]);
-        assert_eq!(started(&mut desk, 2, &[1, 2]), Ok(vec![1, 2]));
-        assert_eq!(started(&mut desk, 2, &[2, 3]), Ok(vec![3]));
-        assert_eq!(started(&mut desk, 2, &[5]), Err(Rejection::Gap));
-        assert_eq!(started(&mut desk, 1, &[4]), Err(Rejection::Fenced));
-    }
-
-    #[test]
-    fn a_new_stream_brings_what_was_missed_and_reruns_nothing() {
-        let mut desk = Desk::default();
-        open(&mut desk, 0, &[]);
-        started(&mut desk, 2, &[1, 2]).unwrap();
-        let ending = desk.finish(2, Outcome::Result("done".into())).unwrap();
-
-        // Meanwhile 1 was cancelled, 3 came and went, and 4 is new. The first new stream breaks at once.
-        assert_eq!(open(&mut desk, 4, &[2, 4]), [1]);
-        assert!(open(&mut desk, 4, &[2, 4]).is_empty());
-        assert_eq!(started(&mut desk, 2, &[2, 3, 4]), Ok(vec![4]));
-        assert_eq!(desk.unsettled().collect::<Vec<_>>(), [ending]);
-    }
+fn reports(endings: Vec<Ending>) -> Vec<request::Body> {
+    let report =
+        |endings: &[Ending]| request::Body::WorkerReport(WorkerReport { endings: endings.into(), goodbye: false });
+    endings.chunks(ENDINGS_PER_REPORT).map(report).collect()
 }

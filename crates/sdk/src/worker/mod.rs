@@ -19,6 +19,7 @@
 //! A handler's future is dropped if its job is cancelled, times out or is given to another worker.
 
 mod desk;
+mod docket;
 mod shift;
 
 use std::{error::Error, future};
@@ -129,6 +130,6 @@ impl Worker {
     where
         F: Future<Output = Result<Bytes, Failure>> + Send + 'static,
     {
-        shift::Shift::new(self).run(shutdown, handler).await
+        shift::Shift::new(self, handler).run(shutdown).await
     }
 }

@@ -4,156 +4,100 @@ use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use gavel_proto::{
-    Assignments, OpenWorker, WorkerReport, limits, reply, request,
-    worker_report::{Ending, ending::Outcome},
-};
+use gavel_proto::{WorkerReport, limits, reply, request, worker_report::ending::Outcome};
 use tokio::{
     task::{self, AbortHandle, JoinError, JoinSet},
     time::{Instant, sleep_until, timeout},
 };
 
-use super::{Attempt, Desk, Failure, Worker};
+use super::{Attempt, Desk, Failure, Orders, Worker};
 use crate::{
-    connection::Event,
-    participant::{Claimant, Rejection, Stopped, new_incarnation},
+    connection::Line,
+    participant::{Event, Stopped, new_incarnation},
 };
 
-const HEARTBEATS_PER_LEASE: u32 = 5;
 /// How long an idle worker that is shutting down waits for a cluster that does not answer.
 const FAREWELL_WAIT: Duration = Duration::from_secs(2);
 
 type Finished = Result<(task::Id, Result<Bytes, Failure>), JoinError>;
 
-pub(super) struct Shift {
-    worker: Worker,
-    claimant: Claimant,
+pub(super) struct Shift<H> {
+    line: Line,
     desk: Desk,
-    handlers: JoinSet<Result<Bytes, Failure>>,
+    handler: H,
+    tasks: JoinSet<Result<Bytes, Failure>>,
     dispatch_of: HashMap<task::Id, u64>,
-    handler_of: HashMap<u64, AbortHandle>,
-    /// Whether the latest claim has been granted.
-    open: bool,
-    heartbeat_every: Duration,
+    task_of: HashMap<u64, AbortHandle>,
     last_report: Instant,
 }
 
-impl Shift {
-    pub(super) fn new(worker: Worker) -> Self {
+impl<H, F> Shift<H>
+where
+    H: Fn(Attempt) -> F,
+    F: Future<Output = Result<Bytes, Failure>> + Send + 'static,
+{
+    pub(super) fn new(Worker { line, name, queues, slots }: Worker, handler: H) -> Self {
         Self {
-            claimant: Claimant::new(&worker.name, new_incarnation()),
-            worker,
-            desk: Desk::default(),
-            handlers: JoinSet::new(),
+            line,
+            desk: Desk::new(&name, new_incarnation(), queues, slots),
+            handler,
+            tasks: JoinSet::new(),
             dispatch_of: HashMap::default(),
-            handler_of: HashMap::default(),
-            open: false,
-            heartbeat_every: Duration::from_secs(1),
+            task_of: HashMap::default(),
             last_report: Instant::now(),
         }
     }
 
-    pub(super) async fn run<F>(
-        mut self,
-        shutdown: impl Future<Output = ()>,
-        handler: impl Fn(Attempt) -> F,
-    ) -> Result<(), Stopped>
-    where
-        F: Future<Output = Result<Bytes, Failure>> + Send + 'static,
-    {
+    pub(super) async fn run(mut self, shutdown: impl Future<Output = ()>) -> Result<(), Stopped> {
         let mut shutdown = pin!(shutdown);
         loop {
             tokio::select! {
                 () = &mut shutdown => break,
-                stepped = self.step(&handler) => stepped?,
+                stepped = self.step() => stepped?,
             }
         }
-        self.worker.slots = 0;
-        self.claim();
+        self.line.send(self.desk.wind_down());
         let mut last_busy = Instant::now();
-        while !(self.open && self.desk.is_clear() && self.handlers.is_empty()) {
-            if self.handlers.is_empty() && self.desk.is_clear() && last_busy.elapsed() > FAREWELL_WAIT {
+        loop {
+            if !(self.desk.is_clear() && self.tasks.is_empty()) {
+                last_busy = Instant::now();
+            } else if self.desk.is_open() {
+                self.say_goodbye().await;
+                return Ok(());
+            } else if last_busy.elapsed() > FAREWELL_WAIT {
                 return Ok(());
             }
-            if !self.desk.is_clear() {
-                last_busy = Instant::now();
-            }
-            self.step(&handler).await?;
+            self.step().await?;
         }
-        self.worker.line.send(request::Body::WorkerReport(WorkerReport { endings: Vec::new(), goodbye: true }));
-        let confirmed = async {
-            while !matches!(self.worker.line.events.recv().await, Some(Event::Message(reply::Body::SessionRefused(_))))
-            {
-            }
-        };
-        // If the goodbye is lost, the lease ends the session instead.
-        let _ = timeout(FAREWELL_WAIT, confirmed).await;
-        Ok(())
+    }
+
+    /// If the goodbye is lost, the lease ends the session instead.
+    async fn say_goodbye(&mut self) {
+        self.line.send(request::Body::WorkerReport(WorkerReport { endings: Vec::new(), goodbye: true }));
+        let is_farewell = |event| matches!(event, Some(Event::Message(reply::Body::SessionRefused(_))));
+        let _ = timeout(FAREWELL_WAIT, async { while !is_farewell(self.line.events.recv().await) {} }).await;
     }
 
     /// Waits for one thing to happen, and deals with it. Nothing is lost if the future is dropped.
-    async fn step<F>(&mut self, handler: &impl Fn(Attempt) -> F) -> Result<(), Stopped>
-    where
-        F: Future<Output = Result<Bytes, Failure>> + Send + 'static,
-    {
+    async fn step(&mut self) -> Result<(), Stopped> {
         tokio::select! {
-            Some(event) = self.worker.line.events.recv() => self.on_event(event, handler)?,
-            Some(first) = self.handlers.join_next_with_id() => {
-                let mut endings = Vec::from_iter(self.on_finished(first));
-                while let Some(next) = self.handlers.try_join_next_with_id() {
-                    endings.extend(self.on_finished(next));
-                }
-                self.report(endings);
+            Some(event) = self.line.events.recv() => {
+                let orders = self.desk.take_event(event)?;
+                self.obey(orders);
             }
-            () = sleep_until(self.last_report + self.heartbeat_every) => self.report(Vec::new()),
+            Some(first) = self.tasks.join_next_with_id() => self.report(Some(first)),
+            () = sleep_until(self.last_report + self.desk.heartbeat_every()) => self.report(None),
         }
         Ok(())
     }
 
-    fn on_event<F>(&mut self, event: Event, handler: &impl Fn(Attempt) -> F) -> Result<(), Stopped>
-    where
-        F: Future<Output = Result<Bytes, Failure>> + Send + 'static,
-    {
-        match event {
-            Event::Connected => self.claim(),
-            Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
-            Event::Message(reply::Body::SessionOpened(opened)) => {
-                let ended = self.desk.open_session(&opened)?;
-                self.stop(ended);
-                self.claimant.opened(&opened);
-                self.open = true;
-                self.heartbeat_every = Duration::from_millis(opened.lease_ms) / HEARTBEATS_PER_LEASE;
-                self.report(self.desk.unsettled().collect());
-            }
-            Event::Message(reply::Body::SessionRefused(refused)) => {
-                if self.claimant.refused(refused)? {
-                    let abandoned = self.desk.close_session();
-                    if !abandoned.is_empty() {
-                        tracing::warn!(worker = self.worker.name, jobs = abandoned.len(), "the lease ran out");
-                    }
-                    self.stop(abandoned);
-                    self.claim();
-                }
-            }
-            Event::Message(reply::Body::Assignments(assignments)) => self.on_assignments(assignments, handler),
-            Event::Message(_) => {}
+    fn obey(&mut self, Orders { stop, start, epoch, send }: Orders) {
+        for task in stop.iter().filter_map(|dispatch| self.task_of.remove(dispatch)) {
+            self.dispatch_of.remove(&task.id());
+            task.abort();
         }
-        Ok(())
-    }
-
-    fn on_assignments<F>(&mut self, assignments: Assignments, handler: &impl Fn(Attempt) -> F)
-    where
-        F: Future<Output = Result<Bytes, Failure>> + Send + 'static,
-    {
-        let epoch = assignments.epoch;
-        let orders = match self.desk.receive(assignments) {
-            Ok(orders) => orders,
-            Err(Rejection::Gap) => return self.claim(),
-            Err(rejection) => return tracing::debug!(worker = self.worker.name, epoch, ?rejection, "message rejected"),
-        };
-        self.stop(orders.stop);
-        for dispatch in orders.start {
-            let task = self.handlers.spawn(handler(Attempt {
+        for dispatch in start {
+            let task = self.tasks.spawn((self.handler)(Attempt {
                 key: dispatch.job_key,
                 queue: dispatch.queue,
                 payload: dispatch.payload,
@@ -163,43 +107,24 @@ impl Shift {
             }));
             self.dispatch_of.insert(task.id(), dispatch.number);
             // A handler that settled its job by a transaction can outlive its session, whose numbers are then reused.
-            if let Some(survivor) = self.handler_of.insert(dispatch.number, task) {
+            if let Some(survivor) = self.task_of.insert(dispatch.number, task) {
                 self.dispatch_of.remove(&survivor.id());
             }
         }
+        send.into_iter().for_each(|message| self.line.send(message));
     }
 
-    fn stop(&mut self, dispatches: Vec<u64>) {
-        for task in dispatches.iter().filter_map(|dispatch| self.handler_of.remove(dispatch)) {
-            self.dispatch_of.remove(&task.id());
-            task.abort();
-        }
-    }
-
-    fn on_finished(&mut self, finished: Finished) -> Option<Ending> {
-        let (task, result) = finished.unwrap_or_else(|error| (error.id(), Err(error.into())));
-        let dispatch = self.dispatch_of.remove(&task)?;
-        self.handler_of.remove(&dispatch);
-        self.desk.finish(dispatch, outcome(result))
-    }
-
-    fn claim(&mut self) {
-        self.open = false;
-        let Worker { line, queues, slots, .. } = &self.worker;
-        let claim = Some(self.claimant.claim());
-        line.send(request::Body::OpenWorker(OpenWorker { claim, queues: queues.clone(), slots: *slots }));
-    }
-
-    fn report(&mut self, mut endings: Vec<Ending>) {
-        const MOST_ENDINGS: usize = limits::FRAME_BYTES / limits::RESULT_BYTES / 2;
+    /// Reports every handler that has finished, or else sends a heartbeat.
+    fn report(&mut self, first: Option<Finished>) {
+        let finished = first.into_iter().chain(std::iter::from_fn(|| self.tasks.try_join_next_with_id()));
+        let ended = finished.filter_map(|finished| {
+            let (task, result) = finished.unwrap_or_else(|error| (error.id(), Err(error.into())));
+            let dispatch = self.dispatch_of.remove(&task)?;
+            self.task_of.remove(&dispatch);
+            Some((dispatch, outcome(result)))
+        });
+        self.desk.report(ended).into_iter().for_each(|message| self.line.send(message));
         self.last_report = Instant::now();
-        loop {
-            let some = endings.drain(..endings.len().min(MOST_ENDINGS)).collect();
-            self.worker.line.send(request::Body::WorkerReport(WorkerReport { endings: some, goodbye: false }));
-            if endings.is_empty() {
-                break;
-            }
-        }
     }
 }
 

@@ -1,0 +1,140 @@
+//! Which dispatches a worker starts, stops and answers. Nothing here does I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gavel_proto::{
+    Assignments, SessionOpened,
+    worker_report::{Ending, ending::Outcome},
+};
+
+use super::Orders;
+use crate::participant::{Fence, Rejection, Stopped};
+
+/// A worker's record of its session. It starts each dispatch at most once, and keeps each ending until it is in the log.
+#[derive(Debug, Default)]
+pub(super) struct Docket {
+    fence: Fence,
+    session: Option<u64>,
+    /// The number of the last dispatch accounted for.
+    position: u64,
+    /// At or below `position`, and announced when the session was opened, but not yet received.
+    announced: BTreeSet<u64>,
+    /// Started and not settled, with the outcome once there is one.
+    held: BTreeMap<u64, Option<Outcome>>,
+}
+
+impl Docket {
+    /// Whether the cluster expects nothing more of this worker.
+    pub(super) fn is_clear(&self) -> bool {
+        self.held.is_empty() && self.announced.is_empty()
+    }
+
+    /// Catches up with what happened while there was no stream. Returns the dispatches to abandon.
+    pub(super) fn open_session(&mut self, opened: &SessionOpened) -> Result<Vec<u64>, Stopped> {
+        self.fence.open(opened)?;
+        let mut stop = if self.session == Some(opened.session) { Vec::new() } else { self.close_session() };
+        self.session = Some(opened.session);
+
+        let running: BTreeSet<u64> = opened.running.iter().copied().collect();
+        let ended = self.held.extract_if(..=opened.position, |number, _| !running.contains(number));
+        stop.extend(ended.map(|(number, _)| number));
+        self.announced.retain(|number| running.contains(number));
+        self.announced.extend(running.range(self.position + 1..));
+        self.position = self.position.max(opened.position);
+        Ok(stop)
+    }
+
+    /// Forgets the session, but not the fence. Returns the dispatches to abandon.
+    pub(super) fn close_session(&mut self) -> Vec<u64> {
+        let closed = std::mem::take(self);
+        self.fence = closed.fence;
+        closed.held.into_keys().collect()
+    }
+
+    pub(super) fn receive(&mut self, assignments: Assignments) -> Result<Orders, Rejection> {
+        self.fence.admit(&assignments.cluster, assignments.epoch)?;
+        if self.session != Some(assignments.session) {
+            return Err(Rejection::Misaddressed);
+        }
+        let new = assignments.dispatches.iter().map(|dispatch| dispatch.number).filter(|&n| n > self.position);
+        if !new.zip(self.position + 1..).all(|(number, expected)| number == expected) {
+            return Err(Rejection::Gap);
+        }
+
+        let mut orders = Orders { epoch: assignments.epoch, ..Orders::default() };
+        for dispatch in assignments.dispatches {
+            if dispatch.number > self.position || self.announced.remove(&dispatch.number) {
+                self.position = self.position.max(dispatch.number);
+                if !assignments.revoked.contains(&dispatch.number) {
+                    self.held.insert(dispatch.number, None);
+                    orders.start.push(dispatch);
+                }
+            }
+        }
+        for number in assignments.settled {
+            self.announced.remove(&number);
+            self.held.remove(&number);
+        }
+        for number in assignments.revoked {
+            self.announced.remove(&number);
+            orders.stop.extend(self.held.remove(&number).map(|_| number));
+        }
+        Ok(orders)
+    }
+
+    /// Records how a dispatch ended. Returns what to report, unless the cluster has stopped caring.
+    pub(super) fn finish(&mut self, dispatch: u64, outcome: Outcome) -> Option<Ending> {
+        *self.held.get_mut(&dispatch)? = Some(outcome.clone());
+        Some(Ending { dispatch, outcome: Some(outcome) })
+    }
+
+    /// The endings to report again on a new stream.
+    pub(super) fn unsettled(&self) -> impl Iterator<Item = Ending> {
+        let finished = self.held.iter().filter(|(_, outcome)| outcome.is_some());
+        finished.map(|(&dispatch, outcome)| Ending { dispatch, outcome: outcome.clone() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gavel_proto::Dispatch;
+
+    use super::*;
+
+    fn open(docket: &mut Docket, position: u64, running: &[u64]) -> Vec<u64> {
+        let opened =
+            SessionOpened { cluster: "c".into(), epoch: 2, session: 7, position, running: running.into(), lease_ms: 0 };
+        docket.open_session(&opened).unwrap()
+    }
+
+    fn started(docket: &mut Docket, epoch: u64, numbers: &[u64]) -> Result<Vec<u64>, Rejection> {
+        let dispatches = numbers.iter().map(|&number| Dispatch { number, ..Default::default() }).collect();
+        let orders =
+            docket.receive(Assignments { cluster: "c".into(), epoch, session: 7, dispatches, ..Default::default() })?;
+        Ok(orders.start.iter().map(|dispatch| dispatch.number).collect())
+    }
+
+    #[test]
+    fn starts_no_repeat_skips_no_gap_and_obeys_the_fence() {
+        let mut docket = Docket::default();
+        open(&mut docket, 0, &[]);
+        assert_eq!(started(&mut docket, 2, &[1, 2]), Ok(vec![1, 2]));
+        assert_eq!(started(&mut docket, 2, &[2, 3]), Ok(vec![3]));
+        assert_eq!(started(&mut docket, 2, &[5]), Err(Rejection::Gap));
+        assert_eq!(started(&mut docket, 1, &[4]), Err(Rejection::Fenced));
+    }
+
+    #[test]
+    fn a_new_stream_brings_what_was_missed_and_reruns_nothing() {
+        let mut docket = Docket::default();
+        open(&mut docket, 0, &[]);
+        started(&mut docket, 2, &[1, 2]).unwrap();
+        let ending = docket.finish(2, Outcome::Result("done".into())).unwrap();
+
+        // Meanwhile 1 was cancelled, 3 came and went, and 4 is new. The first new stream breaks at once.
+        assert_eq!(open(&mut docket, 4, &[2, 4]), [1]);
+        assert!(open(&mut docket, 4, &[2, 4]).is_empty());
+        assert_eq!(started(&mut docket, 2, &[2, 3, 4]), Ok(vec![4]));
+        assert_eq!(docket.unsettled().collect::<Vec<_>>(), [ending]);
+    }
+}
