@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use gavel_sdk::shard::{self, Disk, Durability, Ledger};
 use gavel_shards::stock::{self, Stock};
 use tokio::net::TcpListener;
@@ -45,14 +45,9 @@ pub struct Args {
     endpoints: Endpoints,
 }
 
-pub async fn run(mut args: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut signals = StopSignals::catch()?;
-    let ledger = open_ledger(&args)?;
-    if let Some(ours) = ledger.cluster() {
-        let wanted = args.endpoints.cluster.get_or_insert_with(|| ours.into());
-        ensure!(wanted == ours, "{} belongs to cluster {ours:?}, not {wanted:?}; check --data", args.data.display());
-    }
-    let ledger = Arc::new(Mutex::new(ledger));
+    let ledger = Arc::new(Mutex::new(open_ledger(&args)?));
     let listener = match args.http {
         Some(address) => Some(
             TcpListener::bind(address)

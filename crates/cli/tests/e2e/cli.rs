@@ -1,0 +1,108 @@
+//! What the client commands print, and how they exit.
+
+use std::{fs, time::Duration};
+
+use nix::sys::signal::Signal::SIGSTOP;
+use serde_json::json;
+
+use crate::harness::*;
+
+fn submit(key: &str, add: i64) -> String {
+    format!(r#"txn submit {key} --part shard-0={{"item":"sku","add":{add}}}"#)
+}
+
+#[tokio::test]
+async fn each_outcome_of_a_transaction_has_its_exit_code() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
+    let committed = cluster.cli(&format!("{} --job default=1 --wait applied", submit("t", 2))).await.exits(0);
+    assert_mentions(&committed.stdout, &["transaction t: committed", "applied", "shard-0", "t.job-0"]);
+    let aborted = cluster.cli(&submit("too-much", -3)).await.exits(3);
+    assert_mentions(&aborted.stdout, &["aborted", "shard-0 refused", "2 available"]);
+    cluster.cli("txn get too-much").await.exits(0);
+    cluster.cli("txn get too-much --wait decided").await.exits(3);
+    cluster.cli("txn get unknown").await.complains(4, &["not_found"]);
+    cluster.cli(&submit("t", 1)).await.complains(5, &["key_reused"]);
+    cluster.cli("txn submit --part nowhere=1").await.complains(2, &["invalid", "nowhere"]);
+
+    cluster.signal("shard-0", SIGSTOP);
+    cluster.cli(&format!("{} --wait saved", submit("slow", 1))).await.exits(0);
+    assert_mentions(&cluster.cli(&format!("{} --timeout 1s", submit("slow", 1))).await.exits(8).stdout, &["pending"]);
+    let timed_out = cluster.cli(&format!("{} --vote-timeout 200ms", submit("hasty", 1))).await.exits(3);
+    assert_mentions(&timed_out.stdout, &["did not vote in time"]);
+}
+
+#[tokio::test]
+async fn json_output_is_what_http_gives_and_errors_are_json_too() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 1").await;
+    let http = cluster.http("replica-1");
+    let made = cluster.cli(&format!("{} --json --wait applied", submit("", 1))).await.exits(0).json();
+    assert_eq!(made, http.get(&format!("/v1/transactions/{}", made["key"].as_str().unwrap())).await.json);
+
+    let job = cluster.cli(r#"job submit j --payload {"n":1} --wait finished --json"#).await.exits(0).json();
+    assert_eq!(job["result"], json!({"n": 1}));
+    assert_eq!(job, http.get("/v1/jobs/j").await.json);
+
+    let error = cluster.cli("job get unknown --json").await.exits(4).json();
+    assert_eq!((&error["code"], &error["key"]), (&json!("not_found"), &json!("unknown")));
+}
+
+#[tokio::test]
+async fn a_jobs_options_reach_the_cluster_and_its_end_sets_the_exit_code() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let _fails = Process::start(cluster.command(["worker", "--queue", "q", "--", "false"]), cluster.site.path("log"));
+    let options = "--queue q --priority -2 --delay 10ms --attempt-timeout 1m --max-attempts 2 --backoff 5ms";
+    let failed = cluster.cli(&format!("job submit j {options} --payload -1 --wait finished --json")).await.exits(3);
+    let spec = json!({"queue": "q", "payload": -1, "priority": -2, "delay_ms": 10, "timeout_ms": 60_000,
+        "max_attempts": 2, "backoff_ms": 5, "at_most_once": false});
+    assert_eq!(failed.json()["spec"], spec);
+    assert_mentions(&cluster.cli("job get j").await.exits(0).stdout, &["job j: failed", "exit status: 1"]);
+    assert_mentions(&cluster.cli("job list").await.exits(0).stdout, &["KEY", "exit status: 1"]);
+    assert_mentions(&cluster.cli("job retry j --new-key k").await.exits(0).stdout, &["job k", "retry of"]);
+    cluster.cli("job cancel j").await.exits(3);
+
+    cluster.cli("job submit unserved --wait started --timeout 1s").await.exits(8);
+    assert_mentions(&cluster.cli("queue list").await.exits(0).stdout, &["QUEUE", "default"]);
+    cluster.cli("job cancel unserved").await.exits(0);
+}
+
+#[tokio::test]
+async fn a_payload_is_json_unless_raw_and_may_come_from_a_file() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 1").await;
+    let file = cluster.site.arg("payload");
+    fs::write(&file, b"\xff not JSON").unwrap();
+    cluster.cli(&format!("job submit j --payload @{file}")).await.complains(2, &["not JSON", "--raw"]);
+    cluster.cli(&format!("job submit j --payload @{file} --raw --wait finished")).await.exits(0);
+    assert_eq!(cluster.client().get_job("j").await.unwrap().result, b"\xff not JSON"[..]);
+    cluster.cli("job submit --payload @/no/such/file").await.complains(2, &["/no/such/file"]);
+    cluster.cli("job submit --payload @/dev/zero --raw").await.complains(2, &["too_large"]);
+}
+
+#[tokio::test]
+async fn cluster_status_shows_who_leads_who_is_missing_and_whether_writes_are_taken() {
+    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let (leader, followers) = cluster.roles().await;
+    cluster.signal(&followers[0], SIGSTOP);
+    let status = cluster.cli("cluster status --json").await.exits(0).json();
+    assert_eq!((&status["takes_writes"], &status["missing"]), (&json!(true), &json!([followers[0]])));
+    assert_eq!(status["replicas"][0]["leader"], leader);
+    cluster.cli("queue list").await.exits(0);
+
+    cluster.kill(&followers[1]).await;
+    cluster.until_status(&leader, "has noticed", |status| status.unavailable.is_some()).await;
+    let status = cluster.cli("cluster status").await.exits(6).stdout;
+    assert_mentions(&status, &["NOT taking writes", "no_quorum", "no answer"]);
+    cluster.cli("job list").await.complains(6, &["no_quorum"]);
+    cluster.cli("cluster trust-disk replica-9").await.complains(4, &["replica-9"]);
+}
+
+#[tokio::test]
+async fn with_nothing_listening_every_command_says_so_promptly() {
+    let site = Site::claim();
+    let address = site.address(0);
+    for command in ["job submit", "txn get t", "job retry j", "queue list", "cluster status", "cluster shards"] {
+        let refused = run(gavel(command.split(' ').chain(["--endpoints", &address]))).await;
+        assert!(refused.took < Duration::from_secs(2), "{refused:?}");
+        refused.complains(6, &["no_quorum", &address]);
+    }
+    run(gavel(["job", "get", "j", "--endpoints", "no-port"])).await.complains(2, &["no-port", "host:port"]);
+}

@@ -1,0 +1,154 @@
+//! Replicas whose disks are behind, old, empty, damaged or in doubt.
+
+use std::fs;
+
+use gavel_sdk::{JobState, proto::Role};
+use nix::sys::signal::Signal::SIGKILL;
+
+use crate::harness::*;
+
+const THREE: &str = "--replicas 3 --shards 0 --workers 0";
+
+#[tokio::test]
+async fn a_replica_that_missed_a_little_catches_up_by_log() {
+    let mut cluster = Cluster::start(THREE).await;
+    let absent = cluster.roles().await.1.remove(0);
+    cluster.kill(&absent).await;
+    cluster.client().enqueue(job("missed")).await.unwrap();
+
+    cluster.restart(&absent);
+    cluster.client_of(&absent).get_job("missed").await.unwrap();
+    assert_eq!(cluster.until_serving(&absent).await.snapshot_index, 0);
+    cluster.until_converged().await;
+}
+
+#[tokio::test]
+async fn a_replica_that_missed_a_compaction_catches_up_by_snapshot_keys_and_all() {
+    let mut cluster = Cluster::start(&format!("--replicas 3 --shards 1 --workers 0 -- {SMALL_LOG}")).await;
+    let (leader, followers) = cluster.roles().await;
+    let absent = &followers[0];
+    cluster.kill(absent).await;
+    cluster.commit(movement("finished", &[(0, 1)])).await;
+    cluster.client().enqueue(job("open")).await.unwrap();
+    let missed = cluster.until_serving(&leader).await.last_index;
+    cluster.compact_past(missed, &[&leader, &followers[1]]).await;
+
+    cluster.restart(absent);
+    assert!(cluster.until_serving(absent).await.snapshot_index > missed);
+    let client = cluster.client_of(absent);
+    assert!(client.transact(movement("finished", &[(0, 1)])).await.unwrap().duplicate);
+    assert_eq!(client.get_job("open").await.unwrap().state(), JobState::Waiting);
+    cluster.until_converged().await;
+}
+
+/// Leaves a write on two replicas only, then takes one away and makes the other forget it. The forgetful one and the
+/// one that missed it are a majority, and must not act as one.
+async fn an_amnesiac_makes_no_majority(forget: fn(&Cluster, &str)) {
+    let mut cluster = Cluster::start(THREE).await;
+    let (leader, followers) = cluster.roles().await;
+    let (amnesiac, ignorant) = (&followers[0], &followers[1]);
+    cluster.kill(amnesiac).await;
+    cluster.back_up(amnesiac);
+    cluster.restart(amnesiac);
+    cluster.until_converged().await;
+
+    cluster.kill(ignorant).await;
+    cluster.client().enqueue(job("precious")).await.unwrap();
+    cluster.kill(amnesiac).await;
+    cluster.kill(&leader).await;
+    forget(&cluster, amnesiac);
+    cluster.restart(amnesiac);
+    cluster.restart(ignorant);
+    cluster.until_status(amnesiac, "is recovering", |status| status.role() == Role::Recovering).await;
+    cluster.http(amnesiac).get("/v1/jobs/precious").await.is_problem(503, "recovering", &[]);
+    // Long enough for several elections.
+    cluster.cli("job get precious --retry-for 3s").await.exits(6);
+
+    cluster.restart(&leader);
+    cluster.client_of(amnesiac).get_job("precious").await.unwrap();
+    cluster.until_converged().await;
+    cluster.kill(&leader).await;
+    cluster.client().enqueue(job("it counts again")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_wiped_disk_makes_no_majority_until_it_has_recovered() {
+    an_amnesiac_makes_no_majority(Cluster::wipe).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_makes_no_majority_until_it_has_recovered() {
+    an_amnesiac_makes_no_majority(Cluster::roll_back).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_on_a_rebooted_machine_makes_no_majority_until_it_has_recovered() {
+    an_amnesiac_makes_no_majority(|cluster, name| {
+        cluster.roll_back(name);
+        cluster.lose_witness(name);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn after_every_machine_reboots_the_cluster_returns_by_itself() {
+    let mut cluster = Cluster::start(THREE).await;
+    cluster.client().enqueue(job("before")).await.unwrap();
+    cluster.stop(SIGKILL).await;
+    cluster.replicas().iter().for_each(|name| cluster.lose_witness(name));
+
+    cluster.start_again().await;
+    assert!(cluster.client().enqueue(job("before")).await.unwrap().duplicate);
+}
+
+#[tokio::test]
+async fn with_one_replica_gone_a_rebooted_one_serves_on_the_operators_word() {
+    for by_command in [true, false] {
+        let mut cluster = Cluster::start(THREE).await;
+        cluster.client().enqueue(job("before")).await.unwrap();
+        cluster.kill("replica-1").await;
+        cluster.kill("replica-2").await;
+        cluster.lose_witness("replica-2");
+        cluster.restart("replica-2");
+        let waiting = cluster.until_status("replica-2", "is up", |status| status.role() == Role::Recovering).await;
+        assert_mentions(&waiting.unavailable.unwrap().detail, &["trust-disk"]);
+        // The survivor may pass this one on before it knows that it is alone. The next must be refused outright.
+        assert!(matches!(cluster.cli("job submit early").await.code, Some(6 | 7)));
+        cluster.cli("job submit after").await.exits(6);
+
+        if by_command {
+            cluster.cli("cluster trust-disk replica-2").await.exits(0);
+        } else {
+            cluster.kill("replica-2").await;
+            cluster.restart_with("replica-2", &["--trust-disk"]);
+        }
+        cluster.client().enqueue(job("after")).await.unwrap();
+        cluster.client().get_job("before").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_log_is_repaired_from_the_others() {
+    const MARK: &str = "a payload that is easy to find";
+    let mut cluster = Cluster::start(THREE).await;
+    cluster.client().enqueue(job(MARK)).await.unwrap();
+    cluster.client().enqueue(job("later")).await.unwrap();
+    cluster.until_converged().await;
+    cluster.kill("replica-1").await;
+
+    let mut flipped = 0;
+    for segment in fs::read_dir(cluster.data("replica-1").join("log")).unwrap() {
+        let path = segment.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(at) = bytes.windows(MARK.len()).position(|window| window == MARK.as_bytes()) {
+            bytes[at] ^= 1;
+            fs::write(path, bytes).unwrap();
+            flipped += 1;
+        }
+    }
+    assert_eq!(flipped, 1);
+
+    cluster.restart("replica-1");
+    cluster.client_of("replica-1").get_job(MARK).await.unwrap();
+    cluster.until_converged().await;
+}

@@ -1,0 +1,63 @@
+//! What the tests share.
+
+mod cluster;
+mod http;
+mod manual_worker;
+mod process;
+mod site;
+
+use std::time::{Duration, Instant};
+
+use gavel_sdk::{JobSpec, TransactionSpec};
+use serde_json::{Value, json};
+
+pub use cluster::{Cluster, SMALL_LOG};
+pub use http::Http;
+pub use manual_worker::ManualWorker;
+pub use process::{Process, Run, gavel, is_running, run};
+pub use site::Site;
+
+/// How long anything may take that has no promised time. Generous, as the machine may be small and busy.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Polls until `probe` has a value.
+pub async fn until_some<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(value) = probe().await {
+            return value;
+        }
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Polls until `condition` holds.
+pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    until_some(what, async || condition().await.then_some(())).await;
+}
+
+/// A transaction that adds each amount to the item "sku" on the shard of that number.
+pub fn movement(key: &str, amounts: &[(usize, i64)]) -> TransactionSpec {
+    amounts.iter().fold(TransactionSpec::default().key(key), |spec, (shard, add)| {
+        spec.part(format!("shard-{shard}"), format!(r#"{{"add":{add},"item":"sku"}}"#))
+    })
+}
+
+/// The same, as an HTTP body.
+pub fn movement_json(amounts: &[(usize, i64)]) -> Value {
+    let part = |&(shard, add)| json!({"shard": format!("shard-{shard}"), "payload": {"item": "sku", "add": add}});
+    json!({"parts": amounts.iter().map(part).collect::<Vec<_>>()})
+}
+
+/// A job in the default queue, whose payload is its key.
+pub fn job(key: &str) -> JobSpec {
+    JobSpec::new("default", key.to_owned()).key(key)
+}
+
+#[track_caller]
+pub fn assert_mentions(text: &str, words: &[&str]) {
+    for word in words {
+        assert!(text.contains(word), "{word:?} is not in: {text}");
+    }
+}

@@ -1,0 +1,115 @@
+//! Idempotency keys: a key never has a second effect.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use gavel_sdk::{Code, JobSpec, JobState, JobWait, Transaction, TransactionState, TransactionWait, new_key};
+use nix::sys::signal::Signal::SIGKILL;
+use serde_json::json;
+use tokio::task::JoinSet;
+use uuid::{NoContext, Timestamp, Uuid};
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn copies_that_race_through_every_replica_have_one_effect() {
+    let cluster = Cluster::start("--replicas 3 --shards 2 --workers 0").await;
+    let clients: Vec<_> = cluster.replicas().iter().map(|name| cluster.client_of(name)).collect();
+    for round in 1..=20 {
+        let copy = |client: &gavel_sdk::Client| {
+            let (client, spec) = (client.clone(), movement(&format!("t{round}"), &[(0, 1), (1, 1)]));
+            async move { client.submit_transaction(spec, TransactionWait::Applied).await.unwrap() }
+        };
+        let answers = clients.iter().cycle().take(12).map(copy).collect::<JoinSet<_>>().join_all().await;
+        assert!(answers.iter().all(|answer| answer.state() == TransactionState::Committed));
+        assert!(answers.iter().filter(|answer| !answer.duplicate).count() <= 1, "{answers:?}");
+        assert_eq!([cluster.stock(0).await, cluster.stock(1).await], [(round, 0); 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_key_with_another_body_is_refused_whether_open_or_finished() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
+    let (client, http) = (cluster.client(), cluster.http("replica-1"));
+    cluster.commit(movement("k", &[(0, 1)])).await;
+    http.put("/v1/transactions/k", movement_json(&[(0, 2)])).await.is_problem(422, "key_reused", &["key"]);
+    assert_eq!(cluster.stock(0).await, (1, 0));
+
+    // Jobs have keys of their own.
+    assert!(!client.enqueue(job("k")).await.unwrap().duplicate);
+    for finished in [false, true] {
+        if finished {
+            client.cancel_job("k").await.unwrap();
+        }
+        assert!(client.enqueue(job("k")).await.unwrap().duplicate);
+        for other in [JobSpec::new("default", "other").key("k"), job("k").priority(1)] {
+            assert_eq!(client.enqueue(other).await.unwrap_err().code(), Code::KeyReused);
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_same_request_is_the_same_through_http_the_cli_and_the_sdk() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
+    let http = cluster.http("replica-1");
+    let spaced = r#"{ "parts": [ { "payload": { "item": "sku", "add": 1 }, "shard": "shard-0" } ] }"#;
+    assert_eq!(http.put("/v1/transactions/t", spaced).await.with_status(200)["duplicate"], false);
+    let by_cli = cluster.cli(r#"txn submit t --json --part shard-0={"item":"sku","add":1}"#).await;
+    assert_eq!(by_cli.exits(0).json()["duplicate"], true);
+    assert!(cluster.client().transact(movement("t", &[(0, 1)])).await.unwrap().duplicate);
+
+    http.put("/v1/jobs/j", json!({"queue": "default", "payload": [1]})).await.with_status(200);
+    assert_eq!(cluster.cli("job submit j --json --payload [1]").await.exits(0).json()["duplicate"], true);
+}
+
+#[tokio::test]
+async fn outcomes_outlive_the_log_and_a_crash_of_every_node() {
+    let mut cluster = Cluster::start(&format!("--replicas 3 --shards 1 --workers 1 -- {SMALL_LOG}")).await;
+    let client = cluster.client();
+    let specs = [movement("refused", &[(0, -1)]), movement("committed", &[(0, 5)]), movement(&new_key(), &[(0, 5)])];
+    let mut outcomes = Vec::new();
+    for spec in &specs {
+        outcomes.push(client.submit_transaction(spec.clone(), TransactionWait::Applied).await.unwrap());
+    }
+    client.submit_job(job("done"), JobWait::Finished).await.unwrap();
+    let written = cluster.until_serving(&cluster.roles().await.0).await.last_index;
+    cluster.compact_past(written, &["replica-1", "replica-2", "replica-3"]).await;
+
+    cluster.stop(SIGKILL).await;
+    cluster.start_again().await;
+    for name in cluster.replicas() {
+        let client = cluster.client_of(&name);
+        for (spec, first) in specs.iter().zip(&outcomes) {
+            assert_eq!(client.transact(spec.clone()).await.unwrap(), Transaction { duplicate: true, ..first.clone() });
+        }
+        let done = client.enqueue(job("done")).await.unwrap();
+        assert_eq!((done.state(), done.attempts, done.result), (JobState::Succeeded, 1, "done".into()));
+    }
+    assert_eq!(cluster.stock(0).await, (10, 0));
+}
+
+#[tokio::test]
+async fn a_timed_key_expires_and_never_runs_again_while_any_other_is_kept() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0 -- --key-retention 2s").await;
+    let (client, http, timed) = (cluster.client(), cluster.http("replica-1"), new_key());
+    cluster.commit(movement("untimed", &[(0, 1)])).await;
+    cluster.commit(movement(&timed, &[(0, 1)])).await;
+
+    let refusal = until_some("the key expires", async || client.transact(movement(&timed, &[(0, 1)])).await.err());
+    assert_eq!(refusal.await.code(), Code::KeyExpired);
+    http.get(&format!("/v1/transactions/{timed}")).await.is_problem(410, "key_expired", &[]);
+    assert!(client.transact(movement("untimed", &[(0, 1)])).await.unwrap().duplicate);
+    assert_eq!(cluster.stock(0).await, (2, 0));
+}
+
+#[tokio::test]
+async fn an_unknown_key_from_before_the_retention_period_is_not_run() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let hours_old = |hours: u64| {
+        let then = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() - hours * 3600;
+        Uuid::new_v7(Timestamp::from_unix(NoContext, then, 0))
+    };
+    cluster.cli(&format!("job submit {}", hours_old(23))).await.exits(0);
+    cluster.cli(&format!("job submit {}", hours_old(48))).await.complains(5, &["key_expired"]);
+    let ulid_from_2016 = "01ARZ3NDEKTSV4RRFFQ69G5FAV";
+    cluster.cli(&format!("job submit {ulid_from_2016}")).await.complains(5, &["key_expired"]);
+}

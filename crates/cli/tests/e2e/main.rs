@@ -1,0 +1,18 @@
+//! End-to-end tests. Each starts a cluster of real processes, and uses it as a customer would.
+//!
+//! A test that fails keeps its cluster's directory, logs included, and prints where it is.
+
+mod bad_requests;
+mod bad_setup;
+mod cli;
+mod dev;
+mod disks;
+mod failover;
+mod grpc;
+mod harness;
+mod http;
+mod jobs;
+mod keys;
+mod shards;
+mod transactions;
+mod workers;

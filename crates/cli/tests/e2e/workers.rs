@@ -1,0 +1,132 @@
+//! `gavel worker -- COMMAND`.
+
+use std::{fs, time::Duration};
+
+use gavel_sdk::{Job, JobSpec, JobState, JobWait};
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+
+use crate::harness::*;
+
+const NO_WORKERS: &str = "--replicas 1 --shards 0 --workers 0";
+/// Starts a grandchild, records its id, and waits.
+const LINGERS: &str = "sleep 600 & echo $! > grandchild-$GAVEL_ATTEMPT; wait";
+
+fn worker(cluster: &Cluster, script: &str) -> Process {
+    let mut command = cluster.command(["worker", "--queue", "default", "--queue", "other", "--", "sh", "-c", script]);
+    command.current_dir(cluster.site.path("")).env("GAVEL", env!("CARGO_BIN_EXE_gavel"));
+    Process::start(command, cluster.site.path("worker.log"))
+}
+
+async fn run_once(cluster: &Cluster, spec: JobSpec) -> Job {
+    cluster.client().submit_job(spec.retries(1, Duration::from_millis(1)), JobWait::Finished).await.unwrap()
+}
+
+async fn grandchild(cluster: &Cluster, attempt: u32) -> i32 {
+    let path = cluster.site.path(&format!("grandchild-{attempt}"));
+    until_some("the program has started", async || fs::read_to_string(&path).ok()?.trim().parse().ok()).await
+}
+
+#[tokio::test]
+async fn the_program_gets_the_payload_and_the_attempt_and_prints_the_result() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let script = "echo $(cat) $GAVEL_JOB_KEY $GAVEL_QUEUE $GAVEL_ATTEMPT $GAVEL_EPOCH $((GAVEL_FENCING_TOKEN > 0))";
+    let _worker = worker(&cluster, script);
+    let result = run_once(&cluster, JobSpec::new("other", "hello").key("k")).await.result;
+    assert_eq!(result, format!("hello k other 1 {} 1\n", cluster.until_serving("replica-1").await.epoch));
+}
+
+#[tokio::test]
+async fn failures_carry_the_end_of_stderr_and_all_output_is_bounded() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let _worker = worker(&cluster, r#"eval "$GAVEL_JOB_KEY""#);
+    let shell = async |script| run_once(&cluster, JobSpec::new("default", vec![b'x'; 500_000]).key(script)).await;
+
+    let noisy = shell("cat >&2; echo the last words >&2; exit 3").await;
+    assert_eq!(noisy.state(), JobState::Failed);
+    assert!(noisy.error.starts_with("exit status: 3") && noisy.error.ends_with("the last words"), "{}", noisy.error);
+    assert_mentions(&shell("kill -s KILL $$").await.error, &["SIGKILL"]);
+    assert_mentions(&shell("cat").await.error, &["printed over 65536 bytes"]);
+    assert_eq!(shell("head -c 65536").await.result.len(), 65536);
+
+    let left_behind = shell("sleep 600 & printf $!").await.result;
+    let left_behind = str::from_utf8(&left_behind).unwrap().parse().unwrap();
+    until("the stray process is gone", async || !is_running(left_behind)).await;
+}
+
+#[tokio::test]
+async fn cancelling_a_job_kills_everything_its_program_started() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let _worker = worker(&cluster, LINGERS);
+    cluster.cli("job submit j").await.exits(0);
+    let grandchild = grandchild(&cluster, 1).await;
+    cluster.cli("job cancel j").await.exits(0);
+    until("the grandchild is gone", async || !is_running(grandchild)).await;
+}
+
+#[tokio::test]
+async fn a_killed_worker_takes_its_programs_with_it_and_the_job_moves_on() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let doomed = worker(&cluster, LINGERS);
+    cluster.cli("job submit j").await.exits(0);
+    let grandchild = grandchild(&cluster, 1).await;
+    doomed.signal(SIGKILL);
+    until("the grandchild is gone", async || !is_running(grandchild)).await;
+
+    let _heir = worker(&cluster, "echo $GAVEL_ATTEMPT");
+    assert_eq!(cluster.cli("job get j --wait finished --json").await.exits(0).json()["result"], 2);
+}
+
+#[tokio::test]
+async fn a_worker_that_slept_through_its_lease_drops_the_old_attempt_and_carries_on() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let sleeper = worker(&cluster, LINGERS);
+    cluster.cli("job submit j").await.exits(0);
+    let first = grandchild(&cluster, 1).await;
+    sleeper.signal(SIGSTOP);
+    cluster.until_status("replica-1", "has given up on the worker", |status| status.workers == 0).await;
+
+    sleeper.signal(SIGCONT);
+    grandchild(&cluster, 2).await;
+    until("the first attempt is gone", async || !is_running(first)).await;
+}
+
+#[tokio::test]
+async fn the_first_sigterm_finishes_running_jobs_and_takes_no_more() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let client = cluster.client();
+    let mut leaving = worker(&cluster, "until [ -e go ]; do sleep 0.05; done");
+    client.submit_job(job("running"), JobWait::Started).await.unwrap();
+    client.enqueue(job("next")).await.unwrap();
+    leaving.signal(SIGTERM);
+    until("it is winding down", async || leaving.output().contains("finishing")).await;
+
+    fs::write(cluster.site.path("go"), "").unwrap();
+    assert!(leaving.exit().await.success());
+    assert_eq!(client.get_job("running").await.unwrap().state(), JobState::Succeeded);
+    assert_eq!(client.get_job("next").await.unwrap().attempts, 0);
+    assert_eq!(cluster.until_serving("replica-1").await.workers, 0);
+}
+
+#[tokio::test]
+async fn the_second_sigterm_does_not_wait() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let mut leaving = worker(&cluster, LINGERS);
+    cluster.cli("job submit j").await.exits(0);
+    let grandchild = grandchild(&cluster, 1).await;
+    leaving.signal(SIGTERM);
+    until("it is winding down", async || leaving.output().contains("finishing")).await;
+    leaving.signal(SIGTERM);
+    assert_eq!(leaving.exit().await.code(), Some(1));
+    until("the grandchild is gone", async || !is_running(grandchild)).await;
+}
+
+#[tokio::test]
+async fn a_script_can_complete_its_job_atomically_with_a_transaction() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
+    let script = r#""$GAVEL" txn submit --part shard-0=@- --result 7 \
+        --completes "$GAVEL_JOB_KEY" --token "$GAVEL_FENCING_TOKEN"; exit 1"#;
+    let _worker = worker(&cluster, script);
+    let done = run_once(&cluster, JobSpec::new("default", r#"{"item": "sku", "add": 4}"#)).await;
+    assert_eq!((done.state(), done.result), (JobState::Succeeded, "7".into()));
+    until("the stock has arrived", async || cluster.stock(0).await == (4, 0)).await;
+}
