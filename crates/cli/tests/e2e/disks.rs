@@ -110,11 +110,11 @@ async fn with_one_replica_gone_a_rebooted_one_serves_on_the_operators_word() {
         cluster.kill("replica-2").await;
         cluster.lose_witness("replica-2");
         cluster.restart("replica-2");
-        let waiting = cluster.until_status("replica-2", "is up", |status| status.role() == Role::Recovering).await;
-        assert_mentions(&waiting.unavailable.unwrap().detail, &["trust-disk"]);
+        cluster.until_status("replica-2", "is up", |status| status.role() == Role::Recovering).await;
         // The survivor may pass this one on before it knows that it is alone. The next must be refused outright.
         assert!(matches!(cluster.cli("job submit early").await.code, Some(6 | 7)));
         cluster.cli("job submit after").await.exits(6);
+        assert_mentions(&cluster.cli("cluster status").await.exits(6).stdout, &["recovering", "trust-disk"]);
 
         if by_command {
             cluster.cli("cluster trust-disk replica-2").await.exits(0);
