@@ -16,7 +16,7 @@ pub fn text(nodes: &[Node], home: &Home) -> String {
     format!(
         "Gavel is up. Data, logs/ and cluster.json are in {}\n\n{nodes_table}\n\n\
          Try these in another terminal, in order:\n\n  {commands}\n\n\
-         Then kill any node and repeat a request: the answer is the same, and nothing happens twice.\n\
+         Then kill the leader, and repeat the order at another replica: the answer is the same, with no second effect.\n\
          Ctrl-C stops everything.",
         home.path().display(),
     )
