@@ -28,7 +28,9 @@ impl Progress {
     }
 
     pub fn event(&self, event: &str) {
-        self.0.suspend(|| eprintln!("{:7.1} s  {event}", self.0.elapsed().as_secs_f64()));
+        // Read first: the bar is locked while it is suspended.
+        let elapsed = self.0.elapsed().as_secs_f64();
+        self.0.suspend(|| eprintln!("{elapsed:7.1} s  {event}"));
     }
 
     pub fn advance(&self, start: Micros) {

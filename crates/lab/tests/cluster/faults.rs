@@ -1,0 +1,47 @@
+//! Each shipped fault workload must keep every promise and meet its own expectations.
+
+use crate::lab::{Lab, lacked_privileges, text, workload};
+
+/// Small enough for two cores: 12 shards, 40 workers and 900 operations a second.
+const SMALL: &[&str] = &["--scale", "0.02"];
+
+fn passes(name: &str, flags: &[&str]) {
+    let lab = Lab::new();
+    let output = lab.run(&workload(name), flags).output().unwrap();
+    if !lacked_privileges(&text(&output)) {
+        assert!(output.status.success(), "{}", text(&output));
+        assert!(lab.report()["keys_checked"].as_u64() > Some(1000));
+    }
+}
+
+macro_rules! workloads {
+    ($folder:literal, $flags:expr, $($name:ident),+ $(,)?) => {$(
+        #[test]
+        fn $name() {
+            passes(&concat!($folder, stringify!($name)).replace('_', "-"), $flags);
+        }
+    )+};
+}
+
+workloads!("", SMALL, leader_stall, orphan_suffix, retry_storm);
+
+workloads!(
+    "faults/",
+    &[],
+    bare_majority_empty_disk,
+    bare_majority_empty_disk_rebooted,
+    bare_majority_old_disk,
+    bare_majority_old_disk_rebooted,
+    damaged_files,
+    flaky_network,
+    follower_returns,
+    leader_disk_fills,
+    leader_disk_stalls,
+    leader_partitions,
+    leader_signals,
+    participants_lose_disks,
+    participants_restart,
+    three_killed,
+    total_power_loss,
+    worker_wakes_late,
+);

@@ -1,0 +1,83 @@
+//! Starts the lab, a few runs at a time, and deals with privileges that are missing.
+
+use std::{
+    env, fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    process::{Command, Output},
+    sync::{Condvar, Mutex},
+    thread,
+};
+
+use serde_json::Value;
+
+/// The promises include deadlines, so clusters must not starve each other.
+const CORES_PER_RUN: usize = 4;
+
+static RUNNING: Mutex<usize> = Mutex::new(0);
+static ROOM: Condvar = Condvar::new();
+
+/// A turn on the machine, and a directory that is kept only if the test fails.
+pub struct Lab {
+    pub out: PathBuf,
+}
+
+pub fn command() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_gavel-lab"))
+}
+
+pub fn workload(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name).with_extension("toml")
+}
+
+pub fn text(output: &Output) -> String {
+    format!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout))
+}
+
+impl Lab {
+    pub fn new() -> Self {
+        let most = (thread::available_parallelism().unwrap().get() / CORES_PER_RUN).max(1);
+        *ROOM.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
+        Self { out: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep() }
+    }
+
+    pub fn run(&self, workload: &Path, flags: &[&str]) -> Command {
+        let mut command = command();
+        command.arg("run").arg(workload).arg("--out").arg(&self.out).args(flags);
+        command
+    }
+
+    pub fn write_workload(&self, text: &str) -> PathBuf {
+        let path = self.out.join("workload.toml");
+        fs::write(&path, text).unwrap();
+        path
+    }
+
+    pub fn report(&self) -> Value {
+        serde_json::from_slice(&fs::read(self.out.join("report.json")).unwrap()).unwrap()
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        *RUNNING.lock().unwrap() -= 1;
+        ROOM.notify_one();
+        if thread::panicking() {
+            eprintln!("the report, history and logs are in {}", self.out.display());
+        } else {
+            fs::remove_dir_all(&self.out).unwrap();
+        }
+    }
+}
+
+/// If so, says it where the test harness cannot hide it. With `GAVEL_TEST_ALL_FAULTS` set, that is a failure.
+pub fn lacked_privileges(printed: &str) -> bool {
+    let Some(why) = printed.lines().find(|line| line.starts_with("error:") && line.contains("faults need root")) else {
+        return false;
+    };
+    assert!(env::var_os("GAVEL_TEST_ALL_FAULTS").is_none(), "{why}");
+    let test = thread::current();
+    let warning = format!("\n*** NOT RUN: {} *** {why}\n", test.name().unwrap_or_default());
+    io::stderr().write_all(warning.as_bytes()).unwrap();
+    true
+}

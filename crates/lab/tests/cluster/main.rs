@@ -1,0 +1,5 @@
+//! Runs `gavel-lab` on real processes. The `gavel` binary must be beside it, as after `cargo test --workspace`.
+
+mod faults;
+mod lab;
+mod tool;

@@ -1,0 +1,119 @@
+//! The lab itself: its report, its ways of failing, and what it leaves behind.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+    process::Stdio,
+    thread,
+    time::{Duration, Instant},
+};
+
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+
+use crate::lab::{Lab, command, lacked_privileges, text};
+
+const TINY: &str = "
+    warmup_s = 0.5
+    duration_s = 3
+    cluster = { replicas = 3, shards = 4, workers = 2, clients = 4, shards_per_process = 2, load_processes = 2 }
+    transactions.rate = 400
+    jobs.rate = 200
+";
+
+#[test]
+fn a_run_is_reported_and_can_be_checked_again() {
+    let lab = Lab::new();
+    let output = lab.run(&lab.write_workload(TINY), &["--set", "jobs.rate=100"]).output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    let report = lab.report();
+    let figure = |path: &str| report.pointer(path).and_then(|it| it.as_f64()).expect(path);
+    assert!((1050.0..1350.0).contains(&figure("/transactions/count")));
+    assert!((230.0..370.0).contains(&figure("/jobs/count")));
+    for path in ["/seconds/2/jobs/started_ms/p99", "/transactions/applied_ms/p50", "/replicas/2/peak_rss_mib"] {
+        assert!(figure(path) > 0.0, "{path}");
+    }
+
+    let check = || command().arg("check").arg(&lab.out).output().unwrap();
+    assert!(check().status.success());
+    assert_eq!(lab.report(), report);
+
+    // As if two shards had lost the second half of all that they did.
+    let history = listing(&lab.out.join("history")).find(|path| path.to_string_lossy().contains("shards-1")).unwrap();
+    let bytes = fs::read(&history).unwrap();
+    fs::write(&history, &bytes[..bytes.len() / 2]).unwrap();
+    assert_eq!(check().status.code(), Some(1));
+    for promise in ["atomic_commit", "stock_adds_up", "history_is_complete"] {
+        assert!(lab.report()["violation_counts"][promise].as_u64() > Some(0), "{promise}");
+    }
+}
+
+#[test]
+fn a_situation_that_did_not_arise_fails_the_run() {
+    let lab = Lab::new();
+    let workload = lab.write_workload(&format!("{TINY}[[expect]]\nfigure = 'quarantines'\nat_least = 1"));
+    let output = lab.run(&workload, &[]).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{}", text(&output));
+    assert!(text(&output).contains("NOT MET: quarantines is 0"));
+}
+
+#[test]
+fn a_fault_that_cannot_be_injected_is_an_error() {
+    let lab = Lab::new();
+    let faults = "fault = [{ at_s = 0, do = 'kill', name = 'dead' }, { at_s = 1, do = 'pause', target = 'dead' }]";
+    let output = lab.run(&lab.write_workload(&format!("{TINY}{faults}")), &[]).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(text(&output).contains("cannot inject the pause at 1 s"), "{}", text(&output));
+}
+
+#[test]
+fn nothing_is_left_after_ctrl_c() {
+    leaves_nothing(Signal::SIGINT, "pause");
+}
+
+#[test]
+fn nothing_is_left_after_a_kill() {
+    leaves_nothing(Signal::SIGKILL, "pause");
+}
+
+#[test]
+fn nothing_is_left_after_a_kill_with_a_frozen_disk() {
+    leaves_nothing(Signal::SIGKILL, "stall_disk");
+}
+
+fn listing(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// The command lines of processes, and the backing files of loop devices, that name the run's directory.
+fn traces(lab: &Lab) -> Vec<String> {
+    let processes = listing("/proc".as_ref()).map(|process| process.join("cmdline"));
+    let devices = listing("/sys/block".as_ref()).map(|device| device.join("loop/backing_file"));
+    let texts = processes.chain(devices).filter_map(|path| fs::read_to_string(path).ok());
+    texts.filter(|text| text.contains(&*lab.out.to_string_lossy())).collect()
+}
+
+fn leaves_nothing(signal: Signal, fault: &str) {
+    let lab = Lab::new();
+    let workload = lab.write_workload(&format!("{TINY}fault = [{{ at_s = 0, do = '{fault}' }}]"));
+    let mut run = lab.run(&workload, &["--set", "duration_s=60"]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|line| line.contains(" of replica-") || line.starts_with("error:")).unwrap();
+    let during = traces(&lab);
+    kill(Pid::from_raw(run.id() as i32), signal).unwrap();
+    assert!(!run.wait().unwrap().success());
+    if lacked_privileges(&line) {
+        return;
+    }
+
+    let witness = during.iter().find_map(|command| command.split('\0').skip_while(|word| *word != "--witness").nth(1));
+    let witnesses = Path::new(witness.expect(&line)).parent().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(20);
+    while !traces(&lab).is_empty() || witnesses.exists() {
+        assert!(Instant::now() < deadline, "left behind: {:?}, and perhaps {witnesses:?}", traces(&lab));
+        thread::sleep(Duration::from_millis(50));
+    }
+}
