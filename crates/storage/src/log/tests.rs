@@ -1,1 +1,230 @@
+use std::{fs, io, ops::RangeInclusive, path::PathBuf};
 
+use gavel_core::{Epoch, consensus::Standing};
+use tempfile::TempDir;
+
+use super::*;
+use crate::{Error, Folder};
+
+const ONE_SEGMENT: Limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
+/// Starts a segment after every sync, and keeps none that it need not.
+const TINY: Limits = Limits { segment_bytes: 1, budget_bytes: 0 };
+const HARD: HardState = HardState { term: Epoch(9), vote: None, commit: Index(0), standing: Standing::Confirmed };
+const NO_SNAPSHOT: Position = at(0, 0);
+
+struct NoWitness;
+
+impl Witness for NoWitness {
+    fn recall(&self) -> Option<Mark> {
+        None
+    }
+
+    fn record(&mut self, _: Mark) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+const fn at(epoch: u64, index: u64) -> Position {
+    Position { epoch: Epoch(epoch), index: Index(index) }
+}
+
+fn entries(epoch: u64, indexes: RangeInclusive<u64>) -> Vec<Entry> {
+    indexes.map(|index| Entry { position: at(epoch, index), data: format!("{epoch}.{index}").into() }).collect()
+}
+
+struct Fixture {
+    log: Log<Folder, NoWitness>,
+    disk: Folder,
+    _directory: TempDir,
+}
+
+impl Fixture {
+    /// A log with one synced write for each epoch and range of indexes.
+    fn new(limits: Limits, writes: &[(u64, RangeInclusive<u64>)]) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Folder(directory.path().into());
+        let log = Log::create(disk.clone(), NoWitness, limits, HARD).unwrap();
+        let mut fixture = Self { log, disk, _directory: directory };
+        writes.iter().for_each(|(epoch, indexes)| fixture.write(None, entries(*epoch, indexes.clone())));
+        fixture
+    }
+
+    fn write(&mut self, restart_after: Option<Position>, entries: Vec<Entry>) {
+        self.log.append(&Write { hard: HARD, restart_after, entries });
+        self.log.sync().unwrap();
+    }
+
+    fn replay(&self, snapshot: Position) -> Result<Option<Vec<Entry>>> {
+        Ok(Replay::run(&self.disk, snapshot, None)?.expect("there is a log").entries)
+    }
+
+    fn restart(&mut self, snapshot: Position) {
+        let replay = Replay::run(&self.disk, snapshot, None).unwrap().unwrap();
+        self.log = replay.resume(self.disk.clone(), NoWitness, self.log.limits).unwrap();
+    }
+
+    fn read(&self, from: Position, through: u64) -> Result<Vec<Entry>> {
+        read(&self.disk, &self.log.locate(from.index), from, Index(through))
+    }
+
+    fn path(&self, segment: u64) -> PathBuf {
+        self.disk.0.join(segment::name(segment))
+    }
+
+    fn bytes(&self, segment: u64) -> Vec<u8> {
+        fs::read(self.path(segment)).unwrap()
+    }
+
+    fn edit(&self, segment: u64, edit: impl FnOnce(&mut Vec<u8>)) {
+        let mut bytes = self.bytes(segment);
+        edit(&mut bytes);
+        fs::write(self.path(segment), bytes).unwrap();
+    }
+}
+
+fn rot_last_byte(bytes: &mut [u8]) {
+    *bytes.last_mut().unwrap() ^= 1;
+}
+
+#[test]
+fn replay_gives_the_entries_after_the_snapshot() {
+    for limits in [ONE_SEGMENT, TINY] {
+        let fixture = Fixture::new(limits, &[(1, 1..=3), (1, 4..=6), (1, 7..=9)]);
+        for snapshot in 1..=9 {
+            assert_eq!(fixture.replay(at(1, snapshot)).unwrap(), Some(entries(1, snapshot + 1..=9)));
+        }
+    }
+}
+
+#[test]
+fn a_log_that_falls_short_of_the_snapshot_or_contradicts_it_gives_no_entries() {
+    let fixture = Fixture::new(TINY, &[(1, 1..=3), (1, 4..=6)]);
+    for snapshot in [at(1, 7), at(2, 3), at(2, 4)] {
+        assert_eq!(fixture.replay(snapshot).unwrap(), None, "{snapshot:?}");
+    }
+}
+
+#[test]
+fn a_cut_torn_at_any_byte_leaves_the_old_suffix_whole() {
+    let mut fixture = Fixture::new(ONE_SEGMENT, &[(1, 1..=9)]);
+    let synced = fixture.bytes(1).len();
+    fixture.write(None, entries(2, 4..=5));
+    assert_eq!(fixture.replay(NO_SNAPSHOT).unwrap(), Some([entries(1, 1..=3), entries(2, 4..=5)].concat()));
+
+    for length in (synced..fixture.bytes(1).len()).rev() {
+        fixture.edit(1, |bytes| bytes.truncate(length));
+        assert_eq!(fixture.replay(NO_SNAPSHOT).unwrap(), Some(entries(1, 1..=9)), "torn at {length}");
+    }
+}
+
+#[test]
+fn a_cut_suffix_in_earlier_segments_is_not_revived() {
+    let mut fixture = Fixture::new(TINY, &[(1, 1..=3), (1, 4..=6), (1, 7..=9), (2, 3..=4)]);
+    fixture.restart(NO_SNAPSHOT);
+    assert_eq!(fixture.replay(NO_SNAPSHOT).unwrap(), Some([entries(1, 1..=2), entries(2, 3..=4)].concat()));
+    assert_eq!(fixture.replay(at(2, 4)).unwrap(), Some(Vec::new()));
+}
+
+#[test]
+fn a_write_that_outlived_a_torn_one_before_it_never_comes_back() {
+    let mut fixture = Fixture::new(ONE_SEGMENT, &[(1, 1..=2)]);
+    let synced = fixture.bytes(1).len();
+    for indexes in [3..=4, 5..=6] {
+        fixture.log.append(&Write { hard: HARD, restart_after: None, entries: entries(1, indexes) });
+    }
+    fixture.log.sync().unwrap();
+    fixture.edit(1, |bytes| bytes[synced..][..frame::HEADER_BYTES].fill(0));
+
+    fixture.restart(NO_SNAPSHOT);
+    fixture.write(None, entries(1, 3..=4));
+    assert_eq!(fixture.replay(NO_SNAPSHOT).unwrap(), Some(entries(1, 1..=4)));
+}
+
+#[test]
+fn a_segment_torn_as_it_was_started_is_passed_over() {
+    let mut fixture = Fixture::new(TINY, &[(1, 1..=3)]);
+    fixture.edit(2, |bytes| bytes.truncate(5));
+    fixture.restart(NO_SNAPSHOT);
+    fixture.write(None, entries(1, 4..=5));
+    assert_eq!(fixture.replay(NO_SNAPSHOT).unwrap(), Some(entries(1, 1..=5)));
+}
+
+#[test]
+fn harm_to_an_older_segment_is_damage_unless_the_snapshot_covers_it() {
+    let harms: [fn(&Fixture); 4] = [
+        |fixture| fixture.edit(2, |bytes| rot_last_byte(bytes)),
+        |fixture| fixture.edit(2, |bytes| bytes[frame::HEADER_BYTES] ^= 1),
+        |fixture| fixture.edit(2, |bytes| bytes.truncate(segment::preamble_length(bytes))),
+        |fixture| fs::remove_file(fixture.path(2)).unwrap(),
+    ];
+    for harm in harms {
+        let fixture = Fixture::new(TINY, &[(1, 1..=3), (1, 4..=6), (1, 7..=9)]);
+        harm(&fixture);
+        assert!(matches!(fixture.replay(at(1, 5)), Err(Error::Damaged(_))));
+        assert_eq!(fixture.replay(at(1, 6)).unwrap(), Some(entries(1, 7..=9)));
+    }
+}
+
+#[test]
+fn a_log_that_continues_from_a_snapshot_needs_it() {
+    let mut fixture = Fixture::new(ONE_SEGMENT, &[(1, 1..=3)]);
+    fixture.write(Some(at(2, 50)), entries(2, 51..=52));
+    assert_eq!(fixture.log.base(), Index(50));
+    assert_eq!(fixture.read(at(1, 2), 3).unwrap(), []);
+    assert_eq!(fixture.replay(at(2, 50)).unwrap(), Some(entries(2, 51..=52)));
+    assert!(matches!(fixture.replay(at(1, 2)), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn trimming_gives_up_only_what_the_snapshot_covers() {
+    let mut fixture = Fixture::new(TINY, &[(1, 1..=3), (1, 4..=6), (1, 7..=9)]);
+    for segment in fixture.log.trim(Index(5), Index(9)) {
+        segment.remove(&fixture.disk).unwrap();
+    }
+    assert!(!fixture.path(1).exists());
+    assert_eq!(fixture.log.base(), Index(3));
+    assert_eq!(fixture.read(at(1, 3), 9).unwrap(), []);
+    assert_eq!(fixture.read(at(1, 4), 9).unwrap(), entries(1, 4..=6));
+    assert_eq!(fixture.replay(at(1, 5)).unwrap(), Some(entries(1, 6..=9)));
+}
+
+#[test]
+fn a_lagging_follower_stretches_the_budget_but_only_so_far() {
+    let mut fixture = Fixture::new(TINY, &(1..=20).map(|index| (1, index..=index)).collect::<Vec<_>>());
+    let on_disk = |fixture: &Fixture| fixture.disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum::<u64>();
+    let (budget, segment) = (on_disk(&fixture) / 10, fixture.bytes(20).len() as u64);
+    fixture.log.limits.budget_bytes = budget;
+
+    for (wanted_after, allowed) in [(0, GRACE * budget), (20, budget)] {
+        for trimmed in fixture.log.trim(Index(20), Index(wanted_after)) {
+            trimmed.remove(&fixture.disk).unwrap();
+        }
+        assert!((allowed - segment..=allowed).contains(&on_disk(&fixture)), "wanted after {wanted_after}");
+    }
+}
+
+#[test]
+fn a_trimmed_segment_whose_removal_was_lost_goes_at_the_next_start() {
+    let mut fixture = Fixture::new(TINY, &[(1, 1..=3), (1, 4..=6), (1, 7..=9)]);
+    fixture.log.trim(Index(6), Index(6)).pop().unwrap().remove(&fixture.disk).unwrap();
+    assert!(fixture.path(1).exists());
+    fixture.restart(at(1, 6));
+    assert!(!fixture.path(1).exists());
+    assert_eq!(fixture.log.base(), Index(6));
+}
+
+#[test]
+fn reading_back_passes_over_entries_that_were_replaced() {
+    for limits in [ONE_SEGMENT, TINY] {
+        let fixture = Fixture::new(limits, &[(1, 1..=6), (2, 3..=8)]);
+        assert_eq!(fixture.read(at(1, 1), 2).unwrap(), entries(1, 1..=2));
+        assert_eq!(fixture.read(at(2, 4), 7).unwrap(), entries(2, 4..=7));
+    }
+}
+
+#[test]
+fn reading_back_a_rotten_entry_is_damage() {
+    let fixture = Fixture::new(TINY, &[(1, 1..=3), (1, 4..=6)]);
+    fixture.edit(1, |bytes| rot_last_byte(bytes));
+    assert!(matches!(fixture.read(at(1, 2), 6), Err(Error::Damaged(_))));
+}

@@ -1,0 +1,140 @@
+//! Who may use a data directory, and what happens when a part of it is damaged.
+
+use std::{fs, path::Path};
+
+use gavel_core::consensus::Standing;
+use gavel_storage::{DataDirectory, Error, FORMAT, Result};
+
+use crate::{
+    machine::{Machine, edit, owner, rot_last_byte},
+    samples::{self, entries},
+};
+
+#[track_caller]
+fn assert_unusable<T>(result: Result<T>, advice: &str) {
+    match result.err() {
+        Some(Error::Unusable(why)) => assert!(why.contains(advice), "{why}"),
+        other => panic!("expected a refusal, got {other:?}"),
+    }
+}
+
+#[test]
+fn only_one_process_has_it_at_a_time() {
+    let machine = Machine::formatted();
+    let held = machine.lock().unwrap();
+    assert_unusable(machine.lock(), "in use by another process");
+    drop(held);
+    machine.lock().unwrap();
+}
+
+#[test]
+fn another_replica_or_cluster_is_refused_and_changes_nothing() {
+    let machine = Machine::used();
+    for stranger in [owner("tallow", "replica-3"), owner("mallow", "replica-1")] {
+        assert_unusable(DataDirectory::lock(&machine.data(), stranger), r#"replica "replica-1" of cluster "tallow""#);
+    }
+    assert_eq!(machine.standing(), Standing::Confirmed);
+}
+
+#[test]
+fn a_newer_format_is_refused() {
+    let machine = Machine::formatted();
+    let identity = format!("format {}\ncluster tallow\nreplica replica-1\n", FORMAT + 1);
+    fs::write(machine.data().join("identity"), identity).unwrap();
+    assert_unusable(machine.lock(), "upgrade gavel");
+}
+
+#[test]
+fn formatting_again_is_refused_and_changes_nothing() {
+    let machine = Machine::used();
+    assert_unusable(machine.lock().unwrap().format(), "choose an empty directory");
+    assert_eq!(machine.start().entries, entries(1..=3));
+}
+
+#[test]
+fn a_log_with_no_identity_is_not_adopted() {
+    let machine = Machine::used();
+    fs::remove_file(machine.data().join("identity")).unwrap();
+    assert_unusable(machine.lock(), "identity file is missing");
+}
+
+#[test]
+fn one_rotten_bit_of_the_identity_is_mended() {
+    let machine = Machine::used();
+    let path = machine.data().join("identity");
+    let intact = fs::read(&path).unwrap();
+    rot_last_byte(&path);
+    assert_eq!(machine.standing(), Standing::Confirmed);
+    assert_eq!(fs::read(&path).unwrap(), intact);
+}
+
+#[test]
+fn keys_that_finished_by_the_snapshot_survive_a_restart() {
+    let machine = Machine::used();
+    machine.save_snapshot(2);
+    let (opened, (id, record)) = (machine.open().unwrap(), samples::record("done"));
+    assert_eq!(opened.snapshot.unwrap().image.digest(), samples::snapshot(2).image.digest());
+    assert_eq!(opened.keys.get(id).unwrap(), Some(record));
+}
+
+#[test]
+fn a_half_written_snapshot_leaves_the_last_one_in_force() {
+    let machine = Machine::used();
+    machine.save_snapshot(2);
+    fs::write(machine.data().join("snapshot.new"), [0xff; 4096]).unwrap();
+    assert_eq!(machine.start().entries, entries(3..=3));
+    machine.save_snapshot(3);
+    assert_eq!(machine.start().entries, []);
+}
+
+/// The harm must be noticed, and once it is set aside the replica must start empty, and know that it is stale.
+#[track_caller]
+fn assert_rebuilt_after(harm: impl FnOnce(&Machine, &Path)) {
+    let machine = Machine::used();
+    machine.save_snapshot(10);
+    machine.acknowledge(11..=12);
+    machine.acknowledge(13..=14);
+    harm(&machine, &machine.data());
+    assert!(matches!(machine.open(), Err(Error::Damaged(_))));
+
+    machine.lock().unwrap().set_aside().unwrap();
+    assert!(machine.data().join("damaged/log").is_dir());
+    let opened = machine.open().unwrap();
+    assert!(opened.snapshot.is_none() && opened.keys.records().next().is_none());
+    let log = opened.recovered.contents;
+    assert_eq!((log.hard.standing, log.entries), (Standing::Stale, Vec::new()));
+}
+
+#[test]
+fn a_rotten_snapshot_is_damage() {
+    assert_rebuilt_after(|_, data| rot_last_byte(&data.join("snapshot")));
+}
+
+#[test]
+fn an_emptied_snapshot_is_damage() {
+    assert_rebuilt_after(|_, data| edit(&data.join("snapshot"), Vec::clear));
+}
+
+#[test]
+fn a_missing_snapshot_is_damage() {
+    assert_rebuilt_after(|_, data| fs::remove_file(data.join("snapshot")).unwrap());
+}
+
+#[test]
+fn a_rotten_segment_is_damage() {
+    assert_rebuilt_after(|machine, _| {
+        let segment = machine.newest_segment();
+        machine.acknowledge(15..=16);
+        rot_last_byte(&segment);
+    });
+}
+
+#[test]
+fn a_missing_key_store_is_damage() {
+    assert_rebuilt_after(|_, data| fs::remove_dir_all(data.join("keys")).unwrap());
+}
+
+#[test]
+fn damage_found_while_running_is_acted_on_at_the_next_start() {
+    assert_rebuilt_after(|machine, _| machine.lock().unwrap().note_damage("a record is unreadable").unwrap());
+}

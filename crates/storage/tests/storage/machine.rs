@@ -1,0 +1,115 @@
+//! One replica's data directory and witness, and the things that can happen to them.
+
+use std::{
+    fs,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+};
+
+use gavel_core::{
+    Index,
+    consensus::{RecoveredLog, Standing},
+};
+use gavel_storage::{DataDirectory, Opened, Owner, Result, log::Limits, snapshot};
+use tempfile::TempDir;
+
+use crate::samples;
+
+pub const LIMITS: Limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
+
+pub fn owner(cluster: &str, replica: &str) -> Owner {
+    Owner { cluster: cluster.into(), replica: replica.into() }
+}
+
+pub struct Machine {
+    root: TempDir,
+    pub trust_disk: bool,
+}
+
+impl Machine {
+    pub fn empty() -> Self {
+        Self { root: tempfile::tempdir().unwrap(), trust_disk: false }
+    }
+
+    pub fn formatted() -> Self {
+        let machine = Self::empty();
+        machine.lock().unwrap().format().unwrap();
+        machine
+    }
+
+    /// A confirmed replica that has acknowledged entries 1 to 3, and been stopped.
+    pub fn used() -> Self {
+        let machine = Self::formatted();
+        machine.acknowledge(1..=3);
+        machine
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.root.path().join("data")
+    }
+
+    pub fn witness(&self) -> PathBuf {
+        self.root.path().join("witness")
+    }
+
+    pub fn newest_segment(&self) -> PathBuf {
+        fs::read_dir(self.data().join("log")).unwrap().map(|file| file.unwrap().path()).max().unwrap()
+    }
+
+    pub fn lock(&self) -> Result<DataDirectory> {
+        DataDirectory::lock(&self.data(), owner("tallow", "replica-1"))
+    }
+
+    pub fn open(&self) -> Result<Opened> {
+        self.lock()?.open(&self.witness(), LIMITS, self.trust_disk)
+    }
+
+    /// Starts the replica, and stops it again.
+    pub fn start(&self) -> RecoveredLog {
+        self.open().unwrap().recovered.contents
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.start().hard.standing
+    }
+
+    pub fn acknowledge(&self, indexes: RangeInclusive<u64>) {
+        let mut log = self.open().unwrap().recovered.log;
+        log.append(&samples::write(indexes));
+        log.sync().unwrap();
+    }
+
+    /// Saves a snapshot, along with the key "done".
+    pub fn save_snapshot(&self, index: u64) {
+        let keys = self.open().unwrap().keys;
+        keys.store(&[samples::record("done")]).unwrap();
+        keys.checkpoint(Index(index)).unwrap();
+        snapshot::save(&self.lock().unwrap().root(), &samples::snapshot(index)).unwrap();
+    }
+
+    pub fn reboot(&self) {
+        fs::remove_file(self.witness()).unwrap();
+    }
+
+    /// Copies the log, and returns what puts the copy back.
+    pub fn back_up_log(&self) -> impl FnOnce() + use<> {
+        let log = self.data().join("log");
+        let paths = fs::read_dir(&log).unwrap().map(|file| file.unwrap().path());
+        let files: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+        move || {
+            fs::remove_dir_all(&log).unwrap();
+            fs::create_dir(&log).unwrap();
+            files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        }
+    }
+}
+
+pub fn edit(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+pub fn rot_last_byte(path: &Path) {
+    edit(path, |bytes| *bytes.last_mut().unwrap() ^= 1);
+}

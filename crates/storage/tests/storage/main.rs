@@ -1,0 +1,7 @@
+//! The storage crate from outside: whole data directories on a real file system, and its decoders under fuzzing.
+
+mod directory;
+mod fuzz;
+mod machine;
+mod samples;
+mod standing;

@@ -1,0 +1,173 @@
+//! How far a starting replica trusts its disk.
+
+use std::{fs, ops::RangeInclusive};
+
+use gavel_core::{
+    Index,
+    consensus::Standing::{Confirmed, Stale, Unvouched},
+};
+use gavel_storage::{Witness, WitnessFile, frame, log::Mark};
+
+use crate::{
+    machine::{Machine, edit, rot_last_byte},
+    samples::{self, EPOCH, entries},
+};
+
+fn restored_from_before(indexes: RangeInclusive<u64>) -> Machine {
+    let machine = Machine::used();
+    let restore = machine.back_up_log();
+    machine.acknowledge(indexes);
+    restore();
+    machine
+}
+
+#[test]
+fn a_restart_keeps_the_entries_the_vote_and_the_standing() {
+    let machine = Machine::used();
+    for _ in 0..2 {
+        let log = machine.start();
+        assert_eq!((log.hard, log.entries), (samples::write(1..=3).hard, entries(1..=3)));
+    }
+}
+
+#[test]
+fn a_new_clusters_disk_is_unvouched() {
+    assert_eq!(Machine::formatted().standing(), Unvouched);
+}
+
+#[test]
+fn an_empty_disk_is_stale_however_often_it_restarts() {
+    let machine = Machine::empty();
+    assert_eq!([machine.standing(), machine.standing()], [Stale, Stale]);
+}
+
+#[test]
+fn a_wiped_disk_is_stale_even_if_it_is_formatted_again() {
+    let machine = Machine::used();
+    fs::remove_dir_all(machine.data()).unwrap();
+    machine.lock().unwrap().format().unwrap();
+    assert_eq!(machine.standing(), Stale);
+}
+
+#[test]
+fn after_a_reboot_the_disk_is_unvouched_and_a_new_witness_does_not_change_that() {
+    let machine = Machine::used();
+    machine.reboot();
+    assert_eq!([machine.standing(), machine.standing()], [Unvouched, Unvouched]);
+    assert_eq!(machine.start().entries, entries(1..=3));
+}
+
+#[test]
+fn an_old_copy_is_stale_and_a_reboot_does_not_forget_it() {
+    let machine = restored_from_before(4..=5);
+    assert_eq!(machine.standing(), Stale);
+    machine.reboot();
+    assert_eq!(machine.standing(), Stale);
+}
+
+#[test]
+fn an_old_copy_with_no_witness_is_unvouched() {
+    let machine = restored_from_before(4..=5);
+    machine.reboot();
+    assert_eq!(machine.standing(), Unvouched);
+}
+
+#[test]
+fn a_different_history_of_the_same_length_is_stale() {
+    let (machine, twin) = (Machine::used(), Machine::used());
+    machine.acknowledge(4..=5);
+    twin.acknowledge(4..=6);
+    fs::copy(machine.witness(), twin.witness()).unwrap();
+    assert_eq!(twin.standing(), Stale);
+}
+
+#[test]
+fn a_crash_between_the_sync_and_the_witness_costs_nothing() {
+    let machine = Machine::used();
+    let earlier = fs::read(machine.witness()).unwrap();
+    machine.acknowledge(4..=5);
+    fs::write(machine.witness(), earlier).unwrap();
+    let log = machine.start();
+    assert_eq!((log.hard.standing, log.entries), (Confirmed, entries(1..=5)));
+}
+
+#[test]
+fn a_torn_write_that_was_never_acknowledged_costs_nothing() {
+    let machine = Machine::used();
+    let earlier = fs::read(machine.witness()).unwrap();
+    machine.acknowledge(4..=5);
+    fs::write(machine.witness(), earlier).unwrap();
+    edit(&machine.newest_segment(), |bytes| bytes.truncate(bytes.len() - 1));
+    let log = machine.start();
+    assert_eq!((log.hard.standing, log.entries), (Confirmed, entries(1..=3)));
+}
+
+#[test]
+fn rot_in_an_acknowledged_write_is_not_taken_for_a_torn_tail() {
+    let machine = Machine::used();
+    machine.acknowledge(4..=5);
+    rot_last_byte(&machine.newest_segment());
+    assert_eq!(machine.standing(), Stale);
+}
+
+#[test]
+fn losing_the_newest_segment_makes_the_disk_stale() {
+    let machine = Machine::used();
+    machine.acknowledge(4..=5);
+    fs::remove_file(machine.newest_segment()).unwrap();
+    assert_eq!(machine.standing(), Stale);
+}
+
+#[test]
+fn a_rotten_witness_vouches_for_nothing() {
+    let machine = Machine::used();
+    edit(&machine.witness(), |bytes| bytes[frame::HEADER_BYTES] ^= 1);
+    assert_eq!(machine.standing(), Unvouched);
+}
+
+#[test]
+fn a_witness_speaks_only_of_its_own_replica() {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    WitnessFile::open(&path, "replica-1").unwrap().record(Mark::default()).unwrap();
+    let recall = |subject| WitnessFile::open(&path, subject).unwrap().recall();
+    assert_eq!([recall("replica-1"), recall("replica-2")], [Some(Mark::default()), None]);
+}
+
+#[test]
+fn an_operators_trust_stands_in_for_a_missing_witness_but_overrules_no_evidence() {
+    let rebooted = Machine::used();
+    rebooted.reboot();
+    for (mut machine, standing) in
+        [(rebooted, Confirmed), (restored_from_before(4..=5), Stale), (Machine::empty(), Stale)]
+    {
+        machine.trust_disk = true;
+        assert_eq!(machine.standing(), standing);
+    }
+}
+
+#[test]
+fn a_snapshot_within_the_log_keeps_the_entries_on_both_sides_of_it() {
+    let machine = Machine::used();
+    machine.save_snapshot(2);
+    let log = machine.start();
+    assert_eq!((log.hard.standing, log.base, log.entries), (Confirmed, Index(0), entries(3..=3)));
+}
+
+#[test]
+fn the_log_continues_from_a_fetched_snapshot_that_it_never_heard_of() {
+    let machine = Machine::used();
+    machine.save_snapshot(10);
+    let log = machine.start();
+    assert_eq!((log.hard.standing, log.base, log.entries), (Confirmed, Index(10), Vec::new()));
+
+    machine.acknowledge(11..=12);
+    assert_eq!(machine.start().entries, entries(11..=12));
+}
+
+#[test]
+fn a_fetched_snapshot_raises_the_term_but_confirms_nothing() {
+    let machine = Machine::empty();
+    machine.save_snapshot(10);
+    let hard = machine.start().hard;
+    assert_eq!((hard.term, hard.vote, hard.standing), (EPOCH, None, Stale));
+}
