@@ -1,0 +1,254 @@
+//! A log with no consensus under it, and short ways to say what goes into it.
+
+use super::*;
+
+/// The wall clock when a log starts: 2030.
+pub(super) const START: UnixMillis = UnixMillis(1_893_456_000_000);
+pub(super) const RETENTION: Duration = Duration::from_secs(3600);
+pub(super) const VOTE_TIMEOUT: Duration = Duration::from_secs(30);
+const FRONT: BootId = BootId(1);
+
+/// Feeds entries to a state, and checks at each one that a state restored from its image does just the same.
+pub(super) struct Log {
+    pub(super) state: State,
+    /// Those of the latest entry.
+    pub(super) effects: Vec<Effect>,
+    pub(super) disk: BTreeMap<KeyId, Record>,
+    pub(super) wall: UnixMillis,
+    /// Whether the twin is restored afresh before each entry, or carries on from the last time it was.
+    pub(super) keeps_restoring: bool,
+    twin: State,
+    time: LogTime,
+}
+
+impl Log {
+    pub(super) fn new() -> Self {
+        let mut log = Self {
+            state: State::default(),
+            effects: Vec::new(),
+            disk: BTreeMap::new(),
+            wall: START,
+            keeps_restoring: true,
+            twin: State::default(),
+            time: LogTime(0),
+        };
+        log.elect();
+        log.direct(Directive::KeepRecentKeys(100));
+        log
+    }
+
+    fn apply(&mut self, epoch: Epoch, data: Vec<u8>) -> Vec<Verdict> {
+        if self.keeps_restoring {
+            let saved = postcard::to_stdvec(&self.state.image()).unwrap();
+            self.twin = State::restore(postcard::from_bytes(&saved).unwrap());
+        }
+        let entry = Entry { position: Position { epoch, index: self.state.applied().next() }, data: data.into() };
+        let (ours, twins) = (self.state.apply(&entry, FRONT), self.twin.apply(&entry, FRONT));
+        assert_eq!((&ours.effects, &ours.finished, &ours.verdicts), (&twins.effects, &twins.finished, &twins.verdicts));
+        assert_eq!(outside_view(&self.state), outside_view(&self.twin));
+
+        for (id, record) in ours.finished {
+            assert_eq!(self.disk.insert(id, record), None, "a key finished twice");
+        }
+        self.effects = ours.effects;
+        ours.verdicts.into_iter().flat_map(|(_, verdicts)| verdicts).collect()
+    }
+
+    pub(super) fn entry(&mut self, directives: Vec<Directive>, commands: &[Command]) -> Vec<Verdict> {
+        let commands = commands.iter().flat_map(|command| postcard::to_stdvec(command).unwrap()).collect();
+        let batch = Batch {
+            time: self.time,
+            wall: self.wall,
+            horizon: UnixMillis(self.wall.0.saturating_sub(RETENTION.as_millis() as u64)),
+            directives,
+            parcels: vec![Parcel { origin: FRONT, number: 0, operations: 0, commands }],
+        };
+        self.apply(self.state.epoch(), batch.encode().into())
+    }
+
+    pub(super) fn run(&mut self, command: Command) -> Verdict {
+        self.entry(Vec::new(), &[command]).remove(0)
+    }
+
+    pub(super) fn direct(&mut self, directive: Directive) {
+        self.entry(vec![directive], &[]);
+    }
+
+    /// A new leader opens its epoch, and restarts the deadlines with its first batch.
+    pub(super) fn elect(&mut self) {
+        self.apply(self.state.epoch().next(), Vec::new());
+        self.direct(Directive::RestartDeadlines);
+    }
+
+    /// Time passes with no entry, as it does while there is no leader.
+    pub(super) fn stall(&mut self, time: Duration) {
+        self.time = self.time + time;
+        self.wall.0 += time.as_millis() as u64;
+    }
+
+    pub(super) fn wait(&mut self, time: Duration) {
+        self.stall(time);
+        self.entry(Vec::new(), &[]);
+    }
+
+    /// What a front would find on its disk now, if the submission's own key is not there.
+    pub(super) fn check(&self, jobs: &[Keyed<JobSpec>]) -> KeyCheck {
+        KeyCheck {
+            through: self.state.applied(),
+            taken_job: jobs.iter().position(|job| self.disk.contains_key(&job.id)),
+        }
+    }
+
+    pub(super) fn begin(&mut self, key: &str, spec: TransactionSpec) -> Verdict {
+        let check = self.check(&spec.jobs);
+        self.run(Command::Begin(Keyed::new(Kind::Transaction, key.into(), spec), check))
+    }
+
+    pub(super) fn enqueue(&mut self, key: &str, spec: JobSpec) -> Verdict {
+        self.run(Command::Enqueue(keyed(key, spec), self.check(&[])))
+    }
+
+    pub(super) fn cancel(&mut self, key: &str) {
+        self.run(Command::Cancel(KeyId::new(Kind::Job, key)));
+    }
+
+    pub(super) fn shard(&mut self, name: &str) -> Grant {
+        granted(self.run(open_shard(claim(name, 1, 1, Intent::StartIfFree), 0)))
+    }
+
+    pub(super) fn worker(&mut self, name: &str, queues: &[&str], slots: u32) -> SessionId {
+        granted(self.run(open_worker(claim(name, 1, 1, Intent::StartIfFree), queues, slots))).session
+    }
+
+    pub(super) fn vote(&mut self, shard: Grant, part: u64, yes: bool) {
+        let votes = vec![(Sequence(part), Vote { yes, detail: Default::default() })];
+        let report = ShardReport { position: Sequence(part), votes, applied: Vec::new() };
+        self.run(Command::ShardReport(shard_id(shard), shard.session, report));
+    }
+
+    pub(super) fn acknowledge(&mut self, shard: Grant, part: u64) {
+        let report = ShardReport { position: Sequence(part), votes: Vec::new(), applied: vec![Sequence(part)] };
+        self.run(Command::ShardReport(shard_id(shard), shard.session, report));
+    }
+
+    pub(super) fn end(&mut self, worker: SessionId, dispatch: u64, ending: Ending) {
+        let report = WorkerReport { endings: vec![(Sequence(dispatch), ending)], goodbye: false };
+        self.run(Command::WorkerReport(worker, report));
+    }
+
+    fn status(&self, kind: Kind, key: &str) -> Option<Status> {
+        let id = KeyId::new(kind, key);
+        self.state.status(id).or_else(|| self.disk.get(&id).map(|record| record.status.clone()))
+    }
+
+    pub(super) fn transaction(&self, key: &str) -> TransactionStatus {
+        let Some(Status::Transaction(status)) = self.status(Kind::Transaction, key) else { panic!("no {key}") };
+        status
+    }
+
+    pub(super) fn job(&self, key: &str) -> Option<JobState> {
+        if let Status::Job(status) = self.status(Kind::Job, key)? { Some(status.state) } else { None }
+    }
+
+    /// What the latest entry dispatched.
+    pub(super) fn dispatched(&self) -> Vec<&Dispatch> {
+        let dispatches = self.effects.iter().map(|effect| match effect {
+            Effect::Dispatch(_, dispatch) => Some(dispatch),
+            _ => None,
+        });
+        dispatches.flatten().collect()
+    }
+
+    pub(super) fn started(&self) -> Vec<&str> {
+        self.dispatched().into_iter().map(|dispatch| dispatch.job.as_str()).collect()
+    }
+
+    /// What the shard would be sent on a new stream: each delivery's number, its part's, and the step.
+    pub(super) fn owed(&self, shard: Grant) -> Vec<(u64, u64, Step)> {
+        let deliveries = self.state.unanswered(shard_id(shard));
+        deliveries.into_iter().map(|delivery| (delivery.number.0, delivery.part.0, delivery.step)).collect()
+    }
+}
+
+/// The rows, and all that a front can learn from the indexes.
+fn outside_view(state: &State) -> String {
+    let shards = (0..state.shards().len()).map(ShardId).map(|shard| (state.unanswered(shard), state.floor(shard)));
+    let workers: BTreeMap<_, _> = state.worker_sessions().map(|session| (session, state.dispatches(session))).collect();
+    let totals = (state.transaction_bytes(), state.job_bytes(), state.undelivered_decisions(), state.next_timer());
+    let shards: Vec<_> = shards.zip(state.shards()).collect();
+    format!("{:?}", (state.image().digest(), state.horizon(), totals, shards, workers, state.queues()))
+}
+
+pub(super) fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub(super) fn claim(name: &str, incarnation: u64, serial: u64, intent: Intent) -> Claim {
+    Claim { name: name.into(), incarnation, serial, intent }
+}
+
+pub(super) fn open_shard(claim: Claim, position: u64) -> Command {
+    Command::OpenShard(OpenShard { claim, position: Sequence(position), accept_data_loss: false })
+}
+
+pub(super) fn open_worker(claim: Claim, queues: &[&str], slots: u32) -> Command {
+    Command::OpenWorker(OpenWorker { claim, queues: queues.iter().map(|&queue| queue.into()).collect(), slots })
+}
+
+pub(super) fn granted(verdict: Verdict) -> Grant {
+    let Verdict::Opened(grant) = verdict else { panic!("the claim got {verdict:?}") };
+    grant
+}
+
+pub(super) fn refused(verdict: Verdict) -> Code {
+    let Verdict::Refused(refusal) = verdict else { panic!("the submission got {verdict:?}") };
+    refusal.code
+}
+
+pub(super) fn shard_id(grant: Grant) -> ShardId {
+    let Participant::Shard(id) = grant.participant else { panic!("that is a worker") };
+    id
+}
+
+pub(super) fn across(shards: &[&str]) -> TransactionSpec {
+    let parts = shards.iter().map(|&shard| PartSpec { shard: shard.into(), payload: "part".into() }).collect();
+    TransactionSpec { parts, jobs: Vec::new(), completes: None, vote_timeout: VOTE_TIMEOUT }
+}
+
+pub(super) fn prepare() -> Step {
+    Step::Prepare("part".into())
+}
+
+/// A job with three attempts, ten seconds apart at first.
+pub(super) fn job_in(queue: &str) -> JobSpec {
+    JobSpec {
+        queue: queue.into(),
+        payload: "job".into(),
+        priority: 0,
+        delay: Duration::ZERO,
+        timeout: None,
+        retries: Retries::UpTo { attempts: 3, backoff: seconds(10) },
+        retry_of: None,
+    }
+}
+
+pub(super) fn keyed(key: &str, spec: JobSpec) -> Keyed<JobSpec> {
+    Keyed::new(Kind::Job, key.into(), spec)
+}
+
+pub(super) fn completing(job: &str, token: Token) -> Option<Box<Completion>> {
+    Some(Box::new(Completion { job: KeyId::new(Kind::Job, job), token, result: "by transaction".into() }))
+}
+
+pub(super) fn success() -> Ending {
+    Ending::Succeeded("by worker".into())
+}
+
+pub(super) fn failure() -> Ending {
+    Ending::Failed { error: "broken".into(), permanent: false }
+}
+
+/// A UUIDv7.
+pub(super) fn key_made_at(UnixMillis(time): UnixMillis) -> String {
+    format!("{:08x}-{:04x}-7000-8000-000000000000", time >> 16, time & 0xffff)
+}

@@ -1,0 +1,97 @@
+use super::*;
+
+fn shipping() -> TransactionSpec {
+    TransactionSpec { jobs: vec![keyed("ship", job_in("q"))], ..across(&["a"]) }
+}
+
+#[test]
+fn two_copies_in_one_entry_have_one_effect() {
+    let mut log = Log::new();
+    log.worker("w", &["q"], 2);
+    let copy = Command::Enqueue(keyed("job", job_in("q")), log.check(&[]));
+    assert_eq!(log.entry(Vec::new(), &[copy.clone(), copy]), [Verdict::Accepted, Verdict::Duplicate]);
+    assert_eq!(log.started(), ["job"]);
+}
+
+#[test]
+fn a_copy_that_was_checked_before_the_original_finished_never_runs() {
+    let mut log = Log::new();
+    log.direct(Directive::KeepRecentKeys(1));
+    let delayed = Command::Enqueue(keyed("job", job_in("q")), log.check(&[]));
+    for (finishing, expected) in [("job", Verdict::Duplicate), ("another", Verdict::CheckAgain)] {
+        log.enqueue(finishing, job_in("q"));
+        log.cancel(finishing);
+        assert_eq!(log.run(delayed.clone()), expected);
+    }
+    assert_eq!(log.enqueue("fresh", job_in("q")), Verdict::Accepted);
+}
+
+#[test]
+fn a_transaction_holds_its_jobs_keys_until_it_aborts() {
+    let mut log = Log::new();
+    let shard = log.shard("a");
+    log.begin("order", shipping());
+    assert_eq!(refused(log.enqueue("ship", job_in("q"))), Code::Overloaded);
+    assert_eq!(refused(log.begin("rival", shipping())), Code::Overloaded);
+    log.vote(shard, 1, false);
+    assert_eq!(log.enqueue("ship", job_in("q")), Verdict::Accepted);
+}
+
+#[test]
+fn a_retry_is_not_mistaken_for_a_reuse_of_its_own_jobs_key() {
+    let mut log = Log::new();
+    log.direct(Directive::KeepRecentKeys(0));
+    let shard = log.shard("a");
+    log.begin("order", shipping());
+    log.vote(shard, 1, true);
+    assert_eq!(refused(log.begin("rival", shipping())), Code::KeyReused);
+    log.cancel("ship");
+    assert_eq!(log.begin("order", shipping()), Verdict::Duplicate);
+    assert_eq!(refused(log.begin("rival", shipping())), Code::KeyReused);
+}
+
+#[test]
+fn an_unknown_key_is_refused_once_the_horizon_has_passed_it() {
+    let mut log = Log::new();
+    log.wait(RETENTION);
+    assert_eq!(refused(log.enqueue(&key_made_at(UnixMillis(START.0 - 1)), job_in("q"))), Code::KeyExpired);
+    assert_eq!(log.enqueue(&key_made_at(START), job_in("q")), Verdict::Accepted);
+}
+
+#[test]
+fn open_work_outlives_the_horizon_and_is_remembered_from_its_finish() {
+    let mut log = Log::new();
+    let key = key_made_at(START);
+    log.enqueue(&key, job_in("q"));
+    log.wait(10 * RETENTION);
+    assert_eq!(log.enqueue(&key, job_in("q")), Verdict::Duplicate);
+    log.cancel(&key);
+    let record = log.disk[&KeyId::new(Kind::Job, &key)].clone();
+    log.wait(RETENTION);
+    assert!(!record.has_expired(log.state.horizon()));
+    log.wait(seconds(1));
+    assert!(record.has_expired(log.state.horizon()));
+}
+
+#[test]
+fn no_record_expires_while_its_key_could_still_be_accepted() {
+    let mut log = Log::new();
+    let future = UnixMillis(START.0 + 1_000_000_000);
+    for (key, expires) in [(key_made_at(future), Some(future)), ("order-1".into(), None)] {
+        log.enqueue(&key, job_in("q"));
+        log.cancel(&key);
+        assert_eq!(log.disk[&KeyId::new(Kind::Job, &key)].expires, expires);
+    }
+}
+
+#[test]
+fn a_wild_clock_moves_the_horizon_slowly_and_never_back() {
+    let mut log = Log::new();
+    let before = log.state.horizon();
+    log.wall.0 *= 2;
+    log.wait(seconds(8));
+    assert_eq!(log.state.horizon().0, before.0 + 9000);
+    log.wall = UnixMillis(0);
+    log.wait(seconds(8));
+    assert_eq!(log.state.horizon().0, before.0 + 9000);
+}

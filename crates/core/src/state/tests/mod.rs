@@ -1,0 +1,16 @@
+//! Stories told to the state machine through one [`Log`], and properties of arbitrary logs.
+
+mod harness;
+mod jobs;
+mod keys;
+mod pins;
+mod properties;
+mod sessions;
+mod transactions;
+
+use std::time::Duration;
+
+use harness::*;
+
+use super::*;
+use crate::*;

@@ -1,0 +1,246 @@
+//! Arbitrary logs, over so few names that their commands keep meeting. [`Log`] checks that nothing panics, that no
+//! key finishes twice, and that a state restored from an image behaves like one that never was.
+
+use proptest::{collection::vec, option, prelude::*, sample::select};
+
+use super::*;
+
+const SHARDS: [&str; 2] = ["a", "b"];
+const QUEUES: [&str; 3] = ["p", "q", "r"];
+const TEN_YEARS: Duration = Duration::from_secs(10 * 366 * 86_400);
+
+#[derive(Clone, Debug)]
+struct Moment {
+    after: Duration,
+    clock_jumps_to: Option<u64>,
+    election: bool,
+    restore: bool,
+    directives: Vec<Directive>,
+    moves: Vec<Move>,
+}
+
+/// A command, less what depends on the state. Parts and attempts are picked by number from those that there are.
+#[derive(Clone, Debug)]
+enum Move {
+    /// With the attempt that it completes, and how many entries ago the front looked at its disk.
+    Begin(String, TransactionSpec, Option<u64>, u64),
+    Enqueue(Keyed<JobSpec>, u64),
+    Answer {
+        shard: usize,
+        part: u64,
+        yes: bool,
+        acknowledge: bool,
+    },
+    End(u64, Ending),
+    Literal(Command),
+}
+
+fn key() -> impl Strategy<Value = String> {
+    prop_oneof![
+        4 => (0..12).prop_map(|n| format!("key-{n}")),
+        1 => select(&[0, START.0, START.0 + 1, (1 << 48) - 1]).prop_map(|time| key_made_at(UnixMillis(time))),
+    ]
+}
+
+fn span() -> impl Strategy<Value = Duration> {
+    prop_oneof![6 => (1..20u64).prop_map(seconds), 1 => Just(TEN_YEARS)]
+}
+
+fn job() -> impl Strategy<Value = Keyed<JobSpec>> {
+    let retries = option::weighted(0.7, (select(&[1, 3, u32::MAX]), option::of(span()))).prop_map(|retries| {
+        let up_to =
+            |(attempts, backoff): (_, Option<_>)| Retries::UpTo { attempts, backoff: backoff.unwrap_or_default() };
+        retries.map_or(Retries::AtMostOnce, up_to)
+    });
+    let fields = (key(), select(&QUEUES), select(&[i32::MIN, 0, i32::MAX]), option::weighted(0.2, span()));
+    (fields, option::of(span()), retries).prop_map(|((key, queue, priority, delay), timeout, retries)| {
+        keyed(&key, JobSpec { priority, delay: delay.unwrap_or_default(), timeout, retries, ..job_in(queue) })
+    })
+}
+
+fn transaction() -> impl Strategy<Value = TransactionSpec> {
+    (vec(select(&SHARDS), 1..4), vec(job(), 0..3), span()).prop_map(|(shards, mut jobs, vote_timeout)| {
+        jobs.dedup_by_key(|job| job.id);
+        TransactionSpec { jobs, vote_timeout, ..across(&shards) }
+    })
+}
+
+fn session() -> impl Strategy<Value = SessionId> {
+    (0..8u64).prop_map(SessionId)
+}
+
+fn any_claim() -> impl Strategy<Value = Claim> {
+    let intent =
+        prop_oneof![Just(Intent::StartIfFree), session().prop_map(Intent::Replace), session().prop_map(Intent::Resume)];
+    (select(&SHARDS), 1..3u64, 0..5u64, intent)
+        .prop_map(|(name, incarnation, serial, intent)| claim(name, incarnation, serial, intent))
+}
+
+fn any_move() -> impl Strategy<Value = Move> {
+    let permanent = Ending::Failed { error: "hopeless".into(), permanent: true };
+    let literal = prop_oneof![
+        2 => key().prop_map(|key| Command::Cancel(KeyId::new(Kind::Job, &key))),
+        2 => (any_claim(), select(&[0, 1, 5, u64::MAX])).prop_map(|(claim, position)| open_shard(claim, position)),
+        5 => (any_claim(), proptest::sample::subsequence(&QUEUES, 1..=3), 0..4u32)
+            .prop_map(|(claim, queues, slots)| open_worker(claim, &queues, slots)),
+        1 => (session(), 0..5u64).prop_map(|(session, serial)| Command::DetachWorker(session, serial)),
+        1 => session().prop_map(|session| Command::WorkerReport(session, WorkerReport { endings: vec![], goodbye: true })),
+    ];
+    prop_oneof![
+        3 => (key(), transaction(), option::of(any::<u64>()), 0..4u64)
+            .prop_map(|(key, spec, completes, age)| Move::Begin(key, spec, completes, age)),
+        2 => (job(), 0..4u64).prop_map(|(job, age)| Move::Enqueue(job, age)),
+        6 => (0..SHARDS.len(), any::<u64>(), prop::bool::weighted(0.85), any::<bool>())
+            .prop_map(|(shard, part, yes, acknowledge)| Move::Answer { shard, part, yes, acknowledge }),
+        2 => (any::<u64>(), select(vec![success(), failure(), permanent])).prop_map(|(n, end)| Move::End(n, end)),
+        3 => literal.prop_map(Move::Literal),
+    ]
+}
+
+fn moment() -> impl Strategy<Value = Moment> {
+    let after = prop_oneof![30 => (0..3u64).prop_map(seconds), 1 => Just(RETENTION)];
+    let directive =
+        prop_oneof![session().prop_map(Directive::ExpireWorker), (0..6usize).prop_map(Directive::KeepRecentKeys)];
+    let rarely = || prop::bool::weighted(0.1);
+    (
+        after,
+        option::weighted(0.03, 0..2 * START.0),
+        rarely(),
+        rarely(),
+        option::weighted(0.2, directive),
+        vec(any_move(), 0..5),
+    )
+        .prop_map(|(after, clock_jumps_to, election, restore, directive, moves)| Moment {
+            after,
+            clock_jumps_to,
+            election,
+            restore,
+            directives: directive.into_iter().collect(),
+            moves,
+        })
+}
+
+fn pick<T>(mut choices: Vec<T>, choice: u64) -> Option<T> {
+    choice.checked_rem(choices.len() as u64).map(|at| choices.swap_remove(at as usize))
+}
+
+fn running(log: &Log) -> Vec<(SessionId, Dispatch)> {
+    let of = |session| log.state.dispatches(session).1.into_iter().map(move |dispatch| (session, dispatch));
+    let mut running: Vec<_> = log.state.worker_sessions().flat_map(of).collect();
+    running.sort_by_key(|(_, dispatch)| dispatch.token);
+    running
+}
+
+/// What a front found on its disk `age` entries ago. It would not have passed on a key that was there.
+fn check(log: &Log, id: KeyId, jobs: &[Keyed<JobSpec>], age: u64) -> Option<KeyCheck> {
+    let through = Index(log.state.applied().0.saturating_sub(age));
+    let was_there = |id| log.disk.get(&id).is_some_and(|record| record.finished_at <= through);
+    (!was_there(id)).then(|| KeyCheck { through, taken_job: jobs.iter().position(|job| was_there(job.id)) })
+}
+
+fn command(log: &Log, step: Move) -> Option<Command> {
+    Some(match step {
+        Move::Begin(key, mut spec, completes, age) => {
+            let attempt = completes.and_then(|choice| pick(running(log), choice));
+            spec.completes = attempt.and_then(|(_, dispatch)| completing(&dispatch.job, dispatch.token));
+            let transaction = Keyed::new(Kind::Transaction, key.into(), spec);
+            let check = check(log, transaction.id, &transaction.spec.jobs, age)?;
+            Command::Begin(transaction, check)
+        }
+        Move::Enqueue(job, age) => Command::Enqueue(job.clone(), check(log, job.id, &[], age)?),
+        Move::Answer { shard, part, yes, acknowledge } => {
+            let shard = ShardId(shard);
+            let Delivery { number, part, .. } = pick(log.state.unanswered(shard), part)?;
+            let votes = vec![(part, Vote { yes, detail: "why".into() })];
+            let report =
+                ShardReport { position: number, votes, applied: acknowledge.then_some(part).into_iter().collect() };
+            Command::ShardReport(shard, log.state.shards.holder(shard).session, report)
+        }
+        Move::End(choice, ending) => {
+            let (session, dispatch) = pick(running(log), choice)?;
+            Command::WorkerReport(session, WorkerReport { endings: vec![(dispatch.number, ending)], goodbye: false })
+        }
+        Move::Literal(command) => command,
+    })
+}
+
+/// What the participants have been told so far.
+#[derive(Default)]
+struct Told {
+    numbers: HashMap<ShardId, Sequence>,
+    decisions: HashMap<Key, Step>,
+    attempts: HashMap<Key, u32>,
+    token: Token,
+}
+
+impl Told {
+    fn hear(&mut self, log: &Log) {
+        for effect in &log.effects {
+            match effect {
+                Effect::Deliver(shard, Delivery { number, transaction, step, .. }) => {
+                    assert_eq!(self.numbers.insert(*shard, *number).unwrap_or_default().next(), *number);
+                    if matches!(step, Step::Commit | Step::Abort) {
+                        assert_eq!(self.decisions.entry(transaction.clone()).or_insert(step.clone()), step);
+                    }
+                }
+                Effect::Dispatch(_, Dispatch { job, attempt, token, .. }) => {
+                    assert_eq!(self.attempts.insert(job.clone(), *attempt).unwrap_or_default() + 1, *attempt);
+                    assert!(std::mem::replace(&mut self.token, *token) < *token);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Lets every deadline pass, and has healthy participants do all that they are asked.
+fn heal(log: &mut Log, told: &mut Told) {
+    let sessions: std::collections::BTreeSet<_> = log.state.worker_sessions().collect();
+    log.entry(sessions.into_iter().map(Directive::ExpireWorker).collect(), &[]);
+    told.hear(log);
+    log.worker("healthy", &QUEUES, 1000);
+    told.hear(log);
+    for _ in 0..4 {
+        let answers = (0..SHARDS.len()).flat_map(|shard| {
+            let parts = 0..log.state.unanswered(ShardId(shard)).len() as u64;
+            parts.map(move |part| Move::Answer { shard, part, yes: true, acknowledge: true })
+        });
+        let endings = (0..running(log).len() as u64).map(|choice| Move::End(choice, success()));
+        let commands: Vec<_> = answers.chain(endings).filter_map(|step| command(log, step)).collect();
+        log.stall(2 * TEN_YEARS);
+        log.entry(Vec::new(), &commands);
+        told.hear(log);
+    }
+}
+
+proptest! {
+    #[test]
+    fn any_log_tells_one_story_and_leaves_nothing_stuck(moments in vec(moment(), 0..60)) {
+        let (mut log, mut told) = (Log::new(), Told::default());
+        for shard in SHARDS {
+            log.shard(shard);
+        }
+        for moment in moments {
+            log.stall(moment.after);
+            log.wall = moment.clock_jumps_to.map_or(log.wall, UnixMillis);
+            log.keeps_restoring = moment.restore;
+            if moment.election {
+                log.elect();
+                told.hear(&log);
+            }
+            let commands: Vec<_> = moment.moves.into_iter().filter_map(|step| command(&log, step)).collect();
+            log.entry(moment.directives, &commands);
+            told.hear(&log);
+        }
+        heal(&mut log, &mut told);
+
+        let state = &log.state;
+        prop_assert_eq!((state.open_transactions(), state.transaction_bytes()), (0, 0));
+        prop_assert_eq!((state.open_jobs(), state.job_bytes(), state.next_timer()), (0, 0, None));
+        prop_assert!(state.shards().all(|shard| (shard.parts, shard.bytes) == (0, 0)));
+        prop_assert_eq!(log.disk.len() as u64, state.operations(), "all that was accepted has one record");
+        for (key, step) in told.decisions {
+            prop_assert_eq!(log.transaction(&key).decision == Some(Decision::Commit), step == Step::Commit);
+        }
+    }
+}

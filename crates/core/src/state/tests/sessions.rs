@@ -1,0 +1,96 @@
+use super::*;
+
+fn is_quarantined(verdict: Verdict) -> bool {
+    matches!(verdict, Verdict::Dismissed(Dismissal::Quarantined(_)))
+}
+
+/// A shard that has voted on one delivery.
+fn voted() -> (Log, Grant) {
+    let mut log = Log::new();
+    let shard = log.shard("a");
+    log.begin("order", across(&["a"]));
+    log.vote(shard, 1, true);
+    (log, shard)
+}
+
+/// Another process takes the shard's name, from whoever holds it.
+fn restart(log: &mut Log, incarnation: u64, position: u64, accept_data_loss: bool) -> Verdict {
+    let verdict = log.run(open_shard(claim("a", incarnation, 1, Intent::StartIfFree), position));
+    let Verdict::Dismissed(Dismissal::Held(holder)) = verdict else { return verdict };
+    let claim = claim("a", incarnation, 2, Intent::Replace(holder));
+    log.run(Command::OpenShard(OpenShard { claim, position: Sequence(position), accept_data_loss }))
+}
+
+#[test]
+fn a_replaced_shard_is_not_heard_and_cannot_come_back() {
+    let mut log = Log::new();
+    let old = log.shard("a");
+    log.begin("order", across(&["a"]));
+    let new = granted(restart(&mut log, 2, 0, false));
+    assert_eq!(log.state.check_grant(old), Err(Some(Dismissal::Replaced)));
+
+    log.vote(old, 1, true);
+    assert_eq!(log.owed(new), [(1, 1, prepare())]);
+    let resumed = log.run(open_shard(claim("a", 1, 2, Intent::Resume(old.session)), 1));
+    assert_eq!(resumed, Verdict::Dismissed(Dismissal::Replaced));
+}
+
+#[test]
+fn a_claim_left_by_a_dead_process_harms_nobody() {
+    let mut log = Log::new();
+    let first = log.shard("a");
+    let live = granted(restart(&mut log, 3, 0, false));
+    let late = log.run(open_shard(claim("a", 2, 2, Intent::Replace(first.session)), 0));
+    assert_eq!((late, log.state.check_grant(live)), (Verdict::Dismissed(Dismissal::Held(live.session)), Ok(())));
+}
+
+#[test]
+fn a_shard_that_forgot_a_vote_is_quarantined_until_its_disk_returns() {
+    let (mut log, _) = voted();
+    assert!(is_quarantined(restart(&mut log, 2, 0, false)));
+    assert!(log.state.shard("a").unwrap().quarantined);
+    let shard = granted(restart(&mut log, 3, 1, false));
+    assert!(!log.state.shard("a").unwrap().quarantined);
+    assert_eq!(log.owed(shard), [(2, 1, Step::Commit)]);
+}
+
+#[test]
+fn an_operator_can_accept_a_loss_but_not_a_disk_from_the_future() {
+    let (mut log, _) = voted();
+    assert!(is_quarantined(restart(&mut log, 2, 99, true)));
+    granted(restart(&mut log, 3, 0, true));
+}
+
+#[test]
+fn a_worker_that_moves_keeps_its_jobs_and_its_old_stream_no_longer_counts() {
+    let mut log = Log::new();
+    let worker = log.worker("w", &["q"], 2);
+    log.enqueue("first", job_in("q"));
+    log.run(Command::DetachWorker(worker, 1));
+    log.enqueue("second", job_in("q"));
+    assert_eq!(["first", "second"].map(|key| log.job(key).unwrap()), [JobState::Running, JobState::Waiting]);
+
+    let resume = |serial, slots| open_worker(claim("w", 1, serial, Intent::Resume(worker)), &["q"], slots);
+    let verdicts = log.entry(Vec::new(), &[resume(3, 2), resume(2, 0), Command::DetachWorker(worker, 1)]);
+    assert_eq!((granted(verdicts[0].clone()).session, &verdicts[1]), (worker, &Verdict::Done));
+    assert_eq!(log.started(), ["second"]);
+}
+
+#[test]
+fn a_worker_that_restarts_gives_up_its_jobs_at_once() {
+    let mut log = Log::new();
+    let old = log.worker("w", &["q"], 1);
+    log.enqueue("job", job_in("q"));
+    log.run(open_worker(claim("w", 2, 1, Intent::Replace(old)), &["q"], 1));
+    let dispatch = log.dispatched()[0];
+    assert_eq!((dispatch.number, dispatch.attempt), (Sequence(1), 2));
+}
+
+#[test]
+fn an_expired_session_cannot_be_resumed() {
+    let mut log = Log::new();
+    let worker = log.worker("w", &["q"], 1);
+    log.direct(Directive::ExpireWorker(worker));
+    let resumed = log.run(open_worker(claim("w", 1, 2, Intent::Resume(worker)), &["q"], 1));
+    assert_eq!(resumed, Verdict::Dismissed(Dismissal::Expired(worker)));
+}
