@@ -87,6 +87,14 @@ fn a_half_written_snapshot_leaves_the_last_one_in_force() {
     assert_eq!(machine.start().entries, []);
 }
 
+/// Whether any file at or under `path` has these contents.
+fn holds(path: &Path, contents: &[u8]) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut children) => children.any(|child| holds(&child.unwrap().path(), contents)),
+        Err(_) => fs::read(path).unwrap() == contents,
+    }
+}
+
 /// The harm must be noticed, and once it is set aside the replica must start empty, and know that it is stale.
 #[track_caller]
 fn assert_rebuilt_after(harm: impl FnOnce(&Machine, &Path)) {
@@ -97,8 +105,9 @@ fn assert_rebuilt_after(harm: impl FnOnce(&Machine, &Path)) {
     harm(&machine, &machine.data());
     assert!(matches!(machine.open(), Err(Error::Damaged(_))));
 
+    let evidence = fs::read(machine.newest_segment()).unwrap();
     machine.lock().unwrap().set_aside().unwrap();
-    assert!(machine.data().join("damaged/log").is_dir());
+    assert!(holds(&machine.data().join("damaged"), &evidence));
     let opened = machine.open().unwrap();
     assert!(opened.snapshot.is_none() && opened.keys.records().next().is_none());
     let log = opened.recovered.contents;
