@@ -37,7 +37,7 @@ pub enum Input {
     Found(Vec<Found>),
     SnapshotSaved(Index),
     /// Answers [`Output::FetchSnapshot`]. The snapshot, and the keys that it leaves out, are on this replica's disk.
-    SnapshotFetched(Option<Box<Snapshot>>),
+    SnapshotFetched(ReplicaId, Option<Box<Snapshot>>),
     /// An operator's word that the disk is current.
     TrustDisk,
     /// Hand over and finish, until [`Replica::has_stopped`](crate::Replica::has_stopped).

@@ -20,8 +20,10 @@ pub enum Kind {
 
 /// A key's digest.
 ///
-/// For a key that carries its time, it is a marker byte, the time and 72 bits of hash: only keys of one millisecond
-/// can collide, and new keys sort together on disk. For any other key it is 127 bits of hash.
+/// For a key that carries its time, it is a marker byte, the time and 71 bits of hash: only keys of one millisecond
+/// can collide, and new keys sort together on disk. For any other key it is 126 bits of hash. The last bit is the kind.
+///
+/// Somebody who tries can make two timed keys of their own collide. The second is then taken for the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyId(pub [u8; 16]);
 
@@ -29,6 +31,7 @@ impl KeyId {
     pub fn new(kind: Kind, key: &str) -> Self {
         let mut id = digest(blake3::Hasher::new().update(&[kind as u8]).update(key.as_bytes()));
         id[0] &= !TIMED;
+        id[15] = id[15] & !1 | kind as u8;
         if let Some(time) = time_in(key) {
             id[..7].copy_from_slice(&Self::first_at(UnixMillis(time)).0[..7]);
         }
@@ -93,8 +96,9 @@ fn uuid7_time(key: &[u8]) -> Option<u64> {
 
 fn ulid_time(key: &[u8]) -> Option<u64> {
     let digit = |byte: &u8| b"0123456789ABCDEFGHJKMNPQRSTVWXYZ".iter().position(|&d| d == byte.to_ascii_uppercase());
-    // A zero-padded order number has the same shape, and would seem to be from 1970.
-    let is_ulid = key.len() == 26 && key[0] == b'0' && key.iter().all(|byte| digit(byte).is_some());
+    // A zero-padded id has the same shape, and would seem to be from 1970.
+    let is_ulid =
+        key.len() == 26 && key[0] == b'0' && !key.starts_with(b"000") && key.iter().all(|byte| digit(byte).is_some());
     let digits = (is_ulid && !key.iter().all(u8::is_ascii_digit)).then(|| &key[..10])?;
     Some(digits.iter().filter_map(digit).fold(0, |time, d| time << 5 | d as u64))
 }

@@ -142,6 +142,20 @@ pub struct Record {
     pub status: Status,
 }
 
+impl Status {
+    /// The bytes of the results and payloads that it holds.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Transaction(status) => {
+                status.parts.iter().flat_map(|(_, vote)| vote).map(|vote| vote.detail.len()).sum()
+            }
+            Self::Job(JobStatus { state: JobState::Succeeded(result), .. }) => result.len(),
+            Self::Job(JobStatus { state: JobState::Failed(job) | JobState::Lost(job), .. }) => job.spec.payload.len(),
+            Self::Job(_) => 0,
+        }
+    }
+}
+
 impl Record {
     pub fn has_expired(&self, horizon: UnixMillis) -> bool {
         self.expires.is_some_and(|expires| expires < horizon)

@@ -13,6 +13,7 @@ mod report;
 mod rig;
 mod run;
 mod script;
+mod sim;
 mod workload;
 
 use std::{
@@ -41,6 +42,8 @@ enum Command {
         /// The --out of a run
         directory: PathBuf,
     },
+    /// Run the deterministic simulator
+    Sim(sim::Args),
     /// Be one of a workload's load processes, for a cluster that is already running
     Load(hosts::load::Args),
     /// Be one of a workload's shard processes, until SIGTERM
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Run(args) => run(args),
         Command::Check { directory } => check(&directory),
+        Command::Sim(args) => Ok(sim::run(&args)),
         Command::Load(args) => hosts::load::run(args).map(|()| true),
         Command::Shards(args) => hosts::shards::run(args).map(|()| true),
         Command::Workers(args) => hosts::workers::run(args).map(|()| true),

@@ -18,5 +18,7 @@ pub const WORKER_QUEUES: usize = 1024;
 pub const WORKER_SLOTS: u32 = 10_000;
 /// One gRPC message or HTTP body.
 pub const FRAME_BYTES: usize = 4 << 20;
+/// The most requests in one frame.
+pub const FRAME_ITEMS: usize = 4096;
 /// A sender stops adding items to a frame once it is this big.
 pub const FRAME_TARGET_BYTES: usize = 256 << 10;

@@ -54,7 +54,8 @@ impl Admin {
     }
 
     /// Declares that the replica's disk is current. If it is not, acknowledged work can be lost.
-    pub async fn trust_disk(&self) -> Result<Status, Problem> {
-        Ok(self.0.clone().trust_disk(TrustDiskRequest {}).await?.into_inner())
+    /// A disk that is known to be empty, damaged or behind is refused, unless `accept_data_loss`.
+    pub async fn trust_disk(&self, accept_data_loss: bool) -> Result<Status, Problem> {
+        Ok(self.0.clone().trust_disk(TrustDiskRequest { accept_data_loss }).await?.into_inner())
     }
 }

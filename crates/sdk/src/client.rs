@@ -36,7 +36,8 @@ impl Error {
         self.problem.code()
     }
 
-    /// Whether the request may yet take effect. After any other error, this call had none and never will.
+    /// Whether the request may yet take effect. After any other error but `key_expired`, which says that it may
+    /// have run long ago, a submission had no effect and never will.
     pub fn is_outcome_unknown(&self) -> bool {
         self.code() == Code::OutcomeUnknown
     }
@@ -152,7 +153,7 @@ impl Client {
                 },
             };
             doubt.note(&problem);
-            if problem.code() == Code::OutcomeUnknown && sent_at.elapsed() > 2 * self.retry_for.min(self.deadline) {
+            if problem.code() == Code::OutcomeUnknown && sent_at.elapsed() > self.retry_for.saturating_mul(2) {
                 // That was a long and healthy wait, so the trouble has only now begun.
                 give_up_at = after(Instant::now(), self.retry_for).min(deadline);
             }

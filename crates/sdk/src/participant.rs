@@ -110,7 +110,7 @@ impl Claimant {
         self.claim.intent = Some(Intent::Resume(opened.session));
     }
 
-    /// Returns whether the participant must give up any session that it has and claim again.
+    /// Returns whether the participant must claim again. A worker then gives up any session that it has.
     pub fn refused(&mut self, refused: SessionRefused) -> Result<bool, Stopped> {
         self.claim.intent = match (refused.reason(), self.claim.intent) {
             (Reason::Quarantined, _) => return Err(Stopped::Quarantined(refused.detail)),
@@ -118,6 +118,7 @@ impl Claimant {
             (Reason::Held, None | Some(Intent::Replace(_))) => Some(Intent::Replace(refused.session)),
             (Reason::Expired, Some(Intent::Resume(own))) if own != refused.session => return Ok(false),
             (Reason::Expired, _) => None,
+            (Reason::Challenged, intent) => intent,
             // The answer to an earlier claim. Dropping a live session for it could start its jobs a second time.
             (Reason::Held, Some(Intent::Resume(_))) => return Ok(false),
         };

@@ -14,7 +14,7 @@ pub mod wire;
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, anyhow};
-use gavel_core::Input;
+use gavel_core::{Input, consensus::Standing};
 use gavel_storage::{DataDirectory, Error, Opened, Owner};
 
 pub use config::{Config, Member, Tuning};
@@ -43,11 +43,19 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     let group = Arc::new(config.group()?);
     let owner = Owner { cluster: config.cluster.clone(), replica: config.name.clone() };
     let directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
+    directory.check_members(&group.names()).with_context(|| cannot_use(&config.data))?;
     let api_listener = api::bind(config.listen)?;
     let peer_listener = peers::bind(config.peer_listen, &group)?;
     let opened = open(&directory, &config).with_context(|| cannot_use(&config.data))?;
     tracing::info!(name = config.name, cluster = config.cluster, disk = ?opened.recovered.contents.hard.standing, "starting");
 
+    if opened.recovered.contents.hard.standing == Standing::Stale {
+        tracing::warn!(
+            witness = %config.witness().display(),
+            "the data directory is empty, or behind its witness, so this replica waits to be rebuilt from the others; \
+             a new cluster needs `gavel cluster init`, and a new id"
+        );
+    }
     let keys = opened.keys.clone();
     let (replica, mut ended) = host::start(&directory, opened, config.tuning.settings(), group.clone(), peer_listener)?;
     let stop = async {

@@ -107,7 +107,8 @@ impl Shard for Stock {
         level.reserved += taken;
         level.incoming += added;
         store.put(item, level.encode());
-        Ok(Vote::yes(format!(r#"{{"available":{}}}"#, available - taken)))
+        // What would be left to take if this part alone committed.
+        Ok(Vote::yes(format!(r#"{{"available":{}}}"#, available - taken + added)))
     }
 
     fn commit(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {

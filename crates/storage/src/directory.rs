@@ -2,10 +2,11 @@
 //!
 //! ```text
 //! identity    the format, the cluster and the replica, as text
+//! members     the names of the replicas, as of the first start
 //! log/        segments
 //! snapshot    open work as of one entry
 //! keys/       finished keys
-//! damaged/    what was set aside the last time damage was found; safe to delete
+//! damaged/    what was set aside each time damage was found; safe to delete
 //! ```
 
 use std::{
@@ -21,6 +22,7 @@ use crate::{
 };
 
 const IDENTITY: &str = "identity";
+const MEMBERS: &str = "members";
 const LOG: &str = "log";
 const KEYS: &str = "keys";
 const SET_ASIDE: &str = "damaged";
@@ -47,9 +49,12 @@ pub struct Opened {
     pub keys: KeyStore,
 }
 
-fn identity_text(owner: &Owner) -> String {
-    let text = format!("format {FORMAT}\ncluster {}\nreplica {}\n", owner.cluster, owner.replica);
+fn with_checksum(text: &str) -> String {
     format!("{text}checksum {:08x}\n", crc32fast::hash(text.as_bytes()))
+}
+
+fn identity_text(owner: &Owner) -> String {
+    with_checksum(&format!("format {FORMAT}\ncluster {}\nreplica {}\n", owner.cluster, owner.replica))
 }
 
 impl DataDirectory {
@@ -69,19 +74,33 @@ impl DataDirectory {
     }
 
     fn check_identity(&self) -> Result<()> {
-        let expected = identity_text(&self.owner);
-        let found = disk::read_if_present(&self.root(), IDENTITY)?.unwrap_or_default();
-        if found == expected.as_bytes() {
-            return Ok(());
+        if let Some(other) = self.settle(IDENTITY, &identity_text(&self.owner), !self.has_log())? {
+            return Err(Error::Unusable(self.describe_stranger(&other)));
         }
-        // Another replica's file differs in its checksum as well, so one bit of difference is rot, and is mended.
-        let is_rotten = found.len() == expected.len() && differing_bits(&found, expected.as_bytes()) == 1;
-        if !is_rotten && (!found.is_empty() || self.has_log()) {
-            return Err(Error::Unusable(self.describe_stranger(&String::from_utf8_lossy(&found))));
-        }
-        disk::replace(&self.root(), IDENTITY, expected.as_bytes())?;
         // The directory itself may be new.
         Ok(Folder(self.path.join("..")).sync()?)
+    }
+
+    /// Ties the directory to a group. Under any other list of replicas, its majorities need not overlap the old ones.
+    pub fn check_members(&self, names: &[String]) -> Result<()> {
+        let Some(other) = self.settle(MEMBERS, &with_checksum(&format!("{}\n", names.join(","))), true)? else {
+            return Ok(());
+        };
+        let recorded = other.lines().next().unwrap_or_default();
+        Err(Error::Unusable(format!("its cluster's replicas are {recorded}; list exactly those in --peers")))
+    }
+
+    /// Makes sure that a file says what is expected, or returns what it says instead.
+    fn settle(&self, name: &str, expected: &str, may_create: bool) -> Result<Option<String>> {
+        let found = disk::read_if_present(&self.root(), name)?.unwrap_or_default();
+        // A file that means something else differs in its checksum as well, so one bit of difference is rot.
+        let is_rotten = found.len() == expected.len() && differing_bits(&found, expected.as_bytes()) == 1;
+        if is_rotten || (found.is_empty() && may_create) {
+            disk::replace(&self.root(), name, expected.as_bytes())?;
+        } else if found != expected.as_bytes() {
+            return Ok(Some(String::from_utf8_lossy(&found).into_owned()));
+        }
+        Ok(None)
     }
 
     fn describe_stranger(&self, identity: &str) -> String {
@@ -120,9 +139,6 @@ impl DataDirectory {
 
     /// Makes this a founding replica of a new cluster.
     pub fn format(&self) -> Result<()> {
-        if self.has_log() {
-            return Err(Error::Unusable("it has a log already; to start afresh, choose an empty directory".into()));
-        }
         self.create_log_folder()?;
         crate::format(self.log())
     }
@@ -155,9 +171,9 @@ impl DataDirectory {
     pub fn set_aside(&self) -> Result<()> {
         let unless_absent =
             |done: io::Result<()>| done.or_else(|e| if e.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(e) });
-        let aside = self.path.join(SET_ASIDE);
-        unless_absent(fs::remove_dir_all(&aside))?;
-        fs::create_dir(&aside)?;
+        let mut places = (1..).map(|nth: u32| self.path.join(SET_ASIDE).join(nth.to_string()));
+        let aside = places.find(|place| !place.exists()).expect("the numbers do not run out");
+        fs::create_dir_all(&aside)?;
         for name in [LOG, snapshot::NAME, KEYS, DAMAGE_NOTE] {
             unless_absent(fs::rename(self.path.join(name), aside.join(name)))?;
             self.root().sync()?;

@@ -1,12 +1,12 @@
 //! Starts a replica from its disk, and decides how far that disk can be trusted.
 
 use gavel_core::{
-    Epoch, Index, Snapshot,
+    Epoch, Index, Position, Snapshot,
     consensus::{HardState, RecoveredLog, Standing, Write},
 };
 
 use crate::{
-    Disk, Result, Witness,
+    Disk, Error, Result, Witness,
     log::{Limits, Log, Mark, Replay},
 };
 
@@ -37,7 +37,20 @@ pub fn format(disk: impl Disk) -> Result<()> {
     }
 
     let limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
-    Log::create(disk, Absent, limits, blank(Standing::Unvouched)).map(drop)
+    let hard = blank(Standing::Unvouched);
+    match Replay::run(&disk, Position::default(), None) {
+        Ok(None) => Log::create(disk, Absent, limits, hard).map(drop),
+        // A server was started here too early, and has never heard from a cluster.
+        Ok(Some(replay)) if replay.hard() == blank(Standing::Stale) => {
+            let mut log = replay.resume(disk, Absent, limits)?;
+            log.append(&Write { hard, restart_after: None, entries: Vec::new() });
+            log.sync()
+        }
+        Ok(Some(_)) | Err(Error::Damaged(_)) => {
+            Err(Error::Unusable("it has been initialised already; to start afresh, choose an empty directory".into()))
+        }
+        Err(error) => Err(error),
+    }
 }
 
 /// Reads the log from `snapshot` on, and durably records the disk's standing before anything else happens.
@@ -54,7 +67,9 @@ pub fn recover<D: Disk, W: Witness>(
         snapshot.map(|snapshot| (snapshot.term, snapshot.image.position())).unwrap_or_default();
     let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
         Some(mut replay) => {
-            let standing = judge(replay.hard().standing, replay.reaches_witness, trust_disk);
+            // A disk that has never been in any epoch is merely new, whatever the operator believes of it.
+            let is_trusted = trust_disk && replay.hard().term > Epoch(0);
+            let standing = judge(replay.hard().standing, replay.reaches_witness, is_trusted);
             let (hard, entries) = (HardState { standing, ..replay.hard() }, replay.entries.take());
             (replay.resume(disk, witness, limits)?, hard, entries)
         }

@@ -48,6 +48,9 @@ pub enum Command {
     TrustDisk {
         /// The replica's name
         replica: String,
+        /// Trust it even if it is known to be empty, damaged or behind
+        #[arg(long)]
+        accept_data_loss: bool,
         #[command(flatten)]
         common: Common,
     },
@@ -59,7 +62,9 @@ impl Command {
             Self::Init { data, name, cluster, format } => init(&data, &name, cluster, format),
             Self::Status(common) => common.conclude(status(&common).await),
             Self::Shards(common) => common.conclude(shards(&common).await),
-            Self::TrustDisk { replica, common } => common.conclude(trust_disk(&replica, &common).await),
+            Self::TrustDisk { replica, accept_data_loss, common } => {
+                common.conclude(trust_disk(&replica, accept_data_loss, &common).await)
+            }
         }
     }
 }
@@ -139,14 +144,14 @@ async fn shards(common: &Common) -> anyhow::Result<Exit> {
     Ok(Exit::Success)
 }
 
-async fn trust_disk(replica: &str, common: &Common) -> anyhow::Result<Exit> {
+async fn trust_disk(replica: &str, accept_data_loss: bool, common: &Common) -> anyhow::Result<Exit> {
     let sightings = survey(&common.endpoints, |_| false).await?;
     let named = sightings.iter().find(|seen| seen.status.as_ref().is_some_and(|status| status.name == replica));
     let named = named.ok_or_else(|| {
         let detail = format!("no replica called {replica:?} answers; see `gavel cluster status`, and --endpoints");
         Problem::new(Code::NotFound, detail)
     })?;
-    let status = Admin::new(&named.address, common.timeout)?.trust_disk().await?;
+    let status = Admin::new(&named.address, common.timeout)?.trust_disk(accept_data_loss).await?;
     common.format.print(&status, |status| format!("{} now trusts its disk", status.name));
     Ok(Exit::Success)
 }

@@ -77,7 +77,8 @@ impl Consensus {
 
     fn campaign(&mut self) {
         self.call_the_roll();
-        if self.may_campaign() && self.has_majority() && self.unwritten.is_empty() && !self.timers.retiring {
+        let is_fit = self.unwritten.is_empty() && !self.is_disk_stalled() && !self.timers.retiring;
+        if is_fit && self.may_campaign() && self.has_majority() {
             self.timers.campaigns += 1;
             self.timers.wait_for_election(self.now);
             self.node.campaign().expect("a member may campaign");
@@ -108,8 +109,14 @@ impl Consensus {
         self.timers.pulse_now();
     }
 
+    /// Applying waits only for the key store.
+    fn is_disk_stalled(&self) -> bool {
+        let waiting_since = self.unwritten.front().map_or(self.applied_at, |write| write.since.min(self.applied_at));
+        self.now > waiting_since + DISK_STALL
+    }
+
     fn check_fitness(&mut self) {
-        let disk_stalled = self.unwritten.front().is_some_and(|write| self.now > write.since + DISK_STALL);
+        let disk_stalled = self.is_disk_stalled();
         if !self.has_majority() || (disk_stalled && !self.peers.is_empty()) {
             tracing::warn!(epoch = self.term().0, disk_stalled, "stepping down");
             self.forget_leader();

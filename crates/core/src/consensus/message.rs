@@ -24,6 +24,7 @@ pub struct Header {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pulse {
     pub term: Epoch,
+    /// A log that is worse than this may lack a committed entry.
     pub last: Position,
     /// The leader that the sender is following, which may be itself.
     pub leader: Option<ReplicaId>,

@@ -62,6 +62,7 @@ struct Unwritten {
     number: WriteNumber,
     since: Duration,
     bytes: usize,
+    standing: Standing,
     /// The last of the library's batches that is done when this write is.
     ready: u64,
     held: Vec<Action>,
@@ -73,6 +74,8 @@ pub(crate) struct Consensus {
     boot: BootId,
     peers: BTreeMap<ReplicaId, Peer>,
     standing: Standing,
+    /// What a restart would find.
+    durable_standing: Standing,
     /// Set once the roll has been called: the worst log that this replica may help to elect.
     minimum: Option<Position>,
     timers: election::Timers,
@@ -86,6 +89,8 @@ pub(crate) struct Consensus {
     reading_log: bool,
     committed: VecDeque<Entry>,
     committed_bytes: usize,
+    /// When applying last moved, or had nothing to do.
+    applied_at: Duration,
 }
 
 impl Consensus {
@@ -128,6 +133,7 @@ impl Consensus {
             boot: identity.boot,
             peers: others.map(|&member| (member, Peer::default())).collect(),
             standing: hard.standing,
+            durable_standing: hard.standing,
             minimum: None,
             timers: election::Timers::new(settings.failure_timeout, identity.boot),
             now: Duration::ZERO,
@@ -139,6 +145,7 @@ impl Consensus {
             reading_log: false,
             committed: VecDeque::new(),
             committed_bytes: 0,
+            applied_at: Duration::ZERO,
         }
     }
 
@@ -191,6 +198,7 @@ impl Consensus {
     pub(crate) fn written(&mut self, number: WriteNumber) {
         while let Some(write) = self.unwritten.pop_front_if(|write| write.number <= number) {
             self.node.on_persist_ready(write.ready);
+            self.durable_standing = write.standing;
             self.actions.extend(write.held);
         }
     }
@@ -244,7 +252,7 @@ impl Consensus {
         }
         let mut cut = Vec::new();
         self.node.mut_store().restart(snapshot.index, epochs, &mut cut);
-        self.actions.push(Action::Cut(cut));
+        self.actions.extend((!cut.is_empty()).then_some(Action::Cut(cut)));
         self.node.raft.raft_log.applied = snapshot.index.0;
         self.committed.clear();
         self.committed_bytes = 0;
@@ -253,6 +261,7 @@ impl Consensus {
 
     /// The next entry to apply. It is committed, and durable on this replica.
     pub(crate) fn next_committed(&mut self) -> Option<Entry> {
+        self.applied_at = self.now;
         let entry = self.committed.pop_front()?;
         self.committed_bytes -= entry.bytes();
         Some(entry)
@@ -315,6 +324,7 @@ impl Consensus {
             number: self.last_write,
             since: self.now,
             bytes,
+            standing: self.standing,
             ready: 0,
             held: Vec::new(),
         });

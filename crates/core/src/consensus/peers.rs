@@ -60,7 +60,7 @@ impl Consensus {
     pub(crate) fn pulse(&self, to: ReplicaId) -> Pulse {
         Pulse {
             term: self.term(),
-            last: self.last(),
+            last: self.last_for_roll(),
             leader: self.leader(),
             confirmed: self.standing == Standing::Confirmed,
             hears_you: self.hears(to),

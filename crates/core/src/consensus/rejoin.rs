@@ -11,11 +11,12 @@
 //!    confirmed until the second way admits it.
 
 use super::{Consensus, Header, RaftBody, RaftMessage, Standing};
-use crate::{BootId, Epoch, ReplicaId};
+use crate::{BootId, Epoch, Index, Position, ReplicaId};
 
 impl Consensus {
-    pub(crate) fn standing(&self) -> Standing {
-        self.standing
+    /// As the disk has it. An operator who sees a replica recovered may go on to replace the next.
+    pub(crate) fn durable_standing(&self) -> Standing {
+        self.durable_standing
     }
 
     pub(super) fn counts(&self) -> bool {
@@ -39,6 +40,17 @@ impl Consensus {
         }
     }
 
+    /// A stale replica cannot campaign, so if it alone held the best log, nobody could ever be elected. It is among
+    /// the lost disks that the roll allows for, and asks only that what it knows to be committed is kept.
+    pub(super) fn last_for_roll(&self) -> Position {
+        let (index, term) = self.node.raft.raft_log.commit_info();
+        if self.standing == Standing::Stale {
+            Position { epoch: Epoch(term), index: Index(index) }
+        } else {
+            self.last()
+        }
+    }
+
     pub(super) fn call_the_roll(&mut self) {
         if self.standing != Standing::Unvouched {
             return;
@@ -54,14 +66,18 @@ impl Consensus {
         self.minimum = Some(self.minimum.map_or(best, |minimum| minimum.min(best)));
     }
 
-    /// This run has applied its admission, or an operator has vouched for the disk.
-    pub(crate) fn confirm(&mut self) {
+    /// This run has applied its admission, or an operator has vouched for the disk. Returns whether that is news.
+    pub(crate) fn confirm(&mut self) -> bool {
+        if self.standing == Standing::Confirmed {
+            return false;
+        }
         if !self.counts() {
             self.start_counting(self.term());
         }
         self.standing = Standing::Confirmed;
         self.minimum = None;
         self.timers.pulse_now();
+        true
     }
 
     fn start_counting(&mut self, spent: Epoch) {

@@ -4,9 +4,12 @@
 //! makes it linearizable, and so does a retry of work that is still open. Either way the call then watches its key
 //! in the state, or finds it on disk, until it has got as far as the client asked.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use super::{Action, Address, Call, Front, Reply, Waiter};
+use super::{
+    Action, Address, Call, Front, Reply, Waiter,
+    admission::{self, overloaded},
+};
 use crate::{
     Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, LookUp, Milestone, Record, Refusal, Status, Ticket,
     state::{Command, KeyCheck, State, Verdict},
@@ -38,7 +41,7 @@ struct Pending {
 #[derive(Default)]
 pub(super) struct Calls {
     pending: HashMap<Ticket, Pending>,
-    watchers: HashMap<KeyId, Vec<Ticket>>,
+    watchers: HashMap<KeyId, BTreeSet<Ticket>>,
     last_ticket: Ticket,
     pub(super) look_ups: Vec<LookUp>,
     /// The payloads that are waiting for the disk.
@@ -76,7 +79,7 @@ impl Calls {
     fn stop_watching(&mut self, ticket: Ticket) {
         let id = self.pending[&ticket].call.id;
         let watchers = self.watchers.get_mut(&id).expect("a watching call is listed");
-        watchers.retain(|&watcher| watcher != ticket);
+        watchers.remove(&ticket);
         if watchers.is_empty() {
             self.watchers.remove(&id);
         }
@@ -92,10 +95,6 @@ fn payload_bytes(action: &Action) -> usize {
             transaction.spec.parts.iter().map(|part| part.payload.len()).chain(jobs).sum()
         }
     }
-}
-
-fn overloaded(what: &str) -> Refusal {
-    Refusal::new(Code::Overloaded, format!("{what}; try again shortly, and send less"))
 }
 
 impl Front {
@@ -147,36 +146,12 @@ impl Front {
             return self.answer(ticket, Reply::Refused(refusal));
         };
         let check = KeyCheck { through, taken_job };
-        match (&call.action, self.check_room(&call.action, state)) {
+        match (&call.action, admission::check(&call.action, state, &self.settings)) {
             (_, Err(refusal)) => self.answer(ticket, Reply::Refused(refusal)),
             (Action::Begin(transaction), _) => self.forward(ticket, &Command::Begin((**transaction).clone(), check)),
             (Action::Enqueue(job), _) => self.forward(ticket, &Command::Enqueue((**job).clone(), check)),
             (Action::Read | Action::Cancel, _) => unreachable!("only submissions are checked"),
         }
-    }
-
-    /// Overload is refused here, before the log. What is already on its way may overshoot each limit a little.
-    fn check_room(&self, action: &Action, state: &State) -> Result<(), Refusal> {
-        let budget = self.settings.backlog_bytes;
-        let adds_jobs = !matches!(action, Action::Begin(transaction) if transaction.spec.jobs.is_empty());
-        if adds_jobs && state.job_bytes() > budget {
-            return Err(overloaded("too many jobs are waiting for workers"));
-        }
-        let Action::Begin(transaction) = action else { return Ok(()) };
-        for shard in transaction.spec.parts.iter().filter_map(|part| state.shard(&part.shard)) {
-            let trouble = if shard.quarantined {
-                "is quarantined, because its disk has lost what it acknowledged; see that shard's log"
-            } else if shard.parts >= self.settings.shard_backlog || shard.bytes > budget / 8 {
-                "has too many unfinished transactions; check that it is running and keeping up"
-            } else {
-                continue;
-            };
-            return Err(Refusal::new(Code::ShardUnavailable, format!("shard {:?} {trouble}", shard.name)));
-        }
-        if state.transaction_bytes() > budget {
-            return Err(overloaded("too many transactions are waiting for their shards"));
-        }
-        Ok(())
     }
 
     pub(super) fn take_call_verdict(&mut self, ticket: Ticket, verdict: Verdict, state: &State) {
@@ -196,7 +171,7 @@ impl Front {
             }
             Some(_) => {
                 self.calls.set_stage(ticket, Stage::Watching, self.now);
-                self.calls.watchers.entry(id).or_default().push(ticket);
+                self.calls.watchers.entry(id).or_default().insert(ticket);
             }
             None => {
                 self.calls.set_stage(ticket, Stage::Fetching, self.now);

@@ -3,6 +3,7 @@
 //! A front sends commands to the leader, and learns their fate as every replica does: by applying the log.
 //! So all that it ever says comes from committed state.
 
+mod admission;
 mod api;
 mod calls;
 mod outbox;

@@ -206,7 +206,7 @@ impl Front {
                 }
             }
             Effect::SessionMoved(session) => _ = participants.detach(session),
-            Effect::SessionEnded(session, why) => self.dismiss(session, why),
+            Effect::Dismiss(session, why) => self.dismiss(session, why),
         }
     }
 

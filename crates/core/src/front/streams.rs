@@ -1,6 +1,6 @@
 //! The front's connections: what each is owed, and which should move elsewhere.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{Address, Reply};
 use crate::{HashMap, Output, Refusal, StreamId};
@@ -15,7 +15,7 @@ pub(super) struct Stream {
     lasting: Option<Wishes>,
     calls: usize,
     /// The ids of its shards and workers.
-    pub(super) participants: Vec<u64>,
+    pub(super) participants: BTreeSet<u64>,
     quiet_since: Duration,
 }
 
@@ -64,8 +64,8 @@ impl Streams {
     }
 
     pub(super) fn add_participant(&mut self, at: Address) {
-        if let Some(stream) = self.open.get_mut(&at.stream).filter(|stream| !stream.participants.contains(&at.id)) {
-            stream.participants.push(at.id);
+        if let Some(stream) = self.open.get_mut(&at.stream) {
+            stream.participants.insert(at.id);
         }
     }
 

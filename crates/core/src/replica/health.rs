@@ -49,7 +49,6 @@ pub enum Role {
 pub struct ReplicaStatus {
     pub role: Role,
     pub standing: Standing,
-    pub term: Epoch,
     pub leader: Option<ReplicaId>,
     pub base: Index,
     pub last: Index,
@@ -118,7 +117,7 @@ impl Replica {
         let is_cut_off =
             health.cut_off_since.is_some_and(|since| self.uptime > since + self.settings.failure_timeout / 2);
         let is_fresh = health.fresh_at.is_some_and(|at| self.uptime < at + HOLD);
-        Some(match self.consensus.standing() {
+        Some(match self.consensus.durable_standing() {
             Standing::Stale => Trouble::StaleDisk,
             Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent().count() },
             _ if !self.consensus.has_majority() => Trouble::NoMajority,
@@ -176,22 +175,27 @@ impl Replica {
         self.health.stop_by.is_some_and(is_done)
     }
 
+    /// The epoch that it believes itself to lead.
+    pub fn leads(&self) -> Option<Epoch> {
+        self.consensus.is_leader().then(|| self.consensus.term())
+    }
+
     /// Why requests are being refused, if they are.
     pub fn refusal(&self) -> Option<Refusal> {
         self.front.refusal()
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let role = match self.consensus.standing() {
-            _ if self.consensus.is_leader() => Role::Leader,
+        let role = match self.consensus.durable_standing() {
+            // It leads an epoch only once it has opened it.
+            _ if self.settled_leader() == Some(self.id) => Role::Leader,
             Standing::Stale | Standing::Unvouched => Role::Recovering,
-            Standing::Confirmed if self.consensus.is_candidate() => Role::Candidate,
+            Standing::Confirmed if self.consensus.is_candidate() || self.consensus.is_leader() => Role::Candidate,
             Standing::Confirmed => Role::Follower,
         };
         ReplicaStatus {
             role,
-            standing: self.consensus.standing(),
-            term: self.consensus.term(),
+            standing: self.consensus.durable_standing(),
             leader: self.consensus.leader(),
             base: self.consensus.base(),
             last: self.consensus.last().index,

@@ -9,7 +9,7 @@ pub use health::{ReplicaStatus, Role};
 
 use crate::{
     BootId, Envelope, Gossip, Input, LogTime, Message, Now, Output, ReplicaId, Settings, Snapshot,
-    consensus::{Action, Consensus, Identity, RecoveredLog, Standing},
+    consensus::{Action, Consensus, Identity, RecoveredLog},
     front::Front,
     sequencer::Sequencer,
     state::{Batch, State},
@@ -104,7 +104,7 @@ impl Replica {
             Input::KeysStored(count) => self.unstored_keys -= count,
             Input::Found(found) => found.into_iter().for_each(|found| self.front.take_found(found, &self.state)),
             Input::SnapshotSaved(index) => self.snapshot_saved(index),
-            Input::SnapshotFetched(snapshot) => self.snapshot_fetched(snapshot),
+            Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
             Input::TrustDisk => {
                 tracing::warn!("an operator has vouched for this replica's disk");
                 self.consensus.confirm();
@@ -237,9 +237,8 @@ impl Replica {
         if self.state.time() != self.log_time.0 {
             self.log_time = (self.state.time(), self.now.monotonic);
         }
-        if self.consensus.standing() != Standing::Confirmed && self.state.admitted(self.id) == Some(self.boot) {
+        if self.state.admitted(self.id) == Some(self.boot) && self.consensus.confirm() {
             tracing::info!("this replica has caught up and been admitted");
-            self.consensus.confirm();
         }
         self.note_freshness();
     }

@@ -13,13 +13,14 @@ pub(super) struct Snapshots {
     applied_bytes: usize,
     saving: bool,
     trim_due: bool,
-    /// When another fetch may start. Never, while one is under way.
+    /// The peers that a snapshot is being fetched from.
+    sources: Vec<ReplicaId>,
     fetch_at: Duration,
 }
 
 impl Snapshots {
     pub(super) fn new(saved: Index) -> Self {
-        Self { saved, applied_bytes: 0, saving: false, trim_due: false, fetch_at: Duration::ZERO }
+        Self { saved, applied_bytes: 0, saving: false, trim_due: false, sources: Vec::new(), fetch_at: Duration::ZERO }
     }
 
     pub(super) fn note_applied(&mut self, bytes: usize) {
@@ -49,14 +50,18 @@ impl Replica {
     }
 
     pub(super) fn fetch_snapshot(&mut self, from: ReplicaId, out: &mut impl FnMut(Output)) {
-        if self.uptime >= self.snapshots.fetch_at {
+        // A fetch from a peer that has been cut off takes a long time to fail, and is not waited for.
+        let is_fetching =
+            self.snapshots.sources.iter().any(|&source| source == from || self.consensus.is_in_touch(source));
+        if !is_fetching && self.uptime >= self.snapshots.fetch_at {
             tracing::info!("too far behind for the leader's log; fetching a snapshot");
-            self.snapshots.fetch_at = Duration::MAX;
+            self.snapshots.sources.push(from);
             out(Output::FetchSnapshot { from, since: self.state.applied() });
         }
     }
 
-    pub(super) fn snapshot_fetched(&mut self, snapshot: Option<Box<Snapshot>>) {
+    pub(super) fn snapshot_fetched(&mut self, from: ReplicaId, snapshot: Option<Box<Snapshot>>) {
+        self.snapshots.sources.retain(|&source| source != from);
         self.snapshots.fetch_at = self.uptime + FETCH_AGAIN_AFTER;
         let Some(Snapshot { term, image }) = snapshot.map(|snapshot| *snapshot) else { return };
         if !self.consensus.install(image.position(), image.epochs(), term) {

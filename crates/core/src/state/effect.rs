@@ -27,7 +27,7 @@ pub enum Effect {
     Revoke(SessionId, Sequence),
     /// The session has made a new claim, so the stream of its earlier one no longer speaks for it.
     SessionMoved(SessionId),
-    SessionEnded(SessionId, Dismissal),
+    Dismiss(SessionId, Dismissal),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -42,6 +42,8 @@ pub struct Delivery {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
     Prepare(Bytes),
+    /// Takes the place of a prepare whose transaction was aborted before the shard voted.
+    Skip,
     Commit,
     Abort,
 }
@@ -61,6 +63,8 @@ pub struct Dispatch {
 pub enum Dismissal {
     Held(SessionId),
     Replaced,
+    /// The session stands, and must be claimed again to show that it is alive.
+    Challenged,
     Expired(SessionId),
     Quarantined(String),
 }

@@ -69,7 +69,7 @@ pub(super) struct Jobs {
 }
 
 impl Job {
-    fn bytes(&self) -> usize {
+    pub(super) fn bytes(&self) -> usize {
         self.submission.spec.payload.len() + ROW_BYTES
     }
 

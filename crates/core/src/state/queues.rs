@@ -17,6 +17,7 @@ struct Queue {
     ready: BTreeSet<(Reverse<i32>, u64, Slot)>,
     delayed: usize,
     running: usize,
+    bytes: usize,
     /// The token of its latest attempt or, before it has one, the latest token when it appeared.
     served: Token,
 }
@@ -66,6 +67,7 @@ impl Queues {
 
     pub(super) fn add(&mut self, job: &Job, slot: Slot) {
         let queue = self.queue(&job.submission.spec.queue);
+        queue.bytes += job.bytes();
         match job.phase {
             Phase::Delayed { .. } => queue.delayed += 1,
             Phase::Running(_) => queue.running += 1,
@@ -78,6 +80,7 @@ impl Queues {
 
     pub(super) fn remove(&mut self, job: &Job, slot: Slot) {
         let queue = self.queue(&job.submission.spec.queue);
+        queue.bytes -= job.bytes();
         match job.phase {
             Phase::Delayed { .. } => queue.delayed -= 1,
             Phase::Running(_) => queue.running -= 1,
@@ -118,6 +121,11 @@ impl State {
                 }
             }
         }
+    }
+
+    /// The memory that a queue's open jobs hold.
+    pub fn queue_bytes(&self, name: &str) -> usize {
+        self.queues.by_name.get(name).map_or(0, |queue| queue.bytes)
     }
 
     /// The queues that have jobs or workers.

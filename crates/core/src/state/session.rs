@@ -56,12 +56,14 @@ impl State {
 
     /// Whether a grant still stands, or the same entry has overtaken it. If so, why its session ended, if it has.
     pub fn check_grant(&self, grant: Grant) -> Result<(), Option<Dismissal>> {
+        let is_challenged = matches!(grant.participant, Participant::Shard(shard) if self.shards.is_quarantined(shard));
+        let if_standing = if is_challenged { Err(Some(Dismissal::Challenged)) } else { Ok(()) };
         let (holder, if_ended) = match grant.participant {
             Participant::Shard(shard) => (Some(self.shards.holder(shard)), Dismissal::Replaced),
             Participant::Worker => (self.workers.holder(grant.session), Dismissal::Expired(grant.session)),
         };
         match holder.filter(|holder| holder.session == grant.session) {
-            Some(holder) if holder.serial == grant.serial => Ok(()),
+            Some(holder) if holder.serial == grant.serial => if_standing,
             Some(_) => Err(None),
             None => Err(Some(if_ended)),
         }

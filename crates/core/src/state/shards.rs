@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Delivery, Dismissal, Effect, OpenShard, Participant, ROW_BYTES, ShardId, ShardReport, State, Verdict,
+    Delivery, Dismissal, Effect, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
     session::{Holder, Ruling, judge},
     transactions::PartRef,
 };
@@ -19,14 +19,17 @@ pub(super) struct Shard {
     issued: Sequence,
     /// The furthest that it has said its disk had got.
     position: Sequence,
-    quarantine: Option<String>,
+    /// The latest process to claim the name had a disk that cannot be trusted.
+    quarantined: bool,
 }
 
 #[derive(Debug, Default)]
 struct Backlog {
     /// Its unfinished parts, by the numbers of their prepares.
     parts: BTreeMap<Sequence, PartRef>,
-    bytes: usize,
+    /// How many of them wait for this shard rather than for another, and the memory that their transactions hold.
+    owed: usize,
+    owed_bytes: usize,
 }
 
 #[derive(Debug, Default)]
@@ -39,6 +42,7 @@ pub(super) struct Shards {
 #[derive(Clone, Debug)]
 pub struct ShardSummary {
     pub name: Name,
+    /// Parts that wait for its vote or its acknowledgement.
     pub parts: usize,
     pub bytes: usize,
     pub quarantined: bool,
@@ -73,89 +77,95 @@ impl Shards {
         self.rows[shard.0].holder
     }
 
+    pub(super) fn is_quarantined(&self, shard: ShardId) -> bool {
+        self.rows[shard.0].quarantined
+    }
+
     pub(super) fn next_number(&mut self, shard: ShardId) -> Sequence {
         let issued = &mut self.rows[shard.0].issued;
         *issued = issued.next();
         *issued
     }
 
-    pub(super) fn add_part(&mut self, shard: ShardId, number: Sequence, part: PartRef, bytes: usize) {
-        let backlog = &mut self.backlogs[shard.0];
-        backlog.parts.insert(number, part);
-        backlog.bytes += bytes + ROW_BYTES;
+    pub(super) fn add_part(&mut self, shard: ShardId, number: Sequence, part: PartRef) {
+        self.backlogs[shard.0].parts.insert(number, part);
     }
 
-    pub(super) fn remove_part(&mut self, shard: ShardId, number: Sequence, bytes: usize) {
-        let backlog = &mut self.backlogs[shard.0];
-        backlog.parts.remove(&number);
-        backlog.bytes -= bytes + ROW_BYTES;
+    pub(super) fn remove_part(&mut self, shard: ShardId, number: Sequence) {
+        self.backlogs[shard.0].parts.remove(&number);
+    }
+
+    pub(super) fn charge(&mut self, shard: ShardId, bytes: usize) {
+        self.backlogs[shard.0].owed += 1;
+        self.backlogs[shard.0].owed_bytes += bytes;
+    }
+
+    pub(super) fn discharge(&mut self, shard: ShardId, bytes: usize) {
+        self.backlogs[shard.0].owed -= 1;
+        self.backlogs[shard.0].owed_bytes -= bytes;
     }
 
     fn summary(&self, shard: ShardId) -> ShardSummary {
         let (row, backlog) = (&self.rows[shard.0], &self.backlogs[shard.0]);
         ShardSummary {
             name: row.name.clone(),
-            parts: backlog.parts.len(),
-            bytes: backlog.bytes,
-            quarantined: row.quarantine.is_some(),
+            parts: backlog.owed,
+            bytes: backlog.owed_bytes,
+            quarantined: row.quarantined,
         }
     }
 }
 
-impl Shard {
-    /// What is wrong with a disk that has got as far as the request says.
-    fn doubt(&self, open: &OpenShard) -> Option<String> {
-        let Self { name, position, issued, .. } = self;
-        if open.position > *issued {
-            Some(format!(
-                "{name} has seen {} deliveries, and this cluster has made only {issued}; check its data directory",
-                open.position
-            ))
-        } else if open.position < *position && !open.accept_data_loss {
-            Some(format!(
-                "{name} had acknowledged {position} deliveries, and its disk now has {}; start it on its current \
-                 disk, or accept the loss with --accept-data-loss",
-                open.position
-            ))
-        } else {
-            None
-        }
-    }
+/// What is wrong with a disk that has got as far as the request says.
+fn doubt(open: &OpenShard, issued: Sequence, acknowledged: Sequence) -> Option<Dismissal> {
+    let (name, found) = (&open.claim.name, open.position);
+    let why = if found > issued {
+        format!("{name} has seen {found} deliveries, and this cluster has made only {issued}; check its data directory")
+    } else if found < acknowledged && !open.accept_data_loss {
+        format!(
+            "{name} had acknowledged {acknowledged} deliveries, and its disk now has {found}; start it on its current \
+             disk, or accept the loss with --accept-data-loss"
+        )
+    } else {
+        return None;
+    };
+    Some(Dismissal::Quarantined(why))
 }
 
 impl State {
     pub(super) fn open_shard(&mut self, open: OpenShard) -> Verdict {
         let known = self.shards.named(&open.claim.name);
-        let id = match (judge(known.map(|id| self.shards.holder(id)), &open.claim), known) {
-            (Err(verdict), _) => return verdict,
-            (Ok(Ruling::Resume(holder)), known) => {
-                let id = known.expect("it has a holder");
-                self.shards.rows[id.0].holder = holder;
+        let ruled = judge(known.map(|id| self.shards.holder(id)), &open.claim).and_then(|ruling| match ruling {
+            Ruling::Resume(holder) => {
                 self.note_moved(holder);
-                id
+                Ok(holder)
             }
-            (Ok(Ruling::Start), known) => self.start_shard(known, &open),
+            Ruling::Start => self.start_shard(known, &open),
+        });
+        let holder = match ruled {
+            Ok(holder) => holder,
+            Err(verdict) => return verdict,
         };
-        let shard = &self.shards.rows[id.0];
-        match &shard.quarantine {
-            Some(why) => Verdict::Dismissed(Dismissal::Quarantined(why.clone())),
-            None => shard.holder.grant(Participant::Shard(id)),
-        }
-    }
-
-    fn start_shard(&mut self, known: Option<ShardId>, open: &OpenShard) -> ShardId {
-        let holder = self.start_session(&open.claim);
         let id = known.unwrap_or_else(|| {
-            let name = open.claim.name.clone();
-            self.shards.add(Shard { name, holder, issued: Sequence(0), position: Sequence(0), quarantine: None })
+            let (issued, position) = Default::default();
+            self.shards.add(Shard { name: open.claim.name, holder, issued, position, quarantined: false })
         });
         let shard = &mut self.shards.rows[id.0];
-        if known.is_some() {
-            self.out.effects.push(Effect::SessionEnded(shard.holder.session, Dismissal::Replaced));
+        (shard.holder, shard.quarantined) = (holder, false);
+        holder.grant(Participant::Shard(id))
+    }
+
+    fn start_shard(&mut self, known: Option<ShardId>, open: &OpenShard) -> Result<Holder, Verdict> {
+        let shard = known.map(|id| &mut self.shards.rows[id.0]);
+        let (issued, acknowledged) = shard.as_ref().map(|shard| (shard.issued, shard.position)).unwrap_or_default();
+        let doubt = doubt(open, issued, acknowledged);
+        if let Some(shard) = shard {
+            // A doubtful newcomer displaces nobody. If the holder is alive, it lifts the quarantine by claiming again.
+            shard.quarantined = doubt.is_some();
+            let why = if shard.quarantined { Dismissal::Challenged } else { Dismissal::Replaced };
+            self.out.effects.push(Effect::Dismiss(shard.holder.session, why));
         }
-        shard.holder = holder;
-        shard.quarantine = shard.doubt(open);
-        id
+        doubt.map_or_else(|| Ok(self.start_session(&open.claim)), |why| Err(Verdict::Dismissed(why)))
     }
 
     pub(super) fn take_shard_report(&mut self, id: ShardId, session: SessionId, report: ShardReport) {

@@ -49,12 +49,19 @@ struct Voting {
 struct Part {
     shard: ShardId,
     prepare: Sequence,
-    bytes: usize,
-    /// Kept until the shard has voted, even after an abort, so that its deliveries have no gap.
+    /// Kept until the shard has voted or the transaction is decided.
     payload: Option<Bytes>,
+    /// Only a vote from before the decision is kept, so that every answer about the transaction is the same.
     vote: Option<Vote>,
     decision: Option<Sequence>,
     applied: bool,
+}
+
+impl Part {
+    /// Whether it waits for its own shard.
+    fn is_owed(&self) -> bool {
+        !self.applied && (self.vote.is_none() || self.decision.is_some())
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,8 +89,13 @@ impl Transaction {
     }
 
     fn prepare(&self, part: &Part) -> Option<Delivery> {
-        let step = Step::Prepare(part.payload.clone()?);
-        Some(Delivery { number: part.prepare, part: part.prepare, transaction: self.key.clone(), step })
+        let step = part.payload.clone().map_or(Step::Skip, Step::Prepare);
+        part.vote.is_none().then(|| Delivery {
+            number: part.prepare,
+            part: part.prepare,
+            transaction: self.key.clone(),
+            step,
+        })
     }
 
     fn notice(&self, part: &Part) -> Option<Delivery> {
@@ -136,8 +148,10 @@ impl State {
     fn vet(&self, submission: &Keyed<TransactionSpec>, check: KeyCheck) -> Result<Vec<ShardId>, Verdict> {
         self.check_free(submission.id, check.through).map_err(|why| why.verdict(submission))?;
         for (position, job) in submission.spec.jobs.iter().enumerate() {
-            let on_disk = if check.taken_job == Some(position) { Err(NotFree::OnRecord) } else { Ok(()) };
-            on_disk.and_then(|()| self.check_free(job.id, check.through)).map_err(|why| match why {
+            // Keys that differ can be made to share a digest.
+            let is_repeat = submission.spec.jobs[..position].iter().any(|earlier| earlier.id == job.id);
+            let known = if is_repeat || check.taken_job == Some(position) { Err(NotFree::OnRecord) } else { Ok(()) };
+            known.and_then(|()| self.check_free(job.id, check.through)).map_err(|why| match why {
                 NotFree::OnRecord => Verdict::Refused(Refusal::new(
                     Code::KeyReused,
                     format!("job key {:?} belongs to another job; give this transaction's job a new key", job.key),
@@ -156,24 +170,25 @@ impl State {
 
     fn start_voting(&mut self, submission: Keyed<TransactionSpec>, shards: Vec<ShardId>) {
         let Keyed { key, id, fingerprint, spec } = submission;
+        let payloads = spec.parts.iter().map(|part| &part.payload).chain(spec.jobs.iter().map(|job| &job.spec.payload));
+        let bytes =
+            payloads.chain(spec.completes.iter().map(|it| &it.result)).map(|payload| payload.len() + ROW_BYTES).sum();
         let parts = spec.parts.into_iter().zip(shards).map(|(part, shard)| Part {
             shard,
             prepare: self.shards.next_number(shard),
-            bytes: part.payload.len(),
             payload: Some(part.payload),
             vote: None,
             decision: None,
             applied: false,
         });
         let parts: Vec<_> = parts.collect();
-        let payloads = parts.iter().map(|part| part.bytes).chain(spec.jobs.iter().map(|job| job.spec.payload.len()));
         let transaction = Transaction {
             serial: self.next_operation(),
             key,
             id,
             fingerprint,
             epoch: self.epoch(),
-            bytes: payloads.map(|bytes| bytes + ROW_BYTES).sum(),
+            bytes,
             parts,
             job_keys: spec.jobs.iter().map(|job| job.key.clone()).collect(),
             phase: Phase::Voting(Voting {
@@ -200,7 +215,10 @@ impl State {
             reserved_job_keys.extend(voting.jobs.iter().map(|job| job.id));
         }
         for (position, part) in transaction.parts.iter().enumerate().filter(|(_, part)| !part.applied) {
-            self.shards.add_part(part.shard, part.prepare, PartRef { slot, position }, part.bytes);
+            self.shards.add_part(part.shard, part.prepare, PartRef { slot, position });
+            if part.is_owed() {
+                self.shards.charge(part.shard, transaction.bytes);
+            }
         }
     }
 
@@ -219,13 +237,12 @@ impl State {
 
     pub(super) fn take_vote(&mut self, at: PartRef, vote: Vote) {
         let transaction = &mut self.transactions.rows[at.slot];
-        let is_first = transaction.parts[at.position].payload.take().is_some();
-        // A vote that comes after the decision is not shown, so that every answer about the transaction is the same.
-        if !is_first || transaction.decision().is_some() {
+        let part = &mut transaction.parts[at.position];
+        if part.payload.take().is_none() {
             return;
         }
-        let yes = vote.yes;
-        transaction.parts[at.position].vote = Some(vote);
+        let yes = part.vote.insert(vote).yes;
+        self.shards.discharge(part.shard, transaction.bytes);
         if !yes {
             self.decide(at.slot, Decision::Abort(AbortCause::Refused));
         } else if transaction.parts.iter().all(|part| part.vote.is_some()) {
@@ -242,7 +259,10 @@ impl State {
         transaction.epoch = epoch;
         self.transactions.deadlines.remove(&(voting.deadline, transaction.serial, slot));
         for part in &mut transaction.parts {
-            part.decision = Some(self.shards.next_number(part.shard));
+            if !part.is_owed() {
+                self.shards.charge(part.shard, transaction.bytes);
+            }
+            (part.decision, part.payload) = (Some(self.shards.next_number(part.shard)), None);
         }
         for part in &transaction.parts {
             self.out.effects.extend(transaction.notice(part).map(|notice| Effect::Deliver(part.shard, notice)));
@@ -268,8 +288,8 @@ impl State {
             return;
         }
         part.applied = true;
-        part.payload = None;
-        self.shards.remove_part(part.shard, part.prepare, part.bytes);
+        self.shards.discharge(part.shard, transaction.bytes);
+        self.shards.remove_part(part.shard, part.prepare);
         if transaction.parts.iter().all(|part| part.applied) {
             let transaction = self.transactions.rows.remove(at.slot);
             self.transactions.by_key.remove(&transaction.id);

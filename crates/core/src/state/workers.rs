@@ -197,7 +197,7 @@ impl State {
 
     pub(super) fn end_worker(&mut self, session: SessionId, why: Dismissal) {
         let Some(seat) = self.workers.remove(session) else { return };
-        self.out.effects.push(Effect::SessionEnded(session, why));
+        self.out.effects.push(Effect::Dismiss(session, why));
         for job in seat.running.into_values() {
             self.end_attempt(job, Ending::WorkerLost);
         }

@@ -79,6 +79,7 @@ impl tokio_stream::Stream for Frames {
         let mut bytes = first.encoded_len();
         let mut items = vec![first];
         while bytes < limits::FRAME_TARGET_BYTES
+            && items.len() < limits::FRAME_ITEMS
             && let Ok(next) = self.0.try_recv()
         {
             bytes += next.encoded_len();

@@ -5,9 +5,7 @@ use std::{io, path::Path};
 use bytes::Bytes;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 
-use super::{Backend, Writes};
-
-const MAX_KEY_BYTES: usize = u16::MAX as usize;
+use super::{Backend, Writes, store::MAX_KEY_BYTES};
 
 /// What a write survives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +70,9 @@ impl Backend for Disk {
         let mut batch = self.database.batch().durability(Some(self.mode));
         for (key, value) in writes {
             if key.len() > MAX_KEY_BYTES {
-                return Err(io::Error::other("a key is over 64 KiB; have prepare vote no on such a payload"));
+                return Err(io::Error::other(
+                    "a key is over 64 KiB; write such a key in prepare first, which then votes no",
+                ));
             }
             match value {
                 Some(value) => batch.insert(&self.entries, key, &value[..]),

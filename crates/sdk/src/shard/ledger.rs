@@ -13,7 +13,10 @@ use gavel_proto::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Backend, Part, Shard, Store, Writes, store::user_key};
+use super::{
+    Backend, Part, Shard, Store, Writes,
+    store::{MAX_KEY_BYTES, user_key},
+};
 use crate::participant::{Fence, Rejection, Stopped};
 
 const FORMAT: u8 = 1;
@@ -31,6 +34,7 @@ struct Head {
 #[derive(Debug, Serialize, Deserialize)]
 struct Voted {
     number: u64,
+    transaction_key: String,
     yes: bool,
     detail: Bytes,
     payload: Bytes,
@@ -61,6 +65,8 @@ pub struct Ledger<S, B> {
     acknowledgements_owed: Vec<u64>,
     accept_data_loss: bool,
     fenced: u64,
+    /// A step failed part-way, so what is in memory no longer matches what is saved.
+    is_broken: bool,
 }
 
 impl<S, B> Ledger<S, B> {
@@ -127,6 +133,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             acknowledgements_owed: Vec::new(),
             accept_data_loss: false,
             fenced: 0,
+            is_broken: false,
         })
     }
 
@@ -151,84 +158,110 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
         Ok(())
     }
 
+    /// Runs a step, unless an earlier one has failed or panicked.
+    fn guarded<T>(&mut self, step: impl FnOnce(&mut Self) -> io::Result<T>) -> io::Result<T> {
+        if mem::replace(&mut self.is_broken, true) {
+            return Err(io::Error::other("this ledger has failed before; open it again"));
+        }
+        step(self).inspect(|_| self.is_broken = false)
+    }
+
     /// Acts on a message. Nothing is durable, and nothing is answered, until [`Ledger::save`].
     pub fn receive(&mut self, deliveries: Deliveries) -> io::Result<Result<(), Rejection>> {
-        if let Err(rejection) = self.head.fence.admit(&deliveries.cluster, deliveries.epoch) {
+        let Deliveries { cluster, epoch, floor, items } = deliveries;
+        if let Err(rejection) = self.head.fence.admit(&cluster, epoch) {
             self.fenced += u64::from(rejection == Rejection::Fenced);
             return Ok(Err(rejection));
         }
-        for delivery in deliveries.items {
-            if delivery.number > self.head.position + 1 {
-                return Ok(Err(Rejection::Gap));
-            }
-            let Delivery { number, part, transaction_key, step } = delivery;
-            let is_new = number > self.head.position;
-            let named = |payload| Part { transaction_key, payload, number: part, epoch: deliveries.epoch };
-            match step {
-                Some(Step::Prepare(payload)) => {
-                    if is_new {
-                        self.prepare(&named(payload))?;
-                    }
-                    // A repeat gets the same vote, or none if the part has since been decided.
-                    if let Some(Voted { yes, detail, .. }) = self.voted.get(&part) {
-                        self.votes_owed.push(PartVote { part, vote: Some(Vote { yes: *yes, detail: detail.clone() }) });
-                    }
+        self.guarded(|ledger| {
+            for delivery in items {
+                if delivery.number > ledger.head.position + 1 {
+                    return Ok(Err(Rejection::Gap));
                 }
-                Some(Step::Commit(commit)) => {
-                    if is_new {
-                        self.decide(part, commit, named)?;
-                    }
-                    self.acknowledgements_owed.push(part);
-                }
-                None => return Err(io::Error::other("a delivery is of an unknown kind; upgrade this shard")),
+                ledger.take(delivery, epoch)?;
             }
-            self.head.position = self.head.position.max(number);
-        }
-        Ok(Ok(()))
+            // Only a shard that has accepted data loss can still hold a part that the cluster has finished with.
+            while let Some((&number, part)) = ledger.voted.range(..floor).next() {
+                tracing::error!(
+                    key = part.transaction_key,
+                    "releasing a part whose decision was lost; check its outcome"
+                );
+                ledger.decide(number, false, epoch)?;
+            }
+            Ok(Ok(()))
+        })
     }
 
-    fn prepare(&mut self, part: &Part) -> io::Result<()> {
+    fn take(&mut self, Delivery { number, part, transaction_key, step }: Delivery, epoch: u64) -> io::Result<()> {
+        let is_new = number > self.head.position;
+        match step.ok_or_else(|| io::Error::other("a delivery is of an unknown kind; upgrade this shard"))? {
+            Step::Prepare(payload) => {
+                if is_new {
+                    self.prepare(Part { transaction_key, payload, number: part, epoch })?;
+                }
+                // A repeat gets the same vote, or none if the part has since been decided.
+                if let Some(Voted { yes, detail, .. }) = self.voted.get(&part) {
+                    self.votes_owed.push(PartVote { part, vote: Some(Vote { yes: *yes, detail: detail.clone() }) });
+                }
+            }
+            Step::Commit(commit) => {
+                if is_new && commit && !self.voted.contains_key(&part) {
+                    tracing::error!(key = transaction_key, "a committed part was among the data lost; redo it by hand");
+                }
+                self.decide(part, commit, epoch)?;
+                self.acknowledgements_owed.push(part);
+            }
+            Step::Skip(_) => {}
+        }
+        self.head.position = self.head.position.max(number);
+        Ok(())
+    }
+
+    fn prepare(&mut self, part: Part) -> io::Result<()> {
         let mut store = Store::new(&self.backend, &self.unsaved);
-        let Vote { yes, detail } = self.shard.prepare(&mut store, part)?;
+        let mut vote = self.shard.prepare(&mut store, &part)?;
         let writes = store.into_writes();
+        if writes.keys().any(|key| key.len() > MAX_KEY_BYTES) {
+            vote = Vote::no("the shard cannot store a key of over 64 KiB");
+        }
+        let Vote { yes, detail } = vote;
         if yes {
             self.unsaved.extend(writes);
         }
         let detail = detail.slice(..detail.len().min(limits::DETAIL_BYTES));
         // A copy, so that a long wait for the decision does not pin the whole frame that the payload came in.
         let payload = if yes { Bytes::copy_from_slice(&part.payload) } else { Bytes::new() };
-        let voted = Voted { number: part.number, yes, detail, payload };
+        let voted = Voted { number: part.number, transaction_key: part.transaction_key, yes, detail, payload };
         self.unsaved.insert(voted_key(part.number), Some(encode(&voted)));
         self.voted.insert(part.number, voted);
         Ok(())
     }
 
-    fn decide(&mut self, number: u64, commit: bool, named: impl FnOnce(Bytes) -> Part) -> io::Result<()> {
-        let voted = self.voted.remove(&number);
+    /// Does nothing unless the part awaits its decision, which it does at most once.
+    fn decide(&mut self, number: u64, commit: bool, epoch: u64) -> io::Result<()> {
+        let Some(Voted { yes, transaction_key, payload, .. }) = self.voted.remove(&number) else { return Ok(()) };
         self.unsaved.insert(voted_key(number), None);
-        let Some(Voted { yes: true, payload, .. }) = voted else {
-            if commit {
-                // Only a shard that has accepted data loss can have forgotten a yes.
-                tracing::error!(key = named(Bytes::new()).transaction_key, "a committed part is lost; redo it by hand");
-            }
-            return Ok(());
-        };
-        let part = named(payload);
-        let mut store = Store::new(&self.backend, &self.unsaved);
-        if commit { self.shard.commit(&mut store, &part) } else { self.shard.abort(&mut store, &part) }?;
-        let writes = store.into_writes();
-        self.unsaved.extend(writes);
+        if yes {
+            let part = Part { transaction_key, payload, number, epoch };
+            let mut store = Store::new(&self.backend, &self.unsaved);
+            if commit { self.shard.commit(&mut store, &part) } else { self.shard.abort(&mut store, &part) }?;
+            let writes = store.into_writes();
+            self.unsaved.extend(writes);
+        }
         Ok(())
     }
 
     /// Saves the shard's writes, the fence and the position in one atomic batch, and returns the answers now due.
-    /// After an error the ledger must be dropped.
+    /// After an error, here or in [`Ledger::receive`], the ledger refuses all work and must be opened again.
     pub fn save(&mut self) -> io::Result<Vec<ShardReport>> {
-        if self.head != self.saved_head {
-            self.unsaved.insert(HEAD_KEY.to_vec(), Some(encode(&self.head)));
-            self.backend.write(mem::take(&mut self.unsaved))?;
-            self.saved_head.clone_from(&self.head);
-        }
+        self.guarded(|ledger| {
+            if ledger.head != ledger.saved_head || !ledger.unsaved.is_empty() {
+                ledger.unsaved.insert(HEAD_KEY.to_vec(), Some(encode(&ledger.head)));
+                ledger.backend.write(mem::take(&mut ledger.unsaved))?;
+                ledger.saved_head.clone_from(&ledger.head);
+            }
+            Ok(())
+        })?;
         let mut reports = Vec::new();
         while !self.votes_owed.is_empty() || !self.acknowledgements_owed.is_empty() {
             reports.push(ShardReport {

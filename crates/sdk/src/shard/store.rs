@@ -4,6 +4,9 @@ use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 
+/// A prepare that writes a longer key is turned into a no.
+pub(super) const MAX_KEY_BYTES: usize = u16::MAX as usize;
+
 /// Changes to make together. `None` deletes the key.
 pub type Writes = BTreeMap<Vec<u8>, Option<Bytes>>;
 

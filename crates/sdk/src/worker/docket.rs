@@ -63,7 +63,7 @@ impl Docket {
 
         let mut orders = Orders { epoch: assignments.epoch, ..Orders::default() };
         for dispatch in assignments.dispatches {
-            if dispatch.number > self.position || self.announced.remove(&dispatch.number) {
+            if self.announced.remove(&dispatch.number) || dispatch.number > self.position {
                 self.position = self.position.max(dispatch.number);
                 if !assignments.revoked.contains(&dispatch.number) {
                     self.held.insert(dispatch.number, None);

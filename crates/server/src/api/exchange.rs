@@ -1,7 +1,6 @@
 //! The streaming call: frames of requests in, frames of replies out.
 
 use std::{
-    collections::VecDeque,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -25,7 +24,7 @@ pub(super) fn open(service: Arc<Service>, requests: Streaming<proto::Requests>) 
     let (stream, replies) = service.core.open_stream();
     let (rejections, rejected) = mpsc::channel(UNREAD_PROBLEMS);
     let reader = tokio::spawn(read(service.clone(), requests, stream, rejections));
-    Frames { service, replies, rejected, ready: VecDeque::new(), reader }
+    Frames { service, replies, rejected, ready: Replies::default(), reader }
 }
 
 async fn read(
@@ -36,7 +35,11 @@ async fn read(
 ) {
     loop {
         let frame = match requests.message().await {
-            Ok(Some(frame)) => frame,
+            Ok(Some(frame)) if frame.items.len() <= limits::FRAME_ITEMS => frame,
+            Ok(Some(_)) => {
+                let detail = format!("a frame may hold {} requests; send fewer at once", limits::FRAME_ITEMS);
+                return drop(rejections.try_send(Err(proto::Problem::new(proto::Code::TooLarge, detail).into())));
+            }
             // The sender has no more to say, but may be waiting for answers.
             Ok(None) => return rejections.closed().await,
             Err(status) => return drop(rejections.send(Err(status)).await),
@@ -67,7 +70,7 @@ pub(super) struct Frames {
     replies: mpsc::Receiver<Replies>,
     rejected: mpsc::Receiver<Result<proto::Reply, Status>>,
     /// Taken from the core, and left over from the last frame.
-    ready: VecDeque<(u64, gavel_core::front::Reply)>,
+    ready: Replies,
     reader: tokio::task::JoinHandle<()>,
 }
 
@@ -78,21 +81,21 @@ impl tokio_stream::Stream for Frames {
         if let Poll::Ready(Some(rejection)) = self.rejected.poll_recv(cx) {
             return Poll::Ready(Some(rejection.map(|reply| proto::Replies { items: vec![reply] })));
         }
-        if self.ready.is_empty() {
+        if self.ready.items.is_empty() {
             match std::task::ready!(self.replies.poll_recv(cx)) {
-                Some(replies) => self.ready = replies.into(),
+                Some(replies) => self.ready = replies,
                 None => return Poll::Ready(None),
             }
         }
-        let mut items = Vec::with_capacity(self.ready.len());
+        let mut items = Vec::with_capacity(self.ready.items.len());
         let mut bytes = 0;
         while bytes < limits::FRAME_TARGET_BYTES {
-            if let Some((id, reply)) = self.ready.pop_front() {
+            if let Some((id, reply)) = self.ready.items.pop_front() {
                 let body = self.service.sender.reply(reply);
                 bytes += body.encoded_len();
                 items.push(proto::Reply { id, body: Some(body) });
             } else if let Ok(replies) = self.replies.try_recv() {
-                self.ready = replies.into();
+                self.ready = replies;
             } else {
                 break;
             }

@@ -70,7 +70,7 @@ impl Gavel for Grpc {
         answer(self.0.audit().await)
     }
 
-    async fn trust_disk(&self, _: Request<TrustDiskRequest>) -> Answer<Status> {
-        answer(self.0.trust_disk().await)
+    async fn trust_disk(&self, request: Request<TrustDiskRequest>) -> Answer<Status> {
+        answer(self.0.trust_disk(request.get_ref().accept_data_loss).await)
     }
 }

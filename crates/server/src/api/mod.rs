@@ -1,6 +1,7 @@
 //! The public API: gRPC and HTTP/JSON on one port, both over the same [`Service`].
 
 mod exchange;
+mod gate;
 mod grpc;
 mod http;
 mod metrics;
@@ -12,10 +13,7 @@ use anyhow::Context;
 use gavel_proto::{gavel_server::GavelServer, limits};
 use gavel_storage::KeyStore;
 use tokio::net::{TcpListener, TcpSocket};
-use tonic::{
-    service::Routes,
-    transport::{Server, server::TcpIncoming},
-};
+use tonic::{service::Routes, transport::Server};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::{config::Group, host::Handle};
@@ -24,8 +22,6 @@ use service::Service;
 /// When a replica fails, thousands of its clients arrive here at once.
 const ACCEPT_BACKLOG: u32 = 16_384;
 const WINDOW_BYTES: u32 = 2 << 20;
-/// Frees the connections of machines that vanish.
-const KEEPALIVE: Duration = Duration::from_secs(60);
 const REPORT_HEALTH_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
@@ -58,13 +54,12 @@ pub(crate) async fn serve(
             .add_service(reflection().build_v1alpha()?);
     let routes = grpc.into_axum_router().merge(http::router(service.clone())).fallback(http::no_such_path);
 
-    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(KEEPALIVE));
     let server = Server::builder()
         .accept_http1(true)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .add_routes(routes.into())
-        .serve_with_incoming(incoming);
+        .serve_with_incoming(gate::admit(listener)?);
     tokio::select! {
         served = server => served.context("the API stopped"),
         () = report_health(reporter, &service) => unreachable!("it never completes"),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use gavel_core::{
     Index, Input, JobState, KeyId, Record, Replica, Role, Status,
+    consensus::Standing,
     front::{Reply, Request},
 };
 use gavel_proto::{
@@ -41,7 +42,7 @@ impl Service {
     async fn ask(&self, request: Request, bytes: usize) -> Result<Reply> {
         let (stream, mut replies) = self.core.open_stream();
         stream.send(vec![(0, request)], bytes).await;
-        match replies.recv().await.and_then(|mut replies| replies.pop()) {
+        match replies.recv().await.and_then(|mut replies| replies.items.pop_front()) {
             Some((_, Reply::Refused(why))) => Err(wire::problem(why)),
             Some((_, reply)) => Ok(reply),
             None => Err(Problem::new(Code::OutcomeUnknown, "this replica has stopped; try another with the same key")),
@@ -105,7 +106,7 @@ impl Service {
         self.read_keys(move |keys| {
             let mut listed = proto::ListJobsResponse::default();
             let (mut last, mut bytes) = (None, 0);
-            for entry in keys.needing_attention(kind, page) {
+            for entry in keys.needing_attention(kind, page)? {
                 let (id, record) = entry?;
                 let at = (record.finished_at, id);
                 let wanted = |job: &proto::Job| list.queue.is_empty() || job.queue == list.queue;
@@ -182,6 +183,7 @@ impl Service {
         let image = self.inspect(|replica| replica.state().image()).await?;
         self.read_keys(move |store| {
             let (mut hasher, mut keys) = (blake3::Hasher::new(), 0);
+            store.flush()?;
             for entry in store.records() {
                 let entry = entry?;
                 if !entry.1.has_expired(image.horizon()) {
@@ -195,7 +197,12 @@ impl Service {
         .await
     }
 
-    pub(super) async fn trust_disk(&self) -> Result<proto::Status> {
+    pub(super) async fn trust_disk(&self, accept_data_loss: bool) -> Result<proto::Status> {
+        if self.inspect(|replica| replica.status().standing).await? == Standing::Stale && !accept_data_loss {
+            let detail = "this replica's disk is known to be empty, damaged or behind; bring back a majority of the \
+                          others, or trust it all the same with --accept-data-loss";
+            return Err(Problem::new(Code::Invalid, detail));
+        }
         self.core.send(Input::TrustDisk);
         self.status().await
     }

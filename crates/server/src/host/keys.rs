@@ -3,13 +3,16 @@
 use std::{thread, time::Duration};
 
 use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{Index, Input, KeyId, LookUp, Record, Snapshot, UnixMillis};
+use gavel_core::{Index, Input, KeyId, LookUp, Record, ReplicaId, Snapshot, UnixMillis};
 use gavel_storage::{Folder, KeyStore, Result, snapshot};
 
 use super::{Handle, spawn};
 
 /// Each sweep starts from the oldest key, and must step over what the last one deleted.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
+
+/// How much of what has been looked up may be waiting for the core.
+const ANSWER_BYTES: usize = 4 << 20;
 
 enum Task {
     Store(Vec<(KeyId, Record)>),
@@ -20,7 +23,7 @@ enum Task {
 
 struct Save {
     snapshot: Box<Snapshot>,
-    report: fn(Box<Snapshot>) -> Input,
+    fetched_from: Option<ReplicaId>,
 }
 
 #[derive(Clone)]
@@ -63,13 +66,9 @@ impl KeyKeeper {
         self.send(Task::LookUp(look_ups));
     }
 
-    pub(super) fn save_own(&self, snapshot: Box<Snapshot>) {
-        self.send(Task::Save(Save { snapshot, report: |saved| Input::SnapshotSaved(saved.image.position().index) }));
-    }
-
-    /// Saves a peer's snapshot, whose keys have been stored, and then offers it to the core.
-    pub(crate) fn save_fetched(&self, snapshot: Box<Snapshot>) {
-        self.send(Task::Save(Save { snapshot, report: |saved| Input::SnapshotFetched(Some(saved)) }));
+    /// Saves this replica's snapshot, or else a peer's whose keys have been stored, which is then offered to the core.
+    pub(crate) fn save(&self, snapshot: Box<Snapshot>, fetched_from: Option<ReplicaId>) {
+        self.send(Task::Save(Save { snapshot, fetched_from }));
     }
 
     fn serve(&self, tasks: Receiver<Task>, saves: &Sender<Save>, core: &Handle) -> Result<()> {
@@ -79,13 +78,26 @@ impl KeyKeeper {
                     self.store.store(&records)?;
                     core.send(Input::KeysStored(records.len()));
                 }
-                Task::LookUp(look_ups) => {
-                    let found = look_ups.iter().map(|look_up| self.store.look_up(look_up));
-                    core.send(Input::Found(found.collect::<Result<_>>()?));
-                }
+                Task::LookUp(look_ups) => self.answer(&look_ups, core)?,
                 Task::Save(save) => _ = saves.send(save),
             }
         }
+        Ok(())
+    }
+
+    fn answer(&self, look_ups: &[LookUp], core: &Handle) -> Result<()> {
+        let (mut answers, mut bytes) = (Vec::with_capacity(look_ups.len()), 0);
+        for look_up in look_ups {
+            let found = self.store.look_up(look_up)?;
+            bytes += found.record.as_ref().map_or(0, |record| record.status.bytes());
+            answers.push(found);
+            if bytes > ANSWER_BYTES {
+                core.send(Input::Found(std::mem::take(&mut answers)));
+                core.wait_for_core();
+                bytes = 0;
+            }
+        }
+        core.send(Input::Found(answers));
         Ok(())
     }
 
@@ -96,7 +108,7 @@ impl KeyKeeper {
         horizons: &Sender<UnixMillis>,
         core: &Handle,
     ) -> Result<()> {
-        for Save { snapshot, report } in saves {
+        for Save { snapshot, fetched_from } in saves {
             let index = snapshot.image.position().index;
             if index > saved {
                 self.store.checkpoint(index)?;
@@ -105,7 +117,9 @@ impl KeyKeeper {
                 // If the sweeper is busy, it will get a later one.
                 let _ = horizons.try_send(snapshot.image.horizon());
             }
-            core.send(report(snapshot));
+            core.send(
+                fetched_from.map_or(Input::SnapshotSaved(index), |from| Input::SnapshotFetched(from, Some(snapshot))),
+            );
         }
         Ok(())
     }

@@ -92,6 +92,7 @@ impl Host {
             self.replica.advance(now(self.started));
             for event in first.into_iter().chain(self.events.try_iter()).take(EVENTS_PER_STEP) {
                 match event {
+                    Event::Input(Input::Requests(stream, _), _) if !self.outputs.streams.contains_key(&stream) => {}
                     Event::Input(input, _allowance) => {
                         if let Input::StreamClosed(stream) = input {
                             self.outputs.streams.remove(&stream);
@@ -115,7 +116,7 @@ impl Outputs {
             Output::Send(to, envelope) => self.peers.send(to, envelope),
             Output::Reply(stream, replies) => {
                 // Nothing may be skipped on a stream, so one that is not being read is closed.
-                if self.streams.get(&stream).is_some_and(|queue| queue.try_send(replies).is_err()) {
+                if self.streams.get(&stream).is_some_and(|queue| queue.try_send(self.handle.ration(replies)).is_err()) {
                     self.streams.remove(&stream);
                     self.handle.send(Input::StreamClosed(stream));
                 }
@@ -125,7 +126,7 @@ impl Outputs {
             Output::Trim { snapshot, wanted_after } => self.log.send(log::Task::Trim { snapshot, wanted_after }),
             Output::StoreKeys(records) => self.keys.store(records),
             Output::LookUp(look_ups) => self.keys.look_up(look_ups),
-            Output::SaveSnapshot(snapshot) => self.keys.save_own(snapshot),
+            Output::SaveSnapshot(snapshot) => self.keys.save(snapshot, None),
             Output::FetchSnapshot { from, since } => self.peers.fetch_snapshot(from, since),
         }
     }

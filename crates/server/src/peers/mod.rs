@@ -77,10 +77,10 @@ impl Peers {
             let Shared { group, source, core, keys, .. } = &*shared;
             let link = Link::dial(group, from, *source, Purpose::Snapshot { since });
             match link.and_then(|link| transfer::receive(link, keys, core)) {
-                Ok(snapshot) => keys.save_fetched(snapshot),
+                Ok(snapshot) => keys.save(snapshot, Some(from)),
                 Err(error) => {
                     tracing::warn!(from = group.member(from).name, %error, "could not fetch a snapshot");
-                    core.send(Input::SnapshotFetched(None));
+                    core.send(Input::SnapshotFetched(from, None));
                 }
             }
         });

@@ -2,12 +2,16 @@
 
 use std::{
     io,
+    sync::{
+        Arc,
+        mpsc::{Receiver, TryRecvError},
+    },
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use gavel_core::{Index, KeyId, Record, Snapshot};
-use gavel_storage::snapshot;
+use gavel_storage::{Buffer, snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::link::Link;
@@ -31,33 +35,64 @@ fn disk_failed() -> io::Error {
     io::Error::other("this replica's disk has failed")
 }
 
-pub(super) fn send(mut link: Link, since: Index, keys: &KeyKeeper, core: &Handle) -> io::Result<()> {
-    // The snapshot is read first, so the scan that follows has every key that it needs.
+/// A scan of every key can take far longer than the log is kept. So keys that finish meanwhile are sent along as they
+/// are written, and the snapshot is chosen last, when it is fresh.
+pub(super) fn send(link: Link, since: Index, keys: &KeyKeeper, core: &Handle) -> io::Result<()> {
+    let mut sender =
+        Sender { link, since, core, written: keys.store.watch(), records: Vec::new(), sent_at: Instant::now() };
+    for entry in keys.store.records() {
+        sender.offer(entry)?;
+        sender.offer_newly_written()?;
+    }
     let snapshot = core.check(snapshot::load(&keys.folder)).ok_or_else(disk_failed)?;
     let snapshot = snapshot.ok_or_else(|| io::Error::other("there is no snapshot yet"))?;
-    let wanted = since.next()..=snapshot.image.position().index;
+    sender.offer_newly_written()?;
 
-    let mut records = Vec::new();
-    let mut last_sent = Instant::now();
-    for entry in keys.store.records() {
-        let (id, record) = core.check(entry).ok_or_else(disk_failed)?;
-        if wanted.contains(&record.finished_at) {
-            records.push((id, record));
-        }
-        let is_due = last_sent.elapsed() > SEND_EVERY;
-        if records.len() == RECORDS_PER_CHUNK || is_due {
-            link.queue(&Chunk::Keys(std::mem::take(&mut records)));
-        }
-        if link.queued_bytes() >= CHUNK_BYTES || is_due {
-            link.flush()?;
-            last_sent = Instant::now();
-        }
-    }
+    let Sender { mut link, records, .. } = sender;
     link.send(&Chunk::Keys(records))?;
     for chunk in snapshot::encode(&snapshot).chunks(CHUNK_BYTES) {
         link.send(&Chunk::Snapshot(Bytes::copy_from_slice(chunk)))?;
     }
     link.send(&Chunk::End)
+}
+
+struct Sender<'a> {
+    link: Link,
+    since: Index,
+    core: &'a Handle,
+    written: Receiver<Arc<Buffer>>,
+    records: Vec<(KeyId, Record)>,
+    sent_at: Instant,
+}
+
+impl Sender<'_> {
+    fn offer(&mut self, entry: gavel_storage::Result<(KeyId, Record)>) -> io::Result<()> {
+        let (id, record) = self.core.check(entry).ok_or_else(disk_failed)?;
+        if record.finished_at > self.since {
+            self.records.push((id, record));
+        }
+        let is_due = self.sent_at.elapsed() > SEND_EVERY;
+        if self.records.len() == RECORDS_PER_CHUNK || is_due {
+            self.link.queue(&Chunk::Keys(std::mem::take(&mut self.records)));
+        }
+        if self.link.queued_bytes() >= CHUNK_BYTES || is_due {
+            self.link.flush()?;
+            self.sent_at = Instant::now();
+        }
+        Ok(())
+    }
+
+    fn offer_newly_written(&mut self) -> io::Result<()> {
+        loop {
+            match self.written.try_recv() {
+                Ok(buffer) => buffer.records().try_for_each(|entry| self.offer(entry))?,
+                Err(TryRecvError::Empty) => return Ok(()),
+                Err(TryRecvError::Disconnected) => {
+                    return Err(io::Error::other("keys finish faster than they can be sent"));
+                }
+            }
+        }
+    }
 }
 
 /// Stores the keys as they come. They are committed and final, so it does no harm if the rest never does.

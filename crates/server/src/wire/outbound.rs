@@ -149,6 +149,7 @@ fn dismissal(why: Dismissal) -> proto::SessionRefused {
     let (reason, session, detail) = match why {
         Dismissal::Held(session) => (Reason::Held, session.0, "the name is held by another session".into()),
         Dismissal::Replaced => (Reason::Replaced, 0, "a later process has taken the name".into()),
+        Dismissal::Challenged => (Reason::Challenged, 0, "another process has asked for the name".into()),
         Dismissal::Expired(session) => (Reason::Expired, session.0, "the session has ended".into()),
         Dismissal::Quarantined(detail) => (Reason::Quarantined, 0, detail),
     };
@@ -158,6 +159,7 @@ fn dismissal(why: Dismissal) -> proto::SessionRefused {
 fn delivery(delivery: Delivery) -> proto::Delivery {
     let step = match delivery.step {
         Step::Prepare(payload) => proto::delivery::Step::Prepare(payload),
+        Step::Skip => proto::delivery::Step::Skip(proto::delivery::Skip {}),
         Step::Commit => proto::delivery::Step::Commit(true),
         Step::Abort => proto::delivery::Step::Commit(false),
     };

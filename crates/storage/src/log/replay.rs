@@ -98,6 +98,9 @@ impl Replay {
         }
         // After a failed sync, the page cache can show bytes that will never reach the disk unless written again.
         let newest = self.segments.back_mut().expect("a replay has a segment");
+        if let Some(cut @ 1..) = newest.bytes.checked_sub(self.tail.len() as u64) {
+            tracing::warn!(bytes = cut, segment = newest.name(), "dropping the torn or damaged end of the log");
+        }
         newest.bytes = self.tail.len() as u64;
         let mut file = disk.open(&newest.name())?;
         file.write(&self.tail)?;
@@ -122,6 +125,10 @@ fn find_chain(disk: &impl Disk) -> Result<(Chain, Vec<u64>)> {
         let is_next = chain.last().is_none_or(|(newer, _)| newer.number == number + 1);
         match segment::read_preamble(disk, number)?.filter(|_| is_next) {
             Some(preamble) => chain.push((preamble, size)),
+            // Writes follow a preamble only once it has been synced, so this one was not torn.
+            None if is_newest && size > segment::PREAMBLE_BYTES => {
+                return damaged("the newest segment's preamble is garbled");
+            }
             None if is_newest => strays.push(number),
             None => strays.extend(files.drain(..).map(|(older, _)| older).chain([number])),
         }

@@ -10,7 +10,7 @@ use super::Mark;
 use crate::{Disk, DiskFile, FORMAT, Result, frame};
 
 const EXTENSION: &str = ".log";
-const PREAMBLE_BYTES: u64 = 256;
+pub(super) const PREAMBLE_BYTES: u64 = 256;
 
 /// What the log amounts to at one frame, apart from its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -95,3 +95,12 @@ fn a_wild_clock_moves_the_horizon_slowly_and_never_back() {
     log.wait(seconds(8));
     assert_eq!(log.state.horizon().0, before.0 + 9000);
 }
+
+#[test]
+fn two_jobs_whose_keys_share_a_digest_are_refused() {
+    let mut log = Log::new();
+    log.shard("a");
+    let job = keyed("ship", job_in("q"));
+    let jobs = vec![Keyed { key: "another".into(), ..job.clone() }, job];
+    assert_eq!(refused(log.begin("order", TransactionSpec { jobs, ..across(&["a"]) })), Code::KeyReused);
+}

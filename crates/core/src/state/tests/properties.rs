@@ -59,9 +59,10 @@ fn job() -> impl Strategy<Value = Keyed<JobSpec>> {
 }
 
 fn transaction() -> impl Strategy<Value = TransactionSpec> {
-    (vec(select(&SHARDS), 1..4), vec(job(), 0..3), span()).prop_map(|(shards, mut jobs, vote_timeout)| {
-        jobs.dedup_by_key(|job| job.id);
-        TransactionSpec { jobs, vote_timeout, ..across(&shards) }
+    (vec(select(&SHARDS), 1..4), vec(job(), 0..3), span()).prop_map(|(shards, jobs, vote_timeout)| TransactionSpec {
+        jobs,
+        vote_timeout,
+        ..across(&shards)
     })
 }
 

@@ -1,0 +1,190 @@
+//! One seed's run: faults for a while, then progress from a bare majority, then everything healed and finished.
+
+use std::{
+    collections::BTreeMap,
+    hash::Hasher,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use crate::{
+    Fault, World,
+    env::{Event, ms},
+    party::Role,
+    profile::Profile,
+};
+
+const FAULTS_FOR: Duration = ms(8000);
+const RESUME_WITHIN: Duration = ms(5000);
+const FINISH_WITHIN: Duration = ms(60_000);
+
+/// What happened in the runs that kept every promise.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Tally {
+    pub seeds: u64,
+    /// The same for the same seeds, and different if anything happened in another order.
+    pub trace: u64,
+    pub counts: BTreeMap<&'static str, u64>,
+    /// The longest that a healed majority took to acknowledge new work.
+    pub slowest_resumption: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub seed: u64,
+    /// The promise or invariant that was broken.
+    pub message: String,
+}
+
+impl Tally {
+    fn add(&mut self, other: Self) {
+        self.seeds += other.seeds;
+        self.trace ^= other.trace;
+        self.slowest_resumption = self.slowest_resumption.max(other.slowest_resumption);
+        for (what, count) in other.counts {
+            *self.counts.entry(what).or_default() += count;
+        }
+    }
+}
+
+pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let profile = Profile::draw(&mut random);
+    tracing::info!(?profile);
+    catch_unwind(AssertUnwindSafe(|| World::new(random, profile).campaign())).map_err(|panic| {
+        let message =
+            panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref::<&str>().copied());
+        Failure { seed, message: message.unwrap_or("a panic").into() }
+    })
+}
+
+/// Runs seeds on every core, and calls `on_seed` after each. Stops early at a failure, and returns the lowest.
+pub fn run_seeds(seeds: Range<u64>, on_seed: impl Fn() + Sync) -> Result<Tally, Failure> {
+    let next = AtomicU64::new(seeds.start);
+    let outcome = Mutex::new(Ok::<_, Failure>(Tally::default()));
+    let work = || {
+        while let seed = next.fetch_add(1, Ordering::Relaxed)
+            && seed < seeds.end
+        {
+            let result = run_seed(seed);
+            on_seed();
+            let outcome = &mut *outcome.lock().expect("panics are caught");
+            match (result, &mut *outcome) {
+                (Ok(tally), Ok(total)) => total.add(tally),
+                (Err(failure), Ok(_)) => *outcome = Err(failure),
+                (Err(failure), Err(first)) if failure.seed < first.seed => *first = failure,
+                _ => {}
+            }
+            if outcome.is_err() {
+                return;
+            }
+        }
+    };
+    thread::scope(|scope| {
+        (0..thread::available_parallelism().map_or(1, Into::into)).for_each(|_| drop(scope.spawn(work)))
+    });
+    outcome.into_inner().expect("panics are caught")
+}
+
+impl World {
+    fn campaign(mut self) -> Tally {
+        // A cluster is born with every replica present and every clock right.
+        self.run_until(RESUME_WITHIN, |world| world.env.referee.log.model.applied().0 > 1);
+        while self.env.now < FAULTS_FOR {
+            if let Some(&kind) = self.env.random.choice(&self.env.profile.faults) {
+                for (after, fault) in self.draw_faults(kind) {
+                    self.env.schedule(self.env.now + after, Event::Fault(fault));
+                }
+                self.env.referee.count("faults");
+            }
+            let gap = self.env.up_to(self.env.profile.fault_every * 2);
+            self.run(gap);
+        }
+        let slowest_resumption = self.demand_progress();
+        self.finish();
+
+        let mut counts = self.env.referee.counts;
+        counts.insert("epochs", self.env.referee.log.epochs() as u64);
+        counts.insert("entries", self.env.referee.log.model.applied().0);
+        self.trace.write(&self.env.referee.log.model.image().digest());
+        Tally { seeds: 1, trace: self.trace.finish(), counts, slowest_resumption }
+    }
+
+    fn heal(&mut self) {
+        self.env.cancel_faults();
+        self.env.profile.calm_down();
+        self.env.cut.clear();
+        self.env.held_until.fill(Duration::ZERO);
+        self.parties.iter_mut().for_each(|party| party.paused_until = Duration::ZERO);
+        for machine in &mut self.machines {
+            machine.fuse.set(None);
+            machine.wall_error_ms = 0;
+            machine.paused_until = Duration::ZERO;
+            machine.stall_log(Duration::ZERO);
+            machine.stall_keys(Duration::ZERO);
+            machine.start(&mut self.env);
+        }
+    }
+
+    /// Heals a bare majority of confirmed replicas and loses the rest. If too few are confirmed, it needs them all.
+    fn demand_progress(&mut self) -> Duration {
+        self.heal();
+        // One that is stopping, or that has yet to find its damage, is no more dependable than one that is down.
+        let is_sound = |&machine: &usize| self.is_confirmed(machine) && self.machines[machine].is_dependable();
+        let mut chosen: Vec<_> = (0..self.machines.len()).filter(is_sound).collect();
+        self.env.random.shuffle(&mut chosen);
+        chosen.truncate(self.env.profile.minority() + 1);
+        if chosen.len() > self.env.profile.minority() {
+            self.env.referee.count("bare majorities healed");
+            self.inject(Fault::Partition(chosen));
+        }
+        let healed_at = self.env.now;
+        let has_resumed = self.run_until(RESUME_WITHIN, |world| world.env.referee.last_new_work > healed_at);
+        assert!(has_resumed, "with a majority, service must resume within 5 s: {}", self.describe());
+        self.env.now - healed_at
+    }
+
+    /// Heals everything, waits until all work has finished, and has the referee check the result.
+    pub fn finish(&mut self) {
+        self.heal();
+        for party in &mut self.parties {
+            if let Role::Client(client) = &mut party.role {
+                client.next_idea_at = None;
+            }
+        }
+        // Long enough for whatever is still in the network to land.
+        let mut quiet_for = Duration::ZERO;
+        let deadline = self.env.now + FINISH_WITHIN;
+        while quiet_for < ms(500) {
+            assert!(self.env.now < deadline, "all work must finish: {}", self.describe());
+            let operations = self.env.referee.log.model.operations();
+            self.run(ms(50));
+            let is_quiet = self.is_idle() && operations == self.env.referee.log.model.operations();
+            quiet_for = if is_quiet { quiet_for + ms(50) } else { Duration::ZERO };
+        }
+        let shards = self.parties.iter_mut().take(self.env.profile.shards);
+        let diaries = shards.flat_map(|party| party.shard().diary().collect::<Vec<_>>()).collect();
+        self.env.referee.close(&self.machines, diaries);
+    }
+
+    fn is_idle(&self) -> bool {
+        let model = &self.env.referee.log.model;
+        model.open_transactions() + model.open_jobs() == 0
+            && (0..self.machines.len()).all(|machine| self.is_serving(machine))
+            && self.parties.iter().all(|party| party.is_done())
+    }
+
+    fn describe(&self) -> String {
+        let model = &self.env.referee.log.model;
+        let replicas =
+            self.machines.iter().map(|machine| machine.replica().map(|replica| (replica.status(), replica.refusal())));
+        let (transactions, jobs) = (model.open_transactions(), model.open_jobs());
+        format!("{transactions} transactions and {jobs} jobs are open; replicas: {:?}", replicas.collect::<Vec<_>>())
+    }
+}

@@ -1,0 +1,144 @@
+//! What every actor shares: time, chance, the network, and the referee.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use gavel_core::{Envelope, Index, StreamId};
+use gavel_proto::{Reply, Request};
+
+use crate::{fault::Fault, profile::Profile, referee::Referee};
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub(crate) enum Event {
+    Peer {
+        to: usize,
+        envelope: Envelope,
+    },
+    PeerLost {
+        to: usize,
+        lost: usize,
+    },
+    /// From a party to a replica. `None` closes the stream.
+    Up {
+        machine: usize,
+        run: u64,
+        party: usize,
+        stream: StreamId,
+        requests: Option<Vec<Request>>,
+    },
+    /// From a replica to a party. `None` closes the stream.
+    Down {
+        party: usize,
+        stream: StreamId,
+        replies: Option<Vec<Reply>>,
+    },
+    Fetch {
+        to: usize,
+        run: u64,
+        from: usize,
+        since: Index,
+    },
+    Fault(Fault),
+}
+
+pub(crate) struct Env {
+    pub(crate) now: Duration,
+    pub(crate) random: fastrand::Rng,
+    pub(crate) profile: Profile,
+    pub(crate) referee: Referee,
+    agenda: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+    /// Links between replicas that lose everything, as (from, to).
+    pub(crate) cut: BTreeSet<(usize, usize)>,
+    /// For each replica, until when traffic between it and the parties is held back.
+    pub(crate) held_until: Vec<Duration>,
+    /// For each replica, which run of its process new streams reach.
+    pub(crate) runs: Vec<u64>,
+    link_clear_at: BTreeMap<(usize, usize), Duration>,
+    streams: u64,
+}
+
+impl Env {
+    pub(crate) fn new(random: fastrand::Rng, profile: Profile) -> Self {
+        Self {
+            now: Duration::ZERO,
+            random,
+            referee: Referee::new(&profile),
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            cut: BTreeSet::new(),
+            held_until: vec![Duration::ZERO; profile.replicas],
+            runs: vec![0; profile.replicas],
+            link_clear_at: BTreeMap::new(),
+            streams: 0,
+            profile,
+        }
+    }
+
+    pub(crate) fn chance(&mut self, probability: f64) -> bool {
+        self.random.f64() < probability
+    }
+
+    pub(crate) fn up_to(&mut self, longest: Duration) -> Duration {
+        longest.mul_f64(self.random.f64())
+    }
+
+    /// About `usual`, and now and then a hundred times that.
+    pub(crate) fn latency(&mut self, usual: Duration) -> Duration {
+        let longest = if self.chance(self.profile.spikes) { usual * 200 } else { usual * 2 };
+        self.up_to(longest)
+    }
+
+    pub(crate) fn new_stream(&mut self) -> StreamId {
+        self.streams += 1;
+        StreamId(self.streams)
+    }
+
+    pub(crate) fn schedule(&mut self, at: Duration, event: Event) {
+        self.scheduled += 1;
+        self.agenda.insert((at, self.scheduled), event);
+    }
+
+    pub(crate) fn next_event_at(&self) -> Duration {
+        self.agenda.first_key_value().map_or(Duration::MAX, |(&(at, _), _)| at)
+    }
+
+    pub(crate) fn take_event(&mut self) -> Option<Event> {
+        self.agenda.pop_first().map(|(_, event)| event)
+    }
+
+    pub(crate) fn cancel_faults(&mut self) {
+        self.agenda.retain(|_, event| !matches!(event, Event::Fault(_)));
+    }
+
+    /// Between replicas anything goes: loss, repeats, overtaking, and copies that turn up seconds later.
+    pub(crate) fn send_to_peer(&mut self, from: usize, to: usize, envelope: Envelope) {
+        if self.cut.contains(&(from, to)) || self.chance(self.profile.loss) {
+            return;
+        }
+        if self.chance(self.profile.repeats) {
+            let late = if self.chance(0.2) { ms(4000) } else { ms(20) };
+            let at = self.now + self.up_to(late);
+            self.schedule(at, Event::Peer { to, envelope: envelope.clone() });
+        }
+        let mut at = self.now + self.latency(self.profile.network);
+        if !self.profile.reorders {
+            let clear_at = self.link_clear_at.entry((from, to)).or_default();
+            at = at.max(*clear_at);
+            *clear_at = at;
+        }
+        self.schedule(at, Event::Peer { to, envelope });
+    }
+
+    /// A stream keeps its order, as TCP does. `clear_at` is when its previous message arrives.
+    pub(crate) fn send_on_stream(&mut self, machine: usize, clear_at: &mut Duration, event: Event) {
+        let at = self.now + self.latency(self.profile.network);
+        *clear_at = at.max(*clear_at).max(self.held_until[machine]);
+        self.schedule(*clear_at, event);
+    }
+}

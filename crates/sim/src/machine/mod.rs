@@ -1,0 +1,203 @@
+//! One replica's machine: its disk, its clock, and its process if that is running.
+
+mod process;
+mod storage;
+
+use std::time::Duration;
+
+use gavel_core::{
+    BootId, Now, Replica, ReplicaId, UnixMillis,
+    consensus::{Identity, Standing},
+};
+use gavel_storage::{Error, Result, recover, snapshot};
+
+pub(crate) use process::Process;
+pub(crate) use storage::Storage;
+
+use crate::{
+    disk::{Fuse, SimWitness},
+    env::{Env, Event, ms},
+    fault::{Fault, Loss},
+};
+
+/// What every right clock reads when a run begins.
+pub(crate) const WALL_AT_START: u64 = 1_800_000_000_000;
+
+pub(crate) struct Machine {
+    index: usize,
+    pub(crate) storage: Storage,
+    backup: Storage,
+    backup_has_rot: bool,
+    pub(crate) fuse: Fuse,
+    witness: SimWitness,
+    pub(crate) process: Option<Process>,
+    pub(crate) paused_until: Duration,
+    pub(crate) wall_error_ms: i64,
+    /// Its disk may lack something that it acknowledged. Cleared once it has been admitted again.
+    has_amnesia: bool,
+    /// Its disk has been tampered with at some time, so it may find damage.
+    may_be_damaged: bool,
+    /// A bit has been flipped, and may not have been noticed yet. This too counts as a lost disk.
+    has_rot: bool,
+    pub(crate) is_stopping: bool,
+}
+
+impl Machine {
+    pub(crate) fn new(index: usize) -> Self {
+        let fuse = Fuse::default();
+        let storage = Storage::empty(&fuse);
+        gavel_storage::format(storage.log.clone()).expect("no fuse is set");
+        Self {
+            index,
+            backup: storage.copy(),
+            backup_has_rot: false,
+            storage,
+            witness: SimWitness::new(&fuse),
+            fuse,
+            process: None,
+            paused_until: Duration::ZERO,
+            wall_error_ms: 0,
+            has_amnesia: false,
+            may_be_damaged: false,
+            has_rot: false,
+            is_stopping: false,
+        }
+    }
+
+    pub(crate) fn replica(&self) -> Option<&Replica> {
+        self.process.as_ref().map(|process| &process.replica)
+    }
+
+    pub(crate) fn has_lost_data(&self) -> bool {
+        self.has_amnesia || self.has_rot
+    }
+
+    pub(crate) fn is_dependable(&self) -> bool {
+        !self.has_rot && !self.is_stopping
+    }
+
+    pub(crate) fn back_up(&mut self) {
+        (self.backup, self.backup_has_rot) = (self.storage.copy(), self.has_rot);
+    }
+
+    fn now(&self, env: &Env) -> Now {
+        let wall = (WALL_AT_START + env.now.as_millis() as u64).saturating_add_signed(self.wall_error_ms);
+        Now { monotonic: env.now, wall: UnixMillis(wall) }
+    }
+
+    pub(crate) fn wake_at(&self) -> Duration {
+        self.process.as_ref().map_or(Duration::MAX, |process| process.wake_at().max(self.paused_until))
+    }
+
+    pub(crate) fn wake(&mut self, env: &mut Env) {
+        let now = self.now(env);
+        let Some(process) = &mut self.process else { return };
+        let outcome = process.wake(&mut self.storage, now, env);
+        if self.has_amnesia && process.replica.status().standing == Standing::Confirmed {
+            self.has_amnesia = false;
+            env.referee.count("stale disks repaired");
+        }
+        match outcome {
+            Err(error) => self.fail(&error, env),
+            Ok(()) if process.replica.has_stopped() => self.come_back_soon(Loss::Nothing, env),
+            Ok(()) => {}
+        }
+    }
+
+    pub(crate) fn start(&mut self, env: &mut Env) {
+        if self.process.is_none()
+            && let Err(error) = self.try_start(env)
+        {
+            self.fail(&error, env);
+        }
+    }
+
+    fn try_start(&mut self, env: &mut Env) -> Result<()> {
+        let snapshot = snapshot::load(&self.storage.root)?;
+        let recovered =
+            recover(self.storage.log.clone(), self.witness.clone(), env.profile.log, snapshot.as_ref(), false)?;
+        let standing = recovered.contents.hard.standing;
+        tracing::info!(replica = self.index, ?standing, "starting");
+        assert!(standing != Standing::Stale || self.may_be_damaged, "a sound disk was taken for stale");
+
+        let members = (1..=env.profile.replicas as u64).map(ReplicaId).collect();
+        let identity = Identity { id: ReplicaId(self.index as u64 + 1), boot: BootId(env.random.u64(..)), members };
+        let entries = recovered.contents.entries.clone();
+        // Recovery syncs whatever it finds.
+        entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));
+        let replica =
+            Replica::new(&identity, env.profile.settings.clone(), recovered.contents, snapshot, self.now(env));
+        env.referee.log.inspect(self.index, &replica, true);
+        self.process = Some(Process::new(self.index, replica, recovered.log, entries));
+        (self.paused_until, self.is_stopping) = (Duration::ZERO, false);
+        env.runs[self.index] += 1;
+        Ok(())
+    }
+
+    /// The process ends, as the server's does. Damage makes it start again from nothing.
+    pub(crate) fn fail(&mut self, error: &Error, env: &mut Env) {
+        tracing::info!(replica = self.index, %error, "failed");
+        if let Error::Damaged(what) = error {
+            assert!(self.may_be_damaged, "a sound disk was taken for damaged: {what}");
+            env.referee.count("damage found");
+            self.come_back_soon(Loss::Disk, env);
+        } else {
+            let loss = if env.profile.faults.is_empty() || env.random.bool() { Loss::Nothing } else { Loss::Power };
+            self.come_back_soon(loss, env);
+        }
+    }
+
+    fn come_back_soon(&mut self, loss: Loss, env: &mut Env) {
+        self.crash(loss, env);
+        let at = env.now + env.up_to(ms(300));
+        env.schedule(at, Event::Fault(Fault::Start(self.index)));
+    }
+
+    pub(crate) fn crash(&mut self, loss: Loss, env: &mut Env) {
+        // The kernel closes a dead process's sockets, unless it has gone too.
+        if let Some(process) = self.process.take().filter(|_| loss != Loss::Power) {
+            self.close_sockets(process, env);
+        }
+        self.storage.lose_buffered_keys(&mut env.random);
+        match loss {
+            Loss::Nothing => return,
+            Loss::Power => {
+                self.storage.log.lose_power(&mut env.random);
+                self.storage.root.lose_power(&mut env.random);
+                return self.witness.forget();
+            }
+            Loss::Disk => self.storage = Storage::empty(&self.fuse),
+            Loss::SinceBackup => self.storage = self.backup.copy(),
+            Loss::Bit if env.chance(0.25) => self.storage.root.flip_bit(&mut env.random),
+            Loss::Bit => self.storage.log.flip_bit(&mut env.random),
+        }
+        self.has_amnesia = true;
+        // A backup may hold rot too.
+        self.has_rot = loss == Loss::Bit || (loss == Loss::SinceBackup && self.backup_has_rot);
+        self.may_be_damaged = true;
+    }
+
+    fn close_sockets(&self, process: Process, env: &mut Env) {
+        for (stream, (party, mut clear_at)) in process.streams {
+            env.send_on_stream(self.index, &mut clear_at, Event::Down { party, stream, replies: None });
+        }
+        for to in (0..env.profile.replicas).filter(|&to| to != self.index) {
+            if !env.cut.contains(&(self.index, to)) {
+                let at = env.now + env.latency(env.profile.network);
+                env.schedule(at, Event::PeerLost { to, lost: self.index });
+            }
+        }
+    }
+
+    pub(crate) fn stall_log(&mut self, until: Duration) {
+        if let Some(process) = &mut self.process {
+            process.writes.due = until;
+        }
+    }
+
+    pub(crate) fn stall_keys(&mut self, until: Duration) {
+        if let Some(process) = &mut self.process {
+            process.keys.due = until;
+        }
+    }
+}

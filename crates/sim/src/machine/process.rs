@@ -1,0 +1,264 @@
+//! One run of a replica: the core, and a queue in place of each of the server's threads.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use gavel_core::{
+    Index, Input, KeyId, LookUp, Now, Output, Record, Replica, ReplicaId, Snapshot, StreamId, WriteNumber,
+    consensus::{Entry, Write},
+};
+use gavel_proto::{Reply, Request, reply};
+use gavel_server::wire;
+use gavel_storage::{
+    Result,
+    log::{self, Log},
+};
+
+use super::storage::Storage;
+use crate::{
+    disk::{SimDisk, SimWitness},
+    env::{Env, Event, ms},
+};
+
+const CLUSTER: &str = "sim";
+const TICK: Duration = ms(10);
+
+/// Work that another thread would do, in order, some time later.
+pub(super) struct Queue<T> {
+    tasks: VecDeque<T>,
+    pub(super) due: Duration,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Self { tasks: VecDeque::new(), due: Duration::ZERO }
+    }
+}
+
+impl<T> Queue<T> {
+    fn push(&mut self, task: T, usual: Duration, env: &mut Env) {
+        if self.tasks.is_empty() {
+            self.due = self.due.max(env.now + env.latency(usual));
+        }
+        self.tasks.push_back(task);
+    }
+
+    fn due(&self) -> Duration {
+        if self.tasks.is_empty() { Duration::MAX } else { self.due }
+    }
+
+    fn take_due(&mut self, now: Duration) -> VecDeque<T> {
+        if self.due <= now { std::mem::take(&mut self.tasks) } else { VecDeque::new() }
+    }
+}
+
+pub(super) enum KeyTask {
+    Store(Vec<(KeyId, Record)>),
+    LookUp(Vec<LookUp>),
+    Save(Save),
+}
+
+pub(super) struct Save {
+    snapshot: Box<Snapshot>,
+    fetched_from: Option<ReplicaId>,
+}
+
+pub(crate) struct Process {
+    machine: usize,
+    pub(crate) replica: Replica,
+    log: Log<SimDisk, SimWitness>,
+    /// The entries that it has asked to have written, for the referee to compare with what it applies.
+    entries: BTreeMap<Index, Entry>,
+    checked: Index,
+    saved: Index,
+    /// Each stream's party, and when its last message arrives.
+    pub(super) streams: BTreeMap<StreamId, (usize, Duration)>,
+    tick_at: Duration,
+    inbox: Queue<Input>,
+    pub(super) writes: Queue<(WriteNumber, Write)>,
+    chores: Queue<Output>,
+    pub(super) keys: Queue<KeyTask>,
+    saves: Queue<Save>,
+}
+
+impl Process {
+    pub(super) fn new(machine: usize, replica: Replica, log: Log<SimDisk, SimWitness>, entries: Vec<Entry>) -> Self {
+        Self {
+            machine,
+            log,
+            entries: entries.into_iter().map(|entry| (entry.position.index, entry)).collect(),
+            checked: replica.state().applied(),
+            saved: replica.state().applied(),
+            replica,
+            streams: BTreeMap::new(),
+            tick_at: Duration::ZERO,
+            inbox: Queue::default(),
+            writes: Queue::default(),
+            chores: Queue::default(),
+            keys: Queue::default(),
+            saves: Queue::default(),
+        }
+    }
+
+    pub(super) fn wake_at(&self) -> Duration {
+        let queues = [self.inbox.due(), self.writes.due(), self.chores.due(), self.keys.due(), self.saves.due()];
+        queues.into_iter().fold(self.tick_at, Duration::min)
+    }
+
+    pub(crate) fn post(&mut self, input: Input, env: &mut Env) {
+        self.inbox.push(input, Duration::from_micros(100), env);
+    }
+
+    pub(crate) fn take_requests(
+        &mut self,
+        party: usize,
+        stream: StreamId,
+        requests: Option<Vec<Request>>,
+        env: &mut Env,
+    ) {
+        let Some(requests) = requests else {
+            self.streams.remove(&stream);
+            return self.post(Input::StreamClosed(stream), env);
+        };
+        self.streams.entry(stream).or_insert((party, Duration::ZERO));
+        let checked =
+            requests.into_iter().map(|Request { id, body }| (id, wire::request(body, CLUSTER).expect("it is valid")));
+        self.post(Input::Requests(stream, checked.collect()), env);
+    }
+
+    pub(crate) fn take_fetched(&mut self, from: ReplicaId, snapshot: Snapshot, env: &mut Env) {
+        self.keys.push(
+            KeyTask::Save(Save { snapshot: Box::new(snapshot), fetched_from: Some(from) }),
+            env.profile.disk,
+            env,
+        );
+    }
+
+    pub(super) fn wake(&mut self, storage: &mut Storage, now: Now, env: &mut Env) -> Result<()> {
+        self.write_log(env)?;
+        self.do_chores(storage, env)?;
+        self.keep_keys(storage, env)?;
+        if self.inbox.due().min(self.tick_at) <= env.now {
+            self.step(now, env);
+        }
+        Ok(())
+    }
+
+    fn write_log(&mut self, env: &mut Env) -> Result<()> {
+        let writes = self.writes.take_due(env.now);
+        let Some(&(last, _)) = writes.back() else { return Ok(()) };
+        writes.iter().for_each(|(_, write)| self.log.append(write));
+        self.log.sync()?;
+        for entry in writes.iter().flat_map(|(_, write)| &write.entries) {
+            env.referee.log.note_synced(self.machine, entry.position);
+        }
+        self.post(Input::Written(last), env);
+        Ok(())
+    }
+
+    fn do_chores(&mut self, storage: &Storage, env: &mut Env) -> Result<()> {
+        for chore in self.chores.take_due(env.now) {
+            if let Output::ReadLog { from, through } = chore {
+                let entries = log::read(&storage.log, &self.log.locate(from.index), from, through)?;
+                env.referee.count("reads of old log");
+                self.post(Input::LogRead(entries), env);
+            } else if let Output::Trim { snapshot, wanted_after } = chore {
+                self.log
+                    .trim(snapshot, wanted_after)
+                    .into_iter()
+                    .try_for_each(|segment| segment.remove(&storage.log))?;
+                self.post(Input::Trimmed(self.log.base()), env);
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_keys(&mut self, storage: &mut Storage, env: &mut Env) -> Result<()> {
+        for task in self.keys.take_due(env.now) {
+            match task {
+                KeyTask::Store(records) => {
+                    self.post(Input::KeysStored(records.len()), env);
+                    storage.store(records);
+                }
+                KeyTask::LookUp(keys) => {
+                    self.post(Input::Found(keys.iter().map(|key| storage.look_up(key)).collect()), env)
+                }
+                KeyTask::Save(save) => self.saves.push(save, env.profile.disk * 4, env),
+            }
+        }
+        for Save { snapshot, fetched_from } in self.saves.take_due(env.now) {
+            let index = snapshot.image.position().index;
+            if index > self.saved {
+                storage.save(&snapshot)?;
+                self.saved = index;
+            }
+            env.referee.count(if fetched_from.is_some() { "snapshots fetched" } else { "snapshots taken" });
+            self.post(
+                fetched_from.map_or(Input::SnapshotSaved(index), |from| Input::SnapshotFetched(from, Some(snapshot))),
+                env,
+            );
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, now: Now, env: &mut Env) {
+        self.replica.advance(now);
+        for input in self.inbox.take_due(Duration::MAX) {
+            self.replica.handle(input);
+        }
+        // What the inputs alone have skipped came from a snapshot.
+        self.checked = self.replica.state().applied();
+        let mut outputs = Vec::new();
+        self.replica.drain(&mut |output| outputs.push(output));
+        self.tick_at = if self.replica.has_more() { env.now } else { env.now + TICK };
+
+        for output in &outputs {
+            if let Output::Write(_, write) = output {
+                self.entries.extend(write.entries.iter().map(|entry| (entry.position.index, entry.clone())));
+            }
+        }
+        let applied = self.replica.state().applied();
+        while let Some(entry) = self.entries.first_entry().filter(|entry| *entry.key() <= applied) {
+            let entry = entry.remove();
+            if entry.position.index > self.checked {
+                env.referee.log.note_applied(&entry);
+            }
+        }
+        let compare_state = applied > self.checked && env.chance(0.1);
+        env.referee.log.inspect(self.machine, &self.replica, compare_state);
+        outputs.into_iter().for_each(|output| self.perform(output, env));
+    }
+
+    fn perform(&mut self, output: Output, env: &mut Env) {
+        let disk = env.profile.disk;
+        match output {
+            Output::Send(to, envelope) => env.send_to_peer(self.machine, to.0 as usize - 1, envelope),
+            Output::Reply(stream, replies) => {
+                let sender = wire::Sender { cluster: CLUSTER.into(), replica: String::new() };
+                let replies: Vec<(u64, reply::Body)> =
+                    replies.into_iter().map(|(id, reply)| (id, sender.reply(reply))).collect();
+                replies.iter().for_each(|(_, reply)| env.referee.log.check_committed(reply));
+                if let Some((party, clear_at)) = self.streams.get_mut(&stream) {
+                    let replies = Some(replies.into_iter().map(|(id, body)| Reply { id, body: Some(body) }).collect());
+                    env.send_on_stream(self.machine, clear_at, Event::Down { party: *party, stream, replies });
+                }
+            }
+            Output::Write(number, write) => self.writes.push((number, write), disk, env),
+            Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk, env),
+            Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records), disk, env),
+            Output::LookUp(keys) => self.keys.push(KeyTask::LookUp(keys), disk, env),
+            Output::SaveSnapshot(snapshot) => {
+                self.keys.push(KeyTask::Save(Save { snapshot, fetched_from: None }), disk, env)
+            }
+            Output::FetchSnapshot { from, since } => {
+                let at = env.now + env.latency(disk * 8);
+                env.schedule(
+                    at,
+                    Event::Fetch { to: self.machine, run: env.runs[self.machine], from: from.0 as usize - 1, since },
+                );
+            }
+        }
+    }
+}

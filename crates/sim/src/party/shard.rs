@@ -1,0 +1,192 @@
+//! A shard on the SDK's ledger. It keeps a diary of each part in its own store, where a second effect would show.
+
+use std::{cell::RefCell, io, rc::Rc};
+
+use gavel_proto::{Deliveries, Vote, reply};
+use gavel_sdk::{
+    Bytes,
+    participant::{Event as Heard, Stopped},
+    shard::{Backend, Clerk, Ledger, Memory, Part, Shard, Store, Writes},
+};
+
+use super::Link;
+use crate::{
+    env::Env,
+    referee::{Act, Deed},
+    work::REFUSE,
+};
+
+/// Storage that outlives the process, and can fail just before or just after a batch is durable.
+#[derive(Clone, Default)]
+struct Platter(Rc<RefCell<(Memory, Option<Crash>)>>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Crash {
+    BeforeSaving,
+    AfterSaving,
+}
+
+impl Backend for Platter {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.0.borrow().0.get(key)
+    }
+
+    fn scan(&self, prefix: &[u8]) -> io::Result<Vec<(Vec<u8>, Bytes)>> {
+        self.0.borrow().0.scan(prefix)
+    }
+
+    fn write(&mut self, writes: Writes) -> io::Result<()> {
+        let (memory, crash) = &mut *self.0.borrow_mut();
+        if *crash != Some(Crash::BeforeSaving) {
+            memory.write(writes)?;
+        }
+        crash.take().map_or(Ok(()), |_| Err(io::Error::other("crashed")))
+    }
+}
+
+#[derive(Default)]
+struct Diary(RefCell<Vec<Act>>);
+
+impl Diary {
+    fn write(&self, store: &mut Store, part: &Part, deed: Deed, expected: Option<Deed>) -> io::Result<()> {
+        let found = store.get(&part.payload)?.map(|entry| Deed::from(entry[0]));
+        assert_eq!(found, expected, "a shard must apply each step once, and was asked to {deed:?} {part:?}");
+        store.put(&part.payload, vec![deed as u8]);
+        self.0.borrow_mut().push(Act { deed, payload: part.payload.clone() });
+        Ok(())
+    }
+}
+
+impl Shard for Diary {
+    fn prepare(&mut self, store: &mut Store, part: &Part) -> io::Result<Vote> {
+        self.write(store, part, Deed::Prepare, None)?;
+        Ok(if part.payload.ends_with(REFUSE.as_bytes()) {
+            Vote::no("asked to")
+        } else {
+            Vote::yes(part.payload.clone())
+        })
+    }
+
+    fn commit(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {
+        self.write(store, part, Deed::Commit, Some(Deed::Prepare))
+    }
+
+    fn abort(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {
+        self.write(store, part, Deed::Abort, Some(Deed::Prepare))
+    }
+}
+
+pub(crate) struct ShardHost {
+    name: String,
+    platter: Platter,
+    ledger: Ledger<Diary, Platter>,
+    clerk: Clerk,
+    /// The highest epoch of a message that it has taken and saved, kept here so that the ledger cannot forget it.
+    newest_epoch: u64,
+    /// Everything that it was ever sent, for the network to repeat.
+    received: Vec<Deliveries>,
+    repeats: Vec<Heard>,
+    backup: Memory,
+    /// While it is trying an old disk, the current one.
+    put_by: Option<Memory>,
+}
+
+impl ShardHost {
+    pub(crate) fn new(name: String, env: &mut Env) -> Self {
+        let platter = Platter::default();
+        Self {
+            ledger: Ledger::open(&name, Diary::default(), platter.clone()).expect("it is empty"),
+            clerk: Clerk::new(&name, env.random.u64(..)),
+            name,
+            platter,
+            newest_epoch: 0,
+            received: Vec::new(),
+            repeats: Vec::new(),
+            backup: Memory::default(),
+            put_by: None,
+        }
+    }
+
+    pub(super) fn restart(&mut self, env: &mut Env) {
+        self.ledger = Ledger::open(&self.name, Diary::default(), self.platter.clone()).expect("it is our own");
+        self.clerk = Clerk::new(&self.name, env.random.u64(..));
+    }
+
+    pub(crate) fn crash_at_next_save(&mut self, env: &mut Env) {
+        self.platter.0.borrow_mut().1 = Some(if env.random.bool() { Crash::BeforeSaving } else { Crash::AfterSaving });
+    }
+
+    /// The process must be restarted next.
+    pub(crate) fn swap_in_old_disk(&mut self) {
+        if self.put_by.is_none() {
+            self.put_by = Some(std::mem::replace(&mut self.platter.0.borrow_mut().0, self.backup.clone()));
+        }
+    }
+
+    pub(crate) fn repeat_old_message(&mut self, env: &mut Env) {
+        let recent = &self.received[self.received.len().saturating_sub(env.random.usize(1..200))..];
+        let repeat = env.random.choice(recent).filter(|_| self.put_by.is_none());
+        self.repeats.extend(repeat.map(|message| Heard::Message(reply::Body::Deliveries(message.clone()))));
+    }
+
+    pub(crate) fn fenced(&self) -> u64 {
+        self.ledger.status().fenced
+    }
+
+    pub(crate) fn diary(&self) -> impl Iterator<Item = (Vec<u8>, Deed)> {
+        self.ledger
+            .scan("")
+            .expect("memory does not fail")
+            .into_iter()
+            .map(|(part, entry)| (part, Deed::from(entry[0])))
+    }
+
+    pub(super) fn wake(&mut self, heard: Vec<Heard>, link: &mut Link, env: &mut Env) -> Result<(), Stopped> {
+        let repeats = std::mem::take(&mut self.repeats).into_iter().filter(|_| self.put_by.is_none());
+        let heard: Vec<_> = repeats.chain(heard).collect();
+        if heard.is_empty() {
+            return Ok(());
+        }
+        let (mut epoch, mut is_opened, mut stale) = (self.newest_epoch, false, 0);
+        for event in &heard {
+            if let Heard::Message(reply::Body::Deliveries(deliveries)) = event {
+                self.received.push(deliveries.clone());
+                stale += u64::from(deliveries.epoch < epoch);
+                epoch = epoch.max(deliveries.epoch);
+            }
+            is_opened |= matches!(event, Heard::Message(reply::Body::SessionOpened(_)));
+        }
+        let (was_fenced, has_joined) = (self.fenced(), self.ledger.cluster().is_some());
+        let replies = self.clerk.process(heard, &mut self.ledger);
+        self.ledger.shard().0.take().iter().for_each(|act| env.referee.note_act(act));
+        let replies = replies.inspect_err(|stopped| self.note_stop(stopped, env))?;
+
+        if has_joined {
+            assert!(self.fenced() - was_fenced >= stale, "a shard must reject every message from an older epoch");
+            self.newest_epoch = epoch;
+        }
+        (0..stale).for_each(|_| env.referee.count("stale messages fenced"));
+        if is_opened && self.put_by.take().is_some() {
+            env.referee.count("old shard disks that had lost nothing");
+        }
+        if self.put_by.is_none() && env.chance(0.02) {
+            self.backup = self.platter.0.borrow().0.clone();
+        }
+        link.send(1, replies, env);
+        Ok(())
+    }
+
+    fn note_stop(&mut self, stopped: &Stopped, env: &mut Env) {
+        match stopped {
+            Stopped::Storage(_) => {}
+            // A dead process's last claim may land just after its successor has asked who holds the name.
+            Stopped::Replaced(_) => env.referee.count("participants replaced"),
+            Stopped::Quarantined(why) => {
+                self.platter.0.borrow_mut().0 =
+                    self.put_by.take().unwrap_or_else(|| panic!("a sound shard was quarantined: {why}"));
+                env.referee.count("shards quarantined");
+            }
+            other => panic!("a shard stopped: {other}"),
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! A worker on the SDK's desk. Its jobs take a while, sometimes fail, and are sometimes completed by a transaction.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gavel_proto::{Completion, Dispatch, reply, worker_report::ending::Outcome};
+use gavel_sdk::{
+    participant::{Event as Heard, Stopped},
+    worker::Desk,
+};
+
+use super::Link;
+use crate::{
+    env::{Env, ms},
+    work::{Order, QUEUES},
+};
+
+/// Its own id on its stream is 1, and the answers to its transactions are of no interest.
+const IGNORED: u64 = 2;
+
+pub(crate) struct WorkerHost {
+    name: String,
+    desk: Desk,
+    /// For each dispatch, when and how it will end.
+    running: BTreeMap<u64, (Duration, Outcome)>,
+    heartbeat_at: Duration,
+    newest_epoch: u64,
+    received: Vec<reply::Body>,
+    repeats: Vec<Heard>,
+    /// If set, every job takes this long and succeeds.
+    pub(crate) steady: Option<Duration>,
+}
+
+fn new_desk(name: &str, env: &mut Env) -> Desk {
+    // The first serves every queue, so that all jobs can run.
+    let served = if name.ends_with('0') { QUEUES.len() } else { env.random.usize(1..=QUEUES.len()) };
+    Desk::new(
+        name,
+        env.random.u64(..),
+        QUEUES[..served].iter().map(|&queue| queue.into()).collect(),
+        env.random.u32(4..16),
+    )
+}
+
+impl WorkerHost {
+    pub(crate) fn new(name: String, env: &mut Env) -> Self {
+        Self {
+            desk: new_desk(&name, env),
+            name,
+            running: BTreeMap::new(),
+            heartbeat_at: Duration::ZERO,
+            newest_epoch: 0,
+            received: Vec::new(),
+            repeats: Vec::new(),
+            steady: env.profile.faults.is_empty().then(|| ms(10)),
+        }
+    }
+
+    pub(super) fn restart(&mut self, env: &mut Env) {
+        self.desk = new_desk(&self.name, env);
+        self.running.clear();
+        self.newest_epoch = 0;
+    }
+
+    pub(crate) fn repeat_old_message(&mut self, env: &mut Env) {
+        self.repeats.extend(env.random.choice(&self.received).cloned().map(Heard::Message));
+    }
+
+    pub(super) fn wake(&mut self, heard: Vec<Heard>, link: &mut Link, env: &mut Env) -> Result<(), Stopped> {
+        for event in std::mem::take(&mut self.repeats).into_iter().chain(heard) {
+            match &event {
+                Heard::Message(reply::Body::Transaction(_) | reply::Body::Problem(_)) => continue,
+                Heard::Message(message @ reply::Body::Assignments(_)) => self.received.push(message.clone()),
+                _ => {}
+            }
+            let orders = self.desk.take_event(event).inspect_err(|stopped| {
+                assert!(matches!(stopped, Stopped::Replaced(_)), "a worker stopped: {stopped}");
+                env.referee.count("participants replaced");
+            })?;
+            link.send(1, orders.send, env);
+            orders.stop.iter().for_each(|dispatch| drop(self.running.remove(dispatch)));
+            assert!(orders.start.is_empty() || orders.epoch >= self.newest_epoch, "a worker must reject older epochs");
+            self.newest_epoch = self.newest_epoch.max(orders.epoch);
+            orders.start.into_iter().for_each(|dispatch| self.start(&dispatch, link, env));
+        }
+        let ended = self.running.extract_if(.., |_, (at, _)| *at <= env.now);
+        let ended: Vec<_> = ended.map(|(dispatch, (_, outcome))| (dispatch, outcome)).collect();
+        if !ended.is_empty() || env.now >= self.heartbeat_at {
+            self.heartbeat_at = env.now + self.desk.heartbeat_every();
+            link.send(1, self.desk.report(ended), env);
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, dispatch: &Dispatch, link: &mut Link, env: &mut Env) {
+        env.referee.note_start(dispatch, env.now);
+        let result = dispatch.token.to_string();
+        let (takes, outcome) = match (self.steady, env.random.u8(..10)) {
+            (Some(takes), _) => (takes, Outcome::Result(result.into())),
+            (None, 0) => (env.up_to(ms(50)), Outcome::Error("it went wrong".into())),
+            (None, 1) => (env.up_to(ms(1500)), Outcome::Result(result.into())),
+            (None, 2 | 3) if link.is_ready() => {
+                let completion =
+                    Completion { job_key: dispatch.job_key.clone(), token: dispatch.token, result: result.into() };
+                let order = Order::completing(completion, env);
+                link.send(IGNORED, [order.request(Duration::ZERO)], env);
+                env.referee.keys.note_sent(order, env.now);
+                (env.up_to(ms(200)), Outcome::Error("its transaction did not commit in time".into()))
+            }
+            (None, _) => (env.up_to(ms(50)), Outcome::Result(result.into())),
+        };
+        self.running.insert(dispatch.number, (env.now + takes, outcome));
+    }
+}

@@ -1,0 +1,86 @@
+//! What must hold once everything has healed and finished.
+
+use std::collections::BTreeMap;
+
+use gavel_core::{AbortCause, Decision, JobState, KeyId, Kind, Status};
+
+use super::{Deed, Referee};
+use crate::{machine::Machine, work::REFUSE};
+
+impl Referee {
+    /// `diaries` has the last thing that the shards did about each part, by its payload.
+    pub(crate) fn close(&mut self, machines: &[Machine], mut diaries: BTreeMap<Vec<u8>, Deed>) {
+        self.check_replicas(machines);
+        let keys: Vec<_> = self.keys.stories.keys().cloned().collect();
+        for key in &keys {
+            let record = |kind| self.log.finished.get(&KeyId::new(kind, key)).map(|record| record.status.clone());
+            match record(Kind::Transaction).or_else(|| record(Kind::Job)) {
+                None => {
+                    assert_eq!(self.keys.stories[key].progress, 0, "{key} was acknowledged, and must have an outcome")
+                }
+                Some(Status::Transaction(status)) => self.check_transaction(key, status.decision, &mut diaries),
+                Some(Status::Job(status)) => {
+                    let attempts = &self.keys.stories[key].attempts;
+                    assert!(
+                        attempts.keys().all(|&attempt| attempt <= status.attempts),
+                        "{key}'s attempts must be on record"
+                    );
+                    if let JobState::Succeeded(result) = status.state {
+                        let last = attempts.get(&status.attempts).map(u64::to_string);
+                        assert_eq!(last.map(Into::into), Some(result), "only {key}'s last attempt may complete it");
+                    }
+                }
+            }
+        }
+        assert!(diaries.is_empty(), "shards must hold only what was committed to the log, not {diaries:?}");
+    }
+
+    fn check_replicas(&mut self, machines: &[Machine]) {
+        let horizon = self.log.model.horizon();
+        for (index, machine) in machines.iter().enumerate() {
+            self.log.inspect(index, machine.replica().expect("every replica is running"), true);
+            for (&id, record) in self.log.finished.iter().filter(|(_, record)| !record.has_expired(horizon)) {
+                assert_eq!(machine.storage.record(id), Some(record), "replica {index} must have every key");
+            }
+        }
+    }
+
+    fn check_transaction(&mut self, key: &str, decision: Option<Decision>, diaries: &mut BTreeMap<Vec<u8>, Deed>) {
+        let committed = decision == Some(Decision::Commit);
+        self.keys.note_decision(key, committed);
+        if decision == Some(Decision::Abort(AbortCause::StaleAttempt)) {
+            return self.count("stale attempts refused");
+        }
+        let Some(origin) = &self.keys.stories[key].winner else {
+            return assert_eq!(decision, Some(Decision::Abort(AbortCause::TimedOut)), "no shard has seen {key}");
+        };
+        let spec = self.keys.by_origin[origin].transaction().expect("it is a transaction");
+        let mut was_refused = false;
+        for part in &spec.parts {
+            let refuses = part.payload.ends_with(REFUSE.as_bytes());
+            let expected = (!refuses).then_some(if committed { Deed::Commit } else { Deed::Abort });
+            // A part that is aborted before its shard has seen it is skipped.
+            let found = diaries.remove(&part.payload[..]).or(expected.filter(|_| !committed));
+            assert_eq!(found, expected, "every shard must apply {key}'s decision");
+            was_refused |= refuses;
+        }
+        let may_abort = was_refused || spec.vote_timeout_ms.is_some();
+        assert!(if committed { !was_refused } else { may_abort }, "{key}'s decision must follow from its votes");
+
+        for job in &spec.jobs {
+            let winner = self.keys.stories.get(&job.key).and_then(|story| story.winner.as_ref());
+            let exists = self.log.has(KeyId::new(Kind::Job, &job.key));
+            assert!(
+                !committed || (exists && winner.is_none_or(|winner| winner == origin)),
+                "{key} must enqueue its job"
+            );
+        }
+        if let Some(completion) = spec.completes.as_ref().filter(|_| committed) {
+            let Status::Job(job) = &self.log.finished[&KeyId::new(Kind::Job, &completion.job_key)].status else {
+                unreachable!("it is a job's key");
+            };
+            assert_eq!(job.state, JobState::Succeeded(completion.result.clone()), "{key} must complete its attempt");
+            self.count("jobs completed by transactions");
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! What clients, shards and workers have seen of each key. All of it must fit one story.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use gavel_proto::{Job, JobSpec, JobState, Transaction, TransactionSpec, TransactionState};
+
+use crate::work::{Order, Origin};
+
+/// How far a key is known to have got. It never goes back.
+pub(super) type Progress = u64;
+pub(super) const SAVED: Progress = 1;
+pub(super) const FINAL: Progress = Progress::MAX;
+
+/// A request on its way.
+pub(crate) struct Sent {
+    pub(crate) order: Order,
+    pub(super) at: Duration,
+    /// What anybody had seen of the key by then.
+    pub(super) progress: Progress,
+}
+
+#[derive(Default)]
+pub(super) struct Story {
+    pub(super) progress: Progress,
+    /// The submission that took effect.
+    pub(super) winner: Option<Origin>,
+    pub(super) committed: Option<bool>,
+    /// The first final answer, without its `duplicate` and `applied`.
+    pub(super) decision: Option<Transaction>,
+    pub(super) ending: Option<Job>,
+    /// The token of each attempt that was started.
+    pub(super) attempts: BTreeMap<u32, u64>,
+}
+
+pub(super) struct Submission {
+    pub(super) order: Order,
+    pub(super) first_sent: Duration,
+    /// How many copies were sent and not refused.
+    copies: u64,
+    is_refused_for_good: bool,
+    pub(super) took_effect: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct KeyReferee {
+    /// Each different submission, in the order of sending.
+    pub(crate) submissions: Vec<Order>,
+    pub(super) by_origin: BTreeMap<Origin, Submission>,
+    pub(super) stories: BTreeMap<String, Story>,
+    pub(super) tokens: BTreeSet<u64>,
+}
+
+impl Submission {
+    fn check(&self, origin: &Origin) {
+        let is_refused = self.copies == 0 || self.is_refused_for_good;
+        assert!(!(is_refused && self.took_effect), "what was refused must have no effect, and {origin} has");
+    }
+
+    pub(super) fn transaction(&self) -> Option<&TransactionSpec> {
+        if let Order::Transaction(spec, _) = &self.order { Some(spec) } else { None }
+    }
+
+    pub(super) fn job(&self) -> &JobSpec {
+        if let Order::Job(spec, _) = &self.order {
+            spec
+        } else {
+            &self.transaction().expect("it is a submission").jobs[0]
+        }
+    }
+}
+
+impl KeyReferee {
+    pub(crate) fn note_sent(&mut self, order: Order, now: Duration) -> Sent {
+        if let Some(origin) = order.origin() {
+            let submission = self.by_origin.entry(origin).or_insert_with(|| {
+                self.submissions.push(order.clone());
+                Submission {
+                    order: order.clone(),
+                    first_sent: now,
+                    copies: 0,
+                    is_refused_for_good: false,
+                    took_effect: false,
+                }
+            });
+            submission.copies += 1;
+        }
+        Sent { progress: self.story(order.key()).progress, order, at: now }
+    }
+
+    pub(super) fn story(&mut self, key: &str) -> &mut Story {
+        self.stories.entry(key.into()).or_default()
+    }
+
+    pub(super) fn note_refused(&mut self, origin: &Origin, for_good: bool) {
+        let submission = self.by_origin.get_mut(origin).expect("it was sent");
+        submission.copies -= 1;
+        submission.is_refused_for_good |= for_good;
+        submission.check(origin);
+    }
+
+    /// `key` is on record because of `origin`: its own key, or that of its job.
+    pub(super) fn note_effect(&mut self, key: &str, origin: &Origin) {
+        let submission = self.by_origin.get_mut(origin).expect("every effect comes from a request");
+        submission.took_effect = true;
+        submission.check(origin);
+        let story = self.story(key);
+        story.progress = story.progress.max(SAVED);
+        assert_eq!(story.winner.get_or_insert_with(|| origin.clone()), origin, "a key must have one body");
+    }
+
+    pub(super) fn note_decision(&mut self, key: &str, committed: bool) {
+        let story = self.story(key);
+        story.progress = story.progress.max(SAVED + 1);
+        assert_eq!(*story.committed.get_or_insert(committed), committed, "{key} must have one outcome");
+    }
+
+    pub(super) fn note_transaction(&mut self, answer: &Transaction) -> Progress {
+        if answer.state() == TransactionState::Pending {
+            return SAVED;
+        }
+        self.note_decision(&answer.key, answer.state() == TransactionState::Committed);
+        let decision = Transaction { duplicate: false, applied: false, ..answer.clone() };
+        let first = self.story(&answer.key).decision.get_or_insert_with(|| decision.clone());
+        assert_eq!(*first, decision, "every answer about a decided transaction must be the same");
+        if answer.applied { FINAL } else { SAVED + 1 }
+    }
+
+    pub(super) fn note_job(&mut self, answer: &Job) -> Progress {
+        if !answer.state().is_final() {
+            return 2 * u64::from(answer.attempts) + u64::from(answer.state() == JobState::Waiting);
+        }
+        let ending = Job { duplicate: false, ..answer.clone() };
+        let first = self.story(&answer.key).ending.get_or_insert_with(|| ending.clone());
+        assert_eq!(*first, ending, "a job's final state must never change");
+        FINAL
+    }
+}

@@ -1,0 +1,85 @@
+//! The promises about the log: one leader in an epoch, one entry at an index, and nothing used before it is safe.
+
+use std::collections::BTreeMap;
+
+use gavel_core::{BootId, Epoch, Index, KeyId, Kind, Position, Record, Replica, consensus::Entry, state::State};
+use gavel_proto::reply::Body;
+
+#[derive(Default)]
+pub(crate) struct LogReferee {
+    majority: u32,
+    leaders: BTreeMap<Epoch, usize>,
+    /// A bit for each machine that has ever synced the entry.
+    synced: BTreeMap<Position, u8>,
+    /// Each entry that anybody has applied, with the digest of the state after it.
+    committed: Vec<(Entry, [u8; 32])>,
+    /// A state that has seen every entry, and never a snapshot.
+    pub(crate) model: State,
+    pub(crate) finished: BTreeMap<KeyId, Record>,
+}
+
+impl LogReferee {
+    pub(super) fn new(replicas: usize) -> Self {
+        Self { majority: replicas as u32 / 2 + 1, ..Self::default() }
+    }
+
+    pub(crate) fn epochs(&self) -> usize {
+        self.leaders.len()
+    }
+
+    pub(crate) fn note_synced(&mut self, machine: usize, entry: Position) {
+        *self.synced.entry(entry).or_default() |= 1 << machine;
+    }
+
+    pub(crate) fn note_applied(&mut self, entry: &Entry) {
+        let Position { index, .. } = entry.position;
+        if let Some((first, _)) = self.committed.get(index.0 as usize - 1) {
+            let positions = (first.position, entry.position);
+            return assert!(first == entry, "one entry must be committed at each index, not {positions:?}");
+        }
+        let copies = self.synced.get(&entry.position).map_or(0, |machines| machines.count_ones());
+        assert!(
+            copies >= self.majority,
+            "saved must mean durable on a majority, and {:?} has {copies}",
+            entry.position
+        );
+        for (id, record) in self.model.apply(entry, BootId(0)).finished {
+            assert!(self.finished.insert(id, record).is_none(), "a key must never run twice, and {id:?} has");
+        }
+        self.committed.push((entry.clone(), self.model.image().digest()));
+    }
+
+    pub(crate) fn inspect(&mut self, machine: usize, replica: &Replica, compare_state: bool) {
+        if let Some(term) = replica.leads() {
+            let leader = *self.leaders.entry(term).or_insert(machine);
+            assert_eq!(leader, machine, "epoch {term} must have one leader");
+        }
+        let Index(applied) = replica.state().applied();
+        if compare_state && applied > 0 {
+            let (_, digest) = &self.committed[applied as usize - 1];
+            assert!(
+                replica.state().image().digest() == *digest,
+                "replicas must agree, and {machine} differs at {applied}"
+            );
+        }
+    }
+
+    /// Checks a reply as it leaves a replica.
+    pub(crate) fn check_committed(&self, reply: &Body) {
+        let (epoch, kind, keys): (_, _, Vec<_>) = match reply {
+            Body::Deliveries(work) => {
+                (work.epoch, Kind::Transaction, work.items.iter().map(|it| &it.transaction_key).collect())
+            }
+            Body::Assignments(work) => (work.epoch, Kind::Job, work.dispatches.iter().map(|it| &it.job_key).collect()),
+            _ => return,
+        };
+        assert!(epoch <= self.model.epoch().0, "work must carry an epoch that has been opened");
+        for key in keys {
+            assert!(self.has(KeyId::new(kind, key)), "participants must never be sent uncommitted work, and {key} is");
+        }
+    }
+
+    pub(crate) fn has(&self, id: KeyId) -> bool {
+        self.model.open(id).is_some() || self.finished.contains_key(&id)
+    }
+}

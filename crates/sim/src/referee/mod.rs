@@ -1,0 +1,138 @@
+//! Checks every promise as the run goes, and panics with the first that is broken.
+
+mod closing;
+mod keys;
+mod log;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gavel_core::{KeyId, Kind};
+use gavel_proto::{AbortCause, Code, Dispatch, Problem, reply::Body};
+use gavel_sdk::Bytes;
+
+pub(crate) use keys::Sent;
+
+use crate::{fault, machine::WALL_AT_START, profile::Profile, work::Origin};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Deed {
+    Prepare,
+    Commit,
+    Abort,
+}
+
+impl From<u8> for Deed {
+    fn from(byte: u8) -> Self {
+        [Self::Prepare, Self::Commit, Self::Abort][usize::from(byte)]
+    }
+}
+
+/// Something that a shard has done.
+pub(crate) struct Act {
+    pub(crate) deed: Deed,
+    pub(crate) payload: Bytes,
+}
+
+pub(crate) struct Referee {
+    pub(crate) log: log::LogReferee,
+    pub(crate) keys: keys::KeyReferee,
+    /// How often each notable thing happened, which shows that the run tested something.
+    pub(crate) counts: BTreeMap<&'static str, u64>,
+    /// When the latest request that put a new key on record was sent.
+    pub(crate) last_new_work: Duration,
+    /// How long keys must be remembered. With clocks that jump, that is not promised.
+    retention: Duration,
+}
+
+impl Referee {
+    pub(crate) fn new(profile: &Profile) -> Self {
+        let clocks_jump = profile.faults.contains(&fault::Kind::JumpClock);
+        Self {
+            log: log::LogReferee::new(profile.replicas),
+            keys: keys::KeyReferee::default(),
+            counts: BTreeMap::new(),
+            last_new_work: Duration::ZERO,
+            retention: if clocks_jump { Duration::ZERO } else { profile.settings.key_retention },
+        }
+    }
+
+    pub(crate) fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    pub(crate) fn note_answer(&mut self, sent: &Sent, answer: &Body, now: Duration) {
+        let key = sent.order.key();
+        let (progress, duplicate) = match answer {
+            Body::Problem(problem) => return self.note_problem(sent, problem, now),
+            Body::Transaction(transaction) => (self.keys.note_transaction(transaction), transaction.duplicate),
+            Body::Job(job) => (self.keys.note_job(job), job.duplicate),
+            other => panic!("a request was answered with {other:?}"),
+        };
+        assert!(progress >= sent.progress, "an answer must reflect all that came before its request: {answer:?}");
+        let story = self.keys.story(key);
+        story.progress = story.progress.max(progress);
+        if let Some(origin) = sent.order.origin() {
+            self.keys.note_effect(key, &origin);
+            assert!(duplicate || sent.progress == 0, "{key} must be taken as new only once");
+            self.count(if duplicate { "duplicates recognised" } else { "new keys acknowledged" });
+            if !duplicate {
+                self.last_new_work = self.last_new_work.max(sent.at);
+            }
+        }
+        if let Body::Transaction(transaction) = answer
+            && transaction.abort_cause() == AbortCause::TimedOut
+        {
+            self.count("votes timed out");
+        }
+    }
+
+    fn note_problem(&mut self, sent: &Sent, problem: &Problem, now: Duration) {
+        let key = sent.order.key();
+        match problem.code() {
+            Code::OutcomeUnknown => return self.count("outcomes unknown"),
+            Code::NotFound => assert_eq!(sent.progress, 0, "a read must find {key}, which was saved before it began"),
+            Code::KeyExpired => {
+                let made = KeyId::new(Kind::Job, key).time().expect("only a key with a time can expire");
+                let age = WALL_AT_START + now.as_millis() as u64 - made.0;
+                assert!(u128::from(age) >= self.retention.as_millis(), "{key} must be remembered for longer");
+                self.count("keys expired");
+            }
+            Code::KeyReused => self.count("keys reused"),
+            _ => self.count("refusals"),
+        }
+        if let Some(origin) = sent.order.origin() {
+            self.keys.note_refused(&origin, problem.code() == Code::KeyReused);
+        }
+    }
+
+    pub(crate) fn note_act(&mut self, act: &Act) {
+        let origin = Origin::of(&act.payload);
+        self.keys.note_effect(&origin.key, &origin);
+        if act.deed != Deed::Prepare {
+            self.keys.note_decision(&origin.key, act.deed == Deed::Commit);
+        }
+    }
+
+    pub(crate) fn note_start(&mut self, dispatch: &Dispatch, now: Duration) {
+        let Dispatch { job_key: key, attempt, token, .. } = dispatch;
+        let origin = Origin::of(&dispatch.payload);
+        self.keys.note_effect(key, &origin);
+        if origin.key != *key {
+            self.keys.note_decision(&origin.key, true);
+        }
+        let submission = &self.keys.by_origin[&origin];
+        let job = submission.job();
+        assert!(now >= submission.first_sent + Duration::from_millis(job.delay_ms), "{key} must wait out its delay");
+        assert!(
+            *attempt <= if job.at_most_once { 1 } else { job.max_attempts.unwrap_or(10) },
+            "{key} must run no more"
+        );
+
+        assert!(self.keys.tokens.insert(*token), "an attempt must be started once, and {key}'s {attempt} was not");
+        let story = self.keys.story(key);
+        story.progress = story.progress.max(2 * u64::from(*attempt));
+        assert!(story.attempts.insert(*attempt, *token).is_none(), "{key} must have one attempt {attempt}");
+        assert!(story.attempts.values().is_sorted(), "{key}'s fencing tokens must grow");
+        self.count(if *attempt == 1 { "jobs started" } else { "jobs retried" });
+    }
+}

@@ -1,0 +1,196 @@
+//! Shows that the simulator can fail: each bug here is planted in turn, and must be caught.
+//!
+//! The bugs go into a copy of the sources under `target/`, each behind its own switch, so one build serves for all
+//! and no trace of them is in any code that ships.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Output},
+};
+
+struct Bug {
+    name: &'static str,
+    file: &'static str,
+    sound: &'static str,
+    /// `PLANTED` is true only in this bug's run.
+    broken: &'static str,
+    /// The test target that must catch it.
+    caught_by: &'static str,
+}
+
+const LEDGER: &str = "sdk/src/shard/ledger.rs";
+const CONSENSUS: &str = "core/src/consensus/mod.rs";
+const REJOIN: &str = "core/src/consensus/rejoin.rs";
+
+const BUGS: &[Bug] = &[
+    Bug {
+        name: "no fence",
+        file: "sdk/src/participant.rs",
+        sound: "if epoch < self.epoch {",
+        broken: "if epoch < self.epoch && !PLANTED {",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "a fence forgotten on restart",
+        file: "sdk/src/participant.rs",
+        sound: "    cluster: Option<String>,\n    epoch: u64,\n}",
+        broken: "cluster: Option<String>, #[serde(deserialize_with = \"recall\")] epoch: u64 }
+            fn recall<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+                u64::deserialize(from).map(|epoch| if PLANTED { 0 } else { epoch })
+            }",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "no abort tombstone",
+        file: LEDGER,
+        sound: "if is_new {",
+        broken: "if is_new || (PLANTED && !self.voted.contains_key(&part)) {",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "acknowledging before the sync",
+        file: CONSENSUS,
+        sound: "write.held.extend(once_written);",
+        broken: "if PLANTED { self.actions.extend(once_written) } else { write.held.extend(once_written) }",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "never syncing the log",
+        file: "storage/src/log/mod.rs",
+        sound: "self.file.sync()?;",
+        broken: "if !PLANTED { self.file.sync()?; }",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "dispatching before the commit",
+        file: CONSENSUS,
+        sound: "self.durable_standing = write.standing;",
+        broken: "self.durable_standing = write.standing;
+            if PLANTED && self.is_leader() { let log = &mut self.node.raft.raft_log; log.commit_to(log.persisted); }",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "truncating to the local commit index",
+        file: CONSENSUS,
+        sound: "        for entry in entries {\n            log.append(",
+        broken: "for entry in entries.into_iter().filter(|it| !PLANTED || it.position.index <= hard.commit) { log.append(",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "finished keys left out of fetched snapshots",
+        file: "core/src/replica/snapshots.rs",
+        sound: "since: self.state.applied()",
+        broken: "since: if PLANTED { Index(u64::MAX - 1) } else { self.state.applied() }",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "recent keys left out of snapshots",
+        file: "core/src/state/keys.rs",
+        sound: "recent: rows.recent.iter().map(",
+        broken: "recent: rows.recent.iter().filter(|_| !PLANTED).map(",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "reading without confirming leadership",
+        file: "core/src/front/calls.rs",
+        sound: "Action::Read => return self.forward(",
+        broken: "Action::Read if PLANTED => return self.take_call_verdict(ticket, Verdict::Done, state),
+            Action::Read => return self.forward(",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "refusing what may yet commit",
+        file: "core/src/front/outbox.rs",
+        sound: "sealed.parcel.number < self.in_doubt_below",
+        broken: "!PLANTED && sealed.parcel.number < self.in_doubt_below",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "trusting an old disk",
+        file: "storage/src/recovery.rs",
+        sound: "match (recorded, reaches_witness) {",
+        broken: "match (recorded, if PLANTED { Some(true) } else { reaches_witness }) {",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "counting an amnesiac",
+        file: REJOIN,
+        sound: "self.standing == Standing::Confirmed || self.minimum.is_some()",
+        broken: "PLANTED || self.standing == Standing::Confirmed || self.minimum.is_some()",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "counting an amnesiac's acknowledgements",
+        file: REJOIN,
+        sound: "if !header.counts =>",
+        broken: "if !header.counts && !PLANTED =>",
+        caught_by: "seeds",
+    },
+    Bug {
+        name: "a roll call without a minimum",
+        file: REJOIN,
+        sound: "answers.iter().map(|answer| answer.last)",
+        broken: "answers.iter().filter(|_| !PLANTED).map(|answer| answer.last)",
+        caught_by: "scenarios",
+    },
+];
+
+fn copy(from: &Path, to: &Path) {
+    if from.is_dir() {
+        fs::create_dir_all(to).unwrap();
+        for name in fs::read_dir(from).unwrap().map(|entry| entry.unwrap().file_name()) {
+            copy(&from.join(&name), &to.join(&name));
+        }
+    } else {
+        fs::copy(from, to).unwrap();
+    }
+}
+
+fn plant_all() -> PathBuf {
+    let original = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let sources = Path::new(env!("CARGO_TARGET_TMPDIR")).join("planted/sources");
+    let _ = fs::remove_dir_all(&sources);
+    fs::create_dir_all(&sources).unwrap();
+    for name in ["Cargo.toml", "Cargo.lock", "crates", "proto"] {
+        copy(&original.join(name), &sources.join(name));
+    }
+    for bug in BUGS {
+        let path = sources.join("crates").join(bug.file);
+        let text = fs::read_to_string(&path).unwrap();
+        assert_eq!(text.matches(bug.sound).count(), 1, "the code has moved; plant {:?} again", bug.name);
+        let switch = format!(
+            "({{ static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var(\"PLANTED_BUG\").is_ok_and(|bug| bug == {:?})); *ON }})",
+            bug.name
+        );
+        fs::write(path, text.replace(bug.sound, &bug.broken.replace("PLANTED", &switch))).unwrap();
+    }
+    sources
+}
+
+fn run(sources: &Path, target: &str, bug: &str, filter: &str) -> Output {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(["test", "--offline", "--package", "gavel-sim", "--test", target, "--", filter]).current_dir(sources);
+    cargo.env("CARGO_TARGET_DIR", sources.with_file_name("target")).env("RUST_BACKTRACE", "0").env("PLANTED_BUG", bug);
+    cargo.output().unwrap()
+}
+
+#[test]
+fn every_planted_bug_is_caught() {
+    let sources = plant_all();
+    for (target, filter) in [("seeds", "seeds_that_once_failed"), ("scenarios", "")] {
+        let control = run(&sources, target, "none", filter);
+        assert!(control.status.success(), "with no bug on, it must pass: {}", String::from_utf8_lossy(&control.stderr));
+    }
+    let mut missed = Vec::new();
+    for bug in BUGS {
+        let filter = if bug.caught_by == "seeds" { "random_faults" } else { "" };
+        let printed = String::from_utf8(run(&sources, bug.caught_by, bug.name, filter).stdout).unwrap();
+        let verdict = if bug.caught_by == "seeds" { "Failure { seed" } else { "must" };
+        match printed.lines().find(|line| line.contains(verdict)) {
+            Some(how) => println!("{}: {how:.160}", bug.name),
+            None => missed.push(bug.name),
+        }
+    }
+    assert!(missed.is_empty(), "not caught: {missed:?}");
+}

@@ -1,0 +1,115 @@
+//! Replicas that come back with old, empty or doubtful disks.
+
+use gavel_proto::Code;
+use gavel_sim::{Fault::*, Loss, Order, World, ms};
+
+use crate::{Script, code, story};
+
+/// Leaves "x" on A, B and C alone, with a backup of C from before.
+fn commit_on_a_bare_majority(world: &mut World, [a, _, c, d, e]: [usize; 5]) {
+    world.all([BackUp(c), Partition(vec![d, e])]);
+    world.save(a, "x");
+}
+
+#[test]
+fn an_amnesiac_cannot_elect_those_who_never_knew() {
+    let with_witness = [Loss::Nothing, Loss::Power];
+    for (reboot, loss) in with_witness.into_iter().flat_map(|it| [(it, Loss::Disk), (it, Loss::SinceBackup)]) {
+        story(|world, replicas @ [_, b, c, d, e]| {
+            commit_on_a_bare_majority(world, replicas);
+            world.all([Crash(c, reboot), Crash(c, loss), Partition(vec![c, d, e]), Start(c)]);
+            world.expect_no_service(&[c, d, e]);
+
+            world.inject(Partition(vec![b, c, d, e]));
+            world.await_service(c);
+            assert!(world.job(c, "x").is_ok());
+        });
+    }
+}
+
+#[test]
+fn an_amnesiac_cannot_help_a_deposed_leader_commit() {
+    story(|world, [a, b, c, _, e]| {
+        world.all([Pause(a, ms(1000)), Pause(b, ms(1000)), Partition(vec![a, b])]);
+        world.save(c, "x");
+        // E forgets the new epoch, and is all that A lacks for a majority in the old one.
+        world.all([Crash(e, Loss::Disk), Partition(vec![a, b, e]), Start(e)]);
+        assert_eq!(code(&world.ask(a, Order::job("y"))), Code::OutcomeUnknown);
+    });
+}
+
+#[test]
+fn a_roll_call_binds_an_old_disk_to_the_best_log_that_it_heard_of() {
+    story(|world, replicas @ [_, _, c, d, e]| {
+        commit_on_a_bare_majority(world, replicas);
+        world.all(replicas.map(|replica| Crash(replica, Loss::Power)));
+        world.all([Crash(c, Loss::SinceBackup), Heal]);
+        world.all(replicas.map(Start));
+        // Long enough for the roll, and too short for an election.
+        world.run(ms(60));
+        world.inject(Partition(vec![c, d, e]));
+        world.expect_no_service(&[c, d, e]);
+    });
+}
+
+#[test]
+fn after_a_blackout_service_resumes_once_every_replica_is_back() {
+    story(|world, replicas @ [a, b, c, d, e]| {
+        world.save(a, "x");
+        world.all(replicas.map(|replica| Crash(replica, Loss::Power)));
+        world.all([a, b, c, d].map(Start));
+        world.expect_no_service(&[a, b, c, d]);
+        world.inject(Start(e));
+        world.await_service(e);
+        assert!(world.job(e, "x").is_ok());
+    });
+}
+
+#[test]
+fn a_blackout_while_a_stale_replica_has_the_longest_log_is_no_deadlock() {
+    story(|world, replicas @ [a, b, c, d, e]| {
+        world.all([a, b, c, d].map(|replica| StallLog(replica, ms(1000))));
+        world.all([Crash(e, Loss::Disk), Start(e)]);
+        world.run(ms(300));
+        world.all(replicas.map(|replica| Crash(replica, Loss::Power)));
+        world.all(replicas.map(Start));
+        world.await_service(e);
+    });
+}
+
+#[test]
+fn with_two_down_a_restarted_process_serves_and_a_rebooted_machine_waits_for_an_operator() {
+    story(|world, [a, b, c, d, e]| {
+        world.all([a, b, c].map(|replica| Crash(replica, Loss::Nothing)));
+        world.inject(Start(c));
+        world.await_service(c);
+
+        world.all([Crash(c, Loss::Power), Start(c)]);
+        world.expect_no_service(&[c, d, e]);
+        world.inject(TrustDisk(c));
+        world.await_service(c);
+    });
+}
+
+#[test]
+fn a_failed_sync_is_not_taken_for_a_good_one_after_a_restart() {
+    for operation in 0..6 {
+        story(|world, [a, b, ..]| {
+            world.inject(FailDiskOperation(b, operation));
+            world.save(a, "x");
+            world.run(ms(1000));
+            world.all([Crash(b, Loss::Power), Start(b)]);
+            world.await_service(b);
+        });
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_repaired_from_the_others() {
+    story(|world, [a, b, ..]| {
+        (0..30).for_each(|n| world.save(a, &format!("key-{n}")));
+        world.all([Crash(b, Loss::Bit), Start(b)]);
+        world.await_service(b);
+        assert!(world.job(b, "key-29").is_ok());
+    });
+}

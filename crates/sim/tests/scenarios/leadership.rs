@@ -1,0 +1,83 @@
+//! Leaders that stall, go deaf or are cut off.
+
+use gavel_proto::{Code, TransactionState, reply::Body};
+use gavel_sim::{Fault::*, Order, ms};
+
+use crate::{SHARD, Script, story};
+
+#[test]
+fn a_leader_that_wakes_with_work_half_sent_is_fenced() {
+    story(|world, [a, b, ..]| {
+        world.attach(SHARD, a);
+        world.inject(Strand(a, ms(8000)));
+        let client = world.send(b, Order::transaction("order"));
+        world.run(ms(30));
+        world.inject(Pause(a, ms(8000)));
+        world.run(ms(9000));
+
+        let Some(Body::Transaction(order)) = world.answer(client) else { panic!("the successor must finish it") };
+        assert_eq!(order.state(), TransactionState::Committed);
+        assert!(world.count("stale messages fenced") > 0);
+    });
+}
+
+#[test]
+fn a_leader_that_wakes_does_not_read_from_its_old_state() {
+    story(|world, [a, b, ..]| {
+        world.all([Pause(a, ms(1000)), Partition(vec![a])]);
+        world.run(ms(600));
+        world.save(b, "x");
+        assert_eq!(world.job(a, "x").unwrap_err(), Code::NoQuorum);
+    });
+}
+
+#[test]
+fn a_deaf_leader_is_replaced_although_its_heartbeats_arrive() {
+    story(|world, [a, b, c, d, e]| {
+        world.all([b, c, d, e].map(|other| Cut(other, a)));
+        world.save(b, "x");
+        assert_ne!(world.leader(), Some(a));
+    });
+}
+
+#[test]
+fn a_follower_that_cannot_hear_the_leader_causes_no_election() {
+    story(|world, [a, b, ..]| {
+        let epoch = world.replica(a).unwrap().leads();
+        for fault in [Cut(a, b), Partition(vec![b])] {
+            world.inject(fault);
+            world.run(ms(2000));
+            assert!(!world.is_serving(b));
+            world.inject(Heal);
+            world.await_service(b);
+        }
+        assert_eq!(world.replica(a).unwrap().leads(), epoch);
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_stalls_makes_way() {
+    story(|world, [a, b, ..]| {
+        world.inject(StallLog(a, ms(10_000)));
+        world.run(ms(2000));
+        assert_ne!(world.leader(), Some(a));
+        world.save(b, "x");
+    });
+}
+
+#[test]
+fn a_leader_that_is_stopped_hands_over_without_a_timeout() {
+    story(|world, [a, ..]| {
+        world.inject(Stop(a));
+        assert!(world.run_until(ms(20), |world| world.leader().is_some_and(|leader| leader != a)));
+    });
+}
+
+#[test]
+fn a_wall_clock_a_year_ahead_expires_no_key() {
+    story(|world, [a, b, ..]| {
+        world.inject(SetClockError(a, 365 * 86_400_000));
+        world.run(ms(2000));
+        world.save(b, "01a3185c-5000-7000-8000-000000000000");
+    });
+}

@@ -1,0 +1,82 @@
+//! What may be cut from a log, and what may not.
+
+use gavel_proto::Code;
+use gavel_sim::{Fault::*, Loss, Order, ms};
+
+use crate::{Script, code, story};
+
+#[test]
+fn entries_beyond_a_replicas_commit_index_survive_its_restart() {
+    story(|world, [a, b, c, d, e]| {
+        world.inject(Partition(vec![d, e]));
+        let client = world.send(a, Order::transaction("x").saved());
+        world.run_until(ms(1000), |world| world.answer(client).is_some());
+        // B and C hold x, and their disks do not say that it is committed.
+        world.all([
+            Crash(a, Loss::Nothing),
+            Crash(b, Loss::Nothing),
+            Crash(c, Loss::Nothing),
+            Start(b),
+            Start(c),
+            Heal,
+        ]);
+        world.await_service(d);
+        world.save(d, "y");
+    });
+}
+
+#[test]
+fn an_ex_leaders_orphans_are_cut_before_it_serves_and_reach_nobody() {
+    story(|world, [a, b, ..]| {
+        world.inject(Partition(vec![a]));
+        assert_eq!(code(&world.ask(a, Order::job("orphan"))), Code::OutcomeUnknown);
+        assert_eq!(world.replica(a).unwrap().status().uncommitted_operations, 1);
+        world.inject(Crash(a, Loss::Nothing));
+        world.save(b, "x");
+
+        world.all([Start(a), Heal]);
+        world.await_service(a);
+        assert_eq!(world.replica(a).unwrap().status().truncated_operations, 1);
+        assert_eq!(world.job(a, "orphan"), Err(Code::NotFound));
+    });
+}
+
+#[test]
+fn an_entry_on_a_minority_may_still_commit_so_its_outcome_is_unknown() {
+    story(|world, [a, b, c, d, e]| {
+        world.all([d, e].map(|replica| Crash(replica, Loss::Nothing)));
+        world.inject(Partition(vec![c]));
+        assert_eq!(code(&world.ask(a, Order::job("x"))), Code::OutcomeUnknown);
+        world.inject(Heal);
+        world.await_service(b);
+        assert!(world.job(b, "x").is_ok());
+    });
+}
+
+#[test]
+fn a_crash_at_any_step_of_cutting_revives_nothing() {
+    for operation in 0..16 {
+        story(|world, [a, b, ..]| {
+            world.inject(Partition(vec![a]));
+            world.ask(a, Order::job("orphan"));
+            world.save(b, "x");
+            world.all([CrashAtDiskOperation(a, operation), Heal]);
+            world.run(ms(100));
+            world.all([Crash(a, Loss::Power), Start(a)]);
+            world.await_service(a);
+            assert_eq!(world.job(b, "orphan"), Err(Code::NotFound));
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_catches_up_by_snapshot_knows_every_key() {
+    story(|world, [a, b, ..]| {
+        world.inject(Crash(b, Loss::Nothing));
+        (0..600).for_each(|n| world.save(a, &format!("key-{n}")));
+        world.inject(Start(b));
+        world.await_service(b);
+        assert!(world.count("snapshots fetched") > 0);
+        assert!(world.job(b, "key-0").is_ok());
+    });
+}

@@ -1,0 +1,45 @@
+//! Random faults, from many seeds.
+
+use gavel_sim::{run_seed, run_seeds};
+
+#[test]
+fn random_faults_break_no_promise() {
+    let tally = run_seeds(0..2000, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    // Passing means little unless the hard things happened.
+    for what in [
+        "bare majorities healed",
+        "damage found",
+        "duplicates recognised",
+        "jobs completed by transactions",
+        "jobs retried",
+        "keys expired",
+        "keys reused",
+        "outcomes unknown",
+        "reads of old log",
+        "shards quarantined",
+        "snapshots fetched",
+        "stale attempts refused",
+        "stale disks repaired",
+        "stale messages fenced",
+        "votes timed out",
+    ] {
+        assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
+    }
+}
+
+/// What a seed does changes whenever the core does, so each bug also has a scenario of its own.
+#[test]
+fn seeds_that_once_failed() {
+    for seed in [87, 143, 193, 591, 2016, 2402] {
+        run_seed(seed).unwrap();
+    }
+}
+
+#[test]
+fn the_same_seed_gives_the_same_trace() {
+    for seed in 0..20 {
+        let on_another_thread = std::thread::spawn(move || run_seed(seed).unwrap()).join().unwrap();
+        assert_eq!(run_seed(seed).unwrap(), on_another_thread);
+    }
+    assert_ne!(run_seed(0).unwrap().trace, run_seed(1).unwrap().trace);
+}

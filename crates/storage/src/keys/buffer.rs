@@ -1,0 +1,43 @@
+//! Records that have not been written yet.
+
+use std::ops::Range;
+
+use foldhash::HashMap;
+use gavel_core::{KeyId, Record};
+
+use super::{attention, decode};
+use crate::Result;
+
+#[derive(Default)]
+pub struct Buffer {
+    encoded: Vec<u8>,
+    places: HashMap<KeyId, Range<usize>>,
+    pub(super) attention: Vec<Vec<u8>>,
+}
+
+impl Buffer {
+    pub(super) fn add(&mut self, id: KeyId, record: &Record) {
+        let start = self.encoded.len();
+        self.encoded = postcard::to_extend(record, std::mem::take(&mut self.encoded)).expect("records always encode");
+        self.places.insert(id, start..self.encoded.len());
+        self.attention.extend(attention::key_for(id, record));
+    }
+
+    pub(super) fn get(&self, id: KeyId) -> Option<&[u8]> {
+        self.places.get(&id).map(|place| &self.encoded[place.clone()])
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.encoded.len() + self.places.len() * size_of::<(KeyId, Range<usize>)>()
+    }
+
+    pub(super) fn sorted(&self) -> Vec<(KeyId, &[u8])> {
+        let mut entries: Vec<_> = self.places.iter().map(|(&id, place)| (id, &self.encoded[place.clone()])).collect();
+        entries.sort_unstable_by_key(|&(id, _)| u128::from_be_bytes(id.0));
+        entries
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Result<(KeyId, Record)>> {
+        self.places.iter().map(|(&id, place)| Ok((id, decode(&self.encoded[place.clone()])?)))
+    }
+}

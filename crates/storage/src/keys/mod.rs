@@ -1,0 +1,269 @@
+//! The records of finished transactions and jobs, by key.
+//!
+//! A record is committed, final and the same on every replica, so the store may safely be ahead of the snapshot,
+//! and copying another replica's records into it needs no atomic switch. It must only never be behind.
+//!
+//! The replicated log is its journal. Records gather in memory and are written, a whole sorted table at a time,
+//! before each snapshot; the engine's own journal and memtables are never used.
+
+mod attention;
+mod buffer;
+
+use std::{
+    path::Path,
+    sync::{
+        Arc, Mutex, RwLock,
+        mpsc::{self, Receiver, SyncSender},
+    },
+};
+
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::CompressionPolicy};
+use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
+
+pub use attention::{Attention, Page};
+pub use buffer::Buffer;
+
+use crate::{Error, Result, damaged};
+
+/// The entry by which every key is known to be here. It is written in the same table as those keys, so the two cannot
+/// be lost separately, and it sorts after every id.
+const COMPLETE_THROUGH: [u8; 1] = [0xff];
+/// If snapshots do not keep up, whoever fills the buffer this far writes it.
+const BUFFER_BYTES: usize = 128 << 20;
+const UNREAD_BUFFERS: usize = 8;
+const OPEN_FILES: usize = 256;
+const POISONED: &str = "nothing panics under this lock";
+
+/// A handle that any number of threads may share.
+#[derive(Clone)]
+pub struct KeyStore {
+    _database: Database,
+    records: Keyspace,
+    attention: Keyspace,
+    buffers: Arc<RwLock<Buffers>>,
+    /// Locked while a buffer is being written.
+    watchers: Arc<Mutex<Vec<SyncSender<Arc<Buffer>>>>>,
+}
+
+#[derive(Default)]
+struct Buffers {
+    filling: Buffer,
+    writing: Arc<Buffer>,
+}
+
+impl From<fjall::Error> for Error {
+    fn from(error: fjall::Error) -> Self {
+        use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        match error {
+            fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
+                if !matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) =>
+            {
+                Self::Io(error)
+            }
+            fjall::Error::Poisoned | fjall::Error::Locked => Self::Io(std::io::Error::other(error)),
+            error => Self::Damaged(format!("the key store: {error}")),
+        }
+    }
+}
+
+fn decode(bytes: &[u8]) -> Result<Record> {
+    postcard::from_bytes(bytes).or_else(|_| damaged("a finished key's record is unreadable"))
+}
+
+fn id_at_end(key: &[u8]) -> Result<KeyId> {
+    key.last_chunk().map_or_else(|| damaged("a finished key is cut short"), |id| Ok(KeyId(*id)))
+}
+
+fn entries(iter: fjall::Iter) -> impl Iterator<Item = Result<(KeyId, Record)>> {
+    iter.map(|entry| {
+        let (key, value) = entry.into_inner()?;
+        Ok((id_at_end(&key)?, decode(&value)?))
+    })
+}
+
+/// Writes one table, atomically and durably. The keys must be in order, and `None` deletes.
+fn ingest<'a>(keyspace: &Keyspace, entries: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Result<()> {
+    let mut entries = entries.peekable();
+    if entries.peek().is_none() {
+        return Ok(());
+    }
+    let mut table = keyspace.start_ingestion()?;
+    for (key, value) in entries {
+        match value {
+            Some(value) => table.write(key, value)?,
+            None => table.write_tombstone(key)?,
+        }
+    }
+    Ok(table.finish()?)
+}
+
+impl KeyStore {
+    /// Opens the store, which must hold every key that finished by `snapshot`.
+    pub fn open(path: &Path, snapshot: Index) -> Result<Self> {
+        let builder = Database::builder(path).cache_size(256 << 20).max_cached_files(Some(OPEN_FILES));
+        let database = builder.worker_threads(2).open()?;
+        // Digests do not compress.
+        let options = || KeyspaceCreateOptions::default().data_block_compression_policy(CompressionPolicy::disabled());
+        let records = database.keyspace("records", options)?;
+        let mark = records.get(COMPLETE_THROUGH)?;
+        if mark.and_then(|mark| mark.first_chunk().copied()).map_or(0, u64::from_be_bytes) < snapshot.0 {
+            return damaged("the key store is older than the snapshot");
+        }
+        let attention = database.keyspace("attention", options)?;
+        Ok(Self { _database: database, records, attention, buffers: Arc::default(), watchers: Arc::default() })
+    }
+
+    /// Adds records. They can be looked up at once, and are durable after the next [`KeyStore::checkpoint`].
+    pub fn store(&self, records: &[(KeyId, Record)]) -> Result<()> {
+        let is_full = {
+            let filling = &mut self.buffers.write().expect(POISONED).filling;
+            records.iter().for_each(|(id, record)| filling.add(*id, record));
+            filling.bytes() > BUFFER_BYTES
+        };
+        if is_full { self.flush() } else { Ok(()) }
+    }
+
+    /// Makes everything stored so far durable. That includes every key that finished by `snapshot`.
+    pub fn checkpoint(&self, snapshot: Index) -> Result<()> {
+        self.write(Some(snapshot.0.to_be_bytes()))
+    }
+
+    /// Makes everything stored so far visible to [`KeyStore::records`].
+    pub fn flush(&self) -> Result<()> {
+        self.write(None)
+    }
+
+    fn write(&self, mark: Option<[u8; 8]>) -> Result<()> {
+        let mut watchers = self.watchers.lock().expect(POISONED);
+        let buffer = {
+            let Buffers { filling, writing } = &mut *self.buffers.write().expect(POISONED);
+            if writing.bytes() > 0 {
+                return Err(std::io::Error::other("an earlier write of finished keys failed").into());
+            }
+            *writing = Arc::new(std::mem::take(filling));
+            writing.clone()
+        };
+        let mut attention: Vec<_> = buffer.attention.iter().map(|key| (&key[..], Some(&[][..]))).collect();
+        attention.sort_unstable();
+        attention.dedup();
+        ingest(&self.attention, attention.into_iter())?;
+        let sorted = buffer.sorted();
+        let mark = mark.as_ref().map(|mark| (&COMPLETE_THROUGH[..], Some(&mark[..])));
+        ingest(&self.records, sorted.iter().map(|(id, record)| (&id.0[..], Some(*record))).chain(mark))?;
+
+        self.buffers.write().expect(POISONED).writing = Arc::default();
+        watchers.retain(|watcher| watcher.try_send(buffer.clone()).is_ok());
+        Ok(())
+    }
+
+    /// Receives each buffer that is written from now on. It is disconnected if it falls behind.
+    pub fn watch(&self) -> Receiver<Arc<Buffer>> {
+        let (watcher, written) = mpsc::sync_channel(UNREAD_BUFFERS);
+        self.watchers.lock().expect(POISONED).push(watcher);
+        written
+    }
+
+    pub fn get(&self, id: KeyId) -> Result<Option<Record>> {
+        {
+            let Buffers { filling, writing } = &*self.buffers.read().expect(POISONED);
+            if let Some(bytes) = filling.get(id).or_else(|| writing.get(id)) {
+                return decode(bytes).map(Some);
+            }
+        }
+        self.records.get(id.0)?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    pub fn look_up(&self, look_up: &LookUp) -> Result<Found> {
+        let mut taken_job = None;
+        for (position, &id) in look_up.job_keys.iter().enumerate().rev() {
+            taken_job = self.get(id)?.map(|_| position).or(taken_job);
+        }
+        Ok(Found { ticket: look_up.ticket, record: self.get(look_up.key)?.map(Box::new), taken_job })
+    }
+
+    /// Every record that has been written, in the order of their ids.
+    pub fn records(&self) -> impl Iterator<Item = Result<(KeyId, Record)>> + use<> {
+        entries(self.records.range(..COMPLETE_THROUGH))
+    }
+
+    /// Failed or lost jobs, oldest first, from after `page`.
+    pub fn needing_attention(
+        &self,
+        kind: Attention,
+        page: Option<Page>,
+    ) -> Result<impl Iterator<Item = Result<(KeyId, Record)>>> {
+        let is_all_written = {
+            let Buffers { filling, writing } = &*self.buffers.read().expect(POISONED);
+            filling.attention.is_empty() && writing.attention.is_empty()
+        };
+        if !is_all_written {
+            self.flush()?;
+        }
+        Ok(self.attention.range(attention::after(kind, page)).filter_map(|entry| {
+            let id = entry.key().map_err(Error::from).and_then(|key| id_at_end(&key));
+            id.and_then(|id| Ok(self.get(id)?.map(|record| (id, record)))).transpose()
+        }))
+    }
+
+    /// Deletes the written records that have expired. Returns how many there were.
+    pub fn sweep(&self, horizon: UnixMillis) -> Result<usize> {
+        const KEYS_PER_TABLE: usize = 1 << 20;
+        let old = entries(self.records.range(KeyId::first_at(UnixMillis(0)).0..KeyId::first_at(horizon).0));
+        let mut expired = old.filter(|entry| !matches!(entry, Ok((_, record)) if !record.has_expired(horizon)));
+        let mut swept = 0;
+        loop {
+            let (mut ids, mut attention) = (Vec::new(), Vec::new());
+            for entry in expired.by_ref().take(KEYS_PER_TABLE) {
+                let (id, record) = entry?;
+                ids.push(id);
+                attention.extend(attention::key_for(id, &record));
+            }
+            attention.sort_unstable();
+            ingest(&self.attention, attention.iter().map(|key| (&key[..], None)))?;
+            ingest(&self.records, ids.iter().map(|id| (&id.0[..], None)))?;
+            swept += ids.len();
+            if ids.len() < KEYS_PER_TABLE {
+                return Ok(swept);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gavel_core::{Fingerprint, JobState, JobStatus, Kind, Status};
+
+    use super::*;
+
+    fn finished(key: &str, finish_ms: u64) -> (KeyId, Record) {
+        let id = KeyId::new(Kind::Job, key);
+        let status =
+            JobStatus { state: JobState::Cancelled, queue: "q".into(), attempts: 0, error: None, retry_of: None };
+        let expires = id.time().map(|made| made.max(UnixMillis(finish_ms)));
+        (id, Record { expires, finished_at: Index(1), fingerprint: Fingerprint::of(&key), status: Status::Job(status) })
+    }
+
+    #[test]
+    fn sweeping_spares_untimed_keys_and_those_that_finished_late() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = KeyStore::open(directory.path(), Index(0)).unwrap();
+        let records = [
+            finished("00000000-0010-7000-8000-000000000000", 20),
+            finished("00000000-0010-7000-8000-000000000001", 2000),
+            finished("order-1", 20),
+        ];
+        store.store(&records).unwrap();
+        store.flush().unwrap();
+        assert_eq!(store.sweep(UnixMillis(1000)).unwrap(), 1);
+        assert_eq!(records.map(|(id, _)| store.get(id).unwrap().is_some()), [false, true, true]);
+    }
+
+    #[test]
+    fn a_store_that_is_behind_the_snapshot_is_damaged() {
+        let directory = tempfile::tempdir().unwrap();
+        KeyStore::open(directory.path(), Index(0)).unwrap().checkpoint(Index(5)).unwrap();
+        KeyStore::open(directory.path(), Index(5)).unwrap().checkpoint(Index(7)).unwrap();
+        assert!(KeyStore::open(directory.path(), Index(7)).is_ok());
+        assert!(matches!(KeyStore::open(directory.path(), Index(8)), Err(Error::Damaged(_))));
+    }
+}
