@@ -58,8 +58,9 @@ pub fn check_record(trail: &mut Trail) -> bool {
     check_reads(trail);
     check_fences(trail);
     trail.tally.counts.keys_checked += 1;
-    trail.tally.counts.keys_on_record += u64::from(was_seen && !is_absent);
-    was_seen && !is_absent
+    let is_on_record = !is_absent && (was_seen || trail.arrivals().next().is_some());
+    trail.tally.counts.keys_on_record += u64::from(is_on_record);
+    is_on_record
 }
 
 /// How far along an answer shows the operation to be. It may never go back.

@@ -15,9 +15,12 @@ use serde::{Deserialize, Serialize};
 pub use fault::{Action, Fault, Kind, Node};
 pub use mix::Mix;
 
-/// What one single-threaded load process carries with room to spare.
+/// What one single-threaded load process carries with room to spare. An operation with a packet to itself costs
+/// over ten times as much as one in a batch, and batches form only where a few clients send a great deal.
 const CLIENTS_PER_LOAD_PROCESS: u32 = 2_000;
-const RATE_PER_LOAD_PROCESS: f64 = 50_000.0;
+const UNBATCHED_RATE_PER_LOAD_PROCESS: f64 = 3_000.0;
+const BATCHED_RATE_PER_LOAD_PROCESS: f64 = 40_000.0;
+const CLIENTS_THAT_BATCH: u32 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -165,7 +168,9 @@ impl Workload {
             Kind::Worker => cluster.workers.div_ceil(cluster.workers_per_process),
             Kind::Client => cluster.load_processes.unwrap_or_else(|| {
                 let peak = self.phase.iter().map(|phase| phase.rate_factor).fold(1.0, f64::max) * self.rate();
-                let for_rate = (peak / RATE_PER_LOAD_PROCESS).ceil() as u32;
+                let at = |rate: f64| (peak / rate).ceil() as u32;
+                let for_rate = at(UNBATCHED_RATE_PER_LOAD_PROCESS).min(cluster.clients / CLIENTS_THAT_BATCH);
+                let for_rate = for_rate.max(at(BATCHED_RATE_PER_LOAD_PROCESS));
                 for_rate.max(cluster.clients.div_ceil(CLIENTS_PER_LOAD_PROCESS)).min(cluster.clients)
             }),
         }
