@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    BootId, Epoch, HashMap, HashSet, LogTime, Now, Relay, ReplicaId, SessionId, Settings, UnixMillis,
+    BootId, Epoch, HashMap, LogTime, Now, Relay, ReplicaId, SessionId, Settings, UnixMillis,
     consensus::Consensus,
     state::{Batch, Directive, Parcel, State},
 };
@@ -31,7 +31,8 @@ pub(crate) struct Sequencer {
     directives: Vec<Directive>,
     last_entry: LogTime,
     last_check: LogTime,
-    admitting: HashSet<(ReplicaId, BootId)>,
+    /// The run of each replica that was last proposed for admission.
+    admitting: HashMap<ReplicaId, BootId>,
     /// When each worker was last heard from, or `None` once its expiry has been proposed.
     leases: HashMap<SessionId, Option<LogTime>>,
 }
@@ -49,7 +50,7 @@ impl Sequencer {
             directives: vec![Directive::RestartDeadlines, Directive::KeepRecentKeys(settings.recent_keys)],
             last_entry: origin.0,
             last_check: LogTime(0),
-            admitting: HashSet::default(),
+            admitting: HashMap::default(),
             leases: HashMap::default(),
         }
     }
@@ -105,7 +106,7 @@ impl Sequencer {
         if time.since(self.last_check) >= CHECK_EVERY {
             self.last_check = time;
             self.check_leases(state, settings.worker_lease, time);
-            self.admit_replicas(consensus, state);
+            self.admit_replicas(consensus);
         }
 
         let has_work = !self.parcels.is_empty()
@@ -159,10 +160,9 @@ impl Sequencer {
         self.leases = renewed;
     }
 
-    fn admit_replicas(&mut self, consensus: &Consensus, state: &State) {
-        self.admitting.retain(|&(replica, boot)| state.admitted(replica) != Some(boot));
+    fn admit_replicas(&mut self, consensus: &Consensus) {
         for (replica, boot) in consensus.unconfirmed() {
-            if state.admitted(replica) != Some(boot) && self.admitting.insert((replica, boot)) {
+            if self.admitting.insert(replica, boot) != Some(boot) {
                 self.directives.push(Directive::Admit(replica, boot));
             }
         }

@@ -67,8 +67,8 @@ pub fn recover<D: Disk, W: Witness>(
         snapshot.map(|snapshot| (snapshot.term, snapshot.image.position())).unwrap_or_default();
     let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
         Some(mut replay) => {
-            // A disk that has never been in any epoch is merely new, whatever the operator believes of it.
-            let is_trusted = trust_disk && replay.hard().term > Epoch(0);
+            // A disk that has never held an entry is merely new, whatever the operator believes of it.
+            let is_trusted = trust_disk && replay.last().index > Index(0);
             let standing = judge(replay.hard().standing, replay.reaches_witness, is_trusted);
             let (hard, entries) = (HardState { standing, ..replay.hard() }, replay.entries.take());
             (replay.resume(disk, witness, limits)?, hard, entries)

@@ -37,6 +37,9 @@ const APPENDS_IN_FLIGHT: usize = 64;
 /// A follower with this much committed work unapplied, or this much unwritten, takes no more for now.
 const BACKLOG_BYTES: usize = 64 << 20;
 
+/// With this many replies waiting for one write, the disk has hung, and messages are ignored.
+const HELD_REPLIES: usize = 1024;
+
 /// Who this replica is.
 #[derive(Clone, Debug)]
 pub struct Identity {
@@ -165,6 +168,7 @@ impl Consensus {
                 return;
             }
             RaftBody::Append { .. } if self.is_backlogged() => return,
+            _ if self.unwritten.back().is_some_and(|write| write.held.len() > HELD_REPLIES) => return,
             _ => {}
         }
         let before = (self.term(), self.node.raft.vote, self.leader());

@@ -30,7 +30,7 @@ use crate::{Error, Result, damaged};
 const COMPLETE_THROUGH: [u8; 1] = [0xff];
 /// If snapshots do not keep up, whoever fills the buffer this far writes it.
 const BUFFER_BYTES: usize = 128 << 20;
-const UNREAD_BUFFERS: usize = 8;
+const UNREAD_BUFFERS: usize = 32;
 const OPEN_FILES: usize = 256;
 const POISONED: &str = "nothing panics under this lock";
 
@@ -53,10 +53,10 @@ struct Buffers {
 
 impl From<fjall::Error> for Error {
     fn from(error: fjall::Error) -> Self {
-        use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        use std::io::ErrorKind::{AlreadyExists, InvalidData, NotFound, UnexpectedEof};
         match error {
             fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
-                if !matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) =>
+                if !matches!(error.kind(), AlreadyExists | InvalidData | NotFound | UnexpectedEof) =>
             {
                 Self::Io(error)
             }

@@ -91,7 +91,9 @@ impl<D: Disk, W: Witness> Log<D, W> {
 
     /// The entries after this one can be read back.
     pub fn base(&self) -> Index {
-        self.segments[0].after.max(self.summary.restarted_after)
+        // After a cut, a newer segment can start lower than an older one.
+        let lowest = self.segments.iter().map(|segment| segment.after).min().expect("there is always a segment");
+        lowest.max(self.summary.restarted_after)
     }
 
     /// Gives up the oldest segments beyond the budget, if `snapshot` covers them. The caller must then

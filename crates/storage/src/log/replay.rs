@@ -91,6 +91,10 @@ impl Replay {
         self.summary.hard
     }
 
+    pub(crate) fn last(&self) -> Position {
+        self.summary.last
+    }
+
     /// Opens the log for writing.
     pub(crate) fn resume<D: Disk, W: Witness>(mut self, disk: D, witness: W, limits: Limits) -> Result<Log<D, W>> {
         for stray in self.strays {

@@ -27,7 +27,7 @@ impl Summary {
     }
 
     pub(super) fn take(&mut self, write: &Write, checksum: u32) {
-        self.mark = Mark { frames: self.mark.frames + 1, checksum };
+        self.mark = Mark { frames: self.mark.frames.wrapping_add(1), checksum };
         self.hard = write.hard;
         if let Some(snapshot) = write.restart_after {
             (self.last, self.restarted_after) = (snapshot, snapshot.index);
