@@ -84,6 +84,11 @@ impl<S, B> Ledger<S, B> {
         &self.shard
     }
 
+    /// The number of the last delivery acted on. Unlike [`Ledger::status`], it takes no counting.
+    pub fn position(&self) -> u64 {
+        self.head.position
+    }
+
     pub fn status(&self) -> LedgerStatus {
         LedgerStatus {
             epoch: self.head.fence.epoch(),
