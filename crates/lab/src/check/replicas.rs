@@ -19,14 +19,8 @@ pub fn check(observations: &Observations, tally: &mut Tally) {
         tally.violate(Promise::ReplicasAgree, Kind::Replica.name(replica), detail);
     }
 
-    // A status gives the newest epoch *applied*, so for a moment a new leader shows its predecessor's. A claim counts
-    // once it has been repeated, which the monitor records only after half a second.
-    let (mut leaders, mut claims) = (BTreeMap::new(), BTreeMap::new());
-    for sample in &observations.samples {
-        let claim = sample.leads().then_some(sample.epoch);
-        if claims.insert(sample.replica, claim) != Some(claim) || claim.is_none() {
-            continue;
-        }
+    let mut leaders = BTreeMap::new();
+    for sample in observations.samples.iter().filter(|sample| sample.leads()) {
         if let Some(other) = leaders.insert(sample.epoch, sample.replica).filter(|&other| other != sample.replica) {
             let detail = format!("it led in epoch {}, and so did {}", sample.epoch, Kind::Replica.name(other));
             tally.violate(Promise::ReplicasAgree, Kind::Replica.name(sample.replica), detail);

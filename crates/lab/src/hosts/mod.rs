@@ -145,7 +145,7 @@ fn record_arrival(history: &Recorder, keys: KeyCodec, to: u32, body: &Body) {
                 let step = match item.step.as_ref()? {
                     delivery::Step::Prepare(payload) => Step::Prepare { digest: crc32fast::hash(payload) },
                     &delivery::Step::Commit(commit) => Step::Decide { commit },
-                    delivery::Step::Skip(_) => return None,
+                    delivery::Step::Skip(_) => Step::Decide { commit: false },
                 };
                 Some(Record::Item(keys.op(&item.transaction_key), step))
             });

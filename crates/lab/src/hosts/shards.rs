@@ -85,7 +85,7 @@ fn open(host: &Host, shard: u32, data: &Path) -> Result<StockLedger> {
     let stock = Stock { initial_count: INITIAL_STOCK };
     let logic = RecordedStock { stock, shard, keys: host.script.keys, history: history.clone() };
     let ledger = Ledger::open(&name, logic, RecordedDisk { disk, history })?;
-    host.history.record(Record::Opened { shard, position: ledger.status().position });
+    host.history.record(Record::Opened { shard, position: ledger.position() });
     Ok(ledger)
 }
 
@@ -103,7 +103,7 @@ async fn serve(
             history.record(Record::Quarantined { shard });
         }
         processed.with_context(|| format!("{} has stopped", ledger.name()))?;
-        history.record(Record::Saved { shard, position: ledger.status().position });
+        history.record(Record::Saved { shard, position: ledger.position() });
     }
     for (item, level) in stock::levels(&ledger)? {
         let item = item.strip_prefix(ITEM_PREFIX).and_then(|number| number.parse().ok()).unwrap_or(u32::MAX);

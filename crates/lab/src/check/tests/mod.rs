@@ -243,8 +243,7 @@ fn replicas_agree_and_stay_up() {
     let other = Audit::Digests { state: "s".into(), keys: "other".into(), key_count: 5 };
     breaks(&[ReplicasAgree], |s| s.observations.audits.as_mut().unwrap()[2] = other);
     let leader = |replica| Sample { replica, role: Some("leader".into()), epoch: 2, ..Sample::default() };
-    breaks(&[ReplicasAgree], |s| s.observations.samples = [0, 0, 1, 1].map(leader).into());
-    breaks(&[], |s| s.observations.samples = [0, 0, 1].map(leader).into());
+    breaks(&[ReplicasAgree], |s| s.observations.samples = vec![leader(0), leader(1)]);
     let exit = Exit { node: Node::replica(0), at: 0, provoked: false, last_words: String::new() };
     breaks(&[NothingCrashes], |s| s.observations.exits.push(exit));
 }
