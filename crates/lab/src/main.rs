@@ -4,6 +4,7 @@
 //! `clock`, `workload` (the file), `script` (what each operation asks for), `history` (what is written down),
 //! `hosts` (load, shard and worker processes), `rig` (a cluster on this machine), `run` (the timetable),
 //! `check` (the promises) and `report` (the figures). The last two need nothing but a run's directory.
+//! `versus` builds on them all, to compare Gavel with etcd.
 
 mod check;
 mod clock;
@@ -14,6 +15,7 @@ mod rig;
 mod run;
 mod script;
 mod sim;
+mod versus;
 mod workload;
 
 use std::{
@@ -42,6 +44,9 @@ enum Command {
         /// The --out of a run
         directory: PathBuf,
     },
+    /// Measure Gavel and another system in turn, on the same cores
+    #[command(subcommand)]
+    Versus(versus::Peer),
     /// Run the deterministic simulator
     Sim(sim::Args),
     /// Be one of a workload's load processes, for a cluster that is already running
@@ -77,6 +82,7 @@ fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Run(args) => run(args),
         Command::Check { directory } => check(&directory),
+        Command::Versus(peer) => versus::run(peer),
         Command::Sim(args) => Ok(sim::run(&args)),
         Command::Load(args) => hosts::load::run(args).map(|()| true),
         Command::Shards(args) => hosts::shards::run(args).map(|()| true),

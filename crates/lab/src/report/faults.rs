@@ -84,7 +84,7 @@ impl FaultReport {
     }
 }
 
-fn longest_gap(acknowledgements_ms: &[u32], span: &Range<u32>) -> u32 {
+pub fn longest_gap(acknowledgements_ms: &[u32], span: &Range<u32>) -> u32 {
     let within = acknowledgements_ms.iter().copied().filter(|ms| span.contains(ms));
     let edges: Vec<_> = [span.start].into_iter().chain(within).chain([span.end.max(span.start)]).collect();
     edges.windows(2).map(|edges| edges[1] - edges[0]).max().unwrap_or_default()

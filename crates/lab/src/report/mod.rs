@@ -15,11 +15,8 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use self::{
-    expect::Verdict,
-    faults::FaultReport,
-    latency::{Latency, due_in},
-};
+use self::{expect::Verdict, faults::FaultReport, latency::due_in};
+pub use self::{faults::longest_gap, latency::Latency};
 use crate::{
     check::{Counts, Evidence, Findings, Promise, Survey, Tally, Timing, Violation},
     clock::{self, MILLISECOND, Micros},

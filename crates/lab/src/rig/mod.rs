@@ -5,7 +5,7 @@ pub mod files;
 pub mod firewall;
 pub mod layout;
 mod monitor;
-mod process;
+pub mod process;
 pub mod sandbox;
 mod sys;
 mod volume;

@@ -3,7 +3,7 @@
 
 mod calls;
 pub mod control;
-mod pacer;
+pub mod pacer;
 mod probe;
 mod sweep;
 

@@ -22,17 +22,17 @@ impl AsRawFd for Timer {
     }
 }
 
-pub(super) struct Pacer(AsyncFd<Timer>);
+pub struct Pacer(AsyncFd<Timer>);
 
 impl Pacer {
     #[allow(unsafe_code)]
-    pub(super) fn new() -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         let timer = Timer(TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_NONBLOCK)?);
         // SAFETY: the timer owns its descriptor, which stays open and the same until it is dropped.
         Ok(Self(unsafe { AsyncFd::register(timer) }?))
     }
 
-    pub(super) async fn wait_until(&self, moment: Micros) -> io::Result<()> {
+    pub async fn wait_until(&self, moment: Micros) -> io::Result<()> {
         // A generator that has fallen behind must still let its calls run.
         tokio::task::coop::consume_budget().await;
         while clock::now() < moment {

@@ -1,0 +1,50 @@
+//! The comparison with etcd, at a size that says nothing of speed.
+
+use std::{
+    env,
+    io::{self, Write},
+    process::Command,
+};
+
+use crate::lab::{Lab, command, text};
+
+#[test]
+fn a_quick_comparison_measures_and_checks_both_systems() {
+    let etcd = env::var_os("GAVEL_ETCD").unwrap_or_else(|| "etcd".into());
+    if Command::new(etcd).arg("--version").output().is_err() {
+        let why = "there is no etcd; install etcd-server, or set GAVEL_ETCD";
+        assert!(env::var_os("GAVEL_TEST_ALL_FAULTS").is_none(), "{why}");
+        return io::stderr().write_all(format!("\n*** NOT RUN: versus etcd *** {why}\n").as_bytes()).unwrap();
+    }
+    let lab = Lab::new();
+    let output = command().args(["versus", "etcd", "--quick", "--p99-ms", "10000", "--out"]).arg(&lab.out).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+
+    let report = lab.report();
+    for system in ["gavel", "etcd"] {
+        let figure = |name: &str| report[system].pointer(name).and_then(|figure| figure.as_f64()).expect(name);
+        for name in ["/per_s", "/p99_ms", "/one_client_p50_ms", "/cpu_s_per_1000"] {
+            assert!(figure(name) > 0.0, "{system}{name}");
+        }
+        // Two seconds of load, with the warm-up.
+        assert!(figure("/steps/0/keys_checked") > figure("/steps/0/offered_per_s"), "{system}");
+    }
+    // etcd elects nobody for about a second, so a shorter gap means that the fault missed the leader.
+    for name in ["pause_gap_ms", "kill_gap_ms"] {
+        assert!(report["etcd"][name].as_u64().unwrap() >= 700, "{}", report["etcd"]);
+        assert!(report["gavel"][name].as_u64().unwrap() > 0, "{}", report["gavel"]);
+    }
+    assert_eq!(report["gavel"]["steps"][0]["offered_per_s"], report["etcd"]["steps"][1]["offered_per_s"]);
+}
+
+#[test]
+fn without_etcd_it_says_how_to_get_one() {
+    let lab = Lab::new();
+    let mut command = command();
+    let output =
+        command.args(["versus", "etcd", "--out"]).arg(&lab.out).env("PATH", "/nowhere").env_remove("GAVEL_ETCD");
+    let output = output.output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(text(&output).contains("apt install etcd-server"), "{}", text(&output));
+}
