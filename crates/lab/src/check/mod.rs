@@ -113,7 +113,7 @@ fn check_in_passes(evidence: &Evidence, events_per_pass: u64) -> Result<Findings
     tally.sort();
     court.stock.check(&mut tally);
     service::check(&court, &mut tally);
-    replicas::check(observations, &mut tally);
+    replicas::check(workload, observations, &mut tally);
     Ok(Findings { survey, tally })
 }
 

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use super::{Promise, Tally};
 use crate::{
     history::{Audit, Observations},
-    workload::Kind,
+    workload::{Kind, Workload},
 };
 
-pub fn check(observations: &Observations, tally: &mut Tally) {
+pub fn check(workload: &Workload, observations: &Observations, tally: &mut Tally) {
     let audits = observations.audits.as_deref().unwrap_or_default();
     for (replica, audit) in (0..).zip(audits) {
         let detail = match audit {
@@ -17,6 +17,17 @@ pub fn check(observations: &Observations, tally: &mut Tally) {
             _ => continue,
         };
         tally.violate(Promise::ReplicasAgree, Kind::Replica.name(replica), detail);
+    }
+
+    // This catches a key that no client knows of. After any other violation, the count would only be an echo of it.
+    let keys_may_expire = workload.cluster.server_flags.iter().any(|flag| flag.starts_with("--key-retention"));
+    if let Some(&Audit::Digests { key_count, .. }) = audits.first()
+        && key_count != tally.counts.keys_on_record
+        && tally.violations.is_empty()
+        && !keys_may_expire
+    {
+        let detail = format!("they hold {key_count} keys, and the clients found {}", tally.counts.keys_on_record);
+        tally.violate(Promise::ReplicasAgree, "(all)", detail);
     }
 
     let mut leaders = BTreeMap::new();

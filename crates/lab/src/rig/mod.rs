@@ -1,18 +1,18 @@
 //! A cluster on this machine, and the means to hurt it. Nothing here knows of a workload's timetable.
 
-mod clients;
+pub mod clients;
 pub mod files;
 pub mod firewall;
 pub mod layout;
-mod monitor;
+pub mod monitor;
 pub mod process;
 pub mod sandbox;
-mod sys;
+pub mod sys;
 mod volume;
 
 use std::{collections::BTreeMap, fs, mem, thread, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use gavel_sdk::proto::Role;
 use nix::sys::signal::Signal;
 
@@ -26,7 +26,8 @@ use crate::{
 /// How often the processes are looked over. A process that keeps failing is restarted no faster.
 const SUPERVISE_EVERY: Micros = 100 * MILLISECOND;
 const SIGNAL_WITHIN: Micros = 30 * SECOND;
-const MOST_CRASHES: usize = 20;
+/// After this many, a process is left dead, so that the run can end and be checked.
+const MOST_CRASHES_EACH: usize = 5;
 
 #[derive(Default)]
 pub struct Member {
@@ -182,15 +183,13 @@ impl Rig {
         }
         // A panic, or death by a signal, is never the right answer to a bad disk.
         let provoked = member.provoked && status.code().is_some() && !last_words.contains("panicked");
-        if self.exits.iter().filter(|exit| !exit.provoked).count() >= MOST_CRASHES {
-            bail!("processes keep failing; the last was {node}, with {last_words}");
-        }
         self.exits.push(Exit { node, at: clock::now(), provoked, last_words });
+        let crashes = self.exits.iter().filter(|exit| exit.node == node && !exit.provoked).count();
         if mem::take(&mut member.has_backup) {
             // What an operator would do about a quarantined shard. With its true disk, it has lost nothing.
             files::replace(&self.layout.data(node), &self.layout.disk(node).with_extension("backup"))?;
             self.start(node, &["--accept-data-loss"])
-        } else if member.volume.as_ref().is_some_and(Volume::is_full) {
+        } else if crashes >= MOST_CRASHES_EACH || member.volume.as_ref().is_some_and(Volume::is_full) {
             Ok(())
         } else {
             self.start(node, &[])

@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use gavel_sdk::proto::Status;
 
 use self::{progress::Progress, timetable::Timetable};
@@ -109,11 +109,20 @@ fn every_replica(rig: &Rig, holds: impl Fn(&Status) -> bool) -> bool {
     rig.monitor.statuses().iter().all(|status| status.as_ref().is_some_and(&holds))
 }
 
+fn await_start(rig: &mut Rig, mut is_up: impl FnMut(&mut Rig) -> bool) -> Result<()> {
+    let in_time = rig.wait(START_WITHIN, |rig| !rig.exits.is_empty() || is_up(rig))?;
+    if let Some(exit) = rig.exits.first() {
+        bail!("{} ended with {}", exit.node, exit.last_words);
+    }
+    ensure!(in_time, "it took over {} s", START_WITHIN / SECOND);
+    Ok(())
+}
+
 fn bring_up(rig: &mut Rig, progress: &Progress) -> Result<()> {
     progress.stage("starting the replicas");
     rig.start_all(Kind::Replica)?;
     let serving = |rig: &mut Rig| rig.leader().is_some() && every_replica(rig, |status| status.unavailable.is_none());
-    ensure!(rig.wait(START_WITHIN, serving)?, "the replicas did not form a cluster");
+    await_start(rig, serving).context("the replicas did not form a cluster")?;
 
     progress.stage("starting the shards and workers");
     rig.start_all(Kind::Shard)?;
@@ -121,7 +130,7 @@ fn bring_up(rig: &mut Rig, progress: &Progress) -> Result<()> {
     let cluster = &rig.layout.workload.cluster;
     let expected = (cluster.shards.into(), cluster.workers.into());
     let joined = |rig: &mut Rig| every_replica(rig, |status| (status.shards, status.workers) == expected);
-    ensure!(rig.wait(START_WITHIN, joined)?, "some shards or workers did not join");
+    await_start(rig, joined).context("some shards or workers did not join")?;
 
     progress.stage("connecting the clients and preloading keys");
     rig.start_all(Kind::Client)?;

@@ -14,6 +14,18 @@ fn passes(name: &str, flags: &[&str]) {
     }
 }
 
+/// The same run on replicas that are told to trust their disks, which loses acknowledged work. The lab has to notice.
+#[test]
+fn trusting_an_old_disk_is_caught() {
+    let lab = Lab::new();
+    let flags = ["--set", "cluster.server_flags=['--trust-disk']", "--set", "drain_s=1"];
+    let output = lab.run(&workload("faults/bare-majority-old-disk-rebooted"), &flags).output().unwrap();
+    if !lacked_privileges(&text(&output)) {
+        assert_eq!(output.status.code(), Some(1), "{}", text(&output));
+        assert!(lab.report()["violation_counts"]["no_write_without_majority"].as_u64() > Some(0));
+    }
+}
+
 macro_rules! workloads {
     ($folder:literal, $flags:expr, $($name:ident),+ $(,)?) => {$(
         #[test]

@@ -240,8 +240,10 @@ fn service_resumes_within_five_seconds_of_there_being_a_majority() {
 
 #[test]
 fn replicas_agree_and_stay_up() {
-    let other = Audit::Digests { state: "s".into(), keys: "other".into(), key_count: 5 };
-    breaks(&[ReplicasAgree], |s| s.observations.audits.as_mut().unwrap()[2] = other);
+    let audit = |keys: &str, key_count| Audit::Digests { state: "s".into(), keys: keys.into(), key_count };
+    breaks(&[], |s| s.observations.audits = Some(vec![audit("a", 5); 3]));
+    breaks(&[ReplicasAgree], |s| s.observations.audits = Some(vec![audit("a", 6); 3]));
+    breaks(&[ReplicasAgree], |s| s.observations.audits = Some(vec![audit("a", 5), audit("a", 5), audit("b", 5)]));
     let leader = |replica| Sample { replica, role: Some("leader".into()), epoch: 2, ..Sample::default() };
     breaks(&[ReplicasAgree], |s| s.observations.samples = vec![leader(0), leader(1)]);
     let exit = Exit { node: Node::replica(0), at: 0, provoked: false, last_words: String::new() };

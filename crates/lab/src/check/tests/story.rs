@@ -78,8 +78,7 @@ impl Story {
         let (order, refused) = (find(false, &|op| with_job(op, false)), find(false, &|op| with_job(op, true)));
         let flaky = find(true, &|op| traits(op) == (true, false, 100));
         let careful = find(true, &|op| traits(op) == (false, true, 0));
-        let audit = Audit::Digests { state: "s".into(), keys: "k".into(), key_count: 5 };
-        let observations = Observations { audits: Some(vec![audit; 3]), ..Observations::default() };
+        let observations = Observations::default();
         let mut story = Self { script, lines: Vec::new(), observations, order, refused, flaky, careful };
         story.tell();
         story

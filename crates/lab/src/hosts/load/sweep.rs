@@ -4,7 +4,7 @@ use std::{
     mem,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -19,13 +19,14 @@ use crate::{
 
 const READERS: usize = 2048;
 /// Reading millions of keys may outlast the drain, and that is no fault of the cluster's.
-const LEAST_WAIT: Micros = 10 * SECOND;
+const ANSWER_WITHIN: Micros = 10 * SECOND;
 
 pub(super) async fn read_every_key(load: &'static Load, drained_by: Micros) {
     let Register { preloaded, saved, doubtful } = mem::take(&mut *load.register());
+    let failed = Arc::new(AtomicU32::new(0));
     // The doubtful come last, when a copy that was held up somewhere has had the longest to arrive.
     for (keys, reads_each) in [(preloaded, 1), (saved, 1), (doubtful, load.pinned.len())] {
-        let sweep = Arc::new(Sweep { load, keys, reads_each, drained_by, next: 0.into(), failures: 0.into() });
+        let sweep = Arc::new(Sweep { load, keys, reads_each, drained_by, next: 0.into(), failed: failed.clone() });
         JoinSet::from_iter((0..READERS).map(|_| sweep.clone().read_on())).join_all().await;
     }
 }
@@ -36,18 +37,19 @@ struct Sweep {
     reads_each: usize,
     drained_by: Micros,
     next: AtomicUsize,
-    failures: AtomicUsize,
+    /// A bit for each replica that has failed a read. The run has failed too, so it is not waited for again.
+    failed: Arc<AtomicU32>,
 }
 
 impl Sweep {
-    /// Gives up once many reads have failed. The checker then reports the keys that nobody read.
     async fn read_on(self: Arc<Self>) {
-        while self.failures.load(Relaxed) < READERS {
+        let (script, replicas) = (&self.load.host.script, self.load.pinned.len());
+        loop {
             let turn = self.next.fetch_add(1, Relaxed);
-            let Some(&sent) = self.keys.get(turn / self.reads_each) else { return };
-            let replica = turn % self.load.pinned.len();
+            let mut in_turn = (turn..turn + replicas).map(|replica| replica % replicas);
+            let replica = in_turn.find(|replica| self.failed.load(Relaxed) >> replica & 1 == 0);
+            let Some((&sent, replica)) = self.keys.get(turn / self.reads_each).zip(replica) else { return };
             self.read(sent, replica).await;
-            let script = &self.load.host.script;
             let may_have_job = !sent.op.is_job() && script.workload.transactions.with_job > 0.0;
             if may_have_job && script.transaction(sent.op).has_job {
                 self.read(Sent { op: sent.op.enqueued(), ..sent }, replica).await;
@@ -55,18 +57,19 @@ impl Sweep {
         }
     }
 
+    /// Waits for the work to finish for as long as the drain lasts, although a replica may cut each wait short.
     async fn read(&self, sent: Sent, replica: usize) {
-        let deadline = self.drained_by.max(clock::now() + LEAST_WAIT);
         loop {
             let sent_at = clock::now();
-            let answer = self.load.read(&self.load.pinned[replica], sent, true, deadline).await;
-            let is_settled = answer.is_finished() || answer.code() == Some(Code::NotFound);
-            // A replica may cut a long wait short.
-            let is_last = is_settled || !answer.is_saved() || clock::now() + SECOND >= deadline;
+            let (waits, deadline) = (sent_at < self.drained_by, self.drained_by.max(sent_at + ANSWER_WITHIN));
+            let answer = self.load.read(&self.load.pinned[replica], sent, waits, deadline).await;
+            let is_last = !waits || !answer.is_saved() || answer.is_finished();
             let purpose = if is_last { Purpose::FinalRead } else { Purpose::Read };
             self.load.note(sent.op, purpose, Some(replica), [sent_at; 2], answer);
+            if answer.code().is_some_and(Code::is_retryable) {
+                self.failed.fetch_or(1 << replica, Relaxed);
+            }
             if is_last {
-                self.failures.fetch_add(usize::from(!is_settled), Relaxed);
                 return;
             }
         }
