@@ -25,11 +25,20 @@ pub fn set_offset(offset: Micros) {
 }
 
 pub fn offset() -> Micros {
-    *OFFSET.get_or_init(|| read(ClockId::CLOCK_REALTIME) - read(ClockId::CLOCK_MONOTONIC))
+    *OFFSET.get_or_init(wall_offset)
+}
+
+/// The offset that would give this machine's own Unix time.
+pub fn wall_offset() -> Micros {
+    read(ClockId::CLOCK_REALTIME) - monotonic()
+}
+
+pub fn monotonic() -> Micros {
+    read(ClockId::CLOCK_MONOTONIC)
 }
 
 pub fn now() -> Micros {
-    read(ClockId::CLOCK_MONOTONIC) + offset()
+    monotonic() + offset()
 }
 
 pub fn from_seconds(seconds: f64) -> Micros {

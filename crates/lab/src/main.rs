@@ -5,7 +5,9 @@
 //! `hosts` (load, shard and worker processes), `rig` (a cluster on this machine), `run` (the timetable),
 //! `check` (the promises) and `report` (the figures). The last two need nothing but a run's directory.
 //! `versus` builds on them all, to compare Gavel with etcd.
+//! `across` does what `run` does, on many machines.
 
+mod across;
 mod check;
 mod clock;
 mod history;
@@ -44,6 +46,10 @@ enum Command {
         /// The --out of a run
         directory: PathBuf,
     },
+    /// Be one machine of a run that has several: a replica, or a part of the shards, workers and clients
+    Share(across::share::Args),
+    /// Keep time for the shares of a run, collect their histories, and check them
+    Merge(across::merge::Args),
     /// Measure Gavel and another system in turn, on the same cores
     #[command(subcommand)]
     Versus(versus::Peer),
@@ -82,6 +88,8 @@ fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Run(args) => run(args),
         Command::Check { directory } => check(&directory),
+        Command::Share(args) => across::share::run(args).map(|()| true),
+        Command::Merge(args) => across::merge::run(args).and_then(|out| check(&out)),
         Command::Versus(peer) => versus::run(peer),
         Command::Sim(args) => Ok(sim::run(&args)),
         Command::Load(args) => hosts::load::run(args).map(|()| true),

@@ -23,6 +23,18 @@ pub struct Observations {
     /// What the lab's own processes used after the warm-up.
     pub lab_cpu_s: BTreeMap<Kind, f64>,
     pub samples: Vec<Sample>,
+    /// Empty if the run was on one machine.
+    pub machines: Vec<Machine>,
+}
+
+/// One machine of a run that had several. `docs/lab.md` defines each figure.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Machine {
+    pub name: String,
+    pub clock_offset_ms: f64,
+    pub clock_drift_ms: f64,
+    pub clock_error_ms: f64,
+    pub busy_percent: f64,
 }
 
 /// A fault. It may have been in force from `began` to `lifted`, and certainly was from `bitten` to `lifting`.

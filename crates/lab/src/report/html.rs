@@ -36,6 +36,7 @@ pub fn render(report: &Report) -> String {
         ("Counts", counts(report)),
         ("Resident memory in MiB", memory(report)),
         ("Replicas", replicas(report)),
+        ("Machines", machines(report)),
     ];
     let sections = sections.iter().filter(|(_, body)| !body.is_empty());
     let sections: String = sections.map(|(title, body)| format!("<h2>{title}</h2>\n{body}\n")).collect();
@@ -169,4 +170,13 @@ fn replicas(report: &Report) -> String {
         .iter()
         .map(|it| [it.name.clone(), format!("{:.1}", it.cpu_s), it.peak_rss_mib.to_string(), it.disk_mib.to_string()]);
     table(["", "CPU seconds", "peak memory, MiB", "disk at the end, MiB"], rows)
+}
+
+fn machines(report: &Report) -> String {
+    let rows = report.machines.iter().map(|it| {
+        let [offset, drift, error] =
+            [it.clock_offset_ms, it.clock_drift_ms, it.clock_error_ms].map(|ms| format!("{ms:.2}"));
+        [it.name.clone(), it.busy_percent.to_string(), offset, drift, error]
+    });
+    table(["", "busy, %", "clock offset, ms", "drift, ms", "error after correction, ms"], rows)
 }

@@ -20,7 +20,7 @@ pub use self::{faults::longest_gap, latency::Latency};
 use crate::{
     check::{Counts, Evidence, Findings, Promise, Survey, Tally, Timing, Violation},
     clock::{self, MILLISECOND, Micros},
-    history::{Observations, Sample},
+    history::{Machine, Observations, Sample},
     workload::{Kind, Workload},
 };
 
@@ -47,6 +47,7 @@ pub struct Report {
     epochs: Vec<Epoch>,
     replicas: Vec<Replica>,
     lab_cpu_s: BTreeMap<Kind, f64>,
+    machines: Vec<Machine>,
     workload: Workload,
     seconds: Vec<Second>,
     #[serde(skip)]
@@ -133,6 +134,7 @@ impl Report {
             epochs,
             replicas,
             lab_cpu_s: observations.lab_cpu_s.iter().map(|(&kind, &cpu_s)| (kind, hundredths(cpu_s))).collect(),
+            machines: observations.machines.clone(),
             workload: workload.clone(),
             seconds: starts.into_par_iter().map(|start| figures.second(start)).collect(),
             samples: observations.samples.iter().map(|sample| (figures.seconds(sample.at), sample.clone())).collect(),

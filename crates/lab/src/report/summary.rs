@@ -60,6 +60,11 @@ impl Report {
             self.fenced,
             waits("generator late", self.generator_late_ms)
         ));
+        if let Some(busiest) = self.machines.iter().max_by(|a, b| a.busy_percent.total_cmp(&b.busy_percent)) {
+            let error = self.machines.iter().map(|machine| machine.clock_error_ms).fold(0.0, f64::max);
+            let (count, name, busy) = (self.machines.len(), &busiest.name, busiest.busy_percent);
+            lines.push(format!("{count} machines; busiest {name}, at {busy}%; each clock right to {error:.2} ms"));
+        }
         for fault in &self.faults {
             let FaultReport { action, at_s, longest_gap, p99_next_5s, .. } = fault;
             lines.push(format!(

@@ -1,5 +1,6 @@
 //! Runs `gavel-lab` on real processes. The `gavel` binary must be beside it, as after `cargo test --workspace`.
 
+mod across;
 mod faults;
 mod lab;
 mod tool;

@@ -1,0 +1,84 @@
+//! A run as several shares, each in a time namespace of its own, so that no two have the same clock.
+
+use std::{fs, process::Command};
+
+use serde_json::Value;
+
+use crate::lab::{self, Lab};
+
+const WORKLOAD: &str = r#"
+warmup_s = 1
+duration_s = 22
+cluster = { replicas = 3, shards = 5, workers = 5, clients = 10 }
+transactions = { rate = 200, vote_no = 0.05 }
+jobs = { rate = 100, delay_ms = { 0 = 0.5, 200 = 0.5 } }
+keys = { repeat = 0.1, status_reads = 0.5 }
+fault = [
+    { at_s = 1, do = "kill", for_s = 2 },
+    { at_s = 5, do = "pause", for_s = 2 },
+    { at_s = 9, do = "isolate", for_s = 2 },
+    { at_s = 14, do = "deafen", for_s = 2 },
+    { at_s = 19, do = "power_loss", target = "replica", count = 3, for_s = 3 },
+]
+"#;
+
+/// Plays the operator. Each share's clock is hours from every other's, and the replicas' are killed when they ask.
+const OPERATOR: &str = r#"
+lab=$1; PATH=$PATH:/usr/sbin:/sbin
+ip link set lo up || exit
+plan="workload.toml --parts 2 --replicas 127.0.1.1:7401,127.0.1.2:7401,127.0.1.3:7401"
+share() {
+    seconds=$1; shift
+    exec unshare --time --monotonic "$seconds" --fork --kill-child \
+        "$lab" share $plan --merge 127.0.0.1:7400 --out shares --data data "$@"
+}
+for n in 0 1; do share $((n * 7000 + 3600)) --part $n --local-address 127.0.2.$((n + 1)) & done
+for n in 0 1 2; do (
+    share $((n * 5000 + 20000)) --replica $n 2>replica-$n.log &
+    until grep -qs -e 'cut the power' -e error replica-$n.log; do sleep 0.1; done
+    sleep 0.5; kill -9 $!; sleep 1.5
+    share $((n * 100)) --replica $n
+) & done
+"$lab" merge $plan --listen 127.0.0.1:7400 --out .
+"#;
+
+#[test]
+fn shares_with_skewed_clocks_merge_into_one_checked_run() {
+    let lab = Lab::new();
+    let in_namespaces = |command: &[&str]| {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]).args(command);
+        unshare.current_dir(&lab.out).output().unwrap()
+    };
+    let tried = in_namespaces(&["unshare", "--time", "true"]);
+    if !tried.status.success() {
+        let why =
+            format!("error: skewed clocks and network faults need root, or user namespaces: {}", lab::text(&tried));
+        assert!(lab::lacked_privileges(&why));
+        return;
+    }
+    lab.write_workload(WORKLOAD);
+    let output = in_namespaces(&["sh", "-c", OPERATOR, "operator", env!("CARGO_BIN_EXE_gavel-lab")]);
+    assert!(output.status.success(), "{}", lab::text(&output));
+
+    let report = lab.report();
+    let number = |value: &Value| value.as_f64().unwrap();
+    assert!(number(&report["transactions"]["count"]) > 4000.0);
+    // From a client on one clock to a shard or a worker on another.
+    for wait in [&report["transactions"]["applied_ms"], &report["jobs"]["started_ms"]] {
+        assert!(number(&wait["p50"]) > 0.0 && number(&wait["p50"]) < 1000.0, "{wait}");
+    }
+    let machines = report["machines"].as_array().unwrap();
+    assert_eq!(machines.len(), 5);
+    assert!(machines.iter().all(|machine| (0.001..50.0).contains(&number(&machine["clock_error_ms"]))), "{machines:?}");
+
+    let (faults, epochs) = (report["faults"].as_array().unwrap(), report["epochs"].as_array().unwrap());
+    for (fault, due) in faults.iter().zip([1.0, 5.0, 9.0, 14.0]) {
+        let at_s = number(&fault["at_s"]);
+        assert!((at_s - due).abs() < 0.5, "{fault}");
+        let reign = epochs.iter().rfind(|epoch| number(&epoch["at_s"]) < at_s).unwrap();
+        assert_eq!(fault["nodes"], Value::Array(vec![reign["leader"].clone()]));
+    }
+    assert_eq!(faults[4]["nodes"].as_array().unwrap().len(), 3);
+    assert!(fs::read_to_string(lab.out.join("report.html")).unwrap().contains("part-1"));
+}
