@@ -75,6 +75,8 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Server(_) => runtime::Builder::new_multi_thread(),
         _ => runtime::Builder::new_current_thread(),
     };
+    // More threads than this only wake each other up.
+    runtime.worker_threads(std::thread::available_parallelism().map_or(1, usize::from).min(6));
     let runtime = runtime.enable_all().build()?;
     let exit = runtime.block_on(command.run());
     // A thread that is stuck on a disk must not keep a finished process alive.

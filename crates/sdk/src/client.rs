@@ -142,13 +142,17 @@ impl Client {
         let deadline = after(Instant::now(), self.deadline);
         let mut give_up_at = after(Instant::now(), self.retry_for).min(deadline);
         let mut backoff = FIRST_BACKOFF;
+        let mut has_free_move = true;
         let mut doubt = Doubt::default();
         let problem = loop {
             let sent_at = Instant::now();
             let problem = match self.attempt(&request, give_up_at, deadline).await {
                 Ok(reply::Body::Problem(problem)) | Err(problem) => problem,
                 Ok(body) => match expected(body) {
-                    Some(answer) => return Ok(answer),
+                    Some(answer) => {
+                        self.connection.retries().earn();
+                        return Ok(answer);
+                    }
                     None => break Problem::new(Code::OutcomeUnknown, "the replica's answer was of the wrong kind"),
                 },
             };
@@ -157,17 +161,20 @@ impl Client {
                 // That was a long and healthy wait, so the trouble has only now begun.
                 give_up_at = after(Instant::now(), self.retry_for).min(deadline);
             }
-            // When the stream is lost, the wait for the next one is backoff enough.
-            let pause = match self.connection.replica() {
-                None => Duration::ZERO,
-                Some(_) => backoff.mul_f64(0.5 + fastrand::f64()),
-            };
+            // The first time that a stream is lost, the wait for the next one is backoff enough.
+            let goes_at_once = !self.connection.is_up() && std::mem::take(&mut has_free_move);
+            let pause = if goes_at_once { Duration::ZERO } else { backoff.mul_f64(0.5 + fastrand::f64()) };
             if !problem.code().is_retryable() || Instant::now() + pause >= give_up_at {
                 break doubt.qualify(problem);
             }
-            if !pause.is_zero() {
+            if !goes_at_once {
                 sleep(pause).await;
                 backoff = (backoff * 2).min(LONGEST_BACKOFF);
+            }
+            if problem.code() == Code::Overloaded
+                && timeout_at(give_up_at, self.connection.retries().spend()).await.is_err()
+            {
+                break doubt.qualify(problem);
             }
         };
         Err(Error { key: key.to_owned(), problem })

@@ -3,6 +3,8 @@
 //! These are our own types, so no bytes from the network reach the Raft library's parser, and the messages that
 //! it must never be given by a peer, such as proposals, cannot be written down.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,8 @@ pub struct Header {
     pub to_boot: Option<BootId>,
     /// Whether the sender could be counted in a quorum when it wrote this.
     pub counts: bool,
+    /// By the sender's clock. It only shows which of two messages is the later.
+    pub written_at: Duration,
 }
 
 /// Sent by every replica to every other, many times a second. It is also the answer to a roll call.

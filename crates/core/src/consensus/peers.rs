@@ -5,18 +5,35 @@ use std::time::Duration;
 use super::{Consensus, Header, Pulse, Standing};
 use crate::{BootId, ReplicaId};
 
+/// A peer that comes back from a silence shorter than this was only slow, and is given longer next time.
+const LONGEST_HICCUP: Duration = Duration::from_secs(1);
+const LONGEST_ALLOWANCE: Duration = Duration::from_millis(1400);
+/// The allowance wears off at one part in this many of the time that passes.
+const WEAR: u32 = 25;
+
 #[derive(Debug, Default)]
 pub(super) struct Peer {
     pub(super) boot: Option<BootId>,
     pub(super) counts: bool,
     heard_at: Option<Duration>,
+    /// When, by its own clock, it wrote the newest message that has arrived.
+    newest: Option<Duration>,
+    /// How long a silence it is allowed, if that is more than the failure timeout.
+    allowance: Duration,
     /// The latest that was addressed to this run of ours.
     pub(super) pulse: Option<Pulse>,
+    pulse_written_at: Duration,
 }
 
 impl Consensus {
     pub(crate) fn header(&self, to: ReplicaId) -> Header {
-        Header { from: self.id, from_boot: self.boot, to_boot: self.peers[&to].boot, counts: self.counts() }
+        Header {
+            from: self.id,
+            from_boot: self.boot,
+            to_boot: self.peers[&to].boot,
+            counts: self.counts(),
+            written_at: self.now,
+        }
     }
 
     /// Notes a sign of life. Returns whether the message is for this run of this replica.
@@ -26,8 +43,13 @@ impl Consensus {
             self.meet(header.from, header.from_boot);
         }
         let peer = self.peers.get_mut(&header.from).expect("it was just found");
-        peer.heard_at = Some(self.now);
-        peer.counts = header.counts;
+        // A repeat, or a message that was overtaken, does not show that the sender is still there.
+        if Some(header.written_at) > peer.newest {
+            let silence = self.now - peer.heard_at.replace(self.now).unwrap_or(self.now);
+            let earned = if silence < LONGEST_HICCUP { (2 * silence).min(LONGEST_ALLOWANCE) } else { Duration::ZERO };
+            peer.allowance = peer.allowance.saturating_sub(silence / WEAR).max(earned);
+            peer.newest = Some(header.written_at);
+        }
         header.to_boot == Some(self.boot)
     }
 
@@ -49,8 +71,12 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn take_pulse(&mut self, from: ReplicaId, pulse: Pulse) {
-        self.peers.get_mut(&from).expect("it has been heard").pulse = Some(pulse);
+    pub(crate) fn take_pulse(&mut self, Header { from, written_at, counts, .. }: Header, pulse: Pulse) {
+        let peer = self.peers.get_mut(&from).expect("it has been heard");
+        if written_at < peer.pulse_written_at {
+            return;
+        }
+        (peer.pulse, peer.pulse_written_at, peer.counts) = (Some(pulse), written_at, counts);
         if self.leader() == Some(from) && pulse.term >= self.term() && pulse.leader != Some(from) {
             self.forget_leader();
         }
@@ -72,7 +98,8 @@ impl Consensus {
     }
 
     pub(super) fn hears(&self, id: ReplicaId) -> bool {
-        self.peers[&id].heard_at.is_some_and(|at| self.now < at + self.timers.failure_timeout)
+        let Peer { heard_at, allowance, .. } = self.peers[&id];
+        heard_at.is_some_and(|at| self.now < at + self.timers.failure_timeout.max(allowance))
     }
 
     /// Whether messages have lately got through in both directions.

@@ -117,7 +117,7 @@ impl Front {
             Action::Cancel => return self.forward(ticket, &Command::Cancel(*id)),
             Action::Read => return self.forward(ticket, &Command::Barrier),
             _ if state.open(*id).is_some() => return self.forward(ticket, &Command::Barrier),
-            _ if self.outbox.bytes() + self.calls.checking_bytes > NEW_WORK_BYTES => {
+            _ if self.outbox.is_congested() || self.outbox.bytes() + self.calls.checking_bytes > NEW_WORK_BYTES => {
                 return self.answer(ticket, Reply::Refused(overloaded("work is arriving faster than it can be saved")));
             }
             Action::Begin(transaction) => transaction.spec.jobs.iter().map(|job| job.id).collect(),

@@ -23,6 +23,7 @@ use streams::Wishes;
 const SWEEP_EVERY: Duration = Duration::from_millis(20);
 const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
 const TIDY_EVERY: Duration = Duration::from_millis(400);
+const SWEEPS_TO_LEAVE: usize = 40;
 /// With this much on its way to the log, even reports are refused, by sending their streams away.
 const OUTBOX_BYTES: usize = 128 << 20;
 
@@ -46,6 +47,8 @@ pub(crate) struct Front {
     now: Duration,
     /// Why it takes no requests.
     closed: Option<Refusal>,
+    /// While the replica is stopping, how many streams to send on their way at each sweep.
+    leaving: Option<usize>,
     /// Whether another replica is known to lead.
     follows: bool,
     streams: streams::Streams,
@@ -64,12 +67,17 @@ fn not_the_leader() -> Refusal {
     Refusal::new(Code::NoQuorum, "this replica is not the leader, which the stream asked for; try another")
 }
 
+pub(crate) fn stopping() -> Refusal {
+    Refusal::new(Code::Recovering, "this replica is shutting down; try another")
+}
+
 impl Front {
     pub(crate) fn new(boot: BootId, settings: Settings) -> Self {
         Self {
             settings,
             now: Duration::ZERO,
             closed: Some(Refusal::new(Code::Recovering, "this replica is starting; try another")),
+            leaving: None,
             follows: false,
             streams: Default::default(),
             calls: Default::default(),
@@ -85,15 +93,19 @@ impl Front {
 
     pub(crate) fn set_time(&mut self, now: Duration) {
         self.now = now;
+        self.outbox.set_time(now);
     }
 
     pub(crate) fn take_requests(&mut self, stream: StreamId, requests: Vec<(u64, Request)>, state: &State) {
         self.streams.open(stream, self.now);
         for (id, request) in requests {
             let from = Address { stream, id };
-            match (request, self.refusal()) {
+            match (request, self.why_closed()) {
                 (Request::Call(_), Some(why)) => self.streams.send(from, Reply::Refused(why)),
                 (_, Some(why)) => self.streams.send(from, Reply::Leave(Some(why))),
+                (Request::Hello { .. }, None) if self.leaving.is_some() => {
+                    self.streams.send(from, Reply::Leave(Some(stopping())))
+                }
                 (Request::Hello { leader_only: true, .. }, None) if self.follows => {
                     self.streams.send(from, Reply::Leave(Some(not_the_leader())));
                 }
@@ -109,8 +121,12 @@ impl Front {
         }
     }
 
-    /// Why requests are being refused, if they are.
+    /// Why newcomers should go elsewhere, if they should.
     pub(crate) fn refusal(&self) -> Option<Refusal> {
+        self.why_closed().or_else(|| self.leaving.map(|_| stopping()))
+    }
+
+    fn why_closed(&self) -> Option<Refusal> {
         let swamped = || Refusal::new(Code::Overloaded, "this replica has too much to pass on; try another");
         self.closed.clone().or_else(|| (self.outbox.bytes() > OUTBOX_BYTES).then(swamped))
     }
@@ -130,7 +146,7 @@ impl Front {
             self.note_finished(*id, record);
         }
         for (parcel, verdicts) in applied.verdicts.drain(..) {
-            for (waiter, verdict) in self.outbox.applied(parcel, self.now).into_iter().zip(verdicts) {
+            for (waiter, verdict) in self.outbox.applied(parcel).into_iter().zip(verdicts) {
                 match waiter {
                     Waiter::Nobody => {}
                     Waiter::Call(ticket) => self.take_call_verdict(ticket, verdict, state),
@@ -146,7 +162,7 @@ impl Front {
             self.report_alive_at = self.now + REPORT_ALIVE_EVERY;
             return Some(Relay::Alive(self.participants.alive.drain().collect()));
         }
-        self.outbox.next_relay(self.now)
+        self.outbox.next_relay()
     }
 
     pub(crate) fn resend_from(&mut self, parcel: u64) {
@@ -172,6 +188,12 @@ impl Front {
 
     pub(crate) fn open(&mut self) {
         self.closed = None;
+    }
+
+    /// Keeps serving while its streams move away, a few at a time, so that the other fronts see no stampede.
+    pub(crate) fn start_leaving(&mut self) {
+        self.streams.send_away(&stopping(), |wishes| !wishes.movable);
+        self.leaving.get_or_insert(self.streams().div_ceil(SWEEPS_TO_LEAVE));
     }
 
     /// Refuses new requests and sends every stream away, but sees through the calls that it has.
@@ -208,6 +230,8 @@ impl Front {
         if self.now >= self.sweep_at {
             self.sweep_at = self.now + SWEEP_EVERY;
             self.end_overdue_waits(state);
+            self.participants.sweep();
+            self.streams.ask_to_move(self.leaving.unwrap_or_default());
             self.streams.show_signs_of_life(self.now);
             self.oldest_look_up = self.calls.oldest_look_up();
         }

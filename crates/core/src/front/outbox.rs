@@ -18,7 +18,12 @@ const FULL_PARCEL_BYTES: usize = 64 << 10;
 /// How long a parcel may go unapplied before the leader is asked whether it has it.
 const REMIND_AFTER: Duration = Duration::from_millis(50);
 
+/// While the log moves, a parcel that has waited this long shows that work arrives faster than it is saved.
+const CONGESTED_AFTER: Duration = Duration::from_millis(250);
+
 struct Sealed {
+    /// When it was sealed or, if that is later, when the epoch opened.
+    since: Duration,
     parcel: Parcel,
     waiters: Vec<Waiter>,
 }
@@ -41,6 +46,8 @@ pub(super) struct Outbox {
     /// Parcels below this number have been sent in the current epoch, and may yet commit.
     in_doubt_below: u64,
     remind_at: Duration,
+    now: Duration,
+    is_congested: bool,
 }
 
 impl Outbox {
@@ -54,11 +61,22 @@ impl Outbox {
             sent: 0,
             in_doubt_below: 0,
             remind_at: Duration::ZERO,
+            now: Duration::ZERO,
+            is_congested: false,
         }
     }
 
     pub(super) fn bytes(&self) -> usize {
         self.sealed_bytes + self.draft.commands.len()
+    }
+
+    pub(super) fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    /// It is judged when a parcel is applied, so a wait in which nothing is, such as an election, does not count.
+    pub(super) fn is_congested(&self) -> bool {
+        self.is_congested
     }
 
     pub(super) fn push(&mut self, command: &Command, waiter: Waiter) {
@@ -76,12 +94,13 @@ impl Outbox {
         let Draft { commands, waiters, operations } = std::mem::take(&mut self.draft);
         self.sealed_bytes += commands.len();
         let parcel = Parcel { origin: self.origin, number: self.next_number, operations, commands: commands.into() };
-        self.sealed.push_back(Sealed { parcel, waiters });
+        self.sealed.push_back(Sealed { since: self.now, parcel, waiters });
         self.next_number += 1;
     }
 
     /// The next thing to send to the leader of the epoch that was last applied.
-    pub(super) fn next_relay(&mut self, now: Duration) -> Option<Relay> {
+    pub(super) fn next_relay(&mut self) -> Option<Relay> {
+        let now = self.now;
         if self.sealed.len() < PARCELS_IN_FLIGHT && !self.draft.waiters.is_empty() {
             self.seal();
         }
@@ -107,17 +126,20 @@ impl Outbox {
     pub(super) fn open_epoch(&mut self) {
         self.sent = 0;
         self.in_doubt_below = 0;
+        self.sealed.iter_mut().for_each(|sealed| sealed.since = self.now);
     }
 
     /// Who waits for each command of a parcel that has been applied. Nobody does, if it was abandoned.
-    pub(super) fn applied(&mut self, number: u64, now: Duration) -> Vec<Waiter> {
-        let Some(Sealed { parcel, waiters }) = self.sealed.pop_front_if(|sealed| sealed.parcel.number <= number) else {
+    pub(super) fn applied(&mut self, number: u64) -> Vec<Waiter> {
+        let Some(Sealed { parcel, waiters, .. }) = self.sealed.pop_front_if(|sealed| sealed.parcel.number <= number)
+        else {
             return Vec::new();
         };
         assert_eq!(parcel.number, number, "a front's parcels are applied in order");
         self.sealed_bytes -= parcel.commands.len();
         self.sent = self.sent.saturating_sub(1);
-        self.remind_at = now + REMIND_AFTER;
+        self.remind_at = self.now + REMIND_AFTER;
+        self.is_congested = self.sealed.len() > PARCELS_IN_FLIGHT && self.now > self.sealed[0].since + CONGESTED_AFTER;
         waiters
     }
 
@@ -126,7 +148,7 @@ impl Outbox {
         let sealed = std::mem::take(&mut self.sealed);
         let in_doubt = sealed.into_iter().take_while(|sealed| sealed.parcel.number < self.in_doubt_below);
         let waiters = in_doubt.flat_map(|sealed| sealed.waiters).collect();
-        *self = Self { next_number: self.next_number, ..Self::new(self.origin) };
+        *self = Self { next_number: self.next_number, now: self.now, ..Self::new(self.origin) };
         waiters
     }
 }

@@ -17,6 +17,9 @@ use crate::{
 /// A message is closed once its payloads reach this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 const ITEM_OVERHEAD_BYTES: usize = 300;
+/// A front that sends its participants more messages than this between two sweeps is busy. A decision then waits
+/// for the next prepare or the next sweep, which saves a packet each way and one of the shard's syncs.
+const BUSY_MESSAGES: usize = 50;
 
 struct Line {
     address: Address,
@@ -35,6 +38,8 @@ pub(super) struct Participants {
     by_address: HashMap<Address, SessionId>,
     by_shard: HashMap<ShardId, SessionId>,
     due: Vec<SessionId>,
+    messages_since_sweep: usize,
+    is_busy: bool,
     /// The workers heard from since the leader was last told.
     pub(super) alive: HashSet<SessionId>,
 }
@@ -68,6 +73,18 @@ impl Participants {
                 self.due.push(session);
             }
         }
+    }
+
+    pub(super) fn sweep(&mut self) {
+        self.is_busy = mem::take(&mut self.messages_since_sweep) > BUSY_MESSAGES;
+        self.wake_all(|line| !line.deliveries.is_empty());
+    }
+
+    fn deliver(&mut self, shard: ShardId, delivery: Delivery) {
+        let Some(&session) = self.by_shard.get(&shard) else { return };
+        let can_wait = self.is_busy && !matches!(delivery.step, Step::Prepare(_));
+        let line = if can_wait { self.lines.get_mut(&session) } else { self.wake(session) };
+        line.expect("an attached shard has a line").deliveries.push(delivery);
     }
 
     pub(super) fn wake_settled(&mut self) {
@@ -183,13 +200,7 @@ impl Front {
                 self.outbox.open_epoch();
             }
             Effect::Underway(id) => self.note_underway(id, state),
-            Effect::Deliver(shard, delivery) => {
-                if let Some(line) =
-                    participants.by_shard.get(&shard).copied().and_then(|session| participants.wake(session))
-                {
-                    line.deliveries.push(delivery);
-                }
-            }
+            Effect::Deliver(shard, delivery) => participants.deliver(shard, delivery),
             Effect::Dispatch(session, dispatch) => {
                 if let Some(line) = participants.wake(session) {
                     line.dispatches.push(dispatch);
@@ -218,6 +229,7 @@ impl Front {
 
     pub(super) fn flush_participants(&mut self, state: &State) {
         let epoch = state.epoch();
+        self.participants.messages_since_sweep += self.participants.due.len();
         for session in self.participants.due.drain(..) {
             let Some(line) = self.participants.lines.get_mut(&session).filter(|line| line.is_due) else { continue };
             line.is_due = false;

@@ -6,15 +6,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::Replica;
-use crate::{Code, Epoch, Gossip, Index, Refusal, ReplicaId, consensus::Standing, state::Batch};
+use crate::{Code, Epoch, Gossip, Index, Refusal, ReplicaId, consensus::Standing, front::stopping, state::Batch};
 
 /// How long requests are held while nothing commits, as during an election.
 const HOLD: Duration = Duration::from_millis(1200);
 /// A replica whose state is older than the leader's by this much is catching up.
 const LAG: Duration = Duration::from_millis(500);
 const SLOW_LOOK_UP: Duration = Duration::from_millis(1500);
-/// How long a stopping replica waits for its calls to finish and for a successor.
-const STOP_WITHIN: Duration = Duration::from_millis(1500);
+/// How long a stopping replica waits for its streams to move, and in all for its calls to finish and for a successor.
+const LEAVE_WITHIN: Duration = Duration::from_millis(1500);
+const STOP_WITHIN: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(super) struct Health {
@@ -23,7 +24,7 @@ pub(super) struct Health {
     fresh_at: Option<Duration>,
     cut_off_since: Option<Duration>,
     trouble: Option<Trouble>,
-    stop_by: Option<Duration>,
+    stopping_since: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -93,10 +94,6 @@ impl Trouble {
     }
 }
 
-fn stopping() -> Refusal {
-    Refusal::new(Code::Recovering, "this replica is shutting down; try another")
-}
-
 impl Replica {
     pub(super) fn note_freshness(&mut self) {
         if self.settled_leader().is_some() && !self.is_behind() {
@@ -135,9 +132,12 @@ impl Replica {
         self.front.set_others_streams(in_touch.filter_map(|(_, gossip)| gossip.streams));
 
         let trouble = self.trouble();
-        if let Some(stop_by) = self.health.stop_by {
-            if self.front.calls() > 0 && (trouble.is_some() || self.uptime >= stop_by) {
+        if let Some(since) = self.health.stopping_since {
+            let must_end = trouble.is_some() || self.uptime >= since + STOP_WITHIN;
+            if must_end && (self.front.is_open() || self.front.calls() > 0) {
                 self.close_front(stopping());
+            } else if self.front.is_open() && (self.front.streams() == 0 || self.uptime >= since + LEAVE_WITHIN) {
+                self.front.wind_down(stopping());
             }
             return;
         }
@@ -164,15 +164,15 @@ impl Replica {
     }
 
     pub(super) fn stop(&mut self) {
-        self.health.stop_by.get_or_insert(self.uptime + STOP_WITHIN);
+        self.health.stopping_since.get_or_insert(self.uptime);
         self.consensus.retire();
-        self.front.wind_down(stopping());
+        self.front.start_leaving();
     }
 
     /// Whether a replica that was told to stop has finished what it could.
     pub fn has_stopped(&self) -> bool {
-        let is_done = |by| self.front.calls() == 0 && (self.consensus.has_retired() || self.uptime >= by);
-        self.health.stop_by.is_some_and(is_done)
+        let has_retired = |since| self.consensus.has_retired() || self.uptime >= since + STOP_WITHIN;
+        !self.front.is_open() && self.front.calls() == 0 && self.health.stopping_since.is_some_and(has_retired)
     }
 
     /// The epoch that it believes itself to lead.

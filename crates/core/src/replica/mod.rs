@@ -120,7 +120,7 @@ impl Replica {
         match message {
             Message::Raft(message) => self.consensus.step(header, message),
             Message::Pulse(pulse, gossip) => {
-                self.consensus.take_pulse(header.from, pulse);
+                self.consensus.take_pulse(header, pulse);
                 self.health.gossip.insert(header.from, gossip);
             }
             Message::ToLeader(epoch, relay) => {
@@ -145,8 +145,10 @@ impl Replica {
         self.front.flush(&self.state, out);
         self.tend_snapshots(out);
         if pulse_due {
-            let gossip =
-                Gossip { time: self.state.time(), streams: self.front.is_open().then(|| self.front.streams()) };
+            let gossip = Gossip {
+                time: self.state.time(),
+                streams: self.front.refusal().is_none().then(|| self.front.streams()),
+            };
             let pulses = self.consensus.peers().map(|peer| (peer, Message::Pulse(self.consensus.pulse(peer), gossip)));
             self.messages.extend(pulses);
         }

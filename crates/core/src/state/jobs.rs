@@ -301,20 +301,17 @@ impl State {
         while let Some(&(due, _, slot)) = self.jobs.timers.first()
             && due <= self.time()
         {
-            if matches!(self.jobs.rows[slot].phase, Phase::Running(_)) {
-                // A pinned attempt outlives its deadline, which must not fire again.
-                self.set_attempt_deadline(slot, None);
-                self.end_attempt(slot, Ending::TimedOut);
-            } else {
-                self.set_phase(slot, Phase::Ready);
-            }
-        }
-    }
-
-    pub(super) fn restart_attempt_deadlines(&mut self) {
-        for slot in self.workers.running().collect::<Vec<_>>() {
-            if let Some(timeout) = self.jobs.rows[slot].submission.spec.timeout {
-                self.set_attempt_deadline(slot, Some(self.time() + timeout));
+            let job = &self.jobs.rows[slot];
+            match (&job.phase, job.submission.spec.timeout.map(|timeout| self.head.deadlines_restarted + timeout)) {
+                (Phase::Running(_), Some(restarted)) if restarted > due => {
+                    self.set_attempt_deadline(slot, Some(restarted))
+                }
+                (Phase::Running(_), _) => {
+                    // A pinned attempt outlives its deadline, which must not fire again.
+                    self.set_attempt_deadline(slot, None);
+                    self.end_attempt(slot, Ending::TimedOut);
+                }
+                _ => self.set_phase(slot, Phase::Ready),
             }
         }
     }

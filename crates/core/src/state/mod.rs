@@ -48,6 +48,8 @@ struct Head {
     epochs: Vec<Position>,
     time: LogTime,
     wall: UnixMillis,
+    /// No deadline counts from before this. Each is put back when it comes up, so restarting them all costs nothing.
+    deadlines_restarted: LogTime,
     admitted: BTreeMap<ReplicaId, BootId>,
     counters: Counters,
 }
@@ -121,10 +123,7 @@ impl State {
 
     fn obey(&mut self, directive: Directive) {
         match directive {
-            Directive::RestartDeadlines => {
-                self.restart_vote_deadlines();
-                self.restart_attempt_deadlines();
-            }
+            Directive::RestartDeadlines => self.head.deadlines_restarted = self.head.time,
             Directive::KeepRecentKeys(count) => self.keys.keep_recent(count),
             Directive::Admit(replica, boot) => _ = self.head.admitted.insert(replica, boot),
             Directive::ExpireWorker(session) => self.end_worker(session, Dismissal::Expired(session)),

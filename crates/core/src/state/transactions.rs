@@ -299,20 +299,20 @@ impl State {
     }
 
     pub(super) fn abort_overdue_transactions(&mut self) {
-        while let Some(&(deadline, _, slot)) = self.transactions.deadlines.first()
+        while let Some(&(deadline, serial, slot)) = self.transactions.deadlines.first()
             && deadline <= self.time()
         {
-            self.decide(slot, Decision::Abort(AbortCause::TimedOut));
-        }
-    }
-
-    pub(super) fn restart_vote_deadlines(&mut self) {
-        for (_, serial, slot) in std::mem::take(&mut self.transactions.deadlines) {
             let Phase::Voting(voting) = &mut self.transactions.rows[slot].phase else {
                 unreachable!("only a transaction that is voting has a deadline");
             };
-            voting.deadline = self.head.time + voting.timeout;
-            self.transactions.deadlines.insert((voting.deadline, serial, slot));
+            let restarted = self.head.deadlines_restarted + voting.timeout;
+            if restarted > deadline {
+                voting.deadline = restarted;
+                self.transactions.deadlines.pop_first();
+                self.transactions.deadlines.insert((restarted, serial, slot));
+            } else {
+                self.decide(slot, Decision::Abort(AbortCause::TimedOut));
+            }
         }
     }
 

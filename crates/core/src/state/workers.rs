@@ -127,11 +127,6 @@ impl Workers {
         self.seats.get(&session).map(|seat| seat.worker.holder)
     }
 
-    /// Every job that a worker is running, in no particular order.
-    pub(super) fn running(&self) -> impl Iterator<Item = Slot> {
-        self.seats.values().flat_map(|seat| seat.running.values().copied())
-    }
-
     pub(super) fn next_pool_with_room(&self, previous: Option<PoolId>) -> Option<(PoolId, Arc<[Name]>)> {
         let mut later = self.pools.range((previous.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         later.find(|(_, pool)| !pool.with_room.is_empty()).map(|(&id, pool)| (id, pool.queues.clone()))

@@ -1,9 +1,12 @@
 //! The task that finds a live replica, listens to it, and moves on when it fails.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, reply};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Endpoint;
 
@@ -15,12 +18,18 @@ use super::{
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-/// When every replica seems silent the fault is probably ours, or the network's, so patience doubles, this often.
+/// A second silence soon after the first is probably load, which moving makes worse. So each doubles the patience.
 const MOST_DOUBLINGS: u32 = 3;
-/// A stream that lasted this long was not given up out of impatience.
-const SETTLED_AFTER: Duration = Duration::from_secs(2);
-/// How long a move for balance waits for a moment with no call in flight.
-const REBALANCE_WITHIN: Duration = Duration::from_secs(1);
+/// Each spell of this length on one stream undoes one doubling.
+const SETTLED_AFTER: Duration = Duration::from_secs(4);
+/// A dial that is slow is joined by another, and not given up until this long has passed.
+const DIAL_WITHIN: Duration = Duration::from_secs(4);
+/// How long a move that is not urgent waits for a moment with no call in flight.
+const MOVE_WITHIN: Duration = Duration::from_millis(300);
+/// A connection that nobody is waiting for lets the others go first, for up to this long.
+const IDLE_REDIAL_WITHIN: Duration = Duration::from_secs(3);
+const SILENT: &str = "it does not answer";
+const GRACE: Duration = Duration::from_millis(5);
 const LINGER: Duration = Duration::from_secs(30);
 
 pub(super) struct Driver {
@@ -47,14 +56,14 @@ impl Driver {
         let mut _lingering = None;
         loop {
             let mut stream = self.find_replica().await;
+            // Whoever wanted a stream has one now.
+            pin!(self.board.wanted.notified()).enable();
             let since = Instant::now();
             let problem = self.listen(&mut stream).await;
             tracing::debug!(%problem, "moving to another replica");
+            let is_wanted = self.board.has_calls() || self.board.has_participants();
             self.board.disconnected(problem);
             self.endpoints.rotate_left(1);
-            if since.elapsed() > SETTLED_AFTER {
-                self.silences = 0;
-            }
             if self.board.has_participants() {
                 let late = linger(stream, self.board.clone(), self.options.tap.clone());
                 _lingering = Some(AbortOnDropHandle::new(tokio::spawn(timeout(LINGER, late))));
@@ -62,24 +71,23 @@ impl Driver {
             if since.elapsed() < FIRST_PAUSE {
                 sleep(FIRST_PAUSE).await;
             }
+            if !is_wanted {
+                let _ = timeout(IDLE_REDIAL_WITHIN.mul_f64(fastrand::f64()), self.board.wanted.notified()).await;
+            }
         }
     }
 
     fn patience(&self) -> Duration {
-        self.options.patience * (1 << self.silences.saturating_sub(1).min(MOST_DOUBLINGS))
+        self.options.patience * (1 << self.silences)
     }
 
     async fn find_replica(&mut self) -> Stream {
         let mut pause = FIRST_PAUSE;
         loop {
-            let mut problems = Vec::new();
-            for _ in 0..self.endpoints.len() {
-                match self.try_first_endpoint().await {
-                    Ok(stream) => return stream,
-                    Err(problem) => problems.push(problem),
-                }
-                self.endpoints.rotate_left(1);
-            }
+            let problems = match self.try_each_endpoint().await {
+                Ok(stream) => return stream,
+                Err(problems) => problems,
+            };
             // A replica's own account says more than a failure to reach one, and hope beats a refusal for good.
             let telling = |problem: &Problem| (problem.code().is_retryable(), !dial::is_unreachable(problem));
             self.board.disconnected(problems.into_iter().max_by_key(telling).expect("there is an endpoint"));
@@ -88,32 +96,57 @@ impl Driver {
         }
     }
 
-    async fn try_first_endpoint(&mut self) -> Result<Stream, Problem> {
-        let hello = Hello {
+    /// Dials the next endpoint whenever the last has failed or is slow, and takes the first to answer.
+    async fn try_each_endpoint(&mut self) -> Result<Stream, Vec<Problem>> {
+        let mut dials = JoinSet::new();
+        let mut problems = Vec::new();
+        let mut untried = 0..self.endpoints.len();
+        loop {
+            if let Some(place) = untried.next() {
+                let (endpoint, hello) = (self.endpoints[place].clone(), self.hello());
+                dials.spawn(async move {
+                    let dialled = timeout(DIAL_WITHIN, dial::dial(&endpoint, hello)).await;
+                    (place, dialled.unwrap_or_else(|_| Err(dial::unreachable(&endpoint, SILENT))))
+                });
+            }
+            match timeout(self.patience() / 2, dials.join_next()).await {
+                Ok(Some(Ok((place, Ok((stream, welcome)))))) => {
+                    self.endpoints.rotate_left(place);
+                    self.options.cluster = Some(welcome.cluster);
+                    self.board.connected(stream.requests.clone(), welcome.replica);
+                    return Ok(stream);
+                }
+                Ok(Some(Ok((_, Err(problem))))) => problems.push(problem),
+                Ok(Some(Err(crash))) => problems.push(dial::unreachable(&self.endpoints[0], &crash.to_string())),
+                Ok(None) => return Err(problems),
+                // Those that have refused may be ready by now, and are not kept waiting for one that is silent.
+                Err(_) if untried.is_empty() && !problems.is_empty() => {
+                    problems.push(dial::unreachable(&self.endpoints[0], SILENT));
+                    return Err(problems);
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn hello(&self) -> Hello {
+        Hello {
             protocol_version: PROTOCOL_VERSION,
             cluster: self.options.cluster.clone().unwrap_or_default(),
             leader_only: self.options.leader_only,
             movable: self.endpoints.len() > 1 && !self.options.leader_only,
-        };
-        let Ok(dialled) = timeout(self.patience(), dial::dial(&self.endpoints[0], hello)).await else {
-            return Err(self.note_silence());
-        };
-        let (stream, welcome) = dialled?;
-        self.options.cluster = Some(welcome.cluster);
-        self.board.connected(stream.requests.clone(), welcome.replica);
-        Ok(stream)
-    }
-
-    fn note_silence(&mut self) -> Problem {
-        self.silences += 1;
-        dial::unreachable(&self.endpoints[0], "it does not answer")
+        }
     }
 
     /// Returns why the stream had to be left.
     async fn listen(&mut self, stream: &mut Stream) -> Problem {
         let moving = || Problem::new(Code::NoQuorum, "the connection is moving to another replica; try again");
         let mut leave_by = None;
+        let mut settled_at = Instant::now() + SETTLED_AFTER;
         loop {
+            if self.silences > 0 && Instant::now() > settled_at {
+                (self.silences, settled_at) = (self.silences - 1, settled_at + SETTLED_AFTER);
+            }
             if leave_by.is_some_and(|by| Instant::now() >= by || !self.board.has_calls()) {
                 return moving();
             }
@@ -123,18 +156,22 @@ impl Driver {
                 Attention::ExpectReplyBy(deadline) => Some(deadline),
             };
             let frame = tokio::select! {
-                biased;
-                frame = stream.replies.message() => frame,
-                () = self.board.changed.notified() => continue,
-                () = async { sleep_until(deadline.expect("checked below")).await }, if deadline.is_some() => {
-                    // If it was this process that stalled, the answer is already here, waiting to be read.
-                    match timeout(Duration::from_millis(5), stream.replies.message()).await {
-                        Ok(frame) => frame,
-                        Err(_) if matches!(self.board.attention(Duration::ZERO), Attention::Idle) => continue,
-                        Err(_) => return self.note_silence(),
-                    }
-                }
-            };
+                            biased;
+                            frame = stream.replies.message() => frame,
+                            () = self.board.changed.notified() => continue,
+                            () = async { sleep_until(deadline.expect("checked below")).await }, if deadline.is_some() => {
+                                // If this process is running late, the answer may be here already, waiting for its turn.
+                                let lateness = deadline.map_or(Duration::ZERO, |deadline| deadline.elapsed());
+                                match timeout((2 * lateness).clamp(GRACE, self.patience()), stream.replies.message()).await {
+                                    Ok(frame) => frame,
+                                    Err(_) if matches!(self.board.attention(Duration::ZERO), Attention::Idle) => continue,
+                                    Err(_) => {
+             self.silences = (self.silences + 1).min(MOST_DOUBLINGS);
+             return dial::unreachable(&self.endpoints[0], SILENT);
+            }
+                                }
+                            }
+                        };
             let Ok(Some(frame)) = frame else { return dial::unreachable(&self.endpoints[0], "the stream broke") };
             observe(&self.options.tap, &frame);
             let leave = frame.items.iter().rev().find_map(|reply| match &reply.body {
@@ -144,7 +181,7 @@ impl Driver {
             self.board.route(frame.items.into_iter());
             match leave {
                 Some(Some(problem)) => return problem,
-                Some(None) => leave_by = leave_by.or(Some(Instant::now() + REBALANCE_WITHIN)),
+                Some(None) => leave_by = leave_by.or(Some(Instant::now() + MOVE_WITHIN)),
                 None => {}
             }
         }

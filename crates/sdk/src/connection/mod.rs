@@ -3,6 +3,7 @@
 //! The connection never repeats a message. When it moves, it fails the calls in flight and tells each
 //! participant, and they decide what to send again.
 
+mod budget;
 mod dial;
 mod driver;
 mod switchboard;
@@ -85,6 +86,10 @@ impl Connection {
 
     /// Waits until a replica has welcomed it. Fails only if every endpoint refuses it for good.
     pub async fn ready(&self) -> Result<(), Problem> {
+        if self.is_up() {
+            return Ok(());
+        }
+        self.board.wanted.notify_one();
         let mut link = self.board.link.subscribe();
         let settled = link.wait_for(|link| match link {
             Link::Up { .. } => true,
@@ -94,6 +99,14 @@ impl Connection {
             Link::Up { .. } => Ok(()),
             Link::Down(problem) => Err(problem.clone()),
         }
+    }
+
+    pub(crate) fn is_up(&self) -> bool {
+        matches!(*self.board.link.borrow(), Link::Up { .. })
+    }
+
+    pub(crate) fn retries(&self) -> &budget::RetryBudget {
+        &self.board.retries
     }
 
     /// Why it is not connected.

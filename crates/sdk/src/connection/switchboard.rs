@@ -12,6 +12,7 @@ use tokio::{
     time::Instant,
 };
 
+use super::budget::RetryBudget;
 use crate::participant::Event;
 
 /// The most calls in flight on one connection.
@@ -29,6 +30,9 @@ pub(super) struct Switchboard {
     pub(super) link: watch::Sender<Link>,
     /// Wakes the driver to look at [`Switchboard::attention`] again.
     pub(super) changed: Notify,
+    /// Tells a driver that is taking its time that somebody needs a stream now.
+    pub(super) wanted: Notify,
+    pub(super) retries: RetryBudget,
 }
 
 #[derive(Default)]
@@ -51,7 +55,13 @@ pub(super) enum Attention {
 impl Default for Switchboard {
     fn default() -> Self {
         let connecting = Problem::new(Code::NoQuorum, "no replica has answered yet; check the endpoints");
-        Self { lines: Mutex::default(), link: watch::Sender::new(Link::Down(connecting)), changed: Notify::new() }
+        Self {
+            lines: Mutex::default(),
+            link: watch::Sender::new(Link::Down(connecting)),
+            changed: Notify::new(),
+            wanted: Notify::new(),
+            retries: RetryBudget::default(),
+        }
     }
 }
 
@@ -93,6 +103,7 @@ impl Switchboard {
         if let Some(event) = first {
             sender.try_send(event).expect("the channel is new");
         }
+        self.wanted.notify_one();
         lines.last_id += 1;
         lines.participants.insert(lines.last_id, sender);
         self.expect_reply(lines);

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpStream},
@@ -27,19 +27,20 @@ pub(super) struct Admitted {
 }
 
 /// Connections beyond the limit are closed at once, so that their clients try another replica.
-pub(super) fn admit(listener: TcpListener) -> io::Result<impl Stream<Item = io::Result<Admitted>>> {
-    let (soft, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    let files = if soft < hard && setrlimit(Resource::RLIMIT_NOFILE, hard, hard).is_ok() { hard } else { soft };
+pub(super) fn admit(listener: TcpListener) -> impl Stream<Item = io::Result<Admitted>> {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let is_raised = current != maximum && setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).is_ok();
+    let files = if is_raised { maximum } else { current }.unwrap_or(u64::MAX);
     let places = Arc::new(Semaphore::new((files - RESERVED_FILES.min(files / 2)).min(1 << 24) as usize));
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(KEEPALIVE));
     let mut was_full = false;
-    Ok(incoming.filter_map(move |socket| {
+    incoming.filter_map(move |socket| {
         let place = places.clone().try_acquire_owned().ok();
         if !std::mem::replace(&mut was_full, place.is_none()) && was_full {
             tracing::warn!(files, "turning connections away; raise the limit on open files, or add replicas");
         }
         place.map(|_place| socket.map(|socket| Admitted { socket, _place }))
-    }))
+    })
 }
 
 impl Connected for Admitted {

@@ -59,7 +59,7 @@ pub(crate) async fn serve(
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .add_routes(routes.into())
-        .serve_with_incoming(gate::admit(listener)?);
+        .serve_with_incoming(gate::admit(listener));
     tokio::select! {
         served = server => served.context("the API stopped"),
         () = report_health(reporter, &service) => unreachable!("it never completes"),

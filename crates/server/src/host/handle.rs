@@ -1,20 +1,16 @@
 //! How other threads and tasks reach the core.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
 };
 
 use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{
-    Code, Input, Refusal, Replica, StreamId,
-    front::{Reply, Request},
-};
+use gavel_core::{Input, Replica, StreamId, front::Request};
 use gavel_storage::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use super::Replies;
 
 /// How many bytes of requests may be waiting for the core. Small, because heartbeats wait in the same queue.
 const ALLOWANCE_BYTES: u32 = 8 << 20;
@@ -22,16 +18,6 @@ const ALLOWANCE_BYTES: u32 = 8 << 20;
 const REQUEST_BYTES: usize = 512;
 /// How many batches of replies a stream may leave unread.
 const UNREAD_REPLIES: usize = 8192;
-
-/// A small request can have a large answer, so those of this size share an allowance until they are sent.
-const LARGE_ANSWER_BYTES: usize = 4 << 10;
-const LARGE_ANSWERS_BYTES: usize = 256 << 20;
-
-#[derive(Default)]
-pub(crate) struct Replies {
-    pub(crate) items: VecDeque<(u64, Reply)>,
-    shares: Vec<OwnedSemaphorePermit>,
-}
 
 pub(super) enum Event {
     Input(Input, Option<OwnedSemaphorePermit>),
@@ -44,7 +30,6 @@ pub(super) enum Event {
 pub(crate) struct Handle {
     events: Sender<Event>,
     allowance: Arc<Semaphore>,
-    large_answers: Arc<Semaphore>,
     last_stream: Arc<AtomicU64>,
 }
 
@@ -59,8 +44,7 @@ impl Handle {
     pub(super) fn new() -> (Self, Receiver<Event>) {
         let (events, receiver) = crossbeam_channel::unbounded();
         let allowance = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
-        let large_answers = Arc::new(Semaphore::new(LARGE_ANSWERS_BYTES));
-        (Self { events, allowance, large_answers, last_stream: Arc::default() }, receiver)
+        (Self { events, allowance, last_stream: Arc::default() }, receiver)
     }
 
     fn post(&self, event: Event) {
@@ -92,24 +76,6 @@ impl Handle {
         let (reached, wait) = oneshot::channel::<()>();
         self.post(Event::Inspect(Box::new(|_| drop(reached))));
         let _ = wait.blocking_recv();
-    }
-
-    /// Withholds the large answers that there is no room for.
-    pub(super) fn ration(&self, items: Vec<(u64, Reply)>) -> Replies {
-        let mut replies = Replies { items: items.into(), shares: Vec::new() };
-        for (_, reply) in &mut replies.items {
-            let Reply::Status { status, .. } = reply else { continue };
-            if let bytes @ LARGE_ANSWER_BYTES.. = status.bytes() {
-                match self.large_answers.clone().try_acquire_many_owned(bytes as u32) {
-                    Ok(share) => replies.shares.push(share),
-                    Err(_) => {
-                        let detail = "too many large answers are waiting to be read; try again with the same key";
-                        *reply = Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail));
-                    }
-                }
-            }
-        }
-        replies
     }
 
     pub(crate) fn open_stream(&self) -> (Stream, mpsc::Receiver<Replies>) {

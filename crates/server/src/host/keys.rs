@@ -6,7 +6,7 @@ use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{Index, Input, KeyId, LookUp, Record, ReplicaId, Snapshot, UnixMillis};
 use gavel_storage::{Folder, KeyStore, Result, snapshot};
 
-use super::{Handle, spawn};
+use super::{Handle, hurry, spawn};
 
 /// Each sweep starts from the oldest key, and must step over what the last one deleted.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
@@ -72,6 +72,7 @@ impl KeyKeeper {
     }
 
     fn serve(&self, tasks: Receiver<Task>, saves: &Sender<Save>, core: &Handle) -> Result<()> {
+        hurry();
         for task in tasks {
             match task {
                 Task::Store(records) => {

@@ -7,7 +7,7 @@ use gavel_storage::{
     log::{self, Log, Segment},
 };
 
-use super::{Handle, spawn};
+use super::{Handle, hurry, spawn};
 
 pub(super) enum Task {
     Write(WriteNumber, Write),
@@ -45,6 +45,7 @@ fn write(
     chores: &Sender<Chore>,
     core: &Handle,
 ) -> Result<()> {
+    hurry();
     while let Ok(first) = tasks.recv() {
         // Whatever queued up during the last sync shares the next.
         let mut unsynced = None;

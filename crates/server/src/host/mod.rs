@@ -6,6 +6,7 @@
 mod handle;
 mod keys;
 mod log;
+mod replies;
 
 use std::{
     net::TcpListener,
@@ -15,19 +16,20 @@ use std::{
 };
 
 use crossbeam_channel::Receiver;
-use foldhash::HashMap;
-use gavel_core::{BootId, Input, Now, Output, Replica, Settings, StreamId, UnixMillis, consensus::Identity};
+use gavel_core::{BootId, Input, Now, Output, Replica, Settings, UnixMillis, consensus::Identity};
 use gavel_storage::{DataDirectory, Opened, Result};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use handle::Event;
-pub(crate) use handle::{Handle, Replies, Stream};
+pub(crate) use handle::{Handle, Stream};
 pub(crate) use keys::KeyKeeper;
+pub(crate) use replies::Replies;
 
 use crate::{config::Group, peers::Peers};
 
 /// How often the core's timers are looked at when nothing arrives.
 const TICK: Duration = Duration::from_millis(4);
+const URGENT_NICENESS: i32 = -10;
 /// The most events taken between two drains.
 const EVENTS_PER_STEP: usize = 1024;
 
@@ -40,6 +42,11 @@ pub(crate) fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
     thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started");
 }
 
+/// For a thread that consensus waits for: lets it run ahead of the machine's other work, if that is allowed.
+pub(crate) fn hurry() {
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), URGENT_NICENESS);
+}
+
 struct Host {
     replica: Replica,
     started: Instant,
@@ -48,8 +55,7 @@ struct Host {
 }
 
 struct Outputs {
-    handle: Handle,
-    streams: HashMap<StreamId, mpsc::Sender<Replies>>,
+    replies: replies::Dispatcher,
     peers: Peers,
     log: log::LogKeeper,
     keys: KeyKeeper,
@@ -67,11 +73,10 @@ pub(crate) fn start(
     let identity = Identity { id: group.own, boot: BootId(random()), members: group.ids().collect() };
     let keys = KeyKeeper::start(store, directory.root(), snapshot.as_ref(), &handle);
     let outputs = Outputs {
-        streams: HashMap::default(),
+        replies: replies::Dispatcher::start(handle.clone()),
         peers: Peers::start(peer_listener, group, handle.clone(), keys.clone())?,
         log: log::LogKeeper::start(recovered.log, directory.log(), &handle),
         keys,
-        handle: handle.clone(),
     };
     let started = Instant::now();
     let replica = Replica::new(&identity, settings, recovered.contents, snapshot, now(started));
@@ -87,24 +92,26 @@ fn now(started: Instant) -> Now {
 
 impl Host {
     fn run(mut self) -> Result<()> {
+        hurry();
         while !self.replica.has_stopped() {
             let first = self.events.recv_timeout(if self.replica.has_more() { Duration::ZERO } else { TICK }).ok();
             self.replica.advance(now(self.started));
             for event in first.into_iter().chain(self.events.try_iter()).take(EVENTS_PER_STEP) {
                 match event {
-                    Event::Input(Input::Requests(stream, _), _) if !self.outputs.streams.contains_key(&stream) => {}
+                    Event::Input(Input::Requests(stream, _), _) if !self.outputs.replies.is_open(stream) => {}
                     Event::Input(input, _allowance) => {
                         if let Input::StreamClosed(stream) = input {
-                            self.outputs.streams.remove(&stream);
+                            self.outputs.replies.close(stream);
                         }
                         self.replica.handle(input);
                     }
-                    Event::StreamOpened(stream, replies) => _ = self.outputs.streams.insert(stream, replies),
+                    Event::StreamOpened(stream, replies) => self.outputs.replies.open(stream, replies),
                     Event::Inspect(inspect) => inspect(&self.replica),
                     Event::Failed(error) => return Err(error),
                 }
             }
             self.replica.drain(&mut |output| self.outputs.perform(output));
+            self.outputs.replies.flush();
         }
         Ok(())
     }
@@ -114,13 +121,7 @@ impl Outputs {
     fn perform(&mut self, output: Output) {
         match output {
             Output::Send(to, envelope) => self.peers.send(to, envelope),
-            Output::Reply(stream, replies) => {
-                // Nothing may be skipped on a stream, so one that is not being read is closed.
-                if self.streams.get(&stream).is_some_and(|queue| queue.try_send(self.handle.ration(replies)).is_err()) {
-                    self.streams.remove(&stream);
-                    self.handle.send(Input::StreamClosed(stream));
-                }
-            }
+            Output::Reply(stream, replies) => self.replies.send(stream, replies),
             Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),
             Output::Trim { snapshot, wanted_after } => self.log.send(log::Task::Trim { snapshot, wanted_after }),

@@ -18,7 +18,7 @@ use gavel_core::{Envelope, Index, Input, ReplicaId};
 
 use crate::{
     config::Group,
-    host::{Handle, KeyKeeper, spawn},
+    host::{Handle, KeyKeeper, hurry, spawn},
 };
 use link::{Link, Purpose};
 
@@ -89,6 +89,7 @@ impl Peers {
 
 impl Shared {
     fn keep_sending(&self, peer: ReplicaId, queued: &Receiver<Envelope>) {
+        hurry();
         let name = &self.group.member(peer).name;
         loop {
             let pause = match Link::dial(&self.group, peer, self.source, Purpose::Messages) {
@@ -136,6 +137,7 @@ impl Shared {
     }
 
     fn receive_all(&self, mut link: Link, peer: ReplicaId) -> io::Result<()> {
+        hurry();
         let inbound = || self.inbound.lock().expect("nothing panics under this lock");
         let socket = Arc::new(link.socket().try_clone()?);
         socket.set_read_timeout(None)?;

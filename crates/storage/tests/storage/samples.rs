@@ -85,7 +85,13 @@ pub fn record(key: &str) -> (KeyId, Record) {
 }
 
 pub fn envelopes() -> Vec<Envelope> {
-    let header = Header { from: ReplicaId(1), from_boot: BootId(1), to_boot: Some(BootId(2)), counts: true };
+    let header = Header {
+        from: ReplicaId(1),
+        from_boot: BootId(1),
+        to_boot: Some(BootId(2)),
+        counts: true,
+        written_at: Default::default(),
+    };
     let entries = entries(2..=3).into_iter().map(|entry| (EPOCH, entry.data)).collect();
     let append = RaftBody::Append { after: position(1), entries, commit: Index(1) };
     let messages = [

@@ -1,0 +1,100 @@
+//! Hands the core's replies to their streams. A task does it, so the core wakes one thread for a whole step's replies.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use foldhash::{HashMap, HashSet};
+use gavel_core::{Code, Input, Refusal, StreamId, front::Reply};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use super::Handle;
+
+/// A small request can have a large answer, so those of this size share an allowance until they are sent.
+const LARGE_ANSWER_BYTES: usize = 4 << 10;
+const LARGE_ANSWERS_BYTES: usize = 256 << 20;
+
+#[derive(Default)]
+pub(crate) struct Replies {
+    pub(crate) items: VecDeque<(u64, Reply)>,
+    shares: Vec<OwnedSemaphorePermit>,
+}
+
+enum Errand {
+    Open(mpsc::Sender<Replies>),
+    Send(Replies),
+    Close,
+}
+
+pub(super) struct Dispatcher {
+    open: HashSet<StreamId>,
+    large_answers: Arc<Semaphore>,
+    errands: Vec<(StreamId, Errand)>,
+    batches: mpsc::UnboundedSender<Vec<(StreamId, Errand)>>,
+}
+
+impl Dispatcher {
+    /// Must be called within the runtime that serves the streams.
+    pub(super) fn start(core: Handle) -> Self {
+        let (batches, queued) = mpsc::unbounded_channel();
+        tokio::spawn(run_errands(queued, core));
+        let large_answers = Arc::new(Semaphore::new(LARGE_ANSWERS_BYTES));
+        Self { open: HashSet::default(), large_answers, errands: Vec::new(), batches }
+    }
+
+    pub(super) fn open(&mut self, stream: StreamId, queue: mpsc::Sender<Replies>) {
+        self.open.insert(stream);
+        self.errands.push((stream, Errand::Open(queue)));
+    }
+
+    pub(super) fn is_open(&self, stream: StreamId) -> bool {
+        self.open.contains(&stream)
+    }
+
+    pub(super) fn close(&mut self, stream: StreamId) {
+        self.open.remove(&stream);
+        self.errands.push((stream, Errand::Close));
+    }
+
+    /// Withholds the large answers that there is no room for.
+    pub(super) fn send(&mut self, stream: StreamId, items: Vec<(u64, Reply)>) {
+        let mut replies = Replies { items: items.into(), shares: Vec::new() };
+        for (_, reply) in &mut replies.items {
+            let Reply::Status { status, .. } = reply else { continue };
+            if let bytes @ LARGE_ANSWER_BYTES.. = status.bytes() {
+                match self.large_answers.clone().try_acquire_many_owned(bytes as u32) {
+                    Ok(share) => replies.shares.push(share),
+                    Err(_) => {
+                        let detail = "too many large answers are waiting to be read; try again with the same key";
+                        *reply = Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail));
+                    }
+                }
+            }
+        }
+        self.errands.push((stream, Errand::Send(replies)));
+    }
+
+    pub(super) fn flush(&mut self) {
+        if !self.errands.is_empty() {
+            // Once the runtime has gone, the process is about to end.
+            let _ = self.batches.send(std::mem::take(&mut self.errands));
+        }
+    }
+}
+
+async fn run_errands(mut batches: mpsc::UnboundedReceiver<Vec<(StreamId, Errand)>>, core: Handle) {
+    let mut queues = HashMap::default();
+    while let Some(batch) = batches.recv().await {
+        for (stream, errand) in batch {
+            match errand {
+                Errand::Open(queue) => _ = queues.insert(stream, queue),
+                Errand::Close => _ = queues.remove(&stream),
+                Errand::Send(replies) => {
+                    // Nothing may be skipped on a stream, so one that is not being read is closed.
+                    if queues.get(&stream).is_some_and(|queue| queue.try_send(replies).is_err()) {
+                        queues.remove(&stream);
+                        core.send(Input::StreamClosed(stream));
+                    }
+                }
+            }
+        }
+    }
+}
