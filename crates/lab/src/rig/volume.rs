@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::{ErrorKind, Write},
     path::PathBuf,
+    process::{Child, Command, Stdio},
     thread,
     time::Duration,
 };
@@ -19,12 +20,13 @@ const SIZE_BYTES: u64 = 32 << 30;
 pub struct Volume {
     mount_point: PathBuf,
     frozen: bool,
+    stuck_write: Option<Child>,
     ballast: Option<File>,
 }
 
 impl Volume {
     pub fn create(mount_point: PathBuf) -> Result<Self> {
-        let volume = Self { mount_point, frozen: false, ballast: None };
+        let volume = Self { mount_point, frozen: false, stuck_write: None, ballast: None };
         File::create(volume.image())?.set_len(SIZE_BYTES)?;
         tool("mkfs.ext4 -q -m 0 -N 65536 -E lazy_itable_init=1,lazy_journal_init=1,nodiscard", &[&volume.image()])?;
         volume.mount().context("this workload's disk faults need root, and loop devices")?;
@@ -61,22 +63,30 @@ impl Volume {
         Ok(())
     }
 
-    pub fn confirm_frozen(&self) -> Result<String> {
-        let path = self.mount_point.join("stalled");
-        let write = thread::spawn(|| fs::write(path, "x"));
+    /// The write is another process's. A thread stuck here would keep a killed lab's pipes open, and its janitor asleep.
+    pub fn confirm_frozen(&mut self) -> Result<String> {
+        let mut touch = Command::new("touch");
+        touch.arg(self.mount_point.join("stalled")).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+        let write = self.stuck_write.insert(touch.spawn()?);
         thread::sleep(Duration::from_millis(50));
-        ensure!(!write.is_finished(), "a write to the frozen disk did not hang");
+        ensure!(write.try_wait()?.is_none(), "a write to the frozen disk did not hang");
         Ok("a test write hung".into())
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.frozen
     }
 
     pub fn thaw(&mut self) -> Result<()> {
         if std::mem::take(&mut self.frozen) {
             tool("fsfreeze --unfreeze", &[&self.mount_point])?;
+            self.stuck_write.take().map(|mut write| write.wait()).transpose()?;
         }
         Ok(())
     }
 
     pub fn fill(&mut self) -> Result<String> {
+        ensure!(!self.frozen, "a disk cannot be filled while it is stalled");
         let mut test = File::create(self.mount_point.join("overflow"))?;
         self.ballast = Some(File::create(self.mount_point.join("ballast"))?);
         self.top_up()?;
@@ -101,6 +111,7 @@ impl Volume {
 
     pub fn make_room(&mut self) -> Result<()> {
         if self.ballast.take().is_some() {
+            ensure!(!self.frozen, "a full disk cannot be emptied while it is stalled");
             fs::remove_file(self.mount_point.join("ballast"))?;
             tool("sync --file-system", &[&self.mount_point])?;
         }

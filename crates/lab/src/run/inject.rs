@@ -43,6 +43,11 @@ impl Active {
         let fault = rig.layout.workload.fault[index].clone();
         let (action, began) = (fault.action, clock::now());
         let (mut evidence, mut rules) = (Vec::new(), None);
+        // A process that waits for a frozen disk cannot die, nor can its files be changed, so the stall lets up for a moment.
+        let mut stalled = nodes.clone();
+        let kills = action.restarts() && action != Action::Stop && nodes[0].kind != Kind::Client;
+        stalled.retain(|&node| kills && rig.member(node).volume.as_ref().is_some_and(|it| it.is_frozen()));
+        stalled.iter().try_for_each(|&node| rig.volume(node).thaw())?;
         match action {
             _ if nodes[0].kind == Kind::Client => {
                 rig.clients.tell(|_| Command::Disconnect(nodes.iter().map(|node| node.index).collect()))?;
@@ -72,6 +77,7 @@ impl Active {
             let altered = alter_disk(rig, index, node, rng).with_context(|| format!("{node}'s disk"))?;
             evidence.extend(altered.map(|what| format!("{node}: {what}")));
         }
+        stalled.iter().try_for_each(|&node| rig.volume(node).freeze())?;
         let is_stopping = action == Action::Stop && nodes[0].kind != Kind::Client;
         let reboot = fault.reboot || action == Action::PowerLoss;
         let (name, lifting, lifted) = (fault.name, bitten, bitten);

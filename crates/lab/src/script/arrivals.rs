@@ -49,7 +49,7 @@ mod tests {
 
     #[test]
     fn phases_scale_the_rate() {
-        let text = "warmup_s = 1\nduration_s = 3\njobs.rate = 10000
+        let text = "warmup_s = 1\nduration_s = 3\njobs.rate = 10000\ncluster.load_processes = 1
             phase = [{ at_s = 1, rate_factor = 0 }, { at_s = 2, rate_factor = 3 }]";
         let mut thousands = [0.0f64; 4];
         Arrivals::new(&Workload::parse(text, &[], 1.0).unwrap(), 0).for_each(|due| thousands[due as usize] += 1e-3);
