@@ -1,6 +1,6 @@
 //! A share that is a part of the shards, workers and clients. Of each kind it has every nth process.
 
-use std::{collections::BTreeMap, env, net::Ipv4Addr, process::Command, thread, time::Duration};
+use std::{collections::BTreeMap, env, net::Ipv4Addr, process::Command};
 
 use anyhow::{Result, bail};
 use nix::sys::signal::Signal;
@@ -19,8 +19,6 @@ use crate::{
     },
     workload::{Kind, Node},
 };
-
-const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Hosts<'a> {
     share: &'a Share,
@@ -109,8 +107,7 @@ impl Duty for Hosts<'_> {
     }
 
     /// No fault is aimed at these processes, so only a load process that has finished may end.
-    fn tick(&mut self) -> Result<()> {
-        thread::sleep(LOOK_EVERY);
+    fn supervise(&mut self) -> Result<()> {
         for (node, mut process) in self.processes.extract_if(.., |_, process| process.exit_status().is_some()) {
             if let Some(status) = process.exit_status().filter(|status| node.kind != Kind::Client || !status.success())
             {

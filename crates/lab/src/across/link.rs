@@ -64,10 +64,11 @@ impl Link {
         let pinger = Pinger { socket, share, fingerprint };
         let deadline = clock::monotonic() + LOST_AFTER;
         let (reading, latest) = loop {
-            if let Some(answer) = pinger.ping(Stage::Started) {
+            // The merge of the run before may still be there.
+            if let Some(answer) = pinger.ping(Stage::Started).filter(|(_, pong)| !pong.is_over()) {
                 break answer;
             }
-            ensure!(clock::monotonic() < deadline, "nothing answers at {merge}; start `gavel-lab merge` there");
+            ensure!(clock::monotonic() < deadline, "no run is open at {merge}; start `gavel-lab merge` there");
             thread::sleep(ANSWER_WITHIN);
         };
         ensure!(latest.fingerprint == fingerprint, "the merge was given another workload, --replicas or --parts");

@@ -101,7 +101,7 @@ fn answer(socket: &UdpSocket, board: &Shared) -> Option<usize> {
     let ping: Ping = postcard::from_bytes(&buffer[..length]).ok()?;
     let mut board = board.lock();
     let pong = Pong { sent: ping.sent, answered: clock::now(), ..board.news.clone() };
-    if ping.fingerprint == pong.fingerprint {
+    if ping.fingerprint == pong.fingerprint && !pong.is_over() {
         let (stage, heard) = board.shares.get_mut(ping.share as usize)?;
         (*stage, *heard) = (Some(ping.stage).max(*stage), pong.answered);
     }

@@ -27,6 +27,7 @@ use crate::{
 
 /// From the last share being ready until the warm-up, so that all have heard.
 const LEAD_IN: Micros = 2 * SECOND;
+const LONGEST_NAP: Duration = Duration::from_millis(50);
 pub(super) const START_WITHIN: Micros = 120 * SECOND;
 /// For steps that give up by themselves.
 pub(super) const UNBOUNDED: Micros = Micros::MAX;
@@ -74,8 +75,8 @@ pub(super) trait Duty: Sized {
     /// Does all that comes before a stage can be announced. Every share has reached the one before.
     fn work_towards(&mut self, stage: Stage) -> Result<()>;
 
-    /// Looks after its processes, and lets a moment pass.
-    fn tick(&mut self) -> Result<()>;
+    /// Looks after its processes.
+    fn supervise(&mut self) -> Result<()>;
 
     /// Adds what it has seen, in this machine's time.
     fn testify(&self, account: &mut Account);
@@ -83,12 +84,16 @@ pub(super) trait Duty: Sized {
     /// False if `done` takes longer than `within`.
     fn wait(&mut self, within: Micros, mut done: impl FnMut(&mut Self) -> bool) -> Result<bool> {
         let deadline = clock::now().saturating_add(within);
+        // Quick to see a signal take effect, and cheap while the load runs.
+        let mut nap = Duration::from_millis(1);
         while !done(self) {
             if clock::now() >= deadline {
                 return Ok(false);
             }
             self.share().link.check()?;
-            self.tick()?;
+            thread::sleep(nap.min(clock::until(deadline)));
+            nap = LONGEST_NAP.min(nap + nap / 4);
+            self.supervise()?;
         }
         Ok(true)
     }
@@ -106,7 +111,7 @@ pub fn run(args: Args) -> Result<()> {
     let number = args.replica.or(args.part.map(|part| replicas + part)).expect("clap requires one");
     let link = Link::open(args.merge, number, plan.fingerprint())?;
     let folder = format!("{}-{}", link.run, plan.name(number));
-    let share = Share { plan, link, number, out: args.out.join(&folder), data: args.data.join(&folder) };
+    let share = Share { plan, link, number, out: args.out.join(&folder), data: args.data.join(folder + "-data") };
     for folder in [&share.out.join(LOGS_FOLDER), &share.out.join(HISTORY_FOLDER), &share.data] {
         fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     }
@@ -123,13 +128,13 @@ pub fn run(args: Args) -> Result<()> {
 /// Its processes have ended when this returns.
 fn perform(mut duty: impl Duty) -> (Account, Result<()>) {
     use Stage::*;
-    let (link, mut busy_percent) = (duty.share().link.clone(), 0.0);
+    let (link, mut usage) = (duty.share().link.clone(), None);
     let mut go_through = |stage| {
         if stage == Answered {
             let measured = duty.share().measured();
-            let meter = thread::spawn(move || busy_percent_during(measured));
+            let meter = thread::spawn(move || usage_during(measured));
             duty.work_towards(stage)?;
-            busy_percent = meter.join().ok().flatten().unwrap_or_default();
+            usage = meter.join().ok().flatten();
         } else if stage != Started {
             duty.work_towards(stage)?;
         }
@@ -140,7 +145,7 @@ fn perform(mut duty: impl Duty) -> (Account, Result<()>) {
     let outcome = stages.into_iter().try_for_each(&mut go_through);
     link.settle();
     let mut account = duty.share().account(&duty);
-    account.machine.busy_percent = busy_percent;
+    [account.machine.busy_percent, account.machine.stolen_percent] = usage.unwrap_or_default();
     (account, outcome)
 }
 
@@ -167,7 +172,7 @@ impl Share {
             clock_offset_ms: (clock::offset() - clock::wall_offset()) as f64 / 1e3,
             clock_drift_ms: skew.drift() as f64 / 1e3,
             clock_error_ms: skew.error() as f64 / 1e3,
-            busy_percent: 0.0,
+            ..Machine::default()
         };
         let mut account = Account { run: self.link.run, share: self.number, machine, ..Account::default() };
         duty.testify(&mut account);
@@ -217,14 +222,15 @@ impl Share {
     }
 }
 
-/// Of all this machine's cores, whatever used them.
-fn busy_percent_during(span: [Micros; 2]) -> Option<f64> {
+/// What percentage of this machine's cores was not idle, and what percentage its hypervisor withheld.
+fn usage_during(span: [Micros; 2]) -> Option<[f64; 2]> {
     let [before, after] = span.map(|moment| {
         thread::sleep(clock::until(moment));
-        let stat = fs::read_to_string("/proc/stat").ok()?;
-        let ticks: Vec<f64> = stat.split_whitespace().skip(1).take(8).filter_map(|it| it.parse().ok()).collect();
-        Some((ticks.get(3..5)?.iter().sum::<f64>(), ticks.iter().sum::<f64>()))
+        let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+        Vec::from_iter(stat.split_whitespace().skip(1).take(8).filter_map(|ticks| ticks.parse::<f64>().ok()))
     });
-    let (idle, all) = (after?.0 - before?.0, after?.1 - before?.1);
-    (all > 0.0).then(|| (100.0 * (1.0 - idle / all)).round())
+    let ticks = Vec::from_iter(after.iter().zip(before).map(|(after, before)| after - before));
+    let &[_, _, _, idle, waiting, _, _, stolen] = &ticks[..] else { return None };
+    let all: f64 = ticks.iter().sum();
+    (all > 0.0).then(|| [all - idle - waiting, stolen].map(|ticks| (100.0 * ticks / all).round()))
 }

@@ -58,6 +58,12 @@ pub struct Pong {
     pub failed: Option<u32>,
 }
 
+impl Pong {
+    pub fn is_over(&self) -> bool {
+        self.failed.is_some() || self.reached.len() > Stage::Stopped as usize
+    }
+}
+
 /// What a share saw, in the run's time. Its history files follow it, each after its length.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Account {

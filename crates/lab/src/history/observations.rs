@@ -35,6 +35,7 @@ pub struct Machine {
     pub clock_drift_ms: f64,
     pub clock_error_ms: f64,
     pub busy_percent: f64,
+    pub stolen_percent: f64,
 }
 
 /// A fault. It may have been in force from `began` to `lifted`, and certainly was from `bitten` to `lifting`.

@@ -176,7 +176,7 @@ fn machines(report: &Report) -> String {
     let rows = report.machines.iter().map(|it| {
         let [offset, drift, error] =
             [it.clock_offset_ms, it.clock_drift_ms, it.clock_error_ms].map(|ms| format!("{ms:.2}"));
-        [it.name.clone(), it.busy_percent.to_string(), offset, drift, error]
+        [it.name.clone(), it.busy_percent.to_string(), it.stolen_percent.to_string(), offset, drift, error]
     });
-    table(["", "busy, %", "clock offset, ms", "drift, ms", "error after correction, ms"], rows)
+    table(["", "busy, %", "stolen, %", "clock offset, ms", "drift, ms", "error after correction, ms"], rows)
 }

@@ -84,7 +84,8 @@ pub fn follow_timetable(replica: &mut Replica) -> Result<()> {
             }
             next += 1;
         } else {
-            replica.wait_until(now + MILLISECOND)?;
+            let events = active.iter().map(|it| it.lift_at).chain([due(chosen.len()) - CHOOSE_AHEAD, due(next)]);
+            replica.wait_until(events.fold(end, Micros::min))?;
         }
     }
     active.into_iter().rev().try_for_each(|active| replica.lift(active))

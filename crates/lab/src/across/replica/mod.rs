@@ -8,8 +8,6 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
-    thread,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -153,9 +151,8 @@ impl Duty for Replica<'_> {
     }
 
     /// Like a service manager, restarts a server that has stopped by itself.
-    fn tick(&mut self) -> Result<()> {
+    fn supervise(&mut self) -> Result<()> {
         ensure!(!self.monitor.is_interrupted(), "interrupted");
-        thread::sleep(Duration::from_millis(1));
         if let Some(status) = self.server.as_mut().filter(|_| self.downs == 0).and_then(Process::exit_status) {
             let last_words = format!("{status}: {}", process::last_words(&self.share.log(self.node)));
             ensure!(self.exits.len() < MOST_CRASHES, "{} keeps failing, with {last_words}", self.node);
