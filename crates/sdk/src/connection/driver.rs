@@ -53,7 +53,8 @@ impl Driver {
     }
 
     pub(super) async fn run(mut self) {
-        let mut _lingering = None;
+        // One for each replica, so that moving twice in one election does not close the stream to the old leader.
+        let mut lingering = foldhash::HashMap::default();
         loop {
             let mut stream = self.find_replica().await;
             // Whoever wanted a stream has one now.
@@ -63,10 +64,11 @@ impl Driver {
             tracing::debug!(%problem, "moving to another replica");
             let is_wanted = self.board.has_calls() || self.board.has_participants();
             self.board.disconnected(problem);
+            let left = self.endpoints[0].uri().clone();
             self.endpoints.rotate_left(1);
             if self.board.has_participants() {
                 let late = linger(stream, self.board.clone(), self.options.tap.clone());
-                _lingering = Some(AbortOnDropHandle::new(tokio::spawn(timeout(LINGER, late))));
+                lingering.insert(left, AbortOnDropHandle::new(tokio::spawn(timeout(LINGER, late))));
             }
             if since.elapsed() < FIRST_PAUSE {
                 sleep(FIRST_PAUSE).await;
