@@ -38,7 +38,7 @@ use crate::{
     workload::{Node, Workload},
 };
 
-/// About 3 GiB.
+/// About 5 GiB, while they are being sorted.
 const EVENTS_PER_PASS: u64 = 48_000_000;
 /// Each pass sorts its events in this many independent piles.
 const PILES: usize = 256;
@@ -105,7 +105,7 @@ fn check_in_passes(evidence: &Evidence, events_per_pass: u64) -> Result<Findings
         drained_by: survey.began + clock::from_seconds(workload.load_s() + workload.drain_s),
         slack: 2 * processes.values().flatten().map(|life| life.header.clock_error).max().unwrap_or(0),
     };
-    let passes = survey.records.div_ceil(events_per_pass);
+    let passes = survey.events.div_ceil(events_per_pass);
     for pass in 0..passes {
         let piles = gather(evidence, &survey, pass, passes)?;
         tally.absorb_all(piles.into_par_iter().map(|pile| judge_pile(&court, pile)).collect());

@@ -20,7 +20,8 @@ use crate::{
 pub struct Survey {
     /// When the warm-up started.
     pub began: Micros,
-    pub records: u64,
+    /// How many records concern a key.
+    pub events: u64,
     /// When each epoch first reached a shard or worker.
     pub epochs: BTreeMap<u32, Micros>,
     /// When each message came that was older than its receiver's newest epoch, and how many items they held in all.
@@ -58,7 +59,7 @@ impl Survey {
             for (epoch, at) in survey.epochs {
                 all.epochs.entry(epoch).and_modify(|first| *first = at.min(*first)).or_insert(at);
             }
-            all.records += survey.records;
+            all.events += survey.events;
             all.stale_messages.extend(survey.stale_messages);
             all.stale_items += survey.stale_items;
             all.fenced_at_shards += survey.fenced_at_shards;
@@ -91,7 +92,7 @@ fn read_process(lives: &[Reader], stock: &Stock) -> Result<Process> {
         let (mut opened, mut worked, mut is_stale) = (Rollbacks::new(), BTreeSet::new(), false);
         let survey = &mut process.survey;
         life.for_each(|at, record| {
-            survey.records += 1;
+            survey.events += u64::from(matches!(record, Record::Call(..) | Record::Item(..) | Record::Acted { .. }));
             match record {
                 Record::Began(began) => process.began = Some(began),
                 Record::Interrupted { .. } => survey.interruptions.push(at),
