@@ -48,8 +48,8 @@ pub enum Input {
 /// before it, and a snapshot is saved only once those records are durable.
 #[derive(Debug)]
 pub enum Output {
-    /// It may be lost, delayed or repeated.
-    Send(ReplicaId, Envelope),
+    /// Best sent in one packet. Each may be lost, delayed or repeated.
+    Send(ReplicaId, Vec<Envelope>),
     Reply(StreamId, Vec<(u64, Reply)>),
     Write(WriteNumber, Write),
     /// Read back a run of committed entries of one epoch. Any number from one up will do.

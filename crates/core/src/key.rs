@@ -1,12 +1,12 @@
 //! Idempotency keys, and the digests that stand for them.
 
 use serde::{Deserialize, Serialize};
-use smol_str::{SmolStr, format_smolstr};
+use smallstr::SmallString;
 
 use crate::UnixMillis;
 
-/// An idempotency key as the client wrote it.
-pub type Key = SmolStr;
+/// An idempotency key as the client wrote it. A UUID fits without an allocation.
+pub type Key = SmallString<[u8; 40]>;
 
 const JOB_SUFFIX: &str = ".job-";
 const TIMED: u8 = 0x80;
@@ -70,7 +70,7 @@ impl Fingerprint {
 
 /// The key of a transaction's job that has none of its own. It carries the time that the transaction's key does.
 pub fn derived_job_key(transaction: &str, position: usize) -> Key {
-    format_smolstr!("{transaction}{JOB_SUFFIX}{position}")
+    format!("{transaction}{JOB_SUFFIX}{position}").into()
 }
 
 fn digest(hasher: &blake3::Hasher) -> [u8; 16] {

@@ -8,6 +8,7 @@
 //! - [`front`] talks to clients, shards and workers.
 
 pub mod consensus;
+mod detail;
 pub mod front;
 mod ids;
 mod io;
@@ -18,6 +19,7 @@ mod sequencer;
 mod settings;
 pub mod state;
 
+pub use detail::Detail;
 pub use ids::*;
 pub use io::*;
 pub use key::*;

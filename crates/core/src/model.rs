@@ -6,14 +6,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Epoch, Fingerprint, Index, Key, KeyId, Kind, Token, UnixMillis};
+use crate::{Detail, Epoch, Fingerprint, Index, Key, KeyId, Kind, Token, UnixMillis};
 
 /// The name of a shard, worker or queue.
 pub type Name = SmolStr;
 
+/// A list that usually has one or two items, and then needs no allocation. On a busy replica, each allocation that is
+/// followed later costs a cache miss, and those are what limit its rate.
+pub type Few<T> = smallvec::SmallVec<[T; 2]>;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TransactionSpec {
-    pub parts: Vec<PartSpec>,
+    pub parts: Few<PartSpec>,
     pub jobs: Vec<Keyed<JobSpec>>,
     pub completes: Option<Box<Completion>>,
     pub vote_timeout: Duration,
@@ -41,7 +45,7 @@ pub struct JobSpec {
     pub delay: Duration,
     pub timeout: Option<Duration>,
     pub retries: Retries,
-    pub retry_of: Option<Key>,
+    pub retry_of: Option<Box<Key>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,7 +73,7 @@ impl<T: Serialize> Keyed<T> {
 pub struct Vote {
     pub yes: bool,
     /// The shard's result or reason.
-    pub detail: Bytes,
+    pub detail: Detail,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +96,7 @@ pub struct TransactionStatus {
     pub epoch: Epoch,
     pub applied: bool,
     /// Each part's shard, and its vote if that came before the decision.
-    pub parts: Vec<(Name, Option<Vote>)>,
+    pub parts: Few<(Name, Option<Vote>)>,
     pub jobs: Vec<Key>,
 }
 
@@ -113,7 +117,7 @@ pub struct JobStatus {
     pub queue: Name,
     pub attempts: u32,
     pub error: Option<SmolStr>,
-    pub retry_of: Option<Key>,
+    pub retry_of: Option<Box<Key>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ pub struct Settings {
     pub worker_lease: Duration,
     /// How long a key that carries its time is remembered.
     pub key_retention: Duration,
-    /// How many of the latest finished keys stay in memory, to cover the time between a look-up and its entry.
+    /// How many of the latest finished keys stay in memory, at least, to cover the time between a look-up and its entry.
     pub recent_keys: usize,
     /// How much log is applied between snapshots.
     pub snapshot_every_bytes: usize,
@@ -30,7 +30,7 @@ impl Default for Settings {
             failure_timeout: Duration::from_millis(200),
             worker_lease: Duration::from_secs(4),
             key_retention: Duration::from_secs(24 * 3600),
-            recent_keys: 1 << 17,
+            recent_keys: 100_000,
             snapshot_every_bytes: 64 << 20,
             log_cache_bytes: 32 << 20,
             shard_backlog: 50_000,

@@ -139,14 +139,16 @@ proptest! {
     #[test]
     fn any_frame_is_refused_or_applied(frames in vec(frame(), 0..40)) {
         let (mut state, mut finished) = (State::default(), HashSet::new());
-        state.apply(&entry(&state, Bytes::new()), BootId(1));
+        state.apply(&entry(&state, Bytes::new()), BootId(1), &mut Default::default());
         for request in frames.iter().flat_map(|frame| Requests::decode(&frame[..])).flat_map(|frame| frame.items) {
             match wire::request(request.body, "cluster").map(command) {
                 Err(problem) => prop_assert!(matches!(problem.code(), Code::Invalid | Code::TooLarge), "{problem}"),
                 Ok(None) => {}
                 Ok(Some(command)) => {
                     let entry = entry(&state, batch(LogTime(state.time().0 + 700), &command));
-                    for (id, _) in state.apply(&entry, BootId(1)).finished {
+let mut applied = gavel_core::state::Applied::default();
+state.apply(&entry, BootId(1), &mut applied);
+                    for (id, _) in applied.finished {
                         prop_assert!(finished.insert(id), "a key finished twice");
                     }
                 }

@@ -83,7 +83,6 @@ pub(crate) struct SimDisk {
 
 pub(crate) struct SimFile {
     inode: Rc<RefCell<Inode>>,
-    offset: usize,
     fuse: Fuse,
 }
 
@@ -157,7 +156,7 @@ impl Disk for SimDisk {
     fn open(&self, name: &str) -> io::Result<SimFile> {
         self.fuse.burn()?;
         let inode = self.directory.borrow_mut().cached.entry(name.into()).or_default().clone();
-        Ok(SimFile { inode, offset: 0, fuse: self.fuse.clone() })
+        Ok(SimFile { inode, fuse: self.fuse.clone() })
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -181,14 +180,13 @@ impl Disk for SimDisk {
 }
 
 impl DiskFile for SimFile {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let blown = self.fuse.burn();
         let bytes = if blown.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
         let inode = &mut *self.inode.borrow_mut();
-        let range = self.offset..self.offset + bytes.len();
+        let range = offset as usize..offset as usize + bytes.len();
         inode.cached.resize(inode.cached.len().max(range.end), 0);
         inode.cached[range.clone()].copy_from_slice(bytes);
-        self.offset = range.end;
         inode.dirty.push(range);
         Ok(blown?)
     }

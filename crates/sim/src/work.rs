@@ -53,7 +53,7 @@ impl Order {
         let origin = Origin { key: key.into(), body: 0 };
         let parts =
             (0..2).fold(TransactionSpec::default(), |spec, n| spec.part(format!("shard-{n}"), format!("{origin} {n}")));
-        let job = JobSpec::new(QUEUES[0], origin.to_string()).key(derived_job_key(key, 0));
+        let job = JobSpec::new(QUEUES[0], origin.to_string()).key(derived_job_key(key, 0).as_str());
         Self::Transaction(parts.key(key).job(job), TransactionWait::Decided)
     }
 
@@ -143,7 +143,7 @@ fn draw_transaction(origin: &Origin, completes: Option<Completion>, env: &mut En
     }
     // A job that is completed by a transaction does not start a chain of them.
     if spec.completes.is_none() && env.chance(0.3) {
-        spec = spec.job(draw_job(origin, env).key(derived_job_key(&origin.key, 0)));
+        spec = spec.job(draw_job(origin, env).key(derived_job_key(&origin.key, 0).as_str()));
     }
     if env.chance(0.2) {
         spec = spec.vote_timeout(ms(env.random.u64(1..500)));

@@ -87,8 +87,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "recent keys left out of snapshots",
         file: "core/src/state/keys.rs",
-        sound: "recent: rows.recent.iter().map(",
-        broken: "recent: rows.recent.iter().filter(|_| !PLANTED).map(",
+        sound: "ids.iter().copied()",
+        broken: "ids.iter().copied().filter(|_| !PLANTED)",
         caught_by: "seeds",
     },
     Bug {

@@ -2,7 +2,8 @@
 
 use std::{
     fs::{self, File, OpenOptions},
-    io::{self, Read, Write},
+    io::{self, Read},
+    os::unix::fs::FileExt,
     path::PathBuf,
 };
 
@@ -14,7 +15,7 @@ pub trait Disk {
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
     /// Reads up to `limit` bytes from the start of a file.
     fn read(&self, name: &str, limit: u64) -> io::Result<Vec<u8>>;
-    /// Opens a file for writing from its start, and creates it if need be. What it holds stays until overwritten.
+    /// Opens a file for writing, and creates it if need be. What it holds stays until overwritten.
     fn open(&self, name: &str) -> io::Result<Self::File>;
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
@@ -22,7 +23,7 @@ pub trait Disk {
 }
 
 pub trait DiskFile {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<()>;
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&mut self, length: u64) -> io::Result<()>;
     fn sync(&mut self) -> io::Result<()>;
 }
@@ -73,8 +74,8 @@ impl Disk for Folder {
 }
 
 impl DiskFile for File {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.write_all(bytes)
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
     }
 
     fn truncate(&mut self, length: u64) -> io::Result<()> {
@@ -93,8 +94,8 @@ pub(crate) fn replace(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<
     let draft = format!("{name}.new");
     let mut file = disk.open(&draft)?;
     file.truncate(0)?;
-    for chunk in bytes.chunks(SYNC_EVERY) {
-        file.write(chunk)?;
+    for (offset, chunk) in (0..).step_by(SYNC_EVERY).zip(bytes.chunks(SYNC_EVERY)) {
+        file.write(offset, chunk)?;
         file.sync()?;
     }
     disk.rename(&draft, name)?;

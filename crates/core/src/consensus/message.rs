@@ -60,6 +60,10 @@ pub enum RaftBody {
         commit: Index,
     },
     HeartbeatReply,
+    /// Sent only when no append is about to say the same, and not answered.
+    Committed {
+        entry: Position,
+    },
     AskVote {
         ballot: Ballot,
         last: Position,
@@ -147,6 +151,7 @@ impl RaftMessage {
                 MessageType::MsgHeartbeat
             }
             RaftBody::HeartbeatReply => MessageType::MsgHeartbeatResponse,
+            RaftBody::Committed { .. } => unreachable!("it is not the library's message"),
             RaftBody::AskVote { ballot, last } => {
                 (message.log_term, message.index) = (last.epoch.0, last.index.0);
                 if ballot == Ballot::Handover {

@@ -123,6 +123,8 @@ impl Consensus {
             pre_vote: true,
             // With no ticks, all this does is refuse votes while a leader is known. `election` does the rest.
             check_quorum: true,
+            // The library would send an empty append, which every follower answers.
+            skip_bcast_commit: true,
             max_size_per_msg: APPEND_BYTES,
             max_inflight_msgs: APPENDS_IN_FLIGHT,
             max_committed_size_per_ready: u64::MAX,
@@ -164,6 +166,13 @@ impl Consensus {
             {
                 if message.term >= self.term() {
                     self.actions.push(Action::FetchSnapshot(header.from));
+                }
+                return;
+            }
+            RaftBody::Committed { entry } => {
+                // A log that has this entry agrees with the leader's up to it.
+                if message.term == self.term() && !self.is_leader() {
+                    self.node.raft.raft_log.maybe_commit(entry.index.0, entry.epoch.0);
                 }
                 return;
             }
@@ -275,6 +284,7 @@ impl Consensus {
         while self.node.has_ready() || self.standing != self.written_hard.standing {
             self.take_ready();
         }
+        self.announce_commit();
         if !self.reading_log
             && let Some((from, through)) = self.node.mut_store().take_wanted()
         {
@@ -282,6 +292,24 @@ impl Consensus {
             self.actions.push(Action::ReadLog(from, through));
         }
         std::mem::take(&mut self.actions)
+    }
+
+    fn announce_commit(&mut self) {
+        let (index, term) = self.node.raft.raft_log.commit_info();
+        if !self.is_leader() || term != self.term().0 {
+            return;
+        }
+        let entry = Position { epoch: Epoch(term), index: Index(index) };
+        let uninformed = self.peers.iter().filter(|(_, peer)| peer.told_commit < entry.index);
+        for to in uninformed.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.note_told(to, entry.index);
+            let message = RaftMessage { term: entry.epoch, body: RaftBody::Committed { entry } };
+            self.actions.push(Action::Send(to, self.header(to), message));
+        }
+    }
+
+    fn note_told(&mut self, follower: ReplicaId, commit: Index) {
+        self.peers.get_mut(&follower).expect("it is a member").told_commit = commit;
     }
 
     fn take_ready(&mut self) {
@@ -338,7 +366,9 @@ impl Consensus {
     fn address(&mut self, messages: Vec<eraftpb::Message>) -> Vec<Action> {
         let send = |message: eraftpb::Message| {
             let to = ReplicaId(message.to);
-            if message.get_msg_type() == eraftpb::MessageType::MsgSnapshot {
+            if message.get_msg_type() == eraftpb::MessageType::MsgAppend {
+                self.note_told(to, Index(message.commit));
+            } else if message.get_msg_type() == eraftpb::MessageType::MsgSnapshot {
                 // The follower does the fetching, so the library must keep probing it rather than wait.
                 self.node.report_snapshot(to.0, SnapshotStatus::Failure);
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Consensus, Header, Pulse, Standing};
-use crate::{BootId, ReplicaId};
+use crate::{BootId, Index, ReplicaId};
 
 /// A peer that comes back from a silence shorter than this was only slow, and is given longer next time.
 const LONGEST_HICCUP: Duration = Duration::from_secs(1);
@@ -23,6 +23,8 @@ pub(super) struct Peer {
     /// The latest that was addressed to this run of ours.
     pub(super) pulse: Option<Pulse>,
     pulse_written_at: Duration,
+    /// The commit index that it was last sent.
+    pub(super) told_commit: Index,
 }
 
 impl Consensus {

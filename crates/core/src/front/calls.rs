@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, LookUp, Milestone, Record, Refusal, Status, Ticket,
-    state::{Command, KeyCheck, State, Verdict},
+    state::{KeyCheck, Outgoing, State, Verdict},
 };
 
 /// New work is refused while this much is on its way to the log, which leaves room for finishing old work.
@@ -114,9 +114,9 @@ impl Front {
     fn start(&mut self, ticket: Ticket, state: &State) {
         let Call { id, action, .. } = &self.calls.pending[&ticket].call;
         let job_keys = match action {
-            Action::Cancel => return self.forward(ticket, &Command::Cancel(*id)),
-            Action::Read => return self.forward(ticket, &Command::Barrier),
-            _ if state.open(*id).is_some() => return self.forward(ticket, &Command::Barrier),
+            Action::Cancel => return self.forward(ticket, &Outgoing::Cancel(*id)),
+            Action::Read => return self.forward(ticket, &Outgoing::Barrier),
+            _ if state.open(*id).is_some() => return self.forward(ticket, &Outgoing::Barrier),
             _ if self.outbox.is_congested() || self.outbox.bytes() + self.calls.checking_bytes > NEW_WORK_BYTES => {
                 return self.answer(ticket, Reply::Refused(overloaded("work is arriving faster than it can be saved")));
             }
@@ -127,7 +127,7 @@ impl Front {
         self.calls.set_stage(ticket, Stage::Checking(state.applied()), self.now);
     }
 
-    fn forward(&mut self, ticket: Ticket, command: &Command) {
+    fn forward(&mut self, ticket: Ticket, command: &Outgoing) {
         self.calls.set_stage(ticket, Stage::InLog, self.now);
         self.outbox.push(command, Waiter::Call(ticket));
     }
@@ -146,12 +146,14 @@ impl Front {
             return self.answer(ticket, Reply::Refused(refusal));
         };
         let check = KeyCheck { through, taken_job };
-        match (&call.action, admission::check(&call.action, state, &self.settings)) {
-            (_, Err(refusal)) => self.answer(ticket, Reply::Refused(refusal)),
-            (Action::Begin(transaction), _) => self.forward(ticket, &Command::Begin((**transaction).clone(), check)),
-            (Action::Enqueue(job), _) => self.forward(ticket, &Command::Enqueue((**job).clone(), check)),
+        let command = match (&call.action, admission::check(&call.action, state, &self.settings)) {
+            (_, Err(refusal)) => return self.answer(ticket, Reply::Refused(refusal)),
+            (Action::Begin(transaction), _) => Outgoing::Begin(transaction, check),
+            (Action::Enqueue(job), _) => Outgoing::Enqueue(job, check),
             (Action::Read | Action::Cancel, _) => unreachable!("only submissions are checked"),
-        }
+        };
+        self.outbox.push(&command, Waiter::Call(ticket));
+        self.calls.set_stage(ticket, Stage::InLog, self.now);
     }
 
     pub(super) fn take_call_verdict(&mut self, ticket: Ticket, verdict: Verdict, state: &State) {

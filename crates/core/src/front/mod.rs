@@ -16,7 +16,7 @@ pub use api::*;
 
 use crate::{
     BootId, Code, Output, Refusal, Relay, Settings, StreamId, Ticket,
-    state::{Applied, Command, State},
+    state::{Applied, Outgoing, State},
 };
 use streams::Wishes;
 
@@ -113,8 +113,8 @@ impl Front {
                     self.streams.welcome(from, Wishes { leader_only, movable })
                 }
                 (Request::Call(call), None) => self.take_call(from, call, state),
-                (Request::OpenShard(open), None) => self.take_claim(from, &Command::OpenShard(open)),
-                (Request::OpenWorker(open), None) => self.take_claim(from, &Command::OpenWorker(open)),
+                (Request::OpenShard(open), None) => self.take_claim(from, &Outgoing::OpenShard(open)),
+                (Request::OpenWorker(open), None) => self.take_claim(from, &Outgoing::OpenWorker(open)),
                 (Request::ShardReport(report), None) => self.take_shard_report(from, report),
                 (Request::WorkerReport(report), None) => self.take_worker_report(from, report),
             }

@@ -5,10 +5,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use bytes::Bytes;
+
 use super::Waiter;
 use crate::{
     BootId, Relay,
-    state::{Command, Parcel},
+    state::{Outgoing, Parcel},
 };
 
 /// While this many parcels are on their way, commands gather. So parcels grow with the load, and never wait without it.
@@ -79,21 +81,26 @@ impl Outbox {
         self.is_congested
     }
 
-    pub(super) fn push(&mut self, command: &Command, waiter: Waiter) {
+    pub(super) fn push(&mut self, command: &Outgoing, waiter: Waiter) {
         let draft = &mut self.draft;
         draft.commands =
             postcard::to_extend(command, std::mem::take(&mut draft.commands)).expect("commands always encode");
         draft.waiters.push(waiter);
-        draft.operations += u32::from(matches!(command, Command::Begin(..) | Command::Enqueue(..)));
+        draft.operations += u32::from(matches!(command, Outgoing::Begin(..) | Outgoing::Enqueue(..)));
         if draft.commands.len() >= FULL_PARCEL_BYTES {
             self.seal();
         }
     }
 
     fn seal(&mut self) {
-        let Draft { commands, waiters, operations } = std::mem::take(&mut self.draft);
+        // The draft keeps its buffer, which is warm and already big enough.
+        let commands = Bytes::copy_from_slice(&self.draft.commands);
+        self.draft.commands.clear();
+        self.draft.commands.shrink_to(2 * FULL_PARCEL_BYTES);
+        let (waiters, operations) =
+            (self.draft.waiters.drain(..).collect(), std::mem::take(&mut self.draft.operations));
         self.sealed_bytes += commands.len();
-        let parcel = Parcel { origin: self.origin, number: self.next_number, operations, commands: commands.into() };
+        let parcel = Parcel { origin: self.origin, number: self.next_number, operations, commands };
         self.sealed.push_back(Sealed { since: self.now, parcel, waiters });
         self.next_number += 1;
     }

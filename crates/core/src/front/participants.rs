@@ -9,8 +9,8 @@ use super::{Address, Assignments, Front, Reply, Waiter};
 use crate::{
     HashMap, HashSet, Sequence, SessionId,
     state::{
-        Command, Delivery, Dismissal, Dispatch, Effect, Grant, Participant, ShardId, ShardReport, State, Step, Verdict,
-        WorkerReport,
+        Delivery, Dismissal, Dispatch, Effect, Grant, Notice, Outgoing, Participant, ShardId, ShardReport, State, Step,
+        Verdict, WorkerReport,
     },
 };
 
@@ -80,8 +80,9 @@ impl Participants {
         self.wake_all(|line| !line.deliveries.is_empty());
     }
 
-    fn deliver(&mut self, shard: ShardId, delivery: Delivery) {
+    fn deliver(&mut self, shard: ShardId, notice: Notice, state: &State) {
         let Some(&session) = self.by_shard.get(&shard) else { return };
+        let Some(delivery) = state.delivery(shard, notice) else { return };
         let can_wait = self.is_busy && !matches!(delivery.step, Step::Prepare(_));
         let line = if can_wait { self.lines.get_mut(&session) } else { self.wake(session) };
         line.expect("an attached shard has a line").deliveries.push(delivery);
@@ -112,7 +113,7 @@ fn in_messages<T>(items: Vec<T>, payload_bytes: impl Fn(&T) -> usize) -> Vec<Vec
 }
 
 impl Front {
-    pub(super) fn take_claim(&mut self, from: Address, command: &Command) {
+    pub(super) fn take_claim(&mut self, from: Address, command: &Outgoing) {
         self.streams.add_participant(from);
         self.outbox.push(command, Waiter::Claim(from));
     }
@@ -120,7 +121,7 @@ impl Front {
     /// A report from a shard that is not attached is dropped: attaching repeats every question without an answer.
     pub(super) fn take_shard_report(&mut self, from: Address, report: ShardReport) {
         if let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from) {
-            self.outbox.push(&Command::ShardReport(shard, session, report), Waiter::Nobody);
+            self.outbox.push(&Outgoing::ShardReport(shard, session, report), Waiter::Nobody);
         }
     }
 
@@ -129,7 +130,7 @@ impl Front {
         if let Some(Grant { participant: Participant::Worker, session, .. }) = self.participants.at(from) {
             self.participants.alive.insert(session);
             if report.goodbye || !report.endings.is_empty() {
-                self.outbox.push(&Command::WorkerReport(session, report), Waiter::Nobody);
+                self.outbox.push(&Outgoing::WorkerReport(session, report), Waiter::Nobody);
             }
         }
     }
@@ -188,7 +189,7 @@ impl Front {
 
     fn report_detached(&mut self, grant: Grant) {
         if grant.participant == Participant::Worker {
-            self.outbox.push(&Command::DetachWorker(grant.session, grant.serial), Waiter::Nobody);
+            self.outbox.push(&Outgoing::DetachWorker(grant.session, grant.serial), Waiter::Nobody);
         }
     }
 
@@ -200,10 +201,10 @@ impl Front {
                 self.outbox.open_epoch();
             }
             Effect::Underway(id) => self.note_underway(id, state),
-            Effect::Deliver(shard, delivery) => participants.deliver(shard, delivery),
+            Effect::Deliver(shard, notice) => participants.deliver(shard, notice, state),
             Effect::Dispatch(session, dispatch) => {
                 if let Some(line) = participants.wake(session) {
-                    line.dispatches.push(dispatch);
+                    line.dispatches.push(state.dispatch(session, dispatch));
                 }
             }
             Effect::Revoke(session, dispatch) => {

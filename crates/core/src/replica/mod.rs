@@ -3,7 +3,7 @@
 mod health;
 mod snapshots;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 pub use health::{ReplicaStatus, Role};
 
@@ -12,7 +12,7 @@ use crate::{
     consensus::{Action, Consensus, Identity, RecoveredLog},
     front::Front,
     sequencer::Sequencer,
-    state::{Batch, State},
+    state::{Applied, Batch, State},
 };
 
 /// A longer gap between two steps means that this process was not running, which says nothing about anybody else.
@@ -40,7 +40,8 @@ pub struct Replica {
     uptime: Duration,
     /// The log's time, and this machine's when it was last advanced.
     log_time: (LogTime, Duration),
-    messages: Vec<(ReplicaId, Message)>,
+    outgoing: BTreeMap<ReplicaId, Vec<Envelope>>,
+    applied: Applied,
     unstored_keys: usize,
     truncated_operations: u64,
     has_more: bool,
@@ -68,7 +69,8 @@ impl Replica {
             now,
             uptime: Duration::ZERO,
             log_time: (state.time(), now.monotonic),
-            messages: Vec::new(),
+            outgoing: BTreeMap::new(),
+            applied: Applied::default(),
             unstored_keys: 0,
             truncated_operations: 0,
             has_more: false,
@@ -127,7 +129,7 @@ impl Replica {
                 if let Some(sequencer) = self.sequencer.as_mut().filter(|sequencer| sequencer.epoch() == epoch)
                     && let Some(from) = sequencer.take(header.from_boot, relay, self.now)
                 {
-                    self.messages.push((header.from, Message::Resend(epoch, from)));
+                    self.post(header.from, Message::Resend(epoch, from));
                 }
             }
             Message::Resend(epoch, from) if epoch == self.state.epoch() => self.front.resend_from(from),
@@ -137,28 +139,26 @@ impl Replica {
 
     /// Does all the work that is due, and hands each output to `out` as soon as it is known.
     pub fn drain(&mut self, out: &mut impl FnMut(Output)) {
-        let pulse_due = self.consensus.tick();
+        if self.consensus.tick() {
+            let gossip = Gossip {
+                time: self.state.time(),
+                streams: self.front.refusal().is_none().then(|| self.front.streams()),
+            };
+            for peer in self.consensus.peers().collect::<Vec<_>>() {
+                self.post(peer, Message::Pulse(self.consensus.pulse(peer), gossip));
+            }
+        }
+        // Others are waiting for what this sends, so it goes before applying.
         self.sequence(out);
         self.apply(out);
         self.check_health();
         self.sequence(out);
         self.front.flush(&self.state, out);
         self.tend_snapshots(out);
-        if pulse_due {
-            let gossip = Gossip {
-                time: self.state.time(),
-                streams: self.front.refusal().is_none().then(|| self.front.streams()),
-            };
-            let pulses = self.consensus.peers().map(|peer| (peer, Message::Pulse(self.consensus.pulse(peer), gossip)));
-            self.messages.extend(pulses);
-        }
-        self.send_messages(out);
     }
 
-    fn send_messages(&mut self, out: &mut impl FnMut(Output)) {
-        for (to, message) in self.messages.drain(..) {
-            out(Output::Send(to, Envelope { header: self.consensus.header(to), message }));
-        }
+    fn post(&mut self, to: ReplicaId, message: Message) {
+        self.outgoing.entry(to).or_default().push(Envelope { header: self.consensus.header(to), message });
     }
 
     /// The leader whose opening entry this replica has applied. Its log matches that leader's through that entry.
@@ -179,17 +179,16 @@ impl Replica {
         {
             match &mut self.sequencer {
                 Some(sequencer) => _ = sequencer.take(self.boot, relay, self.now),
-                None => self.messages.push((leader, Message::ToLeader(epoch, relay))),
+                None => self.post(leader, Message::ToLeader(epoch, relay)),
             }
         }
-        self.send_messages(out);
         if let Some(sequencer) = &mut self.sequencer {
             while sequencer.propose(&mut self.consensus, &self.state, &self.settings, self.now) {}
         }
         for action in self.consensus.take_actions() {
             match action {
                 Action::Send(to, header, message) => {
-                    out(Output::Send(to, Envelope { header, message: Message::Raft(message) }))
+                    self.outgoing.entry(to).or_default().push(Envelope { header, message: Message::Raft(message) })
                 }
                 Action::Write(number, write) => out(Output::Write(number, write)),
                 Action::ReadLog(from, through) => out(Output::ReadLog { from, through }),
@@ -201,10 +200,10 @@ impl Replica {
                 }
             }
         }
+        std::mem::take(&mut self.outgoing).into_iter().for_each(|(to, envelopes)| out(Output::Send(to, envelopes)));
     }
 
     fn apply(&mut self, out: &mut impl FnMut(Output)) {
-        let mut finished = Vec::new();
         let mut bytes = 0;
         while bytes < APPLY_BYTES_PER_STEP
             && self.unstored_keys < UNSTORED_KEYS
@@ -212,9 +211,13 @@ impl Replica {
         {
             bytes += entry.bytes();
             let epoch = self.state.epoch();
-            let mut applied = self.state.apply(&entry, self.boot);
-            self.front.take_applied(&mut applied, &self.state);
-            finished.append(&mut applied.finished);
+            self.state.apply(&entry, self.boot, &mut self.applied);
+            self.front.take_applied(&mut self.applied, &self.state);
+            if !self.applied.finished.is_empty() {
+                let room = Vec::with_capacity(self.applied.finished.len() * 3 / 2);
+                self.unstored_keys += self.applied.finished.len();
+                out(Output::StoreKeys(std::mem::replace(&mut self.applied.finished, room)));
+            }
             if self.state.epoch() > epoch && self.settled_leader().is_some() {
                 tracing::info!(
                     epoch = self.state.epoch().0,
@@ -227,10 +230,6 @@ impl Replica {
         if bytes > 0 {
             self.snapshots.note_applied(bytes);
             self.note_progress();
-        }
-        if !finished.is_empty() {
-            self.unstored_keys += finished.len();
-            out(Output::StoreKeys(finished));
         }
     }
 

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{
-    BootId, Index, JobSpec, KeyId, Keyed, LogTime, Name, ReplicaId, Sequence, SessionId, TransactionSpec, UnixMillis,
-    Vote,
+    BootId, Few, Index, JobSpec, KeyId, Keyed, LogTime, Name, ReplicaId, Sequence, SessionId, TransactionSpec,
+    UnixMillis, Vote,
 };
 
 /// One log entry. The exception is the entry that opens an epoch, which is empty.
@@ -72,11 +72,15 @@ impl Parcel {
     }
 }
 
+pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;
+/// Encodes the same as a [`Command`], and lets the front keep its submission without copying it.
+pub(crate) type Outgoing<'a> = CommandOf<&'a Keyed<TransactionSpec>, &'a Keyed<JobSpec>>;
+
 /// What a front asks of the state. Repeating any command is harmless.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Command {
-    Begin(Keyed<TransactionSpec>, KeyCheck),
-    Enqueue(Keyed<JobSpec>, KeyCheck),
+pub enum CommandOf<T, J> {
+    Begin(T, KeyCheck),
+    Enqueue(J, KeyCheck),
     Cancel(KeyId),
     /// Changes nothing. A front that applies its own barrier has applied all that was acknowledged before it was sent.
     Barrier,
@@ -128,8 +132,8 @@ pub struct OpenShard {
 pub struct ShardReport {
     /// How far the shard's disk had got.
     pub position: Sequence,
-    pub votes: Vec<(Sequence, Vote)>,
-    pub applied: Vec<Sequence>,
+    pub votes: Few<(Sequence, Vote)>,
+    pub applied: Few<Sequence>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,7 +146,7 @@ pub struct OpenWorker {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkerReport {
-    pub endings: Vec<(Sequence, Ending)>,
+    pub endings: Few<(Sequence, Ending)>,
     pub goodbye: bool,
 }
 

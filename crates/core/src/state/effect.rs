@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::ShardId;
 use crate::{Key, KeyId, Name, Record, Refusal, Sequence, SessionId, Token};
 
+/// The caller drains these lists, and hands them in again with the next entry.
 #[derive(Debug, Default)]
 pub struct Applied {
     pub effects: Vec<Effect>,
@@ -19,8 +20,10 @@ pub enum Effect {
     EpochOpened,
     /// A transaction was decided, or a job started.
     Underway(KeyId),
-    Deliver(ShardId, Delivery),
-    Dispatch(SessionId, Dispatch),
+    /// Only the front that holds the shard needs more, which it gets from [`State::delivery`](super::State::delivery).
+    Deliver(ShardId, Notice),
+    /// Likewise, see [`State::dispatch`](super::State::dispatch).
+    Dispatch(SessionId, Sequence),
     /// The attempt's end is in the log.
     Settle(SessionId, Sequence),
     /// The attempt was ended for the worker, which should stop it.
@@ -28,6 +31,13 @@ pub enum Effect {
     /// The session has made a new claim, so the stream of its earlier one no longer speaks for it.
     SessionMoved(SessionId),
     Dismiss(SessionId, Dismissal),
+}
+
+/// Names a delivery by its part's number.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Notice {
+    Prepare(Sequence),
+    Decision(Sequence),
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -226,7 +226,7 @@ impl State {
 
         let job = &self.jobs.rows[slot];
         self.queues.note_served(&job.submission.spec.queue, token);
-        self.out.effects.extend([Effect::Dispatch(worker, job.dispatch()), Effect::Underway(job.submission.id)]);
+        self.out.effects.extend([Effect::Dispatch(worker, dispatch), Effect::Underway(job.submission.id)]);
     }
 
     pub(super) fn end_attempt(&mut self, slot: Slot, ending: Ending) {

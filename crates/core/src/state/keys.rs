@@ -3,7 +3,7 @@
 //! The front has looked on its disk as of some entry. What finished after that entry is among the recent keys here;
 //! if the entry is too old for them to cover, the front is asked to look again.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,12 @@ pub(super) struct KeyRows {
     /// An unknown key made before this may have run and been forgotten. Unset until the first batch.
     horizon: Option<Duration>,
     capacity: usize,
-    recent: VecDeque<(Index, KeyId)>,
-    /// Every key that finished after this entry is in `recent`.
+    /// Two generations, so that forgetting is one sweep of memory and not a search for each key.
+    newer: Vec<KeyId>,
+    older: Arc<Vec<KeyId>>,
+    /// When the last of `older` finished.
+    older_through: Index,
+    /// Every key that finished after this entry is in one of them.
     covers_after: Index,
 }
 
@@ -29,7 +33,8 @@ impl KeyRows {
 #[derive(Debug, Default)]
 pub(super) struct Keys {
     pub(super) rows: KeyRows,
-    recent: HashSet<KeyId>,
+    newer: HashSet<KeyId>,
+    older: HashSet<KeyId>,
 }
 
 /// Why a key cannot be used for new work.
@@ -43,7 +48,8 @@ pub(super) enum NotFree {
 
 impl Keys {
     pub(super) fn restore(rows: KeyRows) -> Self {
-        Self { recent: rows.recent.iter().map(|&(_, id)| id).collect(), rows }
+        let index = |ids: &[KeyId]| ids.iter().copied().collect();
+        Self { newer: index(&rows.newer), older: index(&rows.older), rows }
     }
 
     /// The horizon runs at most an eighth faster than the log's own time, so a wild wall clock does little harm.
@@ -58,13 +64,14 @@ impl Keys {
     }
 
     pub(super) fn note_finished(&mut self, id: KeyId, at: Index) {
-        assert!(self.recent.insert(id), "a key finishes once");
-        self.rows.recent.push_back((at, id));
-        while self.rows.recent.len() > self.rows.capacity
-            && let Some((at, oldest)) = self.rows.recent.pop_front()
-        {
-            self.recent.remove(&oldest);
-            self.rows.covers_after = at;
+        assert!(self.newer.insert(id), "a key finishes once");
+        let rows = &mut self.rows;
+        rows.newer.push(id);
+        if rows.newer.len() >= rows.capacity {
+            rows.older = Arc::new(mem::replace(&mut rows.newer, Vec::with_capacity(rows.capacity)));
+            rows.covers_after = mem::replace(&mut rows.older_through, at);
+            mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
         }
     }
 }
@@ -76,7 +83,7 @@ impl State {
     }
 
     pub(super) fn check_free(&self, id: KeyId, checked_through: Index) -> Result<(), NotFree> {
-        if self.open(id).is_some() || self.keys.recent.contains(&id) {
+        if self.open(id).is_some() || self.keys.newer.contains(&id) || self.keys.older.contains(&id) {
             Err(NotFree::OnRecord)
         } else if checked_through < self.keys.rows.covers_after {
             Err(NotFree::Unchecked)

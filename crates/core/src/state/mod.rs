@@ -83,7 +83,8 @@ pub struct Open {
 
 impl State {
     /// Applies the next committed entry. Verdicts are kept only for parcels from `listener`.
-    pub fn apply(&mut self, entry: &Entry, listener: BootId) -> Applied {
+    pub fn apply(&mut self, entry: &Entry, listener: BootId, out: &mut Applied) {
+        std::mem::swap(&mut self.out, out);
         assert_eq!(entry.position.index, self.head.applied.index.next(), "entries are applied in order");
         let opens_epoch = entry.position.epoch > self.epoch();
         self.head.applied = entry.position;
@@ -96,7 +97,7 @@ impl State {
         } else {
             self.apply_batch(Batch::decode(&entry.data).expect("a committed entry is readable"), listener);
         }
-        std::mem::take(&mut self.out)
+        std::mem::swap(&mut self.out, out);
     }
 
     fn apply_batch(&mut self, batch: Batch, listener: BootId) {

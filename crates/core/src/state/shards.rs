@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Delivery, Dismissal, Effect, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
+    Delivery, Dismissal, Effect, Notice, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
     session::{Holder, Ruling, judge},
     transactions::PartRef,
 };
@@ -187,10 +187,22 @@ impl State {
         }
     }
 
+    /// The delivery, unless it has an answer in the log already.
+    pub fn delivery(&self, shard: ShardId, notice: Notice) -> Option<Delivery> {
+        let part = |number| self.shards.backlogs[shard.0].parts.get(&number).copied();
+        match notice {
+            Notice::Prepare(number) => self.transactions.prepare(part(number)?),
+            Notice::Decision(number) => self.transactions.decision(part(number)?),
+        }
+    }
+
     /// Every delivery to the shard that has no answer in the log, in order.
     pub fn unanswered(&self, shard: ShardId) -> Vec<Delivery> {
         let parts = self.shards.backlogs[shard.0].parts.values();
-        let mut deliveries: Vec<_> = parts.flat_map(|&part| self.transactions.unanswered(part)).collect();
+        let mut deliveries: Vec<_> = parts
+            .flat_map(|&part| [self.transactions.prepare(part), self.transactions.decision(part)])
+            .flatten()
+            .collect();
         deliveries.sort_by_key(|delivery| delivery.number);
         deliveries
     }

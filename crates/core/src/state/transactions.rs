@@ -6,14 +6,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Delivery, Effect, KeyCheck, Open, ROW_BYTES, ShardId, State, Step, Verdict,
+    Delivery, Effect, KeyCheck, Notice, Open, ROW_BYTES, ShardId, State, Step, Verdict,
     jobs::Pinning,
     keys::NotFree,
     table::{Slot, Table},
 };
 use crate::{
-    AbortCause, Code, Completion, Decision, Epoch, Fingerprint, HashMap, HashSet, JobSpec, Key, KeyId, Keyed, LogTime,
-    Milestone, Refusal, Sequence, Status, TransactionSpec, TransactionStatus, Vote,
+    AbortCause, Code, Completion, Decision, Epoch, Few, Fingerprint, HashMap, HashSet, JobSpec, Key, KeyId, Keyed,
+    LogTime, Milestone, Refusal, Sequence, Status, TransactionSpec, TransactionStatus, Vote,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub(super) struct Transaction {
     /// When it was decided or, until then, begun.
     epoch: Epoch,
     bytes: usize,
-    parts: Vec<Part>,
+    parts: Few<Part>,
     job_keys: Vec<Key>,
     phase: Phase,
 }
@@ -67,7 +67,7 @@ impl Part {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PartRef {
     slot: Slot,
-    position: usize,
+    position: u8,
 }
 
 #[derive(Debug, Default)]
@@ -87,21 +87,6 @@ impl Transaction {
             Phase::Decided(decision) => Some(decision),
         }
     }
-
-    fn prepare(&self, part: &Part) -> Option<Delivery> {
-        let step = part.payload.clone().map_or(Step::Skip, Step::Prepare);
-        part.vote.is_none().then(|| Delivery {
-            number: part.prepare,
-            part: part.prepare,
-            transaction: self.key.clone(),
-            step,
-        })
-    }
-
-    fn notice(&self, part: &Part) -> Option<Delivery> {
-        let step = if self.decision()? == Decision::Commit { Step::Commit } else { Step::Abort };
-        Some(Delivery { number: part.decision?, part: part.prepare, transaction: self.key.clone(), step })
-    }
 }
 
 impl Transactions {
@@ -119,10 +104,18 @@ impl Transactions {
         self.deadlines.first().map(|&(deadline, ..)| deadline)
     }
 
-    pub(super) fn unanswered(&self, at: PartRef) -> impl Iterator<Item = Delivery> {
+    pub(super) fn prepare(&self, at: PartRef) -> Option<Delivery> {
+        let Transaction { key, parts, .. } = &self.rows[at.slot];
+        let part = Some(&parts[usize::from(at.position)]).filter(|part| part.vote.is_none())?;
+        let step = part.payload.clone().map_or(Step::Skip, Step::Prepare);
+        Some(Delivery { number: part.prepare, part: part.prepare, transaction: key.clone(), step })
+    }
+
+    pub(super) fn decision(&self, at: PartRef) -> Option<Delivery> {
         let transaction = &self.rows[at.slot];
-        let part = &transaction.parts[at.position];
-        transaction.prepare(part).into_iter().chain(transaction.notice(part))
+        let part = &transaction.parts[usize::from(at.position)];
+        let step = if transaction.decision()? == Decision::Commit { Step::Commit } else { Step::Abort };
+        Some(Delivery { number: part.decision?, part: part.prepare, transaction: transaction.key.clone(), step })
     }
 }
 
@@ -145,7 +138,7 @@ impl State {
     }
 
     /// Its own key is checked first: a retry must find its transaction, whatever else has changed since.
-    fn vet(&self, submission: &Keyed<TransactionSpec>, check: KeyCheck) -> Result<Vec<ShardId>, Verdict> {
+    fn vet(&self, submission: &Keyed<TransactionSpec>, check: KeyCheck) -> Result<Few<ShardId>, Verdict> {
         self.check_free(submission.id, check.through).map_err(|why| why.verdict(submission))?;
         for (position, job) in submission.spec.jobs.iter().enumerate() {
             // Keys that differ can be made to share a digest.
@@ -168,7 +161,7 @@ impl State {
         shards.collect()
     }
 
-    fn start_voting(&mut self, submission: Keyed<TransactionSpec>, shards: Vec<ShardId>) {
+    fn start_voting(&mut self, submission: Keyed<TransactionSpec>, shards: Few<ShardId>) {
         let Keyed { key, id, fingerprint, spec } = submission;
         let payloads = spec.parts.iter().map(|part| &part.payload).chain(spec.jobs.iter().map(|job| &job.spec.payload));
         let bytes =
@@ -181,7 +174,7 @@ impl State {
             decision: None,
             applied: false,
         });
-        let parts: Vec<_> = parts.collect();
+        let parts: Few<_> = parts.collect();
         let transaction = Transaction {
             serial: self.next_operation(),
             key,
@@ -199,7 +192,7 @@ impl State {
             }),
         };
         for part in &transaction.parts {
-            self.out.effects.extend(transaction.prepare(part).map(|prepare| Effect::Deliver(part.shard, prepare)));
+            self.out.effects.push(Effect::Deliver(part.shard, Notice::Prepare(part.prepare)));
         }
         let slot = self.transactions.rows.insert(transaction);
         self.index_transaction(slot);
@@ -214,7 +207,7 @@ impl State {
             deadlines.insert((voting.deadline, transaction.serial, slot));
             reserved_job_keys.extend(voting.jobs.iter().map(|job| job.id));
         }
-        for (position, part) in transaction.parts.iter().enumerate().filter(|(_, part)| !part.applied) {
+        for (position, part) in (0..).zip(&transaction.parts).filter(|(_, part)| !part.applied) {
             self.shards.add_part(part.shard, part.prepare, PartRef { slot, position });
             if part.is_owed() {
                 self.shards.charge(part.shard, transaction.bytes);
@@ -237,7 +230,7 @@ impl State {
 
     pub(super) fn take_vote(&mut self, at: PartRef, vote: Vote) {
         let transaction = &mut self.transactions.rows[at.slot];
-        let part = &mut transaction.parts[at.position];
+        let part = &mut transaction.parts[usize::from(at.position)];
         if part.payload.take().is_none() {
             return;
         }
@@ -263,9 +256,7 @@ impl State {
                 self.shards.charge(part.shard, transaction.bytes);
             }
             (part.decision, part.payload) = (Some(self.shards.next_number(part.shard)), None);
-        }
-        for part in &transaction.parts {
-            self.out.effects.extend(transaction.notice(part).map(|notice| Effect::Deliver(part.shard, notice)));
+            self.out.effects.push(Effect::Deliver(part.shard, Notice::Decision(part.prepare)));
         }
         self.out.effects.push(Effect::Underway(transaction.id));
 
@@ -283,7 +274,7 @@ impl State {
 
     pub(super) fn take_acknowledgement(&mut self, at: PartRef) {
         let transaction = &mut self.transactions.rows[at.slot];
-        let part = &mut transaction.parts[at.position];
+        let part = &mut transaction.parts[usize::from(at.position)];
         if part.decision.is_none() {
             return;
         }

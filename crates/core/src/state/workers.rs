@@ -198,6 +198,11 @@ impl State {
         }
     }
 
+    /// A dispatch that the latest entry has made. Those come last in an entry, so it still stands.
+    pub fn dispatch(&self, session: SessionId, number: Sequence) -> Dispatch {
+        self.jobs.rows[self.workers.seats[&session].running[&number]].dispatch()
+    }
+
     /// The number of an open session's latest dispatch, and those of its dispatches that still stand, in order.
     pub fn dispatches(&self, session: SessionId) -> (Sequence, Vec<Dispatch>) {
         let seat = &self.workers.seats[&session];

@@ -95,8 +95,10 @@ impl Host {
         hurry();
         while !self.replica.has_stopped() {
             let first = self.events.recv_timeout(if self.replica.has_more() { Duration::ZERO } else { TICK }).ok();
+            // Counted before the clock is read, so that nothing is stamped with a time from before it arrived.
+            let waiting = self.events.len().min(EVENTS_PER_STEP);
             self.replica.advance(now(self.started));
-            for event in first.into_iter().chain(self.events.try_iter()).take(EVENTS_PER_STEP) {
+            for event in first.into_iter().chain(self.events.try_iter().take(waiting)) {
                 match event {
                     Event::Input(Input::Requests(stream, _), _) if !self.outputs.replies.is_open(stream) => {}
                     Event::Input(input, _allowance) => {
@@ -120,7 +122,7 @@ impl Host {
 impl Outputs {
     fn perform(&mut self, output: Output) {
         match output {
-            Output::Send(to, envelope) => self.peers.send(to, envelope),
+            Output::Send(to, envelopes) => self.peers.send(to, envelopes),
             Output::Reply(stream, replies) => self.replies.send(stream, replies),
             Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),

@@ -22,8 +22,8 @@ use crate::{
 };
 use link::{Link, Purpose};
 
-/// Beyond this many waiting messages, further ones are dropped. The core sends again whatever matters.
-const QUEUED_MESSAGES: usize = 4096;
+/// Beyond this many waiting batches, further ones are dropped. The core sends again whatever matters.
+const QUEUED_BATCHES: usize = 4096;
 const WRITE_BYTES: usize = 256 << 10;
 const RECONNECT_AFTER: Duration = Duration::from_millis(25);
 const AFTER_REFUSAL: Duration = Duration::from_secs(2);
@@ -48,7 +48,7 @@ struct Shared {
 
 pub(crate) struct Peers {
     shared: Arc<Shared>,
-    queues: BTreeMap<ReplicaId, Sender<Envelope>>,
+    queues: BTreeMap<ReplicaId, Sender<Vec<Envelope>>>,
 }
 
 impl Peers {
@@ -57,7 +57,7 @@ impl Peers {
             Arc::new(Shared { source: listener.local_addr()?.ip(), group, core, keys, inbound: Mutex::default() });
         let mut queues = BTreeMap::new();
         for peer in shared.group.ids().filter(|&id| id != shared.group.own) {
-            let (queue, queued) = crossbeam_channel::bounded(QUEUED_MESSAGES);
+            let (queue, queued) = crossbeam_channel::bounded(QUEUED_BATCHES);
             queues.insert(peer, queue);
             let shared = shared.clone();
             spawn("peer-out", move || shared.keep_sending(peer, &queued));
@@ -67,8 +67,8 @@ impl Peers {
         Ok(Self { shared, queues })
     }
 
-    pub(crate) fn send(&self, to: ReplicaId, envelope: Envelope) {
-        let _ = self.queues[&to].try_send(envelope);
+    pub(crate) fn send(&self, to: ReplicaId, envelopes: Vec<Envelope>) {
+        let _ = self.queues[&to].try_send(envelopes);
     }
 
     pub(crate) fn fetch_snapshot(&self, from: ReplicaId, since: Index) {
@@ -88,7 +88,7 @@ impl Peers {
 }
 
 impl Shared {
-    fn keep_sending(&self, peer: ReplicaId, queued: &Receiver<Envelope>) {
+    fn keep_sending(&self, peer: ReplicaId, queued: &Receiver<Vec<Envelope>>) {
         hurry();
         let name = &self.group.member(peer).name;
         loop {
@@ -159,13 +159,13 @@ impl Shared {
     }
 }
 
-fn send_all(mut link: Link, queued: &Receiver<Envelope>) -> io::Result<()> {
+fn send_all(mut link: Link, queued: &Receiver<Vec<Envelope>>) -> io::Result<()> {
     for first in queued {
-        link.queue(&first);
+        first.iter().for_each(|envelope| link.queue(envelope));
         while link.queued_bytes() < WRITE_BYTES
             && let Ok(next) = queued.try_recv()
         {
-            link.queue(&next);
+            next.iter().for_each(|envelope| link.queue(envelope));
         }
         link.flush()?;
     }

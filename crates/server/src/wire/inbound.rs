@@ -37,7 +37,7 @@ fn at_most(what: &str, found: usize, limit: usize) -> Result<()> {
     if found <= limit { Ok(()) } else { Err(Problem::new(Code::TooLarge, detail())) }
 }
 
-fn text(field: &str, value: &str, limit: usize) -> Result<Name> {
+fn text<T: for<'a> From<&'a str>>(field: &str, value: &str, limit: usize) -> Result<T> {
     if value.is_empty() || value.len() > limit || value.chars().any(char::is_control) {
         return Err(invalid(format!("{field} must be 1 to {limit} bytes of text, without control characters")));
     }
@@ -95,7 +95,7 @@ pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
 /// Submits a failed or lost job again, at once.
 pub(crate) fn retry(original: Keyed<JobSpec>, new_key: &str) -> Result<Request> {
     let key = if new_key.is_empty() { &format!("{}.retry", original.key) } else { new_key };
-    let spec = JobSpec { delay: Duration::ZERO, retry_of: Some(original.key), ..original.spec };
+    let spec = JobSpec { delay: Duration::ZERO, retry_of: Some(Box::new(original.key)), ..original.spec };
     Ok(enqueue(Keyed::new(Kind::Job, text("new_key", key, limits::KEY_BYTES)?, spec), Milestone::Saved, None))
 }
 
@@ -146,7 +146,7 @@ fn job_milestone(wait: i32) -> Result<Milestone> {
 }
 
 fn transaction(spec: proto::TransactionSpec) -> Result<Keyed<TransactionSpec>> {
-    let key = text("key", &spec.key, limits::KEY_BYTES)?;
+    let key: Key = text("key", &spec.key, limits::KEY_BYTES)?;
     if !(1..=limits::PARTS).contains(&spec.parts.len()) || spec.jobs.len() > limits::PARTS {
         return Err(invalid(format!("a transaction must have 1 to {0} parts, and at most {0} jobs", limits::PARTS)));
     }
@@ -173,7 +173,7 @@ fn transaction(spec: proto::TransactionSpec) -> Result<Keyed<TransactionSpec>> {
 
 fn completion(completion: proto::Completion) -> Result<Completion> {
     Ok(Completion {
-        job: KeyId::new(Kind::Job, &text("completes.job_key", &completion.job_key, DERIVED_KEY_BYTES)?),
+        job: KeyId::new(Kind::Job, &text::<Key>("completes.job_key", &completion.job_key, DERIVED_KEY_BYTES)?),
         token: Token(completion.token),
         result: bounded("the bytes of a result", completion.result, limits::RESULT_BYTES)?,
     })
@@ -223,7 +223,10 @@ fn open_shard(open: proto::OpenShard, cluster: &str) -> Result<OpenShard> {
 fn shard_report(report: proto::ShardReport) -> Result<ShardReport> {
     let vote = |cast: proto::shard_report::PartVote| {
         let proto::Vote { yes, detail } = required("vote", cast.vote)?;
-        Ok((Sequence(cast.part), Vote { yes, detail: bounded("the bytes of a vote", detail, limits::DETAIL_BYTES)? }))
+        Ok((
+            Sequence(cast.part),
+            Vote { yes, detail: (&bounded("the bytes of a vote", detail, limits::DETAIL_BYTES)?).into() },
+        ))
     };
     Ok(ShardReport {
         position: Sequence(report.position),

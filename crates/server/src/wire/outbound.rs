@@ -1,7 +1,7 @@
 //! Puts the core's replies into the public protocol.
 
 use gavel_core::{
-    AbortCause, Code, Decision, JobSpec, JobState, JobStatus, Keyed, Refusal, Retries, Sequence, Status,
+    AbortCause, Code, Decision, JobSpec, JobState, JobStatus, Key, Keyed, Refusal, Retries, Sequence, Status,
     TransactionStatus,
     front::{Assignments, Reply},
     state::{Delivery, Dismissal, Dispatch, Step},
@@ -91,7 +91,7 @@ fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
     };
     let parts = status.parts.into_iter().map(|(shard, vote)| proto::PartStatus {
         shard: shard.into(),
-        vote: vote.map(|vote| proto::Vote { yes: vote.yes, detail: vote.detail }),
+        vote: vote.map(|vote| proto::Vote { yes: vote.yes, detail: vote.detail.to_vec().into() }),
     });
     proto::Transaction {
         key: key.into(),
@@ -101,7 +101,7 @@ fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
         applied: status.applied,
         abort_cause: abort_cause.into(),
         parts: parts.collect(),
-        jobs: status.jobs.into_iter().map(Into::into).collect(),
+        jobs: status.jobs.into_iter().map(Key::into_string).collect(),
     }
 }
 
@@ -122,7 +122,7 @@ pub(crate) fn job(key: &str, status: JobStatus) -> proto::Job {
         duplicate: false,
         result: result.unwrap_or_default(),
         error: status.error.unwrap_or_default().into(),
-        retry_of: status.retry_of.unwrap_or_default().into(),
+        retry_of: status.retry_of.map(|key| key.into_string()).unwrap_or_default(),
         spec: spec.map(|spec| job_spec(*spec)),
     }
 }
@@ -133,7 +133,7 @@ fn job_spec(Keyed { key, spec, .. }: Keyed<JobSpec>) -> proto::JobSpec {
         Retries::UpTo { attempts, backoff } => (attempts, Some(backoff)),
     };
     proto::JobSpec {
-        key: key.into(),
+        key: key.into_string(),
         queue: spec.queue.into(),
         payload: spec.payload,
         priority: spec.priority,
@@ -166,7 +166,7 @@ fn delivery(delivery: Delivery) -> proto::Delivery {
     proto::Delivery {
         number: delivery.number.0,
         part: delivery.part.0,
-        transaction_key: delivery.transaction.into(),
+        transaction_key: delivery.transaction.into_string(),
         step: Some(step),
     }
 }
@@ -174,7 +174,7 @@ fn delivery(delivery: Delivery) -> proto::Delivery {
 fn dispatch(dispatch: Dispatch) -> proto::Dispatch {
     proto::Dispatch {
         number: dispatch.number.0,
-        job_key: dispatch.job.into(),
+        job_key: dispatch.job.into_string(),
         queue: dispatch.queue.into(),
         payload: dispatch.payload,
         attempt: dispatch.attempt,

@@ -234,7 +234,9 @@ impl Process {
     fn perform(&mut self, output: Output, env: &mut Env) {
         let disk = env.profile.disk;
         match output {
-            Output::Send(to, envelope) => env.send_to_peer(self.machine, to.0 as usize - 1, envelope),
+            Output::Send(to, envelopes) => {
+                envelopes.into_iter().for_each(|envelope| env.send_to_peer(self.machine, to.0 as usize - 1, envelope))
+            }
             Output::Reply(stream, replies) => {
                 let sender = wire::Sender { cluster: CLUSTER.into(), replica: String::new() };
                 let replies: Vec<(u64, reply::Body)> =

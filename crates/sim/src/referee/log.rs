@@ -2,7 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use gavel_core::{BootId, Epoch, Index, KeyId, Kind, Position, Record, Replica, consensus::Entry, state::State};
+use gavel_core::{
+    BootId, Epoch, Index, KeyId, Kind, Position, Record, Replica,
+    consensus::Entry,
+    state::{Applied, State},
+};
 use gavel_proto::reply::Body;
 
 #[derive(Default)]
@@ -43,7 +47,9 @@ impl LogReferee {
             "saved must mean durable on a majority, and {:?} has {copies}",
             entry.position
         );
-        for (id, record) in self.model.apply(entry, BootId(0)).finished {
+        let mut applied = Applied::default();
+        self.model.apply(entry, BootId(0), &mut applied);
+        for (id, record) in applied.finished {
             assert!(self.finished.insert(id, record).is_none(), "a key must never run twice, and {id:?} has");
         }
         self.committed.push((entry.clone(), self.model.image().digest()));

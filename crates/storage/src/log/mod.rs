@@ -25,6 +25,7 @@ use crate::{Disk, DiskFile, Result, Witness, damaged, frame};
 
 /// While a follower still wants the oldest entries, the log may grow to this many times its budget.
 const GRACE: u64 = 4;
+const ROOM_BYTES: u64 = 256 << 10;
 
 /// Names one frame of one history: a different frame in the same place has a different mark.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +49,8 @@ pub struct Log<D: Disk, W> {
     /// Oldest first. The last is the one being written.
     segments: VecDeque<Segment>,
     file: D::File,
+    /// How much of the file has been written at all, if only with zeros.
+    file_bytes: u64,
     summary: Summary,
     unwritten: Vec<u8>,
 }
@@ -58,7 +61,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
         let number = segments.back().map_or(1, |last| last.number + 1);
         let (segment, file) = Segment::create(&disk, Preamble { number, before: summary })?;
         segments.push_back(segment);
-        Ok(Self { disk, witness, limits, segments, file, summary, unwritten: Vec::new() })
+        Ok(Self { disk, witness, limits, segments, file, file_bytes: 0, summary, unwritten: Vec::new() })
     }
 
     pub(crate) fn create(disk: D, witness: W, limits: Limits, hard: HardState) -> Result<Self> {
@@ -73,18 +76,25 @@ impl<D: Disk, W: Witness> Log<D, W> {
 
     /// Makes every write so far durable, and then tells the witness. Only after that may any be acknowledged.
     pub fn sync(&mut self) -> Result<()> {
-        self.file.write(&self.unwritten)?;
+        let current = self.segments.back_mut().expect("there is always a segment");
+        let end = current.bytes + self.unwritten.len() as u64;
+        // Syncing is about three times as fast when the file does not grow, so small writes make room for those to come.
+        let room = self.limits.segment_bytes.min(ROOM_BYTES);
+        if end > self.file_bytes {
+            self.file_bytes = if (self.unwritten.len() as u64) < room / 16 { end + room } else { end };
+            self.unwritten.resize((self.file_bytes - current.bytes) as usize, 0);
+        }
+        self.file.write(current.bytes, &self.unwritten)?;
         self.file.sync()?;
         self.witness.record(self.summary.mark)?;
 
-        let current = self.segments.back_mut().expect("there is always a segment");
-        current.bytes += self.unwritten.len() as u64;
+        current.bytes = end;
         self.unwritten.clear();
         if current.bytes >= self.limits.segment_bytes {
             let preamble = Preamble { number: current.number + 1, before: self.summary };
             let (segment, file) = Segment::create(&self.disk, preamble)?;
             self.segments.push_back(segment);
-            self.file = file;
+            (self.file, self.file_bytes) = (file, 0);
         }
         Ok(())
     }

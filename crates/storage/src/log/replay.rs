@@ -19,6 +19,7 @@ pub(crate) struct Replay {
     strays: Vec<u64>,
     /// The intact part of the newest segment.
     tail: Vec<u8>,
+    is_torn: bool,
     summary: Summary,
     snapshot: Position,
     /// The entries after the snapshot, unless the log does not lead up to the snapshot.
@@ -43,6 +44,7 @@ impl Replay {
             segments: chain.iter().map(|&(preamble, bytes)| Segment::described(preamble, bytes)).collect(),
             strays,
             tail: Vec::new(),
+            is_torn: false,
             summary,
             snapshot,
             entries: (summary.last == snapshot).then(Vec::new),
@@ -62,6 +64,7 @@ impl Replay {
                 replay.take_entries(write);
                 intact = end;
             }
+            replay.is_torn = bytes.iter().skip(intact).any(|&byte| byte != 0);
             bytes.truncate(intact);
             replay.tail = bytes;
         }
@@ -102,12 +105,12 @@ impl Replay {
         }
         // After a failed sync, the page cache can show bytes that will never reach the disk unless written again.
         let newest = self.segments.back_mut().expect("a replay has a segment");
-        if let Some(cut @ 1..) = newest.bytes.checked_sub(self.tail.len() as u64) {
-            tracing::warn!(bytes = cut, segment = newest.name(), "dropping the torn or damaged end of the log");
+        if self.is_torn {
+            tracing::warn!(segment = newest.name(), "dropping the torn or damaged end of the log");
         }
         newest.bytes = self.tail.len() as u64;
         let mut file = disk.open(&newest.name())?;
-        file.write(&self.tail)?;
+        file.write(0, &self.tail)?;
         file.truncate(newest.bytes)?;
         file.sync()?;
         disk.sync()?;

@@ -65,7 +65,7 @@ impl Segment {
         frame::append(&mut bytes, FORMAT, &preamble);
         let mut file = disk.open(&name(preamble.number))?;
         file.truncate(0)?;
-        file.write(&bytes)?;
+        file.write(0, &bytes)?;
         file.sync()?;
         disk.sync()?;
         Ok((Self::described(preamble, bytes.len() as u64), file))

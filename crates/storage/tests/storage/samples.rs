@@ -33,7 +33,7 @@ pub fn write(indexes: RangeInclusive<u64>) -> Write {
 pub fn snapshot(index: u64) -> Snapshot {
     let mut state = State::default();
     for entry in entries(1..=index) {
-        state.apply(&entry, BootId(1));
+        state.apply(&entry, BootId(1), &mut Default::default());
     }
     Snapshot { term: EPOCH, image: state.image() }
 }
@@ -47,7 +47,7 @@ pub fn parcel() -> Parcel {
     let claim = |name: &str| Claim { name: name.into(), incarnation: 1, serial: 1, intent: Intent::StartIfFree };
     let check = KeyCheck { through: Index(1), taken_job: None };
     let transaction = TransactionSpec {
-        parts: vec![PartSpec { shard: "stock".into(), payload: "reserve".into() }],
+        parts: vec![PartSpec { shard: "stock".into(), payload: "reserve".into() }].into(),
         jobs: vec![job("label")],
         completes: None,
         vote_timeout: Duration::from_secs(30),

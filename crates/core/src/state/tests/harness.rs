@@ -43,7 +43,9 @@ impl Log {
             self.twin = State::restore(postcard::from_bytes(&saved).unwrap());
         }
         let entry = Entry { position: Position { epoch, index: self.state.applied().next() }, data: data.into() };
-        let (ours, twins) = (self.state.apply(&entry, FRONT), self.twin.apply(&entry, FRONT));
+        let (mut ours, mut twins) = (Applied::default(), Applied::default());
+        self.state.apply(&entry, FRONT, &mut ours);
+        self.twin.apply(&entry, FRONT, &mut twins);
         assert_eq!((&ours.effects, &ours.finished, &ours.verdicts), (&twins.effects, &twins.finished, &twins.verdicts));
         assert_eq!(outside_view(&self.state), outside_view(&self.twin));
 
@@ -121,18 +123,18 @@ impl Log {
     }
 
     pub(super) fn vote(&mut self, shard: Grant, part: u64, yes: bool) {
-        let votes = vec![(Sequence(part), Vote { yes, detail: Default::default() })];
-        let report = ShardReport { position: Sequence(part), votes, applied: Vec::new() };
+        let votes = smallvec![(Sequence(part), Vote { yes, detail: Default::default() })];
+        let report = ShardReport { position: Sequence(part), votes, applied: Few::new() };
         self.run(Command::ShardReport(shard_id(shard), shard.session, report));
     }
 
     pub(super) fn acknowledge(&mut self, shard: Grant, part: u64) {
-        let report = ShardReport { position: Sequence(part), votes: Vec::new(), applied: vec![Sequence(part)] };
+        let report = ShardReport { position: Sequence(part), votes: Few::new(), applied: smallvec![Sequence(part)] };
         self.run(Command::ShardReport(shard_id(shard), shard.session, report));
     }
 
     pub(super) fn end(&mut self, worker: SessionId, dispatch: u64, ending: Ending) {
-        let report = WorkerReport { endings: vec![(Sequence(dispatch), ending)], goodbye: false };
+        let report = WorkerReport { endings: smallvec![(Sequence(dispatch), ending)], goodbye: false };
         self.run(Command::WorkerReport(worker, report));
     }
 
@@ -151,16 +153,16 @@ impl Log {
     }
 
     /// What the latest entry dispatched.
-    pub(super) fn dispatched(&self) -> Vec<&Dispatch> {
+    pub(super) fn dispatched(&self) -> Vec<Dispatch> {
         let dispatches = self.effects.iter().map(|effect| match effect {
-            Effect::Dispatch(_, dispatch) => Some(dispatch),
+            &Effect::Dispatch(session, number) => Some(self.state.dispatch(session, number)),
             _ => None,
         });
         dispatches.flatten().collect()
     }
 
-    pub(super) fn started(&self) -> Vec<&str> {
-        self.dispatched().into_iter().map(|dispatch| dispatch.job.as_str()).collect()
+    pub(super) fn started(&self) -> Vec<Key> {
+        self.dispatched().into_iter().map(|dispatch| dispatch.job).collect()
     }
 
     /// What the shard would be sent on a new stream: each delivery's number, its part's, and the step.

@@ -11,6 +11,7 @@ mod transactions;
 use std::time::Duration;
 
 use harness::*;
+use smallvec::smallvec;
 
 use super::*;
 use crate::*;

@@ -85,7 +85,7 @@ fn any_move() -> impl Strategy<Value = Move> {
         5 => (any_claim(), proptest::sample::subsequence(&QUEUES, 1..=3), 0..4u32)
             .prop_map(|(claim, queues, slots)| open_worker(claim, &queues, slots)),
         1 => (session(), 0..5u64).prop_map(|(session, serial)| Command::DetachWorker(session, serial)),
-        1 => session().prop_map(|session| Command::WorkerReport(session, WorkerReport { endings: vec![], goodbye: true })),
+        1 => session().prop_map(|session| Command::WorkerReport(session, WorkerReport { endings: smallvec![], goodbye: true })),
     ];
     prop_oneof![
         3 => (key(), transaction(), option::of(any::<u64>()), 0..4u64)
@@ -152,14 +152,17 @@ fn command(log: &Log, step: Move) -> Option<Command> {
         Move::Answer { shard, part, yes, acknowledge } => {
             let shard = ShardId(shard);
             let Delivery { number, part, .. } = pick(log.state.unanswered(shard), part)?;
-            let votes = vec![(part, Vote { yes, detail: "why".into() })];
+            let votes = smallvec![(part, Vote { yes, detail: "why".into() })];
             let report =
                 ShardReport { position: number, votes, applied: acknowledge.then_some(part).into_iter().collect() };
             Command::ShardReport(shard, log.state.shards.holder(shard).session, report)
         }
         Move::End(choice, ending) => {
             let (session, dispatch) = pick(running(log), choice)?;
-            Command::WorkerReport(session, WorkerReport { endings: vec![(dispatch.number, ending)], goodbye: false })
+            Command::WorkerReport(
+                session,
+                WorkerReport { endings: smallvec![(dispatch.number, ending)], goodbye: false },
+            )
         }
         Move::Literal(command) => command,
     })
@@ -178,13 +181,20 @@ impl Told {
     fn hear(&mut self, log: &Log) {
         for effect in &log.effects {
             match effect {
-                Effect::Deliver(shard, Delivery { number, transaction, step, .. }) => {
+                Effect::Deliver(shard, notice) => {
+                    // Only a shard that answers before it is asked can have done so already.
+                    let Some(Delivery { number, transaction, step, .. }) = &log.state.delivery(*shard, *notice) else {
+                        let skipped = self.numbers.entry(*shard).or_default();
+                        *skipped = skipped.next();
+                        continue;
+                    };
                     assert_eq!(self.numbers.insert(*shard, *number).unwrap_or_default().next(), *number);
                     if matches!(step, Step::Commit | Step::Abort) {
                         assert_eq!(self.decisions.entry(transaction.clone()).or_insert(step.clone()), step);
                     }
                 }
-                Effect::Dispatch(_, Dispatch { job, attempt, token, .. }) => {
+                Effect::Dispatch(session, number) => {
+                    let Dispatch { job, attempt, token, .. } = &log.state.dispatch(*session, *number);
                     assert_eq!(self.attempts.insert(job.clone(), *attempt).unwrap_or_default() + 1, *attempt);
                     assert!(std::mem::replace(&mut self.token, *token) < *token);
                 }

@@ -82,7 +82,7 @@ fn a_worker_that_restarts_gives_up_its_jobs_at_once() {
     let old = log.worker("w", &["q"], 1);
     log.enqueue("job", job_in("q"));
     log.run(open_worker(claim("w", 2, 1, Intent::Replace(old)), &["q"], 1));
-    let dispatch = log.dispatched()[0];
+    let dispatch = log.dispatched().remove(0);
     assert_eq!((dispatch.number, dispatch.attempt), (Sequence(1), 2));
 }
 

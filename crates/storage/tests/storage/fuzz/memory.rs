@@ -15,7 +15,6 @@ pub struct MemoryDisk(pub Rc<RefCell<BTreeMap<String, Vec<u8>>>>);
 pub struct MemoryFile {
     disk: MemoryDisk,
     name: String,
-    offset: usize,
 }
 
 impl Disk for MemoryDisk {
@@ -31,7 +30,7 @@ impl Disk for MemoryDisk {
 
     fn open(&self, name: &str) -> io::Result<MemoryFile> {
         self.0.borrow_mut().entry(name.into()).or_default();
-        Ok(MemoryFile { disk: self.clone(), name: name.into(), offset: 0 })
+        Ok(MemoryFile { disk: self.clone(), name: name.into() })
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -50,11 +49,11 @@ impl Disk for MemoryDisk {
 }
 
 impl DiskFile for MemoryFile {
-    fn write(&mut self, new: &[u8]) -> io::Result<()> {
+    fn write(&mut self, offset: u64, new: &[u8]) -> io::Result<()> {
         let mut files = self.disk.0.borrow_mut();
         let bytes = files.get_mut(&self.name).ok_or(io::ErrorKind::NotFound)?;
-        bytes.splice(self.offset..bytes.len().min(self.offset + new.len()), new.iter().copied());
-        self.offset += new.len();
+        let offset = offset as usize;
+        bytes.splice(offset..bytes.len().min(offset + new.len()), new.iter().copied());
         Ok(())
     }
 
