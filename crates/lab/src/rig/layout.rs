@@ -101,7 +101,10 @@ impl Layout {
         let mut command = Command::new(&self.lab);
         command.arg(subcommand).arg(self.out.join(WORKLOAD_FILE));
         command.args(["--process", &node.index.to_string(), "--endpoints", &endpoints.join(",")]);
-        command.args(["--local-address", &self.address(node).to_string()]);
+        // Only for the firewall's sake: a bound socket holds its port for a minute after it closes.
+        if self.workload.needs_firewall() {
+            command.args(["--local-address", &self.address(node).to_string()]);
+        }
         command.args(["--clock-offset-us", &clock::offset().to_string()]);
         command.arg("--history").arg(self.out.join(HISTORY_FOLDER));
         if node.kind == Kind::Shard {

@@ -22,18 +22,20 @@ use crate::workload::{Action, Kind, Workload};
 
 /// Enters the namespaces that the workload's faults need, if any. Must be called while the process has one thread.
 pub fn enter(workload: &Workload) -> Result<()> {
-    let needs = |what: fn(Action) -> bool| {
-        [Kind::Replica, Kind::Shard, Kind::Worker].into_iter().any(|kind| workload.has_fault(kind, what))
-    };
     let has_disks = |kind| workload.has_fault(kind, Action::needs_volume);
     if has_disks(Kind::Replica) || has_disks(Kind::Shard) {
         unshare(CloneFlags::CLONE_NEWNS).context("this workload's disk faults need root, to mount file systems")?;
         tool("mount --make-rprivate /", &[])?;
     }
-    if needs(Action::needs_firewall) {
+    if workload.needs_firewall() {
         private_network().context("this workload's network faults need root, or unprivileged user namespaces")?;
         tool("ip link set lo up", &[])?;
         tool("nft list tables", &[])?;
+        // A socket that is bound before it connects cannot reuse a port in TIME_WAIT, so a storm of reconnections
+        // would leave a load process without ports for a minute. Real clients each have a machine's worth.
+        if let Err(error) = fs::write("/proc/sys/net/ipv4/tcp_max_tw_buckets", "0") {
+            eprintln!("warning: cannot turn TIME_WAIT off ({error}), so thousands of clients may run out of ports");
+        }
     }
     Ok(())
 }

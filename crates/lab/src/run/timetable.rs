@@ -58,8 +58,12 @@ impl<'a> Timetable<'a> {
         let from = if std::mem::take(&mut self.waiting) { clock::now() } else { due };
         let mut active = Active::inject(rig, index, nodes, &mut self.rng).with_context(failed)?;
         if fault.burst > 0 {
-            let processes = self.workload.processes(Kind::Client);
-            let share = |process| (fault.burst + process) / processes;
+            // In proportion to the clients, so that a burst of one for each reaches every one.
+            let up_to = |client| u64::from(client) * u64::from(fault.burst) / u64::from(self.workload.cluster.clients);
+            let share = |process| {
+                let clients = self.workload.hosted(Kind::Client, process);
+                (up_to(clients.end) - up_to(clients.start)) as u32
+            };
             rig.clients.tell(|process| Command::Burst { operations: share(process), abandon: fault.abandon_burst })?;
         }
         active.confirm(rig).with_context(failed)?;

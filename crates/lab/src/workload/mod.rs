@@ -213,6 +213,10 @@ impl Workload {
         self.fault[..before].iter().rposition(|fault| fault.name.as_deref() == Some(name))
     }
 
+    pub fn needs_firewall(&self) -> bool {
+        [Kind::Replica, Kind::Shard, Kind::Worker].into_iter().any(|kind| self.has_fault(kind, Action::needs_firewall))
+    }
+
     /// Whether some fault that `matches` hits this kind of node.
     pub fn has_fault(&self, kind: Kind, matches: impl Fn(Action) -> bool) -> bool {
         (0..self.fault.len()).any(|i| self.target_kind(i) == Some(kind) && matches(self.fault[i].action))

@@ -218,6 +218,8 @@ impl Load {
                     for caller in (0..self.callers.len()).cycle().take(operations as usize) {
                         self.launch(self.draw(Origin::Load, due).0, caller, abandon, deadlines);
                     }
+                    // Tasks start in order, so after this one has run, all of the burst has been sent.
+                    tokio::spawn(async {}).await.expect("it does nothing");
                 }
                 Some(Command::Disconnect(clients)) => {
                     for client in clients.into_iter().filter(|client| self.host.hosted.contains(client)) {
