@@ -23,6 +23,15 @@ pub fn length(header: &[u8; HEADER_BYTES]) -> Option<usize> {
     usize::try_from(u64::from_le_bytes(*header.first_chunk()?)).ok()?.checked_add(HEADER_BYTES)
 }
 
+/// The frames at the start of `bytes`, by their lengths alone, without any zeros that follow them.
+pub fn without_padding(bytes: &[u8]) -> &[u8] {
+    let mut rest = bytes;
+    while let Some(length) = rest.first_chunk().and_then(length).filter(|&length| length > HEADER_BYTES) {
+        rest = rest.get(length..).unwrap_or_default();
+    }
+    if rest.iter().all(|&byte| byte == 0) { &bytes[..bytes.len() - rest.len()] } else { bytes }
+}
+
 /// Takes the first frame off `bytes`, if it is whole and intact. Returns its value and its checksum.
 pub fn take<T: DeserializeOwned>(bytes: &mut &[u8], seed: u32) -> Option<(T, u32)> {
     let header = bytes.first_chunk()?;

@@ -11,7 +11,7 @@ use super::{
     Limits, Log, Mark,
     segment::{self, Preamble, Segment, Summary},
 };
-use crate::{Disk, DiskFile, Result, Witness, damaged};
+use crate::{Disk, DiskFile, Result, Witness, damaged, frame};
 
 pub(crate) struct Replay {
     segments: VecDeque<Segment>,
@@ -64,7 +64,7 @@ impl Replay {
                 replay.take_entries(write);
                 intact = end;
             }
-            replay.is_torn = bytes.iter().skip(intact).any(|&byte| byte != 0);
+            replay.is_torn = frame::without_padding(&bytes).len() > intact;
             bytes.truncate(intact);
             replay.tail = bytes;
         }

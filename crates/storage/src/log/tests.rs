@@ -72,7 +72,7 @@ impl Fixture {
     }
 
     fn bytes(&self, segment: u64) -> Vec<u8> {
-        fs::read(self.path(segment)).unwrap()
+        frame::without_padding(&fs::read(self.path(segment)).unwrap()).to_vec()
     }
 
     fn edit(&self, segment: u64, edit: impl FnOnce(&mut Vec<u8>)) {

@@ -10,7 +10,7 @@ use gavel_core::{
     Index,
     consensus::{RecoveredLog, Standing},
 };
-use gavel_storage::{DataDirectory, Opened, Owner, Result, log::Limits, snapshot};
+use gavel_storage::{DataDirectory, Opened, Owner, Result, frame, log::Limits, snapshot};
 use tempfile::TempDir;
 
 use crate::samples;
@@ -106,6 +106,9 @@ impl Machine {
 
 pub fn edit(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();
+    if path.extension().is_some_and(|extension| extension == "log") {
+        bytes = frame::without_padding(&bytes).to_vec();
+    }
     edit(&mut bytes);
     fs::write(path, bytes).unwrap();
 }

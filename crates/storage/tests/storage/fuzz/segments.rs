@@ -34,7 +34,9 @@ impl History {
     fn edit(&self, segment: Index, edit: impl FnOnce(&mut Vec<u8>)) {
         let mut files = self.disk.0.borrow_mut();
         let chosen = segment.index(files.len());
-        edit(files.values_mut().nth(chosen).unwrap());
+        let bytes = files.values_mut().nth(chosen).unwrap();
+        *bytes = frame::without_padding(bytes).to_vec();
+        edit(bytes);
     }
 
     /// Recovers from a snapshot at this index, or from none at 0.
