@@ -11,7 +11,23 @@ pub enum Event {
     Connected,
     /// Every endpoint has refused the connection for good.
     Refused(Problem),
+    /// Raises the fence, and says nothing else.
+    Epoch {
+        cluster: String,
+        epoch: u64,
+    },
     Message(reply::Body),
+}
+
+impl Event {
+    /// What still matters of a reply on a stream that was given up: its work, and its epoch. The fence judges both.
+    pub fn late(reply: reply::Body) -> Option<Self> {
+        match reply {
+            reply::Body::Deliveries(_) | reply::Body::Assignments(_) => Some(Self::Message(reply)),
+            reply::Body::SessionOpened(SessionOpened { cluster, epoch, .. }) => Some(Self::Epoch { cluster, epoch }),
+            _ => None,
+        }
+    }
 }
 
 /// Why a shard or worker stopped.

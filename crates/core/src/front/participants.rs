@@ -9,8 +9,8 @@ use super::{Address, Assignments, Front, Reply, Waiter};
 use crate::{
     HashMap, HashSet, Sequence, SessionId,
     state::{
-        Delivery, Dismissal, Dispatch, Effect, Grant, Notice, Outgoing, Participant, ShardId, ShardReport, State, Step,
-        Verdict, WorkerReport,
+        Claim, Delivery, Dismissal, Dispatch, Effect, Grant, Intent, Notice, OpenWorker, Outgoing, Participant,
+        ShardId, ShardReport, State, Step, Verdict, WorkerReport,
     },
 };
 
@@ -37,6 +37,8 @@ pub(super) struct Participants {
     lines: HashMap<SessionId, Line>,
     by_address: HashMap<Address, SessionId>,
     by_shard: HashMap<ShardId, SessionId>,
+    /// The session that each worker has asked to resume. It shows life while its claim is still in the log.
+    resuming: HashMap<Address, SessionId>,
     due: Vec<SessionId>,
     messages_since_sweep: usize,
     is_busy: bool,
@@ -114,6 +116,11 @@ fn in_messages<T>(items: Vec<T>, payload_bytes: impl Fn(&T) -> usize) -> Vec<Vec
 
 impl Front {
     pub(super) fn take_claim(&mut self, from: Address, command: &Outgoing) {
+        if let Outgoing::OpenWorker(OpenWorker { claim: Claim { intent: Intent::Resume(session), .. }, .. }) = *command
+        {
+            self.participants.resuming.insert(from, session);
+            self.participants.alive.insert(session);
+        }
         self.streams.add_participant(from);
         self.outbox.push(command, Waiter::Claim(from));
     }
@@ -127,6 +134,7 @@ impl Front {
 
     /// Likewise for a worker, which repeats its unsettled endings once it is attached.
     pub(super) fn take_worker_report(&mut self, from: Address, report: WorkerReport) {
+        self.participants.alive.extend(self.participants.resuming.get(&from));
         if let Some(Grant { participant: Participant::Worker, session, .. }) = self.participants.at(from) {
             self.participants.alive.insert(session);
             if report.goodbye || !report.endings.is_empty() {
@@ -181,6 +189,7 @@ impl Front {
 
     /// Detaches whoever is at `address`.
     pub(super) fn hang_up(&mut self, address: Address) {
+        self.participants.resuming.remove(&address);
         if let Some(grant) = self.participants.at(address) {
             self.participants.detach(grant.session);
             self.report_detached(grant);

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, reply};
 use tokio::{
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, error::Elapsed, sleep, sleep_until, timeout, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Endpoint;
@@ -111,7 +111,7 @@ impl Driver {
                     (place, dialled.unwrap_or_else(|_| Err(dial::unreachable(&endpoint, SILENT))))
                 });
             }
-            match timeout(self.patience() / 2, dials.join_next()).await {
+            match patiently(self.patience() / 2, dials.join_next()).await {
                 Ok(Some(Ok((place, Ok((stream, welcome)))))) => {
                     self.endpoints.rotate_left(place);
                     self.options.cluster = Some(welcome.cluster);
@@ -186,6 +186,18 @@ impl Driver {
                 Some(None) => leave_by = leave_by.or(Some(Instant::now() + MOVE_WITHIN)),
                 None => {}
             }
+        }
+    }
+}
+
+/// Like a timeout, but starts again if it was this process that was slow: the answer may be waiting for its turn.
+async fn patiently<T>(patience: Duration, wait: impl Future<Output = T>) -> Result<T, Elapsed> {
+    let mut wait = pin!(wait);
+    loop {
+        let deadline = Instant::now() + patience;
+        match timeout_at(deadline, &mut wait).await {
+            Err(_) if deadline.elapsed() > patience / 8 => {}
+            outcome => return outcome,
         }
     }
 }

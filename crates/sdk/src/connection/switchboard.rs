@@ -182,9 +182,9 @@ impl Switchboard {
     /// Hands over work from a stream that was given up. It is for the participant's fence to judge.
     pub(super) fn route_late(&self, replies: Vec<Reply>) {
         let lines = &mut *self.lines();
-        for reply in replies {
-            if matches!(reply.body, Some(reply::Body::Deliveries(_) | reply::Body::Assignments(_))) {
-                lines.route(reply);
+        for Reply { id, body } in replies {
+            if let Some(event) = body.and_then(Event::late) {
+                lines.tell(id, event);
             }
         }
     }
@@ -196,7 +196,13 @@ impl Lines {
         if let Some(caller) = self.calls.remove(&id) {
             // The caller may have stopped waiting.
             let _ = caller.send(body);
-        } else if self.participants.get(&id).is_some_and(|events| events.try_send(Event::Message(body)).is_err()) {
+        } else {
+            self.tell(id, Event::Message(body));
+        }
+    }
+
+    fn tell(&mut self, participant: u64, event: Event) {
+        if self.participants.get(&participant).is_some_and(|events| events.try_send(event).is_err()) {
             self.stream = None;
         }
     }

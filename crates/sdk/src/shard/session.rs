@@ -1,6 +1,6 @@
 //! Carries messages between a connection and a ledger.
 
-use gavel_proto::{reply, request};
+use gavel_proto::{Deliveries, reply, request};
 
 use super::{Backend, Ledger, Shard};
 use crate::{
@@ -81,6 +81,9 @@ impl Clerk {
                 Event::Message(reply::Body::SessionRefused(refused)) => must_claim |= claimant.refused(refused)?,
                 Event::Message(reply::Body::Deliveries(deliveries)) => {
                     must_claim |= ledger.receive(deliveries)? == Err(Rejection::Gap);
+                }
+                Event::Epoch { cluster, epoch } => {
+                    _ = ledger.receive(Deliveries { cluster, epoch, ..Deliveries::default() })?
                 }
                 Event::Message(_) => {}
             }

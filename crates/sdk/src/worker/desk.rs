@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gavel_proto::{
-    Dispatch, OpenWorker, WorkerReport, limits, reply, request,
+    Assignments, Dispatch, OpenWorker, WorkerReport, limits, reply, request,
     worker_report::{Ending, ending::Outcome},
 };
 
@@ -87,6 +87,9 @@ impl Desk {
                 Err(Rejection::Gap) => orders.send.push(self.claim()),
                 Err(rejection) => tracing::debug!(?rejection, "a message was rejected"),
             },
+            Event::Epoch { cluster, epoch } => {
+                _ = self.docket.receive(Assignments { cluster, epoch, ..Assignments::default() })
+            }
             Event::Message(_) => {}
         }
         Ok(orders)

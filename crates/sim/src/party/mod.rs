@@ -187,9 +187,7 @@ impl Party {
         let mut must_leave = is_current && replies.is_none();
         for Reply { id, body } in replies.into_iter().flatten() {
             match (body.expect("replies have bodies"), &mut self.role) {
-                (work @ (reply::Body::Deliveries(_) | reply::Body::Assignments(_)), _) if is_lingering => {
-                    heard.push(Heard::Message(work));
-                }
+                (late, _) if is_lingering => heard.extend(Heard::late(late)),
                 _ if !is_current => {}
                 (reply::Body::Welcome(_), _) => {
                     self.link.stream.as_mut().expect("it is current").is_ready = true;

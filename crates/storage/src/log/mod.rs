@@ -81,7 +81,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
         // Syncing is about three times as fast when the file does not grow, so small writes make room for those to come.
         let room = self.limits.segment_bytes.min(ROOM_BYTES);
         if end > self.file_bytes {
-            self.file_bytes = if (self.unwritten.len() as u64) < room / 16 { end + room } else { end };
+            self.file_bytes = if (self.unwritten.len() as u64) < room / 64 { end + room } else { end };
             self.unwritten.resize((self.file_bytes - current.bytes) as usize, 0);
         }
         self.file.write(current.bytes, &self.unwritten)?;
