@@ -145,9 +145,15 @@ impl World {
             self.inject(Fault::Partition(chosen));
         }
         let healed_at = self.env.now;
+        let unfinished = self.env.referee.open_transactions();
         let has_resumed = self.run_until(RESUME_WITHIN, |world| world.env.referee.last_new_work > healed_at);
         assert!(has_resumed, "with a majority, service must resume within 5 s: {}", self.describe());
-        self.env.now - healed_at
+        let resumption = self.env.now - healed_at;
+        let is_open = |world: &Self, &id| world.env.referee.log.model.open(id).is_some();
+        let rest = RESUME_WITHIN.saturating_sub(resumption);
+        let have_finished = self.run_until(rest, |world| !unfinished.iter().any(|id| is_open(world, id)));
+        assert!(have_finished, "with a majority, open transactions must finish within 5 s: {}", self.describe());
+        resumption
     }
 
     /// Heals everything, waits until all work has finished, and has the referee check the result.

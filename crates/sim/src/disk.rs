@@ -8,7 +8,7 @@ use std::{
     rc::Rc,
 };
 
-use gavel_storage::{Disk, DiskFile, Witness, log::Mark};
+use gavel_storage::{Disk, DiskFile, Witness, frame, log::Mark};
 
 /// Far smaller than a real sector, so that even short writes tear.
 const SECTOR: usize = 32;
@@ -128,7 +128,8 @@ impl SimDisk {
         let files = directory.cached.values();
         let Some(inode) = (if random.bool() { files.last() } else { random.choice(files) }) else { return };
         let Inode { cached, durable, .. } = &mut *inode.borrow_mut();
-        let (at, bit) = (random.usize(..cached.len().max(1)), 1 << random.u8(..8));
+        // A flip among the zeros that follow a segment's frames would harm nothing.
+        let (at, bit) = (random.usize(..frame::without_padding(cached).len().max(1)), 1 << random.u8(..8));
         for byte in [cached.get_mut(at), durable.get_mut(at)].into_iter().flatten() {
             *byte ^= bit;
         }

@@ -42,6 +42,7 @@ pub(crate) enum Event {
         run: u64,
         from: usize,
         since: Index,
+        give_up_at: Duration,
     },
     Fault(Fault),
 }
@@ -55,6 +56,8 @@ pub(crate) struct Env {
     scheduled: u64,
     /// Links between replicas that lose everything, as (from, to).
     pub(crate) cut: BTreeSet<(usize, usize)>,
+    /// A replica whose messages keep turning up again long afterwards.
+    pub(crate) echoing: Option<usize>,
     /// For each replica, until when traffic between it and the parties is held back.
     pub(crate) held_until: Vec<Duration>,
     /// For each replica, which run of its process new streams reach.
@@ -72,6 +75,7 @@ impl Env {
             agenda: BTreeMap::new(),
             scheduled: 0,
             cut: BTreeSet::new(),
+            echoing: None,
             held_until: vec![Duration::ZERO; profile.replicas],
             runs: vec![0; profile.replicas],
             link_clear_at: BTreeMap::new(),
@@ -125,6 +129,11 @@ impl Env {
             let late = if self.chance(0.2) { ms(4000) } else { ms(20) };
             let at = self.now + self.up_to(late);
             self.schedule(at, Event::Peer { to, envelope: envelope.clone() });
+        }
+        if self.echoing == Some(from) {
+            for late in (100..8000).step_by(100).map(ms) {
+                self.schedule(self.now + late, Event::Peer { to, envelope: envelope.clone() });
+            }
         }
         let mut at = self.now + self.latency(self.profile.network);
         if !self.profile.reorders {

@@ -36,6 +36,8 @@ pub enum Fault {
     Partition(Vec<usize>),
     /// Messages from the first to the second are lost.
     Cut(usize, usize),
+    /// Until the next partition, each message that it sends to a replica is repeated ten times a second for 8 s.
+    Echo(usize),
     Heal,
     /// Traffic between a replica and its parties is held back.
     Strand(usize, Duration),

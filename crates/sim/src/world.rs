@@ -102,23 +102,44 @@ impl World {
                 _ => {}
             },
             Event::Down { party, stream, replies } => self.parties[party].receive(stream, replies, env),
-            Event::Fetch { to, run, from, since } if env.runs[to] == run => self.fetch(to, from, since),
+            Event::Fetch { to, run, from, since, give_up_at } if env.runs[to] == run => {
+                if env.now < give_up_at && self.is_silent(from, to) {
+                    self.env.schedule(self.env.now + ms(100), event);
+                } else {
+                    self.fetch(to, from, since);
+                }
+            }
             Event::Fetch { .. } => {}
             Event::Fault(fault) => self.inject(fault),
         }
     }
 
+    /// Whether a connection between them would hang, rather than fail.
+    fn is_silent(&self, from: usize, to: usize) -> bool {
+        let (source, env) = (&self.machines[from], &self.env);
+        let is_paused = source.process.is_some() && source.paused_until > env.now;
+        is_paused || env.cut.contains(&(from, to)) || env.cut.contains(&(to, from))
+    }
+
     fn fetch(&mut self, to: usize, from: usize, since: Index) {
-        let env = &mut self.env;
-        let source = &mut self.machines[from];
-        let is_reachable = source.process.is_some() && !env.cut.contains(&(from, to)) && !env.cut.contains(&(to, from));
+        let is_reachable = self.machines[from].process.is_some() && !self.is_silent(from, to);
+        let (source, env) = (&mut self.machines[from], &mut self.env);
         let loaded =
             is_reachable.then(|| snapshot::load(&source.storage.root).inspect_err(|error| source.fail(error, env)));
         let Some(Ok(Some(snapshot))) = loaded else { return self.post(to, Input::SnapshotFetched(id(from), None)) };
-        let records = source.storage.finished_between(since, snapshot.image.position().index);
+        // A transfer may bring keys that finished after its snapshot, and may break when only some have come.
+        let through = if env.random.bool() { snapshot.image.position().index } else { Index(u64::MAX) };
+        let mut records = source.storage.finished_between(since, through);
+        let breaks = env.profile.loss > 0.0 && env.chance(0.3);
+        records.retain(|_| !breaks || env.random.bool());
         let Machine { process: Some(process), storage, .. } = &mut self.machines[to] else { return };
         storage.store(records);
-        process.take_fetched(id(from), snapshot, env);
+        if breaks {
+            env.referee.count("transfers broken");
+            process.post(Input::SnapshotFetched(id(from), None), env);
+        } else {
+            process.take_fetched(id(from), snapshot, env);
+        }
     }
 
     /// Losing more than a minority of disks at once is outside the promises, so such a crash loses nothing.
@@ -154,7 +175,9 @@ impl World {
                 let pairs =
                     (0..self.machines.len()).flat_map(|from| (0..self.machines.len()).map(move |to| (from, to)));
                 env.cut = pairs.filter(|(from, to)| side.contains(from) != side.contains(to)).collect();
+                env.echoing = None;
             }
+            Fault::Echo(machine) => env.echoing = Some(machine),
             Fault::Cut(from, to) => _ = env.cut.insert((from, to)),
             Fault::Heal => env.cut.clear(),
             Fault::Strand(machine, span) => env.held_until[machine] = now + span,
@@ -188,7 +211,7 @@ impl World {
         self.replica(machine).is_some_and(|replica| replica.refusal().is_none())
     }
 
-    pub(crate) fn is_confirmed(&self, machine: usize) -> bool {
+    pub fn is_confirmed(&self, machine: usize) -> bool {
         self.replica(machine).is_some_and(|replica| replica.status().standing == Standing::Confirmed)
     }
 

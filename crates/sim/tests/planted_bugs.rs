@@ -134,6 +134,41 @@ const BUGS: &[Bug] = &[
         broken: "answers.iter().filter(|_| !PLANTED).map(|answer| answer.last)",
         caught_by: "scenarios",
     },
+    Bug {
+        name: "a roll call that waits for a stale replica's log",
+        file: REJOIN,
+        sound: "if self.standing == Standing::Stale {",
+        broken: "if self.standing == Standing::Stale && !PLANTED {",
+        caught_by: "scenarios",
+    },
+    Bug {
+        name: "recovered before the disk says so",
+        file: REJOIN,
+        sound: "        self.durable_standing\n",
+        broken: "if PLANTED { self.standing } else { self.durable_standing }",
+        caught_by: "scenarios",
+    },
+    Bug {
+        name: "taking a repeat for a sign of life",
+        file: "core/src/consensus/peers.rs",
+        sound: "if Some(header.written_at) > peer.newest {",
+        broken: "if PLANTED || Some(header.written_at) > peer.newest {",
+        caught_by: "scenarios",
+    },
+    Bug {
+        name: "waiting for a fetch from a replica that is cut off",
+        file: "core/src/replica/snapshots.rs",
+        sound: "source == from ||",
+        broken: "PLANTED || source == from ||",
+        caught_by: "scenarios",
+    },
+    Bug {
+        name: "deadlines that a failover does not restart",
+        file: "core/src/state/transactions.rs",
+        sound: "if restarted > deadline {",
+        broken: "if restarted > deadline && !PLANTED {",
+        caught_by: "seeds",
+    },
 ];
 
 fn copy(from: &Path, to: &Path) {

@@ -21,6 +21,7 @@ fn random_faults_break_no_promise() {
         "stale attempts refused",
         "stale disks repaired",
         "stale messages fenced",
+        "transfers broken",
         "votes timed out",
     ] {
         assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use gavel_sdk::{JobState, proto::Role};
+use gavel_sdk::{Code, JobState, proto::Role};
 use nix::sys::signal::Signal::SIGKILL;
 
 use crate::harness::*;
@@ -112,7 +112,8 @@ async fn with_one_replica_gone_a_rebooted_one_serves_on_the_operators_word() {
         cluster.restart("replica-2");
         cluster.until_status("replica-2", "is up", |status| status.role() == Role::Recovering).await;
         // The survivor may pass this one on before it knows that it is alone. The next must be refused outright.
-        assert!(matches!(cluster.cli("job submit early").await.code, Some(6 | 7)));
+        let early = cluster.cli("job submit early").await.code;
+        assert!(matches!(early, Some(6 | 7)));
         cluster.cli("job submit after").await.exits(6);
         assert_mentions(&cluster.cli("cluster status").await.exits(6).stdout, &["recovering", "trust-disk"]);
 
@@ -122,6 +123,9 @@ async fn with_one_replica_gone_a_rebooted_one_serves_on_the_operators_word() {
             cluster.kill("replica-2").await;
             cluster.restart_with("replica-2", &["--trust-disk"]);
         }
+        // What was refused outright has had no effect.
+        assert_eq!(cluster.client().get_job("after").await.unwrap_err().code(), Code::NotFound);
+        assert!(early == Some(7) || cluster.client().get_job("early").await.unwrap_err().code() == Code::NotFound);
         cluster.client().enqueue(job("after")).await.unwrap();
         cluster.client().get_job("before").await.unwrap();
     }

@@ -24,6 +24,8 @@ use crate::{
 
 const CLUSTER: &str = "sim";
 const TICK: Duration = ms(10);
+/// How long the server waits for a transfer that has fallen silent.
+const TRANSFER_STALL: Duration = ms(10_000);
 
 /// Work that another thread would do, in order, some time later.
 pub(super) struct Queue<T> {
@@ -223,7 +225,7 @@ impl Process {
         while let Some(entry) = self.entries.first_entry().filter(|entry| *entry.key() <= applied) {
             let entry = entry.remove();
             if entry.position.index > self.checked {
-                env.referee.log.note_applied(&entry);
+                env.referee.log.note_applied(&entry, env.now);
             }
         }
         let compare_state = applied > self.checked && env.chance(0.1);
@@ -255,10 +257,18 @@ impl Process {
                 self.keys.push(KeyTask::Save(Save { snapshot, fetched_from: None }), disk, env)
             }
             Output::FetchSnapshot { from, since } => {
+                env.referee.count("fetches begun");
                 let at = env.now + env.latency(disk * 8);
+                let give_up_at = at + TRANSFER_STALL;
                 env.schedule(
                     at,
-                    Event::Fetch { to: self.machine, run: env.runs[self.machine], from: from.0 as usize - 1, since },
+                    Event::Fetch {
+                        to: self.machine,
+                        run: env.runs[self.machine],
+                        from: from.0 as usize - 1,
+                        since,
+                        give_up_at,
+                    },
                 );
             }
         }

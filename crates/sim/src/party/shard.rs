@@ -52,7 +52,7 @@ impl Diary {
         let found = store.get(&part.payload)?.map(|entry| Deed::from(entry[0]));
         assert_eq!(found, expected, "a shard must apply each step once, and was asked to {deed:?} {part:?}");
         store.put(&part.payload, vec![deed as u8]);
-        self.0.borrow_mut().push(Act { deed, payload: part.payload.clone() });
+        self.0.borrow_mut().push(Act { deed, payload: part.payload.clone(), epoch: part.epoch });
         Ok(())
     }
 }
@@ -154,11 +154,16 @@ impl ShardHost {
                 stale += u64::from(deliveries.epoch < epoch);
                 epoch = epoch.max(deliveries.epoch);
             }
-            is_opened |= matches!(event, Heard::Message(reply::Body::SessionOpened(_)));
+            if let Heard::Message(reply::Body::SessionOpened(opened)) = event {
+                (epoch, is_opened) = (epoch.max(opened.epoch), true);
+            }
         }
         let (was_fenced, has_joined) = (self.fenced(), self.ledger.cluster().is_some());
         let replies = self.clerk.process(heard, &mut self.ledger);
-        self.ledger.shard().0.take().iter().for_each(|act| env.referee.note_act(act));
+        let acts = self.ledger.shard().0.take();
+        let epochs = [self.newest_epoch].into_iter().chain(acts.iter().map(|act| act.epoch));
+        assert!(epochs.is_sorted(), "a shard must not act on a message from an older epoch");
+        acts.iter().for_each(|act| env.referee.note_act(act));
         let replies = replies.inspect_err(|stopped| self.note_stop(stopped, env))?;
 
         if has_joined {
@@ -169,7 +174,8 @@ impl ShardHost {
         if is_opened && self.put_by.take().is_some() {
             env.referee.count("old shard disks that had lost nothing");
         }
-        if self.put_by.is_none() && env.chance(0.02) {
+        // In a story, the old disk is always the empty one.
+        if self.put_by.is_none() && env.chance(0.02) && !env.profile.faults.is_empty() {
             self.backup = self.platter.0.borrow().0.clone();
         }
         link.send(1, replies, env);

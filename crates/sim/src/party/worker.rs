@@ -67,19 +67,23 @@ impl WorkerHost {
 
     pub(super) fn wake(&mut self, heard: Vec<Heard>, link: &mut Link, env: &mut Env) -> Result<(), Stopped> {
         for event in std::mem::take(&mut self.repeats).into_iter().chain(heard) {
-            match &event {
+            let epoch = match &event {
                 Heard::Message(reply::Body::Transaction(_) | reply::Body::Problem(_)) => continue,
-                Heard::Message(message @ reply::Body::Assignments(_)) => self.received.push(message.clone()),
-                _ => {}
-            }
+                Heard::Message(message @ reply::Body::Assignments(assignments)) => {
+                    self.received.push(message.clone());
+                    assignments.epoch
+                }
+                Heard::Message(reply::Body::SessionOpened(opened)) => opened.epoch,
+                _ => 0,
+            };
             let orders = self.desk.take_event(event).inspect_err(|stopped| {
                 assert!(matches!(stopped, Stopped::Replaced(_)), "a worker stopped: {stopped}");
                 env.referee.count("participants replaced");
             })?;
             link.send(1, orders.send, env);
             orders.stop.iter().for_each(|dispatch| drop(self.running.remove(dispatch)));
-            assert!(orders.start.is_empty() || orders.epoch >= self.newest_epoch, "a worker must reject older epochs");
-            self.newest_epoch = self.newest_epoch.max(orders.epoch);
+            assert!(orders.start.is_empty() || epoch >= self.newest_epoch, "a worker must reject older epochs");
+            self.newest_epoch = self.newest_epoch.max(epoch);
             orders.start.into_iter().for_each(|dispatch| self.start(&dispatch, link, env));
         }
         let ended = self.running.extract_if(.., |_, (at, _)| *at <= env.now);

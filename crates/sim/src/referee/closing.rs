@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gavel_core::{AbortCause, Decision, JobState, KeyId, Kind, Status};
+use gavel_core::{AbortCause, Decision, JobState, KeyId, Kind, Status, TransactionStatus};
 
 use super::{Deed, Referee};
 use crate::{machine::Machine, work::REFUSE};
@@ -18,7 +18,7 @@ impl Referee {
                 None => {
                     assert_eq!(self.keys.stories[key].progress, 0, "{key} was acknowledged, and must have an outcome")
                 }
-                Some(Status::Transaction(status)) => self.check_transaction(key, status.decision, &mut diaries),
+                Some(Status::Transaction(status)) => self.check_transaction(key, &status, &mut diaries),
                 Some(Status::Job(status)) => {
                     let attempts = &self.keys.stories[key].attempts;
                     assert!(
@@ -45,7 +45,8 @@ impl Referee {
         }
     }
 
-    fn check_transaction(&mut self, key: &str, decision: Option<Decision>, diaries: &mut BTreeMap<Vec<u8>, Deed>) {
+    fn check_transaction(&mut self, key: &str, status: &TransactionStatus, diaries: &mut BTreeMap<Vec<u8>, Deed>) {
+        let decision = status.decision;
         let committed = decision == Some(Decision::Commit);
         self.keys.note_decision(key, committed);
         if decision == Some(Decision::Abort(AbortCause::StaleAttempt)) {
@@ -55,17 +56,24 @@ impl Referee {
             return assert_eq!(decision, Some(Decision::Abort(AbortCause::TimedOut)), "no shard has seen {key}");
         };
         let spec = self.keys.by_origin[origin].transaction().expect("it is a transaction");
-        let mut was_refused = false;
-        for part in &spec.parts {
-            let refuses = part.payload.ends_with(REFUSE.as_bytes());
-            let expected = (!refuses).then_some(if committed { Deed::Commit } else { Deed::Abort });
-            // A part that is aborted before its shard has seen it is skipped.
-            let found = diaries.remove(&part.payload[..]).or(expected.filter(|_| !committed));
+        let votes: Vec<_> = status.parts.iter().map(|(_, vote)| vote.as_ref().map(|vote| vote.yes)).collect();
+        assert_eq!(votes.len(), spec.parts.len(), "{key}'s record must have every part");
+        for (part, vote) in spec.parts.iter().zip(&votes) {
+            let agrees = !part.payload.ends_with(REFUSE.as_bytes());
+            assert!(vote.is_none_or(|yes| yes == agrees), "{key}'s record must have the votes that were cast");
+            let expected = agrees.then_some(if committed { Deed::Commit } else { Deed::Abort });
+            // Only a part that was aborted before its vote was counted may have been skipped.
+            let found = diaries.remove(&part.payload[..]).or(expected.filter(|_| !committed && vote.is_none()));
             assert_eq!(found, expected, "every shard must apply {key}'s decision");
-            was_refused |= refuses;
         }
-        let may_abort = was_refused || spec.vote_timeout_ms.is_some();
-        assert!(if committed { !was_refused } else { may_abort }, "{key}'s decision must follow from its votes");
+        let follows = if votes.contains(&Some(false)) {
+            decision == Some(Decision::Abort(AbortCause::Refused))
+        } else if votes.contains(&None) {
+            decision == Some(Decision::Abort(AbortCause::TimedOut)) && spec.vote_timeout_ms.is_some()
+        } else {
+            committed
+        };
+        assert!(follows, "{key}'s decision must follow from its votes");
 
         for job in &spec.jobs {
             let winner = self.keys.stories.get(&job.key).and_then(|story| story.winner.as_ref());

@@ -1,6 +1,6 @@
 //! The promises about the log: one leader in an epoch, one entry at an index, and nothing used before it is safe.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use gavel_core::{
     BootId, Epoch, Index, KeyId, Kind, Position, Record, Replica,
@@ -13,6 +13,8 @@ use gavel_proto::reply::Body;
 pub(crate) struct LogReferee {
     majority: u32,
     leaders: BTreeMap<Epoch, usize>,
+    /// When each epoch's opening entry was first applied.
+    pub(super) opened_at: BTreeMap<Epoch, Duration>,
     /// A bit for each machine that has ever synced the entry.
     synced: BTreeMap<Position, u8>,
     /// Each entry that anybody has applied, with the digest of the state after it.
@@ -35,8 +37,9 @@ impl LogReferee {
         *self.synced.entry(entry).or_default() |= 1 << machine;
     }
 
-    pub(crate) fn note_applied(&mut self, entry: &Entry) {
-        let Position { index, .. } = entry.position;
+    pub(crate) fn note_applied(&mut self, entry: &Entry, now: Duration) {
+        let Position { epoch, index } = entry.position;
+        self.opened_at.entry(epoch).or_insert(now);
         if let Some((first, _)) = self.committed.get(index.0 as usize - 1) {
             let positions = (first.position, entry.position);
             return assert!(first == entry, "one entry must be committed at each index, not {positions:?}");

@@ -6,8 +6,8 @@ mod log;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_core::{KeyId, Kind};
-use gavel_proto::{AbortCause, Code, Dispatch, Problem, reply::Body};
+use gavel_core::{Epoch, KeyId, Kind};
+use gavel_proto::{AbortCause, Code, Dispatch, Problem, Transaction, reply::Body};
 use gavel_sdk::Bytes;
 
 pub(crate) use keys::Sent;
@@ -31,6 +31,8 @@ impl From<u8> for Deed {
 pub(crate) struct Act {
     pub(crate) deed: Deed,
     pub(crate) payload: Bytes,
+    /// That of the message that it acted on.
+    pub(crate) epoch: u64,
 }
 
 pub(crate) struct Referee {
@@ -60,6 +62,11 @@ impl Referee {
         *self.counts.entry(what).or_default() += 1;
     }
 
+    pub(crate) fn open_transactions(&self) -> Vec<KeyId> {
+        let ids = self.keys.stories.keys().map(|key| KeyId::new(Kind::Transaction, key));
+        ids.filter(|&id| self.log.model.open(id).is_some()).collect()
+    }
+
     pub(crate) fn note_answer(&mut self, sent: &Sent, answer: &Body, now: Duration) {
         let key = sent.order.key();
         let (progress, duplicate) = match answer {
@@ -82,8 +89,18 @@ impl Referee {
         if let Body::Transaction(transaction) = answer
             && transaction.abort_cause() == AbortCause::TimedOut
         {
-            self.count("votes timed out");
+            self.check_timeout(transaction, now);
         }
+    }
+
+    /// Shards get their full time to vote, and get it afresh in each epoch.
+    fn check_timeout(&mut self, Transaction { key, epoch, .. }: &Transaction, now: Duration) {
+        self.count("votes timed out");
+        let Some(origin) = &self.keys.stories[key].winner else { return };
+        let submission = &self.keys.by_origin[origin];
+        let timeout = submission.transaction().and_then(|spec| spec.vote_timeout_ms).map(Duration::from_millis);
+        let since = submission.first_sent.max(self.log.opened_at[&Epoch(*epoch)]);
+        assert!(timeout.is_some_and(|timeout| now >= since + timeout), "{key} must not time out early");
     }
 
     fn note_problem(&mut self, sent: &Sent, problem: &Problem, now: Duration) {

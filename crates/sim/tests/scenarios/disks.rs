@@ -1,5 +1,7 @@
 //! Replicas that come back with old, empty or doubtful disks.
 
+use std::cell::Cell;
+
 use gavel_proto::Code;
 use gavel_sim::{Fault::*, Loss, Order, World, ms};
 
@@ -106,10 +108,23 @@ fn a_failed_sync_is_not_taken_for_a_good_one_after_a_restart() {
 
 #[test]
 fn a_flipped_bit_is_repaired_from_the_others() {
+    let noticed = Cell::new(0);
     story(|world, [a, b, ..]| {
         (0..30).for_each(|n| world.save(a, &format!("key-{n}")));
         world.all([Crash(b, Loss::Bit), Start(b)]);
+        noticed.update(|count| count + u32::from(!world.is_confirmed(b)));
         world.await_service(b);
         assert!(world.job(b, "key-29").is_ok());
+    });
+    assert!(noticed.get() >= 5, "most flips should land where they do harm, not {noticed:?}");
+}
+
+#[test]
+fn a_replica_that_says_it_has_recovered_has_that_on_its_disk() {
+    story(|world, [_, b, ..]| {
+        world.all([Crash(b, Loss::Disk), Start(b)]);
+        assert!(world.run_until(ms(5000), |world| world.is_confirmed(b)));
+        world.all([Crash(b, Loss::Nothing), Start(b)]);
+        assert!(world.is_confirmed(b), "it must not be stale again");
     });
 }

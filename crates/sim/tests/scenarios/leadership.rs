@@ -1,7 +1,7 @@
 //! Leaders that stall, go deaf or are cut off.
 
 use gavel_proto::{Code, TransactionState, reply::Body};
-use gavel_sim::{Fault::*, Order, ms};
+use gavel_sim::{Fault::*, Order, World, ms};
 
 use crate::{SHARD, Script, story};
 
@@ -79,5 +79,46 @@ fn a_wall_clock_a_year_ahead_expires_no_key() {
         world.inject(SetClockError(a, 365 * 86_400_000));
         world.run(ms(2000));
         world.save(b, "01a3185c-5000-7000-8000-000000000000");
+    });
+}
+
+#[test]
+fn late_repeats_do_not_keep_a_cut_off_leader_alive() {
+    story(|world, [a, b, ..]| {
+        world.inject(Echo(a));
+        world.run(ms(50));
+        world.inject(Partition(vec![a]));
+        let is_replaced = |world: &World| world.leader().is_some_and(|leader| leader != a);
+        assert!(world.run_until(ms(1000), is_replaced), "the leader must be replaced");
+        world.save(b, "x");
+    });
+}
+
+/// Each silence is a little under what the last has earned, until the replicas are allowed the longest that there is.
+fn teach_patience(world: &mut World, slow: &[usize]) {
+    let leader = world.leader();
+    for hiccup in [150, 250, 450, 800].map(ms) {
+        slow.iter().for_each(|&replica| world.inject(Pause(replica, hiccup)));
+        world.run(hiccup + ms(50));
+    }
+    assert_eq!(world.leader(), leader);
+}
+
+#[test]
+fn a_leader_that_has_been_slow_is_still_replaced_in_time() {
+    story(|world, [a, b, ..]| {
+        teach_patience(world, &[a]);
+        world.inject(Pause(a, ms(10_000)));
+        assert!(world.run_until(ms(2000), |world| world.leader() != Some(a) && world.is_serving(b)));
+        world.save(b, "x");
+    });
+}
+
+#[test]
+fn a_majority_that_has_been_slow_is_still_missed_within_two_seconds() {
+    story(|world, [a, b, c, d, e]| {
+        teach_patience(world, &[c, d, e]);
+        world.inject(Partition(vec![a, b]));
+        world.expect_no_service(&[a, b]);
     });
 }

@@ -34,14 +34,18 @@ fn a_shard_that_has_forgotten_a_vote_is_quarantined() {
 
 #[test]
 fn an_election_reruns_nothing_however_long_it_takes() {
-    story(|world, [a, b, c, ..]| {
-        world.set_job_length(WORKER, ms(10_000));
-        world.save(a, "x");
-        assert!(world.run_until(ms(100), |world| world.count("jobs started") == 1));
-        world.all([a, b, c].map(|replica| Pause(replica, ms(8000))));
-        world.run(ms(12_000));
-        assert_eq!(progress(world.job(a, "x")), (JobState::Succeeded, 1));
-    });
+    for leader_dies in [false, true] {
+        story(|world, [a, b, c, ..]| {
+            world.set_job_length(WORKER, ms(10_000));
+            world.save(a, "x");
+            assert!(world.run_until(ms(100), |world| world.count("jobs started") == 1));
+            world.all([a, b, c].map(|replica| Pause(replica, ms(8000))));
+            // A leader that is only paused carries on in its old epoch.
+            world.all(leader_dies.then_some(Crash(a, Loss::Nothing)));
+            world.run(ms(12_000));
+            assert_eq!(progress(world.job(if leader_dies { b } else { a }, "x")), (JobState::Succeeded, 1));
+        });
+    }
 }
 
 #[test]

@@ -45,8 +45,11 @@ fn an_ex_leaders_orphans_are_cut_before_it_serves_and_reach_nobody() {
 fn an_entry_on_a_minority_may_still_commit_so_its_outcome_is_unknown() {
     story(|world, [a, b, c, d, e]| {
         world.all([d, e].map(|replica| Crash(replica, Loss::Nothing)));
+        // Whoever was connected to them claims again, and those entries could keep x out of the log.
+        world.run(ms(500));
         world.inject(Partition(vec![c]));
         assert_eq!(code(&world.ask(a, Order::job("x"))), Code::OutcomeUnknown);
+        assert_eq!(world.replica(a).unwrap().status().uncommitted_operations, 1);
         world.inject(Heal);
         world.await_service(b);
         assert!(world.job(b, "x").is_ok());
@@ -78,5 +81,19 @@ fn a_replica_that_catches_up_by_snapshot_knows_every_key() {
         world.await_service(b);
         assert!(world.count("snapshots fetched") > 0);
         assert!(world.job(b, "key-0").is_ok());
+    });
+}
+
+#[test]
+fn a_fetch_from_a_leader_that_is_cut_off_does_not_hold_up_one_from_its_successor() {
+    story(|world, [a, b, _, _, e]| {
+        world.inject(Crash(b, Loss::Nothing));
+        (0..600).for_each(|n| world.save(a, &format!("key-{n}")));
+        world.inject(Start(b));
+        assert!(world.run_until(ms(1000), |world| world.count("fetches begun") > 0));
+        // The rest have no majority without B.
+        world.inject(Partition(vec![a, e]));
+        world.await_service(b);
+        world.save(b, "x");
     });
 }

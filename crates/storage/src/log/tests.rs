@@ -75,9 +75,14 @@ impl Fixture {
         frame::without_padding(&fs::read(self.path(segment)).unwrap()).to_vec()
     }
 
+    /// Edits the frames. Unless that changes their length, the zeros after them stay.
     fn edit(&self, segment: u64, edit: impl FnOnce(&mut Vec<u8>)) {
         let mut bytes = self.bytes(segment);
+        let length = bytes.len();
         edit(&mut bytes);
+        if bytes.len() == length {
+            bytes.resize(fs::metadata(self.path(segment)).unwrap().len() as usize, 0);
+        }
         fs::write(self.path(segment), bytes).unwrap();
     }
 }
@@ -111,9 +116,16 @@ fn a_cut_torn_at_any_byte_leaves_the_old_suffix_whole() {
     fixture.write(None, entries(2, 4..=5));
     assert_eq!(fixture.replay(NO_SNAPSHOT).unwrap(), Some([entries(1, 1..=3), entries(2, 4..=5)].concat()));
 
-    for length in (synced..fixture.bytes(1).len()).rev() {
-        fixture.edit(1, |bytes| bytes.truncate(length));
-        assert_eq!(fixture.replay(NO_SNAPSHOT).unwrap(), Some(entries(1, 1..=9)), "torn at {length}");
+    let (file, written) = (fs::read(fixture.path(1)).unwrap(), fixture.bytes(1).len());
+    assert!(file.len() > written, "zeros follow the frames");
+    for length in synced..written {
+        // The file may end there, or still hold zeros after that byte, or before it.
+        let zeroed =
+            |range: std::ops::Range<usize>| [&file[..range.start], &vec![0; range.len()], &file[range.end..]].concat();
+        for torn in [file[..length].to_vec(), zeroed(length..written), zeroed(synced..length + 1)] {
+            fs::write(fixture.path(1), torn).unwrap();
+            assert_eq!(fixture.replay(NO_SNAPSHOT).unwrap(), Some(entries(1, 1..=9)), "torn at {length}");
+        }
     }
 }
 

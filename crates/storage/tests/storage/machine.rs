@@ -104,12 +104,18 @@ impl Machine {
     }
 }
 
+/// Of a segment, it edits the frames. Unless that changes their length, the zeros after them stay.
 pub fn edit(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();
+    let size = bytes.len();
     if path.extension().is_some_and(|extension| extension == "log") {
         bytes = frame::without_padding(&bytes).to_vec();
     }
+    let length = bytes.len();
     edit(&mut bytes);
+    if bytes.len() == length {
+        bytes.resize(size, 0);
+    }
     fs::write(path, bytes).unwrap();
 }
 

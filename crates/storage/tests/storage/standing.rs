@@ -121,8 +121,13 @@ fn losing_the_newest_segment_makes_the_disk_stale() {
 #[test]
 fn a_rotten_witness_vouches_for_nothing() {
     let machine = Machine::used();
-    edit(&machine.witness(), |bytes| bytes[frame::HEADER_BYTES] ^= 1);
-    assert_eq!(machine.standing(), Unvouched);
+    let intact = fs::read(machine.witness()).unwrap();
+    // What follows the record was left by a longer one, and is never read.
+    for place in 0..frame::length(intact.first_chunk().unwrap()).unwrap() {
+        let machine = Machine::used();
+        edit(&machine.witness(), |bytes| bytes[place] ^= 1);
+        assert_eq!(machine.standing(), Unvouched, "byte {place}");
+    }
 }
 
 #[test]
@@ -137,9 +142,12 @@ fn a_witness_speaks_only_of_its_own_replica() {
 fn an_operators_trust_stands_in_for_a_missing_witness_but_overrules_no_evidence() {
     let rebooted = Machine::used();
     rebooted.reboot();
-    for (mut machine, standing) in
-        [(rebooted, Confirmed), (restored_from_before(4..=5), Stale), (Machine::empty(), Stale)]
-    {
+    for (mut machine, standing) in [
+        (rebooted, Confirmed),
+        (Machine::formatted(), Unvouched),
+        (restored_from_before(4..=5), Stale),
+        (Machine::empty(), Stale),
+    ] {
         machine.trust_disk = true;
         assert_eq!(machine.standing(), standing);
     }

@@ -178,12 +178,16 @@ struct Told {
 }
 
 impl Told {
-    fn hear(&mut self, log: &Log) {
+    fn hear(&mut self, log: &Log, commands: &[Command]) {
         for effect in &log.effects {
             match effect {
                 Effect::Deliver(shard, notice) => {
-                    // Only a shard that answers before it is asked can have done so already.
                     let Some(Delivery { number, transaction, step, .. }) = &log.state.delivery(*shard, *notice) else {
+                        let acknowledges = |command: &Command| {
+                            matches!((command, notice), (Command::ShardReport(by, _, report), Notice::Decision(part))
+                                if by == shard && report.applied.contains(part))
+                        };
+                        assert!(commands.iter().any(acknowledges), "only what its shard has answered may go unsent");
                         let skipped = self.numbers.entry(*shard).or_default();
                         *skipped = skipped.next();
                         continue;
@@ -208,9 +212,9 @@ impl Told {
 fn heal(log: &mut Log, told: &mut Told) {
     let sessions: std::collections::BTreeSet<_> = log.state.worker_sessions().collect();
     log.entry(sessions.into_iter().map(Directive::ExpireWorker).collect(), &[]);
-    told.hear(log);
+    told.hear(log, &[]);
     log.worker("healthy", &QUEUES, 1000);
-    told.hear(log);
+    told.hear(log, &[]);
     for _ in 0..4 {
         let answers = (0..SHARDS.len()).flat_map(|shard| {
             let parts = 0..log.state.unanswered(ShardId(shard)).len() as u64;
@@ -220,7 +224,7 @@ fn heal(log: &mut Log, told: &mut Told) {
         let commands: Vec<_> = answers.chain(endings).filter_map(|step| command(log, step)).collect();
         log.stall(2 * TEN_YEARS);
         log.entry(Vec::new(), &commands);
-        told.hear(log);
+        told.hear(log, &commands);
     }
 }
 
@@ -237,11 +241,11 @@ proptest! {
             log.keeps_restoring = moment.restore;
             if moment.election {
                 log.elect();
-                told.hear(&log);
+                told.hear(&log, &[]);
             }
             let commands: Vec<_> = moment.moves.into_iter().filter_map(|step| command(&log, step)).collect();
             log.entry(moment.directives, &commands);
-            told.hear(&log);
+            told.hear(&log, &commands);
         }
         heal(&mut log, &mut told);
 

@@ -39,6 +39,13 @@ impl History {
         edit(bytes);
     }
 
+    /// Puts zeros after whatever a segment now holds, as a torn write leaves them.
+    fn pad(&self, segment: Index) {
+        let mut files = self.disk.0.borrow_mut();
+        let chosen = segment.index(files.len());
+        files.values_mut().nth(chosen).unwrap().extend([0; 512]);
+    }
+
     /// Recovers from a snapshot at this index, or from none at 0.
     fn recover(&self, snapshot: u64) -> Result<RecoveredLog> {
         let snapshot = (snapshot > 0).then(|| samples::snapshot(snapshot));
@@ -80,9 +87,14 @@ fn first_segment(bodies: &[Vec<u8>]) -> Vec<u8> {
 proptest! {
     #[test]
     fn a_mutated_segment(segment: Index, mutations in mutations(), size in 1..1000u64, snapshot in 0..=LAST) {
-        let history = History::new(size);
-        history.edit(segment, |bytes| mutate(bytes, &mutations));
-        history.assert_honest(snapshot);
+        for is_padded in [false, true] {
+            let history = History::new(size);
+            history.edit(segment, |bytes| mutate(bytes, &mutations));
+            if is_padded {
+                history.pad(segment);
+            }
+            history.assert_honest(snapshot);
+        }
     }
 
     #[test]
