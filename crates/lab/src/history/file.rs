@@ -29,7 +29,12 @@ struct Writer {
     file: File,
     frame: Vec<u8>,
     last: Micros,
+    frames_written: u64,
 }
+
+/// Stands for everything that had been recorded at some moment.
+#[derive(Clone, Copy)]
+pub struct Mark(u64);
 
 impl Recorder {
     pub fn create(folder: &Path, header: Header) -> Result<Self> {
@@ -37,7 +42,7 @@ impl Recorder {
         let created = fs::create_dir_all(folder).and_then(|()| File::create_new(&path));
         let mut file = created.with_context(|| format!("cannot create {}", path.display()))?;
         file.write_all(MAGIC)?;
-        let mut writer = Writer { file, frame: vec![0; FRAME_HEAD], last: header.started };
+        let mut writer = Writer { file, frame: vec![0; FRAME_HEAD], last: header.started, frames_written: 0 };
         postcard::to_io(&header, &mut writer.frame)?;
         writer.flush();
         Ok(Self(Arc::new(Mutex::new(writer))))
@@ -67,6 +72,18 @@ impl Recorder {
         self.writer().flush();
     }
 
+    pub fn mark(&self) -> Mark {
+        Mark(self.writer().frames_written)
+    }
+
+    /// Does nothing if there has been a flush since the mark.
+    pub fn flush_through(&self, mark: Mark) {
+        let mut writer = self.writer();
+        if writer.frames_written == mark.0 {
+            writer.flush();
+        }
+    }
+
     pub fn close(&self) {
         self.record(Record::Closed);
         self.flush();
@@ -87,6 +104,7 @@ impl Writer {
             std::process::exit(1);
         }
         self.frame.truncate(FRAME_HEAD);
+        self.frames_written += 1;
     }
 }
 
