@@ -8,7 +8,7 @@ use gavel_proto::{
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::Connection;
+use crate::{Connection, connection::Call};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
@@ -73,8 +73,8 @@ impl Client {
     }
 
     /// Submits a transaction and waits for its decision. An abort is an outcome, not an error.
-    pub async fn transact(&self, transaction: TransactionSpec) -> Result<Transaction, Error> {
-        self.submit_transaction(transaction, TransactionWait::Decided).await
+    pub fn transact(&self, transaction: TransactionSpec) -> impl Future<Output = Result<Transaction, Error>> {
+        self.submit_transaction(transaction, TransactionWait::Decided)
     }
 
     /// Submits a transaction and waits until it is saved, decided or applied.
@@ -105,8 +105,8 @@ impl Client {
     }
 
     /// Submits a job and waits until it is saved.
-    pub async fn enqueue(&self, job: JobSpec) -> Result<Job, Error> {
-        self.submit_job(job, JobWait::Saved).await
+    pub fn enqueue(&self, job: JobSpec) -> impl Future<Output = Result<Job, Error>> {
+        self.submit_job(job, JobWait::Saved)
     }
 
     /// Submits a job and waits until it is saved, started or finished.
@@ -139,13 +139,13 @@ impl Client {
         request: impl Fn(Option<u64>) -> request::Body,
         expected: fn(reply::Body) -> Option<T>,
     ) -> Result<T, Error> {
-        let deadline = after(Instant::now(), self.deadline);
-        let mut give_up_at = after(Instant::now(), self.retry_for).min(deadline);
+        let mut sent_at = Instant::now();
+        let deadline = after(sent_at, self.deadline);
+        let mut give_up_at = after(sent_at, self.retry_for).min(deadline);
         let mut backoff = FIRST_BACKOFF;
         let mut has_free_move = true;
         let mut doubt = Doubt::default();
         let problem = loop {
-            let sent_at = Instant::now();
             let problem = match self.attempt(&request, give_up_at, deadline).await {
                 Ok(reply::Body::Problem(problem)) | Err(problem) => problem,
                 Ok(body) => match expected(body) {
@@ -172,10 +172,11 @@ impl Client {
                 backoff = (backoff * 2).min(LONGEST_BACKOFF);
             }
             if problem.code() == Code::Overloaded
-                && timeout_at(give_up_at, self.connection.retries().spend()).await.is_err()
+                && Box::pin(timeout_at(give_up_at, self.connection.retries().spend())).await.is_err()
             {
                 break doubt.qualify(problem);
             }
+            sent_at = Instant::now();
         };
         Err(Error { key: key.to_owned(), problem })
     }
@@ -186,19 +187,29 @@ impl Client {
         connect_by: Instant,
         deadline: Instant,
     ) -> Result<reply::Body, Problem> {
-        timeout_at(connect_by, self.connection.ready()).await.map_err(|_| self.connection.trouble())??;
+        if !self.connection.is_up() {
+            // Rare waits are boxed, or every call's future would have to be large enough for them.
+            Box::pin(timeout_at(connect_by, self.connection.ready()))
+                .await
+                .map_err(|_| self.connection.trouble())??;
+        }
+        let call = self.send(request, deadline)?.answer();
+        let unknown = |why| Problem::new(Code::OutcomeUnknown, format!("{why}; try again with the same key"));
+        match timeout_at(deadline, call).await {
+            Ok(Some(answer)) => Ok(answer),
+            Ok(None) => Err(unknown("the replica was lost before it answered")),
+            Err(_) => Err(unknown("the deadline passed with no answer")),
+        }
+    }
+
+    fn send(&self, request: impl Fn(Option<u64>) -> request::Body, deadline: Instant) -> Result<Call<'_>, Problem> {
         let left = deadline.saturating_duration_since(Instant::now());
         let body = request(Some((left - ANSWER_MARGIN.min(left / 2)).as_millis() as u64));
         if body.encoded_len() > LARGEST_REQUEST {
             let detail = format!("a request's payloads may total {} bytes; send less", limits::PAYLOAD_BYTES);
             return Err(Problem::new(Code::TooLarge, detail));
         }
-        let unknown = |why| Problem::new(Code::OutcomeUnknown, format!("{why}; try again with the same key"));
-        match timeout_at(deadline, self.connection.call(body)?.answer()).await {
-            Ok(Some(answer)) => Ok(answer),
-            Ok(None) => Err(unknown("the replica was lost before it answered")),
-            Err(_) => Err(unknown("the deadline passed with no answer")),
-        }
+        self.connection.call(body)
     }
 }
 

@@ -4,6 +4,7 @@
 //! transactions can be prepared on one item at once, and none waits for another.
 
 use std::{
+    borrow::Cow,
     io,
     sync::{Arc, Mutex},
 };
@@ -55,12 +56,13 @@ impl Level {
 }
 
 #[derive(Deserialize)]
-struct Movement {
-    item: String,
+struct Movement<'a> {
+    #[serde(borrow)]
+    item: Cow<'a, str>,
     add: i64,
 }
 
-impl Movement {
+impl Movement<'_> {
     /// How much it takes away and how much it adds. One of them is zero.
     fn amounts(&self) -> (u64, u64) {
         if self.add < 0 { (self.add.unsigned_abs(), 0) } else { (0, self.add.unsigned_abs()) }
@@ -76,13 +78,13 @@ impl Stock {
     fn settle(&self, store: &mut Store, part: &Part, commit: bool) -> io::Result<()> {
         let movement: Movement = serde_json::from_slice(&part.payload)?;
         let (taken, added) = movement.amounts();
-        let mut level = self.level(store.get(&movement.item)?)?;
+        let mut level = self.level(store.get(&*movement.item)?)?;
         level.reserved -= taken;
         level.incoming -= added;
         if commit {
             level.count = level.count - taken + added;
         }
-        store.put(&movement.item, level.encode());
+        store.put(&*movement.item, level.encode());
         Ok(())
     }
 }
@@ -94,7 +96,7 @@ impl Shard for Stock {
             Ok(_) => return Ok(Vote::no(format!("an item's name may have at most {ITEM_BYTES} bytes"))),
             Err(error) => return Ok(Vote::no(format!(r#"expected {{"item": NAME, "add": INTEGER}}: {error}"#))),
         };
-        let Movement { item, .. } = &movement;
+        let item = &*movement.item;
         let (taken, added) = movement.amounts();
         let mut level = self.level(store.get(item)?)?;
         let available = level.count - level.reserved;

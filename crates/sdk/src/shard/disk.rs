@@ -17,17 +17,17 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use smallvec::SmallVec;
 
 use self::{journal::Journal, tables::Tables};
-use super::{Backend, Writes, store::MAX_KEY_BYTES};
+use super::{
+    Backend, Writes,
+    store::{Inline, MAX_KEY_BYTES},
+};
 
 /// A generation ends at either limit, and memory holds two generations.
 const JOURNAL_BYTES: u64 = 8 << 20;
 const GENERATION_KEYS: usize = 50_000;
 
-/// Short keys and values lie in the map itself, which saves a cache miss on each.
-type Inline = SmallVec<[u8; 24]>;
 /// What one generation has changed. `None` hides an older value.
 type Changes = HashMap<Inline, Option<Inline>>;
 
@@ -133,7 +133,7 @@ impl Disk {
             if value.is_none() && matches!(self.get_older(&key), Ok(None)) {
                 self.current.remove(&key[..]);
             } else {
-                self.current.insert(key[..].into(), value.as_deref().map(Inline::from_slice));
+                self.current.insert(Inline::from_slice(&key), value.as_deref().map(Inline::from_slice));
             }
         }
         Ok(())

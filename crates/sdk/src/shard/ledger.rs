@@ -13,10 +13,7 @@ use gavel_proto::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{
-    Backend, Part, Shard, Store, Writes,
-    store::{MAX_KEY_BYTES, user_key},
-};
+use super::{Backend, Part, Shard, Store, Writes, store::user_key};
 use crate::participant::{Fence, Rejection, Stopped};
 
 const FORMAT: u8 = 1;
@@ -223,17 +220,17 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
     }
 
     fn prepare(&mut self, part: Part) -> io::Result<()> {
-        let mut store = Store::new(&self.backend, &self.unsaved);
+        let mut store = Store::new(&self.backend, &mut self.unsaved);
         let mut vote = self.shard.prepare(&mut store, &part)?;
-        let writes = store.into_writes();
-        if writes.keys().any(|key| key.len() > MAX_KEY_BYTES) {
+        if store.has_overlong_key() {
             vote = Vote::no("the shard cannot store a key of over 64 KiB");
         }
-        let Vote { yes, detail } = vote;
-        if yes {
-            self.unsaved.extend(writes);
+        let Vote { yes, mut detail } = vote;
+        if !yes {
+            store.undo();
         }
-        let detail = detail.slice(..detail.len().min(limits::DETAIL_BYTES));
+        drop(store);
+        detail.truncate(limits::DETAIL_BYTES);
         // A copy, so that a long wait for the decision does not pin the whole frame that the payload came in.
         let payload = if yes { Bytes::copy_from_slice(&part.payload) } else { Bytes::new() };
         let voted = Voted { number: part.number, transaction_key: part.transaction_key, yes, detail, payload };
@@ -248,10 +245,8 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
         self.unsaved.insert(voted_key(number), None);
         if yes {
             let part = Part { transaction_key, payload, number, epoch };
-            let mut store = Store::new(&self.backend, &self.unsaved);
+            let mut store = Store::new(&self.backend, &mut self.unsaved);
             if commit { self.shard.commit(&mut store, &part) } else { self.shard.abort(&mut store, &part) }?;
-            let writes = store.into_writes();
-            self.unsaved.extend(writes);
         }
         Ok(())
     }
@@ -263,7 +258,10 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             if ledger.head != ledger.saved_head || !ledger.unsaved.is_empty() {
                 ledger.unsaved.insert(HEAD_KEY.to_vec(), Some(encode(&ledger.head)));
                 ledger.backend.write(mem::take(&mut ledger.unsaved))?;
-                ledger.saved_head.clone_from(&ledger.head);
+                ledger.saved_head.position = ledger.head.position;
+                if ledger.saved_head != ledger.head {
+                    ledger.saved_head.clone_from(&ledger.head);
+                }
             }
             Ok(())
         })?;
@@ -280,7 +278,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
 }
 
 fn take_front<T>(items: &mut Vec<T>, most: usize) -> Vec<T> {
-    items.drain(..most.min(items.len())).collect()
+    if items.len() <= most { mem::take(items) } else { items.drain(..most).collect() }
 }
 
 fn voted_key(number: u64) -> Vec<u8> {
@@ -288,7 +286,10 @@ fn voted_key(number: u64) -> Vec<u8> {
 }
 
 fn encode(record: &impl Serialize) -> Bytes {
-    postcard::to_extend(record, vec![FORMAT]).expect("records always encode").into()
+    let size = postcard::experimental::serialized_size(record).expect("records always encode");
+    let mut bytes = vec![FORMAT; 1 + size];
+    postcard::to_slice(record, &mut bytes[1..]).expect("it was measured");
+    bytes.into()
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 /// A prepare that writes a longer key is turned into a no.
 pub(super) const MAX_KEY_BYTES: usize = u16::MAX as usize;
@@ -46,40 +47,86 @@ impl Backend for Memory {
     }
 }
 
+/// Bytes that need no allocation, and cost no further cache miss, if they are short.
+pub(super) type Inline = SmallVec<[u8; 24]>;
+
 /// Sets a shard's own keys apart from the ledger's.
-pub(super) fn user_key(key: &[u8]) -> Vec<u8> {
-    [b"u", key].concat()
+pub(super) fn user_key(key: &[u8]) -> Inline {
+    let mut prefixed = Inline::from_slice(b"u");
+    prefixed.extend_from_slice(key);
+    prefixed
 }
 
 /// A shard's view of its data during one call. It sees its own writes, and those of every earlier call.
 pub struct Store<'a> {
     backend: &'a dyn Backend,
-    unsaved: &'a Writes,
-    own: Writes,
+    unsaved: &'a mut Writes,
+    /// The key of each of this call's writes, and what `unsaved` held for it until then.
+    replaced: SmallVec<[(Inline, Option<Option<Bytes>>); 2]>,
 }
 
 impl<'a> Store<'a> {
-    pub(super) fn new(backend: &'a dyn Backend, unsaved: &'a Writes) -> Self {
-        Self { backend, unsaved, own: Writes::new() }
+    pub(super) fn new(backend: &'a dyn Backend, unsaved: &'a mut Writes) -> Self {
+        Self { backend, unsaved, replaced: SmallVec::new() }
     }
 
-    pub(super) fn into_writes(self) -> Writes {
-        self.own
+    pub(super) fn has_overlong_key(&self) -> bool {
+        self.replaced.iter().any(|(key, _)| key.len() > MAX_KEY_BYTES)
+    }
+
+    /// Takes back this call's writes.
+    pub(super) fn undo(&mut self) {
+        while let Some((key, before)) = self.replaced.pop() {
+            match before {
+                Some(write) => self.unsaved.insert(key.into_vec(), write),
+                None => self.unsaved.remove(&key[..]),
+            };
+        }
     }
 
     pub fn get(&self, key: impl AsRef<[u8]>) -> io::Result<Option<Bytes>> {
         let key = user_key(key.as_ref());
-        match self.own.get(&key).or_else(|| self.unsaved.get(&key)) {
+        match self.unsaved.get(&key[..]) {
             Some(written) => Ok(written.clone()),
             None => self.backend.get(&key),
         }
     }
 
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl Into<Bytes>) {
-        self.own.insert(user_key(key.as_ref()), Some(value.into()));
+        self.write(user_key(key.as_ref()), Some(value.into()));
     }
 
     pub fn delete(&mut self, key: impl AsRef<[u8]>) {
-        self.own.insert(user_key(key.as_ref()), None);
+        self.write(user_key(key.as_ref()), None);
+    }
+
+    fn write(&mut self, key: Inline, value: Option<Bytes>) {
+        let before = self.unsaved.insert(key.to_vec(), value);
+        self.replaced.push((key, before));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn undoing_a_call_leaves_what_earlier_calls_wrote() {
+        let (backend, mut unsaved) = (Memory::default(), Writes::new());
+        let mut earlier = Store::new(&backend, &mut unsaved);
+        earlier.put("kept", "1");
+        earlier.delete("deleted");
+        drop(earlier);
+        let before = unsaved.clone();
+
+        let mut store = Store::new(&backend, &mut unsaved);
+        for key in ["kept", "deleted", "new"] {
+            store.delete(key);
+            store.put(key, "2");
+            assert_eq!(store.get(key).unwrap().unwrap(), "2");
+        }
+        store.undo();
+        drop(store);
+        assert_eq!(unsaved, before);
     }
 }

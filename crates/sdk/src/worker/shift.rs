@@ -1,13 +1,16 @@
 //! A running worker: its handlers, its heartbeat and its orderly end.
 
-use std::{pin::pin, time::Duration};
+use std::{
+    pin::{Pin, pin},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use gavel_proto::{WorkerReport, limits, reply, request, worker_report::ending::Outcome};
 use tokio::{
     task::{self, AbortHandle, JoinError, JoinSet},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, Sleep, sleep_until, timeout},
 };
 
 use super::{Attempt, Desk, Failure, Orders, Worker};
@@ -29,6 +32,8 @@ pub(super) struct Shift<H> {
     dispatch_of: HashMap<task::Id, u64>,
     task_of: HashMap<u64, AbortHandle>,
     last_report: Instant,
+    /// Putting a timer off is much cheaper than setting a new one.
+    heartbeat: Pin<Box<Sleep>>,
 }
 
 impl<H, F> Shift<H>
@@ -45,6 +50,7 @@ where
             dispatch_of: HashMap::default(),
             task_of: HashMap::default(),
             last_report: Instant::now(),
+            heartbeat: Box::pin(sleep_until(Instant::now())),
         }
     }
 
@@ -80,13 +86,14 @@ where
 
     /// Waits for one thing to happen, and deals with it. Nothing is lost if the future is dropped.
     async fn step(&mut self) -> Result<(), Stopped> {
+        self.heartbeat.as_mut().reset(self.last_report + self.desk.heartbeat_every());
         tokio::select! {
             Some(event) = self.line.events.recv() => {
                 let orders = self.desk.take_event(event)?;
                 self.obey(orders);
             }
             Some(first) = self.tasks.join_next_with_id() => self.report(Some(first)),
-            () = sleep_until(self.last_report + self.desk.heartbeat_every()) => self.report(None),
+            () = &mut self.heartbeat => self.report(None),
         }
         Ok(())
     }
