@@ -9,9 +9,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use gavel_sdk::{
-    Bytes, Vote,
+    Vote,
     participant::Stopped,
-    shard::{Backend, Disk, Durability, Incoming, Ledger, Part, Session, Shard, Store, Writes},
+    shard::{Disk, Durability, Incoming, Ledger, Part, Session, Shard, Store},
 };
 use gavel_shards::stock::{self, Stock};
 use tokio::{
@@ -29,7 +29,8 @@ use crate::{
 
 /// A shard that waits for its disk holds a thread meanwhile, so those that sync get more of them.
 const SHARDS_PER_THREAD_SYNCED: usize = 2;
-const SHARDS_PER_THREAD_UNSYNCED: usize = 25;
+/// The others get as few as will do, since waking another thread costs more than a part does.
+const PARTS_PER_THREAD_PER_S: f64 = 60_000.0;
 const MOST_DELAYED_BATCHES: usize = 1 << 16;
 
 #[derive(clap::Args)]
@@ -44,14 +45,13 @@ pub struct Args {
     accept_data_loss: bool,
 }
 
-type StockLedger = Ledger<RecordedStock, RecordedDisk>;
+type StockLedger = Ledger<RecordedStock, Disk>;
 
 /// Serves until SIGTERM, and then writes each shard's stock to the history.
 pub fn run(args: Args) -> Result<()> {
     let host = Host::start(args.host, Kind::Shard)?;
     let workload = &host.script.workload;
-    let per_thread = if workload.cluster.shard_sync { SHARDS_PER_THREAD_SYNCED } else { SHARDS_PER_THREAD_UNSYNCED };
-    let served = host.runtime(host.hosted.len().div_ceil(per_thread))?.block_on(async {
+    let served = host.runtime(threads(&host))?.block_on(async {
         let (terminated, stop) = (terminated()?, CancellationToken::new());
         let ledgers = host.hosted.clone().map(|shard| Ok((shard, open(&host, shard, &args.data)?)));
         let ledgers = ledgers.collect::<Result<Vec<_>>>()?;
@@ -62,7 +62,15 @@ pub fn run(args: Args) -> Result<()> {
             let session = Session::new(&connection, &ledger);
             roster.enrol(session.id(), shard);
             let inbox = Inbox { delay: Duration::from_millis(workload.slowness_ms(shard)), waiting: VecDeque::new() };
-            shards.spawn(serve(shard, ledger, session, inbox, host.history.clone(), stop.clone()));
+            shards.spawn(serve(
+                shard,
+                ledger,
+                session,
+                inbox,
+                host.history.clone(),
+                host.hosted.len() > 1,
+                stop.clone(),
+            ));
         }
         tokio::spawn(async move {
             terminated.await;
@@ -77,14 +85,21 @@ pub fn run(args: Args) -> Result<()> {
     served.map(|()| host.history.close())
 }
 
+fn threads(host: &Host) -> usize {
+    if host.script.workload.cluster.shard_sync {
+        return host.hosted.len().div_ceil(SHARDS_PER_THREAD_SYNCED);
+    }
+    let needed = (host.script.peak_parts_per_s(&host.hosted) / PARTS_PER_THREAD_PER_S).ceil();
+    host.hosted.len().min(needed as usize)
+}
+
 fn open(host: &Host, shard: u32, data: &Path) -> Result<StockLedger> {
     let name = Kind::Shard.name(shard);
     let durability = if host.script.workload.cluster.shard_sync { Durability::Synced } else { Durability::Unsynced };
     let disk = Disk::open(data.join(&name), durability).with_context(|| format!("cannot open {name}'s data"))?;
-    let history = host.history.clone();
     let stock = Stock { initial_count: INITIAL_STOCK };
-    let logic = RecordedStock { stock, shard, keys: host.script.keys, history: history.clone() };
-    let ledger = Ledger::open(&name, logic, RecordedDisk { disk, history })?;
+    let logic = RecordedStock { stock, shard, keys: host.script.keys, history: host.history.clone() };
+    let ledger = Ledger::open(&name, logic, disk)?;
     host.history.record(Record::Opened { shard, position: ledger.position() });
     Ok(ledger)
 }
@@ -95,14 +110,22 @@ async fn serve(
     mut session: Session,
     mut inbox: Inbox,
     history: Recorder,
+    has_neighbours: bool,
     stop: CancellationToken,
 ) -> Result<()> {
     while let Some(batch) = stop.run_until_cancelled(inbox.next(&mut session)).await {
-        let processed = session.process(batch, &mut ledger);
-        if let Err(Stopped::Quarantined(_)) = processed {
+        let acted = session.act(batch, &mut ledger);
+        if let Err(Stopped::Quarantined(_)) = acted {
             history.record(Record::Quarantined { shard });
         }
-        processed.with_context(|| format!("{} has stopped", ledger.name()))?;
+        acted.with_context(|| format!("{} has stopped", ledger.name()))?;
+        // The history is a write-ahead log: whatever is on the disk is in it. One write covers every shard that is busy.
+        let acts = history.mark();
+        if has_neighbours {
+            tokio::task::yield_now().await;
+        }
+        history.flush_through(acts);
+        session.answer(&mut ledger).with_context(|| format!("{} has stopped", ledger.name()))?;
         history.record(Record::Saved { shard, position: ledger.position() });
     }
     for (item, level) in stock::levels(&ledger)? {
@@ -172,26 +195,5 @@ impl Shard for RecordedStock {
     fn abort(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {
         self.record(part, Act::Apply { commit: false });
         self.stock.abort(store, part)
-    }
-}
-
-/// Makes the history a write-ahead log: whatever is on the disk is in the history.
-struct RecordedDisk {
-    disk: Disk,
-    history: Recorder,
-}
-
-impl Backend for RecordedDisk {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        self.disk.get(key)
-    }
-
-    fn scan(&self, prefix: &[u8]) -> io::Result<Vec<(Vec<u8>, Bytes)>> {
-        self.disk.scan(prefix)
-    }
-
-    fn write(&mut self, writes: Writes) -> io::Result<()> {
-        self.history.flush();
-        self.disk.write(writes)
     }
 }

@@ -89,7 +89,7 @@ impl KeyCodec {
         let submitted = op.submitted();
         let mut key = match self.style {
             KeyStyle::Text => Self::text(submitted),
-            _ => self.uuid(submitted, (due / MILLISECOND) as u64).to_string(),
+            _ => self.uuid(submitted, (due / MILLISECOND) as u64).into(),
         };
         if op != submitted {
             key.push_str(ENQUEUED_SUFFIX);

@@ -4,7 +4,7 @@
 mod arrivals;
 pub mod key;
 
-use std::{io::Write, time::Duration};
+use std::{io::Write, ops::Range, time::Duration};
 
 use gavel_sdk::{JobSpec, TransactionSpec};
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -29,6 +29,7 @@ pub struct Script {
     shards: Zipf<f64>,
     items: Zipf<f64>,
     queues: Zipf<f64>,
+    shard_names: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -65,6 +66,7 @@ impl Script {
             shards: zipf(workload.cluster.shards, workload.transactions.shard_skew),
             items: zipf(workload.transactions.keys_per_shard, workload.transactions.key_skew),
             queues: zipf(workload.jobs.queues, workload.jobs.queue_skew),
+            shard_names: (0..workload.cluster.shards).map(|shard| Kind::Shard.name(shard)).collect(),
             workload,
         }
     }
@@ -93,6 +95,15 @@ impl Script {
         TransactionPlan { parts, has_job: op.origin() == Origin::Load && rng.random_bool(settings.with_job) }
     }
 
+    /// Roughly how many parts these shards get each second, in the busiest phase.
+    pub fn peak_parts_per_s(&self, shards: &Range<u32>) -> f64 {
+        const SAMPLES: u32 = 500;
+        let plans = (0..SAMPLES).map(|serial| self.transaction(Op::new(Origin::Load, 0, serial.into(), false)));
+        let parts = plans.flat_map(|plan| plan.parts).filter(|part| shards.contains(&part.shard)).count();
+        let factor = self.workload.phase.iter().map(|phase| phase.rate_factor).fold(1.0, f64::max);
+        self.workload.transactions.rate * factor * parts as f64 / f64::from(SAMPLES)
+    }
+
     pub fn job(&self, op: Op) -> JobPlan {
         let settings = &self.workload.jobs;
         let rng = &mut Random::seed_from_u64(op.hash(self.workload.seed));
@@ -116,8 +127,9 @@ impl Script {
         let mut plan = self.transaction(op);
         plan.parts[0].add -= i64::from(changed);
         let mut spec = TransactionSpec::default().key(key);
+        spec.parts.reserve_exact(plan.parts.len());
         for part in &plan.parts {
-            spec = spec.part(Kind::Shard.name(part.shard), part.payload());
+            spec = spec.part(&self.shard_names[part.shard as usize], part.payload());
         }
         if plan.has_job { spec.job(self.job_spec(op.enqueued(), "", false)) } else { spec }
     }
