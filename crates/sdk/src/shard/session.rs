@@ -1,5 +1,7 @@
 //! Carries messages between a connection and a ledger.
 
+use std::mem;
+
 use gavel_proto::{Deliveries, reply, request};
 
 use super::{Backend, Ledger, Shard};
@@ -47,18 +49,32 @@ impl Session {
 
     /// Acts on messages, saves the result, and only then answers. Blocks on the disk.
     pub fn process<S: Shard, B: Backend>(&mut self, batch: Incoming, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
-        self.clerk.process(batch.0, ledger)?.into_iter().for_each(|message| self.line.send(message));
+        self.act(batch, ledger)?;
+        self.answer(ledger)
+    }
+
+    /// The first half of [`Session::process`], which saves nothing and sends nothing.
+    pub fn act<S: Shard, B: Backend>(&mut self, batch: Incoming, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
+        self.clerk.act(batch.0, ledger)
+    }
+
+    /// The second half, which saves all that has been acted on, and then answers.
+    pub fn answer<S: Shard, B: Backend>(&mut self, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
+        self.clerk.answer(ledger)?.into_iter().for_each(|message| self.line.send(message));
         Ok(())
     }
 }
 
 /// A shard's side of the conversation, apart from any connection.
-pub struct Clerk(Claimant);
+pub struct Clerk {
+    claimant: Claimant,
+    must_claim: bool,
+}
 
 impl Clerk {
     /// `incarnation` must be drawn at random by each process.
     pub fn new(name: &str, incarnation: u64) -> Self {
-        Self(Claimant::new(name, incarnation))
+        Self { claimant: Claimant::new(name, incarnation), must_claim: false }
     }
 
     /// Acts on events, saves the result, and returns what to send.
