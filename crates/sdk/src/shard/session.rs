@@ -83,20 +83,24 @@ impl Clerk {
         events: Vec<Event>,
         ledger: &mut Ledger<S, B>,
     ) -> Result<Vec<request::Body>, Stopped> {
-        let Self(claimant) = self;
-        let mut must_claim = false;
+        self.act(events, ledger)?;
+        self.answer(ledger)
+    }
+
+    fn act<S: Shard, B: Backend>(&mut self, events: Vec<Event>, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
+        let Self { claimant, must_claim } = self;
         for event in events {
             match event {
-                Event::Connected => must_claim = true,
+                Event::Connected => *must_claim = true,
                 Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
                 Event::Message(reply::Body::SessionOpened(opened)) => {
                     ledger.open_session(&opened)?;
                     claimant.opened(&opened);
                     tracing::debug!(shard = ledger.name(), epoch = opened.epoch, "session open");
                 }
-                Event::Message(reply::Body::SessionRefused(refused)) => must_claim |= claimant.refused(refused)?,
+                Event::Message(reply::Body::SessionRefused(refused)) => *must_claim |= claimant.refused(refused)?,
                 Event::Message(reply::Body::Deliveries(deliveries)) => {
-                    must_claim |= ledger.receive(deliveries)? == Err(Rejection::Gap);
+                    *must_claim |= ledger.receive(deliveries)? == Err(Rejection::Gap);
                 }
                 Event::Epoch { cluster, epoch } => {
                     _ = ledger.receive(Deliveries { cluster, epoch, ..Deliveries::default() })?
@@ -104,8 +108,13 @@ impl Clerk {
                 Event::Message(_) => {}
             }
         }
+        Ok(())
+    }
+
+    fn answer<S: Shard, B: Backend>(&mut self, ledger: &mut Ledger<S, B>) -> Result<Vec<request::Body>, Stopped> {
         let reports = ledger.save()?.into_iter().map(request::Body::ShardReport);
-        let claim = must_claim.then(|| request::Body::OpenShard(ledger.open_request(claimant.claim())));
+        let claim = mem::take(&mut self.must_claim)
+            .then(|| request::Body::OpenShard(ledger.open_request(self.claimant.claim())));
         Ok(reports.chain(claim).collect())
     }
 }
