@@ -3,7 +3,7 @@
 use std::{io, path::Path};
 
 use bytes::Bytes;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::PartitioningPolicy};
 
 use super::Changes;
 
@@ -28,7 +28,13 @@ impl Tables {
             )),
             error => failure(error),
         })?;
-        let entries = database.keyspace("shard", KeyspaceCreateOptions::default).map_err(failure)?;
+        // A large table's filter or index, if whole, is too big for the cache, and is read again for every key.
+        let in_pieces = || PartitioningPolicy::new([false, true]);
+        let options = || {
+            let options = KeyspaceCreateOptions::default().filter_block_partitioning_policy(in_pieces());
+            options.index_block_partitioning_policy(in_pieces())
+        };
+        let entries = database.keyspace("shard", options).map_err(failure)?;
         Ok(Self { entries, _database: database })
     }
 
