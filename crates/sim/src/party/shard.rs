@@ -154,6 +154,9 @@ impl ShardHost {
                 stale += u64::from(deliveries.epoch < epoch);
                 epoch = epoch.max(deliveries.epoch);
             }
+            if let Heard::Epoch { epoch: announced, .. } = event {
+                epoch = epoch.max(*announced);
+            }
             if let Heard::Message(reply::Body::SessionOpened(opened)) = event {
                 (epoch, is_opened) = (epoch.max(opened.epoch), true);
             }

@@ -74,6 +74,7 @@ impl WorkerHost {
                     assignments.epoch
                 }
                 Heard::Message(reply::Body::SessionOpened(opened)) => opened.epoch,
+                Heard::Epoch { epoch, .. } if self.newest_epoch > 0 => *epoch,
                 _ => 0,
             };
             let orders = self.desk.take_event(event).inspect_err(|stopped| {

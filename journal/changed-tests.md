@@ -1,0 +1,45 @@
+# Fault tests that were changed after failing
+
+A fault test that fails means that the system gets fixed. If the test is what is wrong, its replacement must be as strict, and somebody else must check it.
+This is that check. A star marks a change made before the test's first commit, where only its author's account of the original survives.
+
+| test | what changed, and why | verdict |
+| --- | --- | --- |
+| e2e, a rebooted replica with another gone * | The first write may be `outcome_unknown`, since the survivor may pass it on. A second must be refused outright. | Justified. It now also demands that whatever was refused is absent afterwards. |
+| the same | The advice to trust the disk is read once the replica has started. | As strict. |
+| e2e, a pending transaction's job key * | `overloaded` while pending, since an abort would free the key; `key_reused` after the commit. | Stricter. |
+| e2e, bad requests * | One shard named twice is legal, and became a positive test. Two wordings and an exit code. | No fault is involved, and each is still asserted. |
+| lab, two leaders in an epoch | Allowed for 500 ms, to get round a misleading status. | Was weaker. The status was fixed, and the check is strict again. |
+| `tallowbrook-*` | Nothing. | Byte for byte as the customer gave them. |
+| `leader-stall`, `orphan-suffix` | 64 clients and 20 participants' connections, instead of 2,000 and 2,600, which swamped the leader that they all use. | Rates and expectations are the same, and one replica was never meant to carry that many packets. But it is **a lighter load**, and the first shape has not been run since the fixes for overload. |
+| `retry-storm` | Participants shared connections here too. | Weaker, with no such reason, since they use every replica. **Restored.** It has not passed at full size in either shape. |
+| `retry-storm` | The leader is paused instead of killed, and the storm comes 30 ms later, because too few clients were left waiting. | Harsher, with the same limits. |
+| storage, a rotten witness * | The flip is aimed at the record. | Justified. Every byte of the record is now tried. |
+| storage, setting aside | Looks for the segment's contents instead of a folder's name. | Stricter. |
+| storage, formatting again * | The expected outcome. | Both tests demand the safe one: refusal, or a stale disk. |
+| storage, damage to the log | Aimed at frames, since zeros now follow them. | Justified, but weaker: it also cut off the zeros, so no test saw a torn write as it now looks, and a saved failing case was deleted. Both are back. |
+| state properties, what shards are told | A delivery that is answered within its own entry is not sent. | Weaker: any missing delivery passed. Now only one that the same entry acknowledges. |
+| simulator, abandoned streams * | Their messages are no sign of life for the current stream. | It is what the SDK does. |
+| simulator, a shard's acts * | Noted even if the save then crashes. | Stricter. |
+| simulator, skipped parts * | An aborted part may leave no trace on its shard. | Weaker: that excused parts that had voted. Now only those with no vote on record. |
+| scenario, an election reruns nothing * | Waits for the job to start. | Justified. But a paused leader can carry on with no election, so it is now also killed. |
+| scenario, catching up by snapshot * | 600 keys instead of 200, or no snapshot was fetched. | Stricter. |
+
+Two scenarios were failing at the time of this check, and were changed in the course of it, so they **still need a second reader**. In both the story's premise had not
+come about, and the final assertion is untouched. The shard's "old" disk was a random backup that already held the vote; it is now the empty one. The entry on a
+minority had never reached the log, behind two entries of reconnections; those now settle first, and the story asserts that it is there.
+
+## The simulator, read as an adversary
+
+| what was weak | now |
+| --- | --- |
+| A flipped bit could land in the zeros after a segment's frames, and do nothing. | It lands in a frame, and the scenario demands that most are noticed. |
+| A fetch from a silent replica failed at once, and a paused one served it. Transfers were atomic. | It hangs for up to 10 s, as the server's does. Transfers break half way, and bring keys from beyond their snapshot. |
+| The fence was judged by the participants' own counters, and a session's epoch did not count as seen. | It is also judged by what they do, against every epoch that reached them. |
+| A decision was compared with the payloads, and not with the votes. Nothing checked deadlines. | The decision and its cause must follow from the recorded votes. No vote may time out early, counting afresh in each epoch. |
+| A bare majority had only to acknowledge one new key. | It must also finish every open transaction within the 5 s. |
+| Three fixed bugs had only a seed, and a seed's story changes with the code. | Each has a scenario, and is a planted bug, as are the roll call's deadlock and deadlines that are not restarted. |
+
+Seeds 0 to 15,999 passed after these changes, and all 20 planted bugs were caught. Still outside the simulator: the SDK's dialling and retries, the real key store, and the
+shard's own disk. The 2 s limit on a refusal is checked by scenarios only. One simulated fetch can take 12.8 s, and healing does not shorten it, so a long run may
+miss the 5 s for that reason alone: seed 13449 took 4.08 s.
