@@ -182,6 +182,23 @@ fn a_killed_process_loses_nothing_that_it_reported() {
 }
 
 #[test]
+fn what_one_recovery_dropped_the_next_does_not_bring_back() {
+    let directory = tempdir().unwrap();
+    let mut disk = open(directory.path(), Unsynced);
+    let mut numbers = 0..;
+    while disk.journal.generation() < 2 {
+        disk.write(batch(0, numbers.next().unwrap())).unwrap();
+    }
+    let mut holed = Image { generation: 0, ..Image::of(&mut disk) };
+    holed.journals[1][3000..].fill(0);
+    let copy = holed.restore();
+    let mut recovered = open(copy.path(), Unsynced);
+    // The power goes again before the new journal's header is safe.
+    let again = Image { journals: holed.journals, ..Image::of(&mut recovered) }.restore();
+    assert_eq!(contents(&open(again.path(), Unsynced)), contents(&recovered));
+}
+
+#[test]
 fn after_a_failed_write_nothing_is_accepted_until_it_is_opened_again() {
     let directory = tempdir().unwrap();
     let mut disk = open(directory.path(), Synced);
