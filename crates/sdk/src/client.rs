@@ -144,6 +144,7 @@ impl Client {
         let mut give_up_at = after(sent_at, self.retry_for).min(deadline);
         let mut backoff = FIRST_BACKOFF;
         let mut has_free_move = true;
+        let mut refusals = 0;
         let mut doubt = Doubt::default();
         let problem = loop {
             let problem = match self.attempt(&request, give_up_at, deadline).await {
@@ -171,10 +172,11 @@ impl Client {
                 sleep(pause).await;
                 backoff = (backoff * 2).min(LONGEST_BACKOFF);
             }
-            if problem.code() == Code::Overloaded
-                && Box::pin(timeout_at(give_up_at, self.connection.retries().spend())).await.is_err()
-            {
-                break doubt.qualify(problem);
+            if problem.code() == Code::Overloaded {
+                if Box::pin(timeout_at(give_up_at, self.connection.retries().spend(refusals))).await.is_err() {
+                    break doubt.qualify(problem);
+                }
+                refusals += 1;
             }
             sent_at = Instant::now();
         };

@@ -146,8 +146,8 @@ proptest! {
                 Ok(None) => {}
                 Ok(Some(command)) => {
                     let entry = entry(&state, batch(LogTime(state.time().0 + 700), &command));
-let mut applied = gavel_core::state::Applied::default();
-state.apply(&entry, BootId(1), &mut applied);
+                    let mut applied = gavel_core::state::Applied::default();
+                    state.apply(&entry, BootId(1), &mut applied);
                     for (id, _) in applied.finished {
                         prop_assert!(finished.insert(id), "a key finished twice");
                     }

@@ -5,6 +5,7 @@
 mod bad_requests;
 mod bad_setup;
 mod cli;
+mod connections;
 mod dev;
 mod disks;
 mod failover;

@@ -12,6 +12,9 @@ const RETRIES_PER_SUCCESS: usize = 2;
 const MOST_SAVED: usize = 64;
 /// With no successes at all, one retry goes this often, to see whether things are better.
 const PROBE_EVERY: Duration = Duration::from_millis(250);
+/// The line may be full of calls that are stuck for reasons of their own, so a call jumps it after about this long.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const MOST_DOUBLINGS: u32 = 4;
 
 /// Requests that were refused as overloaded are sent again only as fast as others on the connection succeed.
 pub(crate) struct RetryBudget {
@@ -32,7 +35,13 @@ impl RetryBudget {
         }
     }
 
-    pub(crate) async fn spend(&self) {
+    /// Waits until a call may be sent again. One that has been refused more often waits longer.
+    pub(crate) async fn spend(&self, earlier_refusals: u32) {
+        let patience = FIRST_PATIENCE * (1 << earlier_refusals.min(MOST_DOUBLINGS));
+        let _ = timeout(patience.mul_f64(0.5 + fastrand::f64()), self.wait_in_line()).await;
+    }
+
+    async fn wait_in_line(&self) {
         let _turn = self.head_of_line.lock().await;
         if let Ok(Ok(permit)) = timeout(PROBE_EVERY, self.saved.acquire()).await {
             permit.forget();

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
-use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, reply};
+use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, Welcome, reply};
 use tokio::{
     task::JoinSet,
     time::{Instant, error::Elapsed, sleep, sleep_until, timeout, timeout_at},
@@ -83,52 +83,41 @@ impl Driver {
         self.options.patience * (1 << self.silences)
     }
 
+    /// Dials the next endpoint whenever a dial has failed or is slow, and takes the first to answer.
     async fn find_replica(&mut self) -> Stream {
-        let mut pause = FIRST_PAUSE;
-        loop {
-            let problems = match self.try_each_endpoint().await {
-                Ok(stream) => return stream,
-                Err(problems) => problems,
-            };
-            // A replica's own account says more than a failure to reach one, and hope beats a refusal for good.
-            let telling = |problem: &Problem| (problem.code().is_retryable(), !dial::is_unreachable(problem));
-            self.board.disconnected(problems.into_iter().max_by_key(telling).expect("there is an endpoint"));
-            sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
-        }
-    }
-
-    /// Dials the next endpoint whenever the last has failed or is slow, and takes the first to answer.
-    async fn try_each_endpoint(&mut self) -> Result<Stream, Vec<Problem>> {
         let mut dials = JoinSet::new();
-        let mut problems = Vec::new();
-        let mut untried = 0..self.endpoints.len();
+        let mut due: VecDeque<_> = (0..self.endpoints.len()).map(|place| (place, Duration::ZERO)).collect();
+        let mut problems = vec![None; self.endpoints.len()];
         loop {
-            if let Some(place) = untried.next() {
+            if let Some((place, pause)) = due.pop_front() {
                 let (endpoint, hello) = (self.endpoints[place].clone(), self.hello());
-                dials.spawn(async move {
-                    let dialled = timeout(DIAL_WITHIN, dial::dial(&endpoint, hello)).await;
-                    (place, dialled.unwrap_or_else(|_| Err(dial::unreachable(&endpoint, SILENT))))
-                });
+                dials.spawn(async move { (place, pause, dial_after(pause, &endpoint, hello).await) });
             }
-            match patiently(self.patience() / 2, dials.join_next()).await {
-                Ok(Some(Ok((place, Ok((stream, welcome)))))) => {
+            let Ok(joined) = patiently(self.patience() / 2, dials.join_next()).await else { continue };
+            match joined.expect("a dial is in flight") {
+                Ok((place, _, Ok((stream, welcome)))) => {
                     self.endpoints.rotate_left(place);
                     self.options.cluster = Some(welcome.cluster);
                     self.board.connected(stream.requests.clone(), welcome.replica);
-                    return Ok(stream);
+                    return stream;
                 }
-                Ok(Some(Ok((_, Err(problem))))) => problems.push(problem),
-                Ok(Some(Err(crash))) => problems.push(dial::unreachable(&self.endpoints[0], &crash.to_string())),
-                Ok(None) => return Err(problems),
-                // Those that have refused may be ready by now, and are not kept waiting for one that is silent.
-                Err(_) if untried.is_empty() && !problems.is_empty() => {
-                    problems.push(dial::unreachable(&self.endpoints[0], SILENT));
-                    return Err(problems);
+                Ok((place, pause, Err(problem))) => {
+                    problems[place] = Some(problem);
+                    self.board.disconnected(self.most_telling(&problems));
+                    due.push_back((place, (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)));
                 }
-                Err(_) => {}
+                Err(crash) if crash.is_panic() => std::panic::resume_unwind(crash.into_panic()),
+                Err(_runtime_is_ending) => std::future::pending().await,
             }
         }
+    }
+
+    /// Hope beats a refusal for good, and a replica's own account says more than a failure to reach one.
+    fn most_telling(&self, problems: &[Option<Problem>]) -> Problem {
+        let unheard = problems.iter().position(Option::is_none);
+        let unheard = unheard.map(|place| dial::unreachable(&self.endpoints[place], SILENT));
+        let telling = |problem: &&Problem| (problem.code().is_retryable(), !dial::is_unreachable(problem));
+        unheard.iter().chain(problems.iter().flatten()).max_by_key(telling).expect("there is an endpoint").clone()
     }
 
     fn hello(&self) -> Hello {
@@ -146,7 +135,7 @@ impl Driver {
         let mut leave_by = None;
         let mut settled_at = Instant::now() + SETTLED_AFTER;
         loop {
-            if self.silences > 0 && Instant::now() > settled_at {
+            while self.silences > 0 && Instant::now() > settled_at {
                 (self.silences, settled_at) = (self.silences - 1, settled_at + SETTLED_AFTER);
             }
             if leave_by.is_some_and(|by| Instant::now() >= by || !self.board.has_calls()) {
@@ -158,22 +147,22 @@ impl Driver {
                 Attention::ExpectReplyBy(deadline) => Some(deadline),
             };
             let frame = tokio::select! {
-                            biased;
-                            frame = stream.replies.message() => frame,
-                            () = self.board.changed.notified() => continue,
-                            () = async { sleep_until(deadline.expect("checked below")).await }, if deadline.is_some() => {
-                                // If this process is running late, the answer may be here already, waiting for its turn.
-                                let lateness = deadline.map_or(Duration::ZERO, |deadline| deadline.elapsed());
-                                match timeout((2 * lateness).clamp(GRACE, self.patience()), stream.replies.message()).await {
-                                    Ok(frame) => frame,
-                                    Err(_) if matches!(self.board.attention(Duration::ZERO), Attention::Idle) => continue,
-                                    Err(_) => {
-             self.silences = (self.silences + 1).min(MOST_DOUBLINGS);
-             return dial::unreachable(&self.endpoints[0], SILENT);
-            }
-                                }
-                            }
-                        };
+                biased;
+                frame = stream.replies.message() => frame,
+                () = self.board.changed.notified() => continue,
+                () = async { sleep_until(deadline.expect("checked below")).await }, if deadline.is_some() => {
+                    // If this process is running late, the answer may be here already, waiting for its turn.
+                    let lateness = deadline.map_or(Duration::ZERO, |deadline| deadline.elapsed());
+                    match timeout((2 * lateness).clamp(GRACE, self.patience()), stream.replies.message()).await {
+                        Ok(frame) => frame,
+                        Err(_) if matches!(self.board.attention(Duration::ZERO), Attention::Idle) => continue,
+                        Err(_) => {
+                            self.silences = (self.silences + 1).min(MOST_DOUBLINGS);
+                            return dial::unreachable(&self.endpoints[0], SILENT);
+                        }
+                    }
+                }
+            };
             let Ok(Some(frame)) = frame else { return dial::unreachable(&self.endpoints[0], "the stream broke") };
             observe(&self.options.tap, &frame);
             let leave = frame.items.iter().rev().find_map(|reply| match &reply.body {
@@ -188,6 +177,14 @@ impl Driver {
             }
         }
     }
+}
+
+async fn dial_after(pause: Duration, endpoint: &Endpoint, hello: Hello) -> Result<(Stream, Welcome), Problem> {
+    if !pause.is_zero() {
+        sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
+    }
+    let dialled = timeout(DIAL_WITHIN, dial::dial(endpoint, hello)).await;
+    dialled.unwrap_or_else(|_| Err(dial::unreachable(endpoint, SILENT)))
 }
 
 /// Like a timeout, but starts again if it was this process that was slow: the answer may be waiting for its turn.

@@ -89,11 +89,14 @@ impl Connection {
         if self.is_up() {
             return Ok(());
         }
-        self.board.wanted.notify_one();
         let mut link = self.board.link.subscribe();
         let settled = link.wait_for(|link| match link {
             Link::Up { .. } => true,
-            Link::Down(problem) => !problem.code().is_retryable(),
+            Link::Down(problem) => {
+                // Said again at each change, since a stream may have come and gone unseen.
+                self.board.wanted.notify_one();
+                !problem.code().is_retryable()
+            }
         });
         match &*settled.await.expect("the board outlives its handles") {
             Link::Up { .. } => Ok(()),

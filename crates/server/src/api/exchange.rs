@@ -100,6 +100,10 @@ impl tokio_stream::Stream for Frames {
                 break;
             }
         }
+        if self.ready.items.is_empty() {
+            // An idle stream must not keep its share of the allowance for large answers.
+            self.ready = Replies::default();
+        }
         Poll::Ready(Some(Ok(proto::Replies { items })))
     }
 }
