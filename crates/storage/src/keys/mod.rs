@@ -17,7 +17,10 @@ use std::{
     },
 };
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::CompressionPolicy};
+use fjall::{
+    Database, Keyspace, KeyspaceCreateOptions,
+    config::{CompressionPolicy, PartitioningPolicy},
+};
 use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
 
 pub use attention::{Attention, Page};
@@ -97,13 +100,21 @@ fn ingest<'a>(keyspace: &Keyspace, entries: impl Iterator<Item = (&'a [u8], Opti
     Ok(table.finish()?)
 }
 
+fn options() -> KeyspaceCreateOptions {
+    // A large table's filter or index, if whole, is too big for the cache, and is read again for every key.
+    let in_pieces = || PartitioningPolicy::new([false, true]);
+    KeyspaceCreateOptions::default()
+        .filter_block_partitioning_policy(in_pieces())
+        .index_block_partitioning_policy(in_pieces())
+        // Digests do not compress.
+        .data_block_compression_policy(CompressionPolicy::disabled())
+}
+
 impl KeyStore {
     /// Opens the store, which must hold every key that finished by `snapshot`.
     pub fn open(path: &Path, snapshot: Index) -> Result<Self> {
         let builder = Database::builder(path).cache_size(256 << 20).max_cached_files(Some(OPEN_FILES));
         let database = builder.worker_threads(2).open()?;
-        // Digests do not compress.
-        let options = || KeyspaceCreateOptions::default().data_block_compression_policy(CompressionPolicy::disabled());
         let records = database.keyspace("records", options)?;
         let mark = records.get(COMPLETE_THROUGH)?;
         if mark.and_then(|mark| mark.first_chunk().copied()).map_or(0, u64::from_be_bytes) < snapshot.0 {
