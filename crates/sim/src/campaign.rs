@@ -184,6 +184,7 @@ impl World {
         model.open_transactions() + model.open_jobs() == 0
             && (0..self.machines.len()).all(|machine| self.is_serving(machine))
             && self.parties.iter().all(|party| party.is_done())
+            && !self.env.is_a_link_held_up()
     }
 
     fn describe(&self) -> String {

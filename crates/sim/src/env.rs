@@ -144,6 +144,11 @@ impl Env {
         self.schedule(at, Event::Peer { to, envelope });
     }
 
+    /// Whether a link between replicas is still held up behind a message that was given a long delay.
+    pub(crate) fn is_a_link_held_up(&self) -> bool {
+        self.link_clear_at.values().any(|&at| at > self.now + self.profile.network * 2)
+    }
+
     /// A stream keeps its order, as TCP does. `clear_at` is when its previous message arrives.
     pub(crate) fn send_on_stream(&mut self, machine: usize, clear_at: &mut Duration, event: Event) {
         let at = self.now + self.latency(self.profile.network);
