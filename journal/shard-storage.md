@@ -35,8 +35,18 @@ One thread, calling the backend as a ledger would, on a machine busy with other 
 
 **Recovery.** Opening replays the journals into a new table and starts a fresh generation. Nothing is ever appended after a torn tail, and data whose sync
 failed is never vouched for from the page cache. Frames carry a salt drawn for their generation, so leftovers cannot pass for new. In a synced journal, a
-salt beyond a bad frame proves that the frame had been synced, so that is reported as damage. Damage to the very last frame looks like a torn tail; the
+salt beyond a bad frame proves that the frame had been synced, so that is reported as damage. Damage that reaches the last frame and spares no later salt looks like a torn tail; the
 cluster then finds the shard's position behind, and quarantines it, unless that batch only raised the fence.
 
 The crash test tears journals sector by sector and undoes checkpoints, against a model. Of five bugs planted by hand it missed one, a recovery that left a
 dropped journal able to come back, which now has a test of its own. Power cuts *inside* fjall's ingestion are covered only by real kills and by the lab.
+
+**What an attack found.** Killing the process or failing the call at each of its file operations in turn, and damaging each file, left the journal's
+logic standing, and showed that we had trusted fjall too far. Each of these now has a test.
+
+- fjall records a checksum of its manifest and never checks it. One flipped bit reordered the tables and brought back old values. We check it.
+- Without its own, empty, journal, fjall starts its sequence numbers afresh, and scans disagree with reads. We refuse to open.
+- Ingestion carries on after a failed compaction, and a manifest with over 255 uncompacted tables cannot be read back. We stop on the first, and
+  compact by force before the second.
+- A kill during the first start left a folder that fjall would neither open nor finish. It is now made aside and renamed.
+- A journal with a blank header passed for an unused one. Both now get a header before the tables exist.

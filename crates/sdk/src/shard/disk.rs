@@ -9,7 +9,8 @@ mod tables;
 
 use std::{
     collections::BTreeMap,
-    fs, io, mem,
+    fs::{self, File},
+    io, mem,
     path::{Path, PathBuf},
     sync::Arc,
     thread::{self, JoinHandle},
@@ -64,11 +65,15 @@ impl Disk {
     pub fn open(directory: impl AsRef<Path>, durability: Durability) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
         fs::create_dir_all(&directory)?;
-        let tables = Tables::open(&directory)?;
-        let mut generation = tables.generation()?;
-        if generation == 0 {
+        // The tables' own lock cannot cover their creation.
+        let opening = File::open(&directory)?;
+        opening.lock()?;
+        // The journals come first, so wherever there are tables, a missing or blank journal is damage.
+        if !tables::path(&directory).try_exists()? {
             journal::create(&directory)?;
         }
+        let tables = Tables::open(&directory)?;
+        let mut generation = tables.generation()?;
         if let Some(recovered) = journal::recover(&directory, generation)? {
             // What a killed process left may be readable and yet not safe, and it is about to be vouched for, so it is
             // written afresh. Passing both journals' generations means that what was dropped can never come back.

@@ -35,10 +35,15 @@ pub(super) fn path(directory: &Path, generation: u64) -> PathBuf {
     directory.join(format!("journal-{}", generation % 2))
 }
 
-/// Makes whichever of the files is missing.
+/// Gives a header, of generation zero, to whichever of the files has not been used.
 pub(super) fn create(directory: &Path) -> io::Result<()> {
+    let unused = Header { generation: 0, salt: 0, previous_length: 0, durability: Durability::Synced };
     for generation in 0..2 {
-        File::options().append(true).create(true).open(path(directory, generation))?;
+        let file = File::options().write(true).create(true).truncate(false).open(path(directory, generation))?;
+        if file.metadata()?.len() <= HEADER_BYTES as u64 {
+            file.write_all_at(&unused.encode(), 0)?;
+            file.sync_all()?;
+        }
     }
     directory.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
 }
@@ -61,12 +66,8 @@ impl Header {
         bytes
     }
 
-    /// `None` if the file has never had one.
-    fn decode(file: &[u8], path: &Path) -> io::Result<Option<Self>> {
+    fn decode(file: &[u8], path: &Path) -> io::Result<Self> {
         let bytes = &file[..file.len().min(HEADER_BYTES)];
-        if bytes.iter().all(|&byte| byte == 0) {
-            return Ok(None);
-        }
         let mut fields = match bytes.strip_prefix(MAGIC) {
             Some([FORMAT, fields @ ..]) if bytes.len() == HEADER_BYTES => fields,
             Some([format, ..]) if *format > FORMAT => {
@@ -80,7 +81,7 @@ impl Header {
             previous_length: fields.get_u64_le(),
             durability: if fields.get_u8() == 1 { Durability::Synced } else { Durability::Unsynced },
         };
-        if header.encode() == bytes { Ok(Some(header)) } else { Err(damaged(path, "has a damaged header")) }
+        if header.encode() == bytes { Ok(header) } else { Err(damaged(path, "has a damaged header")) }
     }
 }
 
@@ -158,9 +159,10 @@ pub(super) fn recover(directory: &Path, checkpointed: u64) -> io::Result<Option<
         let path = path(directory, generation);
         let file = fs::read(&path)
             .map_err(|error| if error.kind() == ErrorKind::NotFound { damaged(&path, "is missing") } else { error })?;
-        let Some(header) = Header::decode(&file, &path)?.filter(|header| header.generation > checkpointed) else {
+        let header = Header::decode(&file, &path)?;
+        if header.generation <= checkpointed {
             continue;
-        };
+        }
         is_new = false;
         if header.generation != generation {
             return Err(damaged(directory, "has tables that are older than its journal"));

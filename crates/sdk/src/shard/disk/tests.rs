@@ -1,7 +1,7 @@
 use std::{
     env,
     fs::File,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write},
     process::{Command, Stdio},
     time::Duration,
 };
@@ -287,4 +287,92 @@ fn a_second_user_and_unstorable_keys_are_refused() {
     disk.write(Writes::from([(longest.clone(), Some("x".into()))])).unwrap();
     drop(disk);
     assert_eq!(contents(&open(directory.path(), Synced)), [(longest, "x".into())]);
+}
+
+#[test]
+fn a_journal_that_is_blanked_or_gone_is_not_mistaken_for_a_new_one() {
+    let harms: [fn(&Path) -> io::Result<()>; 3] = [
+        |path| File::options().write(true).open(path)?.write_all(&[0; SECTOR]),
+        |path| fs::write(path, ""),
+        |path| fs::remove_file(path),
+    ];
+    for (harm, generation) in harms.into_iter().flat_map(|harm| [1, 2, 3].map(|generation| (harm, generation))) {
+        let directory = tempdir().unwrap();
+        let mut disk = open(directory.path(), Synced);
+        let mut numbers = 0..;
+        while disk.journal.generation() < generation || disk.journal.length() < 3000 {
+            disk.write(batch(0, numbers.next().unwrap())).unwrap();
+        }
+        drop(disk);
+        harm(&journal::path(directory.path(), generation)).unwrap();
+        let refusal = Disk::open(directory.path(), Synced).err().expect("it must be refused");
+        assert_eq!(refusal.kind(), io::ErrorKind::InvalidData);
+    }
+}
+
+#[test]
+fn a_damaged_list_of_tables_is_refused_and_no_table_is_deleted() {
+    let directory = tempdir().unwrap();
+    for number in 0..3 {
+        open(directory.path(), Synced).write(batch(0, number)).unwrap();
+    }
+    let tree = directory.path().join("tables/keyspaces/1");
+    let current = fs::read(tree.join("current")).unwrap();
+    let manifest = tree.join(format!("v{}", u64::from_le_bytes(*current.first_chunk().unwrap())));
+    let whole = fs::read(&manifest).unwrap();
+    for offset in 0..whole.len() {
+        let mut flipped = whole.clone();
+        flipped[offset] ^= 4;
+        fs::write(&manifest, flipped).unwrap();
+        assert!(Disk::open(directory.path(), Synced).is_err(), "{offset}");
+    }
+    fs::write(&manifest, whole).unwrap();
+    let aside = directory.path().join("aside");
+    for needed in [tree.join("current"), directory.path().join("tables/0.jnl")] {
+        fs::rename(&needed, &aside).unwrap();
+        assert!(Disk::open(directory.path(), Synced).is_err(), "{needed:?}");
+        fs::rename(&aside, &needed).unwrap();
+    }
+    assert_eq!(batches_in(&open(directory.path(), Synced)), 3);
+}
+
+#[test]
+fn a_failed_compaction_stops_writes() {
+    let directory = tempdir().unwrap();
+    let mut disk = open(directory.path(), Unsynced);
+    let writes = Writes::from([(b"u".to_vec(), Some(vec![1; 6000].into()))]);
+    (0..2).for_each(|_| disk.write(writes.clone()).unwrap());
+    disk.finish_checkpoint().unwrap();
+    // Nothing but a compaction will read this table.
+    let table = fs::read_dir(directory.path().join("tables/keyspaces/1/tables")).unwrap().next().unwrap().unwrap();
+    File::options().write(true).open(table.path()).unwrap().write_all(&[0; 64]).unwrap();
+    assert!((0..100).any(|_| {
+        thread::sleep(Duration::from_millis(50));
+        disk.write(writes.clone()).is_err()
+    }));
+}
+
+#[test]
+fn a_kill_during_the_first_start_does_not_prevent_the_second() {
+    const VICTIM: &str = "GAVEL_TEST_VICTIM_DIRECTORY";
+    if let Some(directory) = env::var_os(VICTIM) {
+        let _disk = open(directory.as_ref(), Synced);
+        loop {
+            thread::park();
+        }
+    }
+    for _ in 0..10 {
+        let directory = tempdir().unwrap();
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.arg("a_kill_during_the_first_start").env(VICTIM, directory.path());
+        let mut victim = command.stdout(Stdio::null()).spawn().unwrap();
+        // This is the first of several files that the engine cannot start without.
+        let has_begun = || fs::read_dir(directory.path()).unwrap().any(|it| it.unwrap().path().join("0.jnl").exists());
+        while !has_begun() {
+            assert_eq!(victim.try_wait().unwrap(), None);
+        }
+        victim.kill().unwrap();
+        victim.wait().unwrap();
+        open(directory.path(), Synced).write(batch(0, 0)).unwrap();
+    }
 }
