@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use gavel_core::{
     Position,
-    consensus::{Entry, HardState, Write},
+    consensus::{Entry, HardState, Standing, Write},
 };
 
 use super::{
@@ -24,7 +24,7 @@ pub(crate) struct Replay {
     snapshot: Position,
     /// The entries after the snapshot, unless the log does not lead up to the snapshot.
     pub(crate) entries: Option<Vec<Entry>>,
-    /// Whether the log passed through the witness's mark, unless the mark is from before what was read.
+    /// Whether the log passed through the witness's mark, unless that shows nothing either way.
     pub(crate) reaches_witness: Option<bool>,
 }
 
@@ -48,8 +48,9 @@ impl Replay {
             summary,
             snapshot,
             entries: (summary.last == snapshot).then(Vec::new),
-            reaches_witness: witnessed.map(|mark| mark == summary.mark),
+            reaches_witness: witnessed.map(|_| false),
         };
+        replay.compare_with(witnessed);
         for (preamble, _) in &chain[start..] {
             if preamble.before != replay.summary {
                 return damaged(format!("the log breaks off before {}", segment::name(preamble.number)));
@@ -58,9 +59,7 @@ impl Replay {
             let mut intact = segment::preamble_length(&bytes);
             for (write, checksum, end) in segment::frames(&bytes) {
                 replay.summary.take(&write, checksum);
-                if witnessed == Some(replay.summary.mark) {
-                    replay.reaches_witness = Some(true);
-                }
+                replay.compare_with(witnessed);
                 replay.take_entries(write);
                 intact = end;
             }
@@ -72,6 +71,14 @@ impl Replay {
             return damaged("the snapshot that the log continues from is missing");
         }
         Ok(Some(replay))
+    }
+
+    fn compare_with(&mut self, witnessed: Option<Mark>) {
+        if witnessed == Some(self.summary.mark) {
+            // A run that was not confirmed may have started on an old or empty disk, and written again a frame from
+            // long ago. Every copy taken since then passes through that mark.
+            self.reaches_witness = (self.summary.hard.standing == Standing::Confirmed).then_some(true);
+        }
     }
 
     fn take_entries(&mut self, write: Write) {

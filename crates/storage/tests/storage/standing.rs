@@ -65,6 +65,34 @@ fn an_old_copy_is_stale_and_a_reboot_does_not_forget_it() {
     assert_eq!(machine.standing(), Stale);
 }
 
+/// Every start on an empty disk writes the same first frame, so a copy may well pass through the witness's mark.
+#[test]
+fn a_start_on_an_empty_disk_does_not_vouch_for_a_copy_that_is_restored_next() {
+    let machine = Machine::empty();
+    machine.acknowledge(1..=3);
+    let restore = machine.back_up_log();
+    machine.acknowledge(4..=5);
+    fs::remove_dir_all(machine.data()).unwrap();
+    assert_eq!(machine.standing(), Stale);
+    restore();
+    assert_eq!(machine.standing(), Unvouched);
+}
+
+#[test]
+fn a_start_on_an_older_copy_does_not_vouch_for_a_newer_one() {
+    let machine = Machine::used();
+    let restore_older = machine.back_up_log();
+    machine.reboot();
+    machine.acknowledge(4..=5);
+    let restore_newer = machine.back_up_log();
+    machine.acknowledge(6..=7);
+    machine.reboot();
+    restore_older();
+    assert_eq!(machine.standing(), Unvouched);
+    restore_newer();
+    assert_eq!(machine.standing(), Unvouched);
+}
+
 #[test]
 fn an_old_copy_with_no_witness_is_unvouched() {
     let machine = restored_from_before(4..=5);
