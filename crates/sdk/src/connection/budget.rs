@@ -1,6 +1,9 @@
 //! Keeps retries from sustaining an overload.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -20,17 +23,18 @@ const MOST_DOUBLINGS: u32 = 4;
 pub(crate) struct RetryBudget {
     saved: Semaphore,
     head_of_line: Mutex<()>,
+    waiting: AtomicUsize,
 }
 
 impl Default for RetryBudget {
     fn default() -> Self {
-        Self { saved: Semaphore::new(MOST_SAVED), head_of_line: Mutex::new(()) }
+        Self { saved: Semaphore::new(MOST_SAVED), head_of_line: Mutex::new(()), waiting: AtomicUsize::new(0) }
     }
 }
 
 impl RetryBudget {
     pub(crate) fn earn(&self) {
-        if self.saved.available_permits() < MOST_SAVED || self.head_of_line.try_lock().is_err() {
+        if self.saved.available_permits() < MOST_SAVED + self.waiting.load(Relaxed) {
             self.saved.add_permits(RETRIES_PER_SUCCESS);
         }
     }
@@ -42,9 +46,38 @@ impl RetryBudget {
     }
 
     async fn wait_in_line(&self) {
+        let _place = Place::take(&self.waiting);
         let _turn = self.head_of_line.lock().await;
         if let Ok(Ok(permit)) = timeout(PROBE_EVERY, self.saved.acquire()).await {
             permit.forget();
         }
+    }
+}
+
+/// Counts a call as waiting until it has its turn or gives up.
+struct Place<'a>(&'a AtomicUsize);
+
+impl<'a> Place<'a> {
+    fn take(waiting: &'a AtomicUsize) -> Self {
+        waiting.fetch_add(1, Relaxed);
+        Self(waiting)
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_healthy_spell_on_many_threads_saves_up_no_storm() {
+        let budget = RetryBudget::default();
+        std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(|| (0..100_000).for_each(|_| budget.earn())))));
+        assert_eq!(budget.saved.available_permits(), MOST_SAVED);
     }
 }

@@ -189,14 +189,16 @@ async fn dial_after(pause: Duration, endpoint: &Endpoint, hello: Hello) -> Resul
 
 /// Like a timeout, but starts again if it was this process that was slow: the answer may be waiting for its turn.
 async fn patiently<T>(patience: Duration, wait: impl Future<Output = T>) -> Result<T, Elapsed> {
+    const MOST_RESTARTS: u32 = 4;
     let mut wait = pin!(wait);
-    loop {
+    for _ in 0..MOST_RESTARTS {
         let deadline = Instant::now() + patience;
         match timeout_at(deadline, &mut wait).await {
             Err(_) if deadline.elapsed() > patience / 8 => {}
             outcome => return outcome,
         }
     }
+    timeout(patience, wait).await
 }
 
 /// Keeps reading a stream that was given up. Its replica may only have been slow, and what it sends is

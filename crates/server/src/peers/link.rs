@@ -9,7 +9,7 @@ use std::{
 use gavel_core::{Index, ReplicaId};
 use gavel_storage::frame;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use crate::config::Group;
 
@@ -60,6 +60,9 @@ impl Link {
             socket.bind(&SocketAddr::new(source, 0).into())?;
         }
         socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
+        // Whoever fetches a snapshot only listens, and without probes could not tell a lost link from a slow sender.
+        socket
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(UNACKNOWLEDGED_FOR).with_interval(UNACKNOWLEDGED_FOR))?;
         socket.connect_timeout(&address.into(), CONNECT_WITHIN)?;
 
         let mut link = Self::new(socket.into())?;

@@ -17,10 +17,7 @@ use std::{
     },
 };
 
-use fjall::{
-    Database, Keyspace, KeyspaceCreateOptions,
-    config::{CompressionPolicy, PartitioningPolicy},
-};
+use fjall::{Database, Keyspace, config::CompressionPolicy};
 use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
 
 pub use attention::{Attention, Page};
@@ -40,7 +37,7 @@ const POISONED: &str = "nothing panics under this lock";
 /// A handle that any number of threads may share.
 #[derive(Clone)]
 pub struct KeyStore {
-    _database: Database,
+    database: Database,
     records: Keyspace,
     attention: Keyspace,
     buffers: Arc<RwLock<Buffers>>,
@@ -84,44 +81,42 @@ fn entries(iter: fjall::Iter) -> impl Iterator<Item = Result<(KeyId, Record)>> {
     })
 }
 
-/// Writes one table, atomically and durably. The keys must be in order, and `None` deletes.
-fn ingest<'a>(keyspace: &Keyspace, entries: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Result<()> {
-    let mut entries = entries.peekable();
-    if entries.peek().is_none() {
-        return Ok(());
-    }
-    let mut table = keyspace.start_ingestion()?;
-    for (key, value) in entries {
-        match value {
-            Some(value) => table.write(key, value)?,
-            None => table.write_tombstone(key)?,
-        }
-    }
-    Ok(table.finish()?)
-}
-
-fn options() -> KeyspaceCreateOptions {
-    // A large table's filter or index, if whole, is too big for the cache, and is read again for every key.
-    let in_pieces = || PartitioningPolicy::new([false, true]);
-    KeyspaceCreateOptions::default()
-        .filter_block_partitioning_policy(in_pieces())
-        .index_block_partitioning_policy(in_pieces())
-        // Digests do not compress.
-        .data_block_compression_policy(CompressionPolicy::disabled())
-}
-
 impl KeyStore {
     /// Opens the store, which must hold every key that finished by `snapshot`.
     pub fn open(path: &Path, snapshot: Index) -> Result<Self> {
-        let builder = Database::builder(path).cache_size(256 << 20).max_cached_files(Some(OPEN_FILES));
-        let database = builder.worker_threads(2).open()?;
-        let records = database.keyspace("records", options)?;
-        let mark = records.get(COMPLETE_THROUGH)?;
+        gavel_tables::prepare(path, |aside| Self::start(aside, 0).map(drop))?;
+        let store = Self::start(path, 2)?;
+        let mark = store.records.get(COMPLETE_THROUGH)?;
         if mark.and_then(|mark| mark.first_chunk().copied()).map_or(0, u64::from_be_bytes) < snapshot.0 {
             return damaged("the key store is older than the snapshot");
         }
-        let attention = database.keyspace("attention", options)?;
-        Ok(Self { _database: database, records, attention, buffers: Arc::default(), watchers: Arc::default() })
+        Ok(store)
+    }
+
+    fn start(path: &Path, compactors: usize) -> fjall::Result<Self> {
+        let builder = Database::builder(path).cache_size(256 << 20).max_cached_files(Some(OPEN_FILES));
+        let database = builder.worker_threads_unchecked(compactors).open()?;
+        // Digests do not compress.
+        let options = || gavel_tables::options().data_block_compression_policy(CompressionPolicy::disabled());
+        let (records, attention) = (database.keyspace("records", options)?, database.keyspace("attention", options)?);
+        Ok(Self { database, records, attention, buffers: Arc::default(), watchers: Arc::default() })
+    }
+
+    /// Writes one table, atomically and durably. The keys must be in order, and `None` deletes.
+    fn ingest<'a>(&self, into: &Keyspace, entries: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Result<()> {
+        let mut entries = entries.peekable();
+        if entries.peek().is_none() {
+            return Ok(());
+        }
+        gavel_tables::make_room(&self.database, into)?;
+        let mut table = into.start_ingestion()?;
+        for (key, value) in entries {
+            match value {
+                Some(value) => table.write(key, value)?,
+                None => table.write_tombstone(key)?,
+            }
+        }
+        Ok(table.finish()?)
     }
 
     /// Adds records. They can be looked up at once, and are durable after the next [`KeyStore::checkpoint`].
@@ -157,10 +152,10 @@ impl KeyStore {
         let mut attention: Vec<_> = buffer.attention.iter().map(|key| (&key[..], Some(&[][..]))).collect();
         attention.sort_unstable();
         attention.dedup();
-        ingest(&self.attention, attention.into_iter())?;
+        self.ingest(&self.attention, attention.into_iter())?;
         let sorted = buffer.sorted();
         let mark = mark.as_ref().map(|mark| (&COMPLETE_THROUGH[..], Some(&mark[..])));
-        ingest(&self.records, sorted.iter().map(|(id, record)| (&id.0[..], Some(*record))).chain(mark))?;
+        self.ingest(&self.records, sorted.iter().map(|(id, record)| (&id.0[..], Some(*record))).chain(mark))?;
 
         self.buffers.write().expect(POISONED).writing = Arc::default();
         watchers.retain(|watcher| watcher.try_send(buffer.clone()).is_ok());
@@ -230,8 +225,8 @@ impl KeyStore {
                 attention.extend(attention::key_for(id, &record));
             }
             attention.sort_unstable();
-            ingest(&self.attention, attention.iter().map(|key| (&key[..], None)))?;
-            ingest(&self.records, ids.iter().map(|id| (&id.0[..], None)))?;
+            self.ingest(&self.attention, attention.iter().map(|key| (&key[..], None)))?;
+            self.ingest(&self.records, ids.iter().map(|id| (&id.0[..], None)))?;
             swept += ids.len();
             if ids.len() < KEYS_PER_TABLE {
                 return Ok(swept);
@@ -257,7 +252,7 @@ mod tests {
     #[test]
     fn sweeping_spares_untimed_keys_and_those_that_finished_late() {
         let directory = tempfile::tempdir().unwrap();
-        let store = KeyStore::open(directory.path(), Index(0)).unwrap();
+        let store = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
         let records = [
             finished("00000000-0010-7000-8000-000000000000", 20),
             finished("00000000-0010-7000-8000-000000000001", 2000),
@@ -272,9 +267,9 @@ mod tests {
     #[test]
     fn a_store_that_is_behind_the_snapshot_is_damaged() {
         let directory = tempfile::tempdir().unwrap();
-        KeyStore::open(directory.path(), Index(0)).unwrap().checkpoint(Index(5)).unwrap();
-        KeyStore::open(directory.path(), Index(5)).unwrap().checkpoint(Index(7)).unwrap();
-        assert!(KeyStore::open(directory.path(), Index(7)).is_ok());
-        assert!(matches!(KeyStore::open(directory.path(), Index(8)), Err(Error::Damaged(_))));
+        KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap().checkpoint(Index(5)).unwrap();
+        KeyStore::open(&directory.path().join("keys"), Index(5)).unwrap().checkpoint(Index(7)).unwrap();
+        assert!(KeyStore::open(&directory.path().join("keys"), Index(7)).is_ok());
+        assert!(matches!(KeyStore::open(&directory.path().join("keys"), Index(8)), Err(Error::Damaged(_))));
     }
 }

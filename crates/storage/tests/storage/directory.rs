@@ -156,6 +156,26 @@ fn a_missing_key_store_is_damage() {
 }
 
 #[test]
+fn a_key_store_without_its_empty_journal_is_damage() {
+    assert_rebuilt_after(|_, data| fs::remove_file(data.join("keys/0.jnl")).unwrap());
+}
+
+#[test]
+fn any_rot_in_the_key_stores_list_of_tables_is_damage() {
+    let machine = Machine::used();
+    machine.save_snapshot(2);
+    let tree = machine.data().join("keys/keyspaces/1");
+    let version = u64::from_le_bytes(*fs::read(tree.join("current")).unwrap().first_chunk().unwrap());
+    let manifest = tree.join(format!("v{version}"));
+    for place in 0..fs::read(&manifest).unwrap().len() {
+        edit(&manifest, |bytes| bytes[place] ^= 1);
+        assert!(matches!(machine.open(), Err(Error::Damaged(_))), "byte {place}");
+        edit(&manifest, |bytes| bytes[place] ^= 1);
+    }
+    assert!(machine.open().is_ok());
+}
+
+#[test]
 fn damage_found_while_running_is_acted_on_at_the_next_start() {
     assert_rebuilt_after(|machine, _| machine.lock().unwrap().note_damage("a record is unreadable").unwrap());
 }

@@ -1,24 +1,18 @@
 //! Every generation that has been checkpointed. Only whole tables are added: the engine's own journal stays empty.
 
 use std::{
-    fs::{self, File},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
-use bytes::{Buf, Bytes};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::PartitioningPolicy};
-use xxhash_rust::xxh3::xxh3_128;
+use bytes::Bytes;
+use fjall::{Database, Keyspace};
 
 use super::{Changes, damaged};
 
 /// Holds the last generation added. It goes in the same table as that generation, so neither is kept without the other.
 pub(super) const GENERATION_KEY: &[u8] = &[0];
 const OPEN_FILES: usize = 64;
-/// The engine's folder, with a tree for the entries and one for its own settings.
-const TREES: &str = "keyspaces";
-/// The engine counts these in one byte of its manifest, and never holds back a new one.
-const MOST_UNCOMPACTED: usize = 200;
 
 pub(super) fn path(directory: &Path) -> PathBuf {
     directory.join("tables")
@@ -34,14 +28,11 @@ pub(super) struct Tables {
 impl Tables {
     pub(super) fn open(directory: &Path) -> io::Result<Self> {
         let folder = path(directory);
-        if !folder.try_exists()? {
-            Self::create(directory)?;
-        }
-        // It holds nothing, but without it the engine would number new tables from zero, and hide the old from scans.
-        if !folder.join("0.jnl").try_exists()? {
-            return Err(damaged(&folder.join("0.jnl"), "is missing"));
-        }
-        fs::read_dir(folder.join(TREES))?.try_for_each(|tree| check_manifest(&tree?.path()))?;
+        let prepared = gavel_tables::prepare(&folder, |aside| Self::start(aside, 0).map(drop));
+        prepared.map_err(|error| match failure(error) {
+            error if error.kind() == ErrorKind::InvalidData => damaged(directory, &format!("is damaged: {error}")),
+            error => error,
+        })?;
         Self::start(&folder, 1).map_err(|error| match error {
             fjall::Error::Locked => io::Error::other(format!(
                 "{} is in use by another process; stop it, or choose another directory",
@@ -51,28 +42,10 @@ impl Tables {
         })
     }
 
-    /// The engine can neither open nor finish a folder that it was killed while making, so it makes one aside.
-    fn create(directory: &Path) -> io::Result<()> {
-        let aside = directory.join("tables.new");
-        if aside.try_exists()? {
-            fs::remove_dir_all(&aside)?;
-        }
-        drop(Self::start(&aside, 0).map_err(failure)?);
-        File::open(aside.join(TREES))?.sync_all()?;
-        fs::rename(aside, path(directory))?;
-        File::open(directory)?.sync_all()
-    }
-
     fn start(folder: &Path, compactors: usize) -> fjall::Result<Self> {
         let builder = Database::builder(folder).worker_threads_unchecked(compactors);
         let database = builder.max_cached_files(Some(OPEN_FILES)).open()?;
-        // A large table's filter or index, if whole, is too big for the cache, and is read again for every key.
-        let in_pieces = || PartitioningPolicy::new([false, true]);
-        let options = || {
-            let options = KeyspaceCreateOptions::default().filter_block_partitioning_policy(in_pieces());
-            options.index_block_partitioning_policy(in_pieces())
-        };
-        Ok(Self { entries: database.keyspace("shard", options)?, database })
+        Ok(Self { entries: database.keyspace("shard", gavel_tables::options)?, database })
     }
 
     /// Zero if there has been none.
@@ -99,11 +72,7 @@ impl Tables {
 
     /// Atomic, and durable once it returns.
     pub(super) fn add(&self, generation: u64, changes: &Changes) -> io::Result<()> {
-        // There is nothing to persist, but only this tells of a failed compaction, after which there are no more.
-        self.database.persist(PersistMode::Buffer).map_err(failure)?;
-        if self.entries.l0_table_count() >= MOST_UNCOMPACTED {
-            self.entries.major_compact().map_err(failure)?;
-        }
+        gavel_tables::make_room(&self.database, &self.entries).map_err(failure)?;
         let mut sorted: Vec<_> = changes.iter().map(|(key, value)| (&key[..], value.as_deref())).collect();
         sorted.sort_unstable_by_key(|&(key, _)| key);
         let mut table = self.entries.start_ingestion().map_err(failure)?;
@@ -116,28 +85,6 @@ impl Tables {
             .map_err(failure)?;
         }
         table.finish().map_err(failure)
-    }
-}
-
-/// The engine records its manifest's checksum, but does not check it. A flipped bit there can put the tables out of
-/// order, and so bring back old values. And it deletes any tree whose `current` is missing.
-fn check_manifest(tree: &Path) -> io::Result<()> {
-    if !tree.is_dir() {
-        return Ok(());
-    }
-    let current = match fs::read(tree.join("current")) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        read => read?,
-    };
-    let mut fields = &current[..];
-    let (Ok(version), Ok(checksum)) = (fields.try_get_u64_le(), fields.try_get_u128_le()) else {
-        return Err(damaged(tree, "has lost its list of tables"));
-    };
-    match fs::read(tree.join(format!("v{version}"))) {
-        Ok(manifest) if xxh3_128(&manifest) != checksum => Err(damaged(tree, "has a damaged list of tables")),
-        // Another process may have moved on from it. The engine reports that, or that it is missing.
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        read => read.map(drop),
     }
 }
 
