@@ -126,8 +126,7 @@ impl World {
             machine.fuse.set(None);
             machine.wall_error_ms = 0;
             machine.paused_until = Duration::ZERO;
-            machine.stall_log(Duration::ZERO);
-            machine.stall_keys(Duration::ZERO);
+            machine.end_disk_stalls();
             machine.start(&mut self.env);
         }
     }

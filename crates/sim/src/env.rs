@@ -44,6 +44,11 @@ pub(crate) enum Event {
         since: Index,
         give_up_at: Duration,
     },
+    FetchLost {
+        to: usize,
+        run: u64,
+        from: usize,
+    },
     Fault(Fault),
 }
 

@@ -109,7 +109,10 @@ impl World {
                     self.fetch(to, from, since);
                 }
             }
-            Event::Fetch { .. } => {}
+            Event::FetchLost { to, run, from } if env.runs[to] == run => {
+                self.post(to, Input::SnapshotFetched(id(from), None));
+            }
+            Event::Fetch { .. } | Event::FetchLost { .. } => {}
             Event::Fault(fault) => self.inject(fault),
         }
     }

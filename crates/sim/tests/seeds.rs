@@ -31,7 +31,10 @@ fn random_faults_break_no_promise() {
 /// What a seed does changes whenever the core does, so each bug also has a scenario of its own.
 #[test]
 fn seeds_that_once_failed() {
-    for seed in [84, 87, 143, 193, 577, 591, 2016, 2402, 16912] {
+    for seed in [
+        84, 87, 143, 193, 577, 591, 2016, 2402, 16912, 19439, 45376, 55361, 60935, 66705, 71015, 80428, 86644, 100048,
+        102590, 114536,
+    ] {
         run_seed(seed).unwrap();
     }
 }

@@ -195,6 +195,12 @@ impl Machine {
         }
     }
 
+    pub(crate) fn end_disk_stalls(&mut self) {
+        if let Some(Process { writes, keys, saves, .. }) = &mut self.process {
+            (writes.due, keys.due, saves.due) = Default::default();
+        }
+    }
+
     pub(crate) fn stall_keys(&mut self, until: Duration) {
         if let Some(process) = &mut self.process {
             process.keys.due = until;
