@@ -26,7 +26,7 @@ showed overload instead of their situations. They were changed to share connecti
 
 ## Bugs in Gavel
 
-No run lost acknowledged work, applied a decision twice, or got the stock wrong. These were found; the first three are fixed.
+No run lost acknowledged work, applied a decision twice, or got the stock wrong. These were found. The first three are fixed; 4 is in [overload](overload.md); and 6c25835 fixed 5, and the cause that we found for 6.
 
 1. **Overload stopped all progress, for good.** At 225,000 operations a second, decisions per second went 7,853, 1,538, 233, 22, 0, with no election and no log line. A profile showed
    every replica rebuilding its deadlines. A leader that noticed a stall restarted all deadlines, which with enough open work was itself the next stall.

@@ -114,6 +114,13 @@ const BUGS: &[Bug] = &[
         caught_by: "seeds",
     },
     Bug {
+        name: "believing the witness of a run that was not confirmed",
+        file: "storage/src/log/replay.rs",
+        sound: "(self.summary.hard.standing == Standing::Confirmed)",
+        broken: "(self.summary.hard.standing == Standing::Confirmed || PLANTED)",
+        caught_by: "scenarios",
+    },
+    Bug {
         name: "counting an amnesiac",
         file: REJOIN,
         sound: "self.standing == Standing::Confirmed || self.minimum.is_some()",

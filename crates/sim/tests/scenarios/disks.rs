@@ -30,6 +30,19 @@ fn an_amnesiac_cannot_elect_those_who_never_knew() {
 }
 
 #[test]
+fn a_start_on_an_empty_disk_does_not_make_a_backup_look_current() {
+    story(|world, replicas @ [_, _, c, d, e]| {
+        // The backup's history begins with a start on an empty disk too.
+        world.all([Crash(c, Loss::Disk), Start(c)]);
+        world.await_service(c);
+        commit_on_a_bare_majority(world, replicas);
+        world.all([Crash(c, Loss::Disk), Partition(vec![c, d, e]), Start(c)]);
+        world.all([Crash(c, Loss::SinceBackup), Start(c)]);
+        world.expect_no_service(&[c, d, e]);
+    });
+}
+
+#[test]
 fn an_amnesiac_cannot_help_a_deposed_leader_commit() {
     story(|world, [a, b, c, _, e]| {
         world.all([Pause(a, ms(1000)), Pause(b, ms(1000)), Partition(vec![a, b])]);
