@@ -24,7 +24,7 @@ This is that check. A star marks a change made before the test's first commit, w
 | simulator, skipped parts * | An aborted part may leave no trace on its shard. | Weaker: that excused parts that had voted. Now only those with no vote on record. |
 | scenario, an election reruns nothing * | Waits for the job to start. | Justified. But a paused leader can carry on with no election, so it is now also killed. |
 | scenario, catching up by snapshot * | 600 keys instead of 200, or no snapshot was fetched. | Stricter. |
-| simulator, a slow fetch (seeds 19439, 71015, 80428) | A fetch's random delay, of up to 12.8 s, outlasted healing. Any over 2 s now fails at 2 s, as the server's new probes would make it. | The old test was wrong to count a fault that had not ended. But the new one is **weaker**: probes end only a lost link, and a slow sender answers them, so the server still waits. No fetch is now slow and then succeeds, unless its source is paused or cut off. To be strict, keep the whole delay while faults last, and fail only what is still pending 2 s after healing; the three seeds pass that way too. The probes have no test of their own. |
+| simulator, a slow fetch (seeds 19439, 71015, 80428) | A fetch's random delay, of up to 12.8 s, outlasted healing, and so counted a fault that had not ended. At first, any over 2 s was made to fail at 2 s. | That was **weaker**, since no fetch was slow and then succeeded. Its reviewer replaced it, and its author checked the replacement: the whole delay stands while faults last, and only what is still pending 2 s after healing fails. The server's probes of a silent transfer were tried by hand (2.0 s), and have no test. |
 | simulator, a stalled snapshot save (seed 102590) | Healing ends a delay on saving a snapshot, as it already did for the log and the keys. | Justified, and as strict: the 5 s start when the faults end, and until then the stall is as long as ever. |
 
 Two scenarios were failing at the time of this check, and were changed in the course of it, so they **still need a second reader**. In both the story's premise had not

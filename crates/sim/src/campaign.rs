@@ -118,6 +118,7 @@ impl World {
 
     fn heal(&mut self) {
         self.env.cancel_faults();
+        self.env.end_slow_transfers();
         self.env.profile.calm_down();
         self.env.cut.clear();
         self.env.held_until.fill(Duration::ZERO);

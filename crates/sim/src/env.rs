@@ -121,6 +121,19 @@ impl Env {
         self.agenda.pop_first().map(|(_, event)| event)
     }
 
+    /// A sender that was slow stops being so, and at worst its transfer is lost as late as the probes allow.
+    pub(crate) fn end_slow_transfers(&mut self) {
+        let probes_fail_at = self.now + ms(2000);
+        let is_late =
+            |&(at, _): &(Duration, u64), event: &mut Event| at > probes_fail_at && matches!(event, Event::Fetch { .. });
+        for (_, event) in self.agenda.extract_if(.., is_late).collect::<Vec<_>>() {
+            if let Event::Fetch { to, run, from, .. } = event {
+                self.referee.count("slow transfers ended");
+                self.schedule(probes_fail_at, Event::FetchLost { to, run, from });
+            }
+        }
+    }
+
     pub(crate) fn cancel_faults(&mut self) {
         self.agenda.retain(|_, event| !matches!(event, Event::Fault(_)));
     }

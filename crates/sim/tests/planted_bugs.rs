@@ -109,15 +109,15 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "trusting an old disk",
         file: "storage/src/recovery.rs",
-        sound: "match (recorded, reaches_witness) {",
-        broken: "match (recorded, if PLANTED { Some(true) } else { reaches_witness }) {",
+        sound: "match (recorded, testimony) {",
+        broken: "match (recorded, if PLANTED { Testimony::Reached(Standing::Confirmed) } else { testimony }) {",
         caught_by: "seeds",
     },
     Bug {
         name: "believing the witness of a run that was not confirmed",
         file: "storage/src/log/replay.rs",
-        sound: "(self.summary.hard.standing == Standing::Confirmed)",
-        broken: "(self.summary.hard.standing == Standing::Confirmed || PLANTED)",
+        sound: "Testimony::Reached(self.summary.hard.standing)",
+        broken: "Testimony::Reached(if PLANTED { Standing::Confirmed } else { self.summary.hard.standing })",
         caught_by: "scenarios",
     },
     Bug {

@@ -7,7 +7,7 @@ use gavel_core::{
 
 use crate::{
     Disk, Error, Result, Witness,
-    log::{Limits, Log, Mark, Replay},
+    log::{Limits, Log, Mark, Replay, Testimony},
 };
 
 pub struct Recovered<D: Disk, W> {
@@ -67,9 +67,7 @@ pub fn recover<D: Disk, W: Witness>(
         snapshot.map(|snapshot| (snapshot.term, snapshot.image.position())).unwrap_or_default();
     let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
         Some(mut replay) => {
-            // A disk that has never held an entry is merely new, whatever the operator believes of it.
-            let is_trusted = trust_disk && replay.last().index > Index(0);
-            let standing = judge(replay.hard().standing, replay.reaches_witness, is_trusted);
+            let standing = judge(replay.hard().standing, replay.testimony, replay.last().index == Index(0), trust_disk);
             let (hard, entries) = (HardState { standing, ..replay.hard() }, replay.entries.take());
             (replay.resume(disk, witness, limits)?, hard, entries)
         }
@@ -84,11 +82,16 @@ pub fn recover<D: Disk, W: Witness>(
     Ok(Recovered { contents: RecoveredLog { hard, base: log.base(), entries: entries.unwrap_or_default() }, log })
 }
 
-fn judge(recorded: Standing, reaches_witness: Option<bool>, trust_disk: bool) -> Standing {
-    match (recorded, reaches_witness) {
-        (Standing::Stale, _) | (_, Some(false)) => Standing::Stale,
+/// A run that was not confirmed may have started on an old or empty disk, and written again a frame from long ago.
+/// Every copy taken since then passes through that mark, so only a confirmed run's mark vouches for a disk.
+fn judge(recorded: Standing, testimony: Testimony, is_new: bool, trust_disk: bool) -> Standing {
+    match (recorded, testimony) {
+        (Standing::Stale, _) | (_, Testimony::Missed) => Standing::Stale,
+        (Standing::Confirmed, Testimony::Reached(Standing::Confirmed)) => Standing::Confirmed,
+        // A disk that has never held an entry is merely new, whatever the operator believes of it.
+        _ if is_new => Standing::Unvouched,
+        (_, Testimony::Reached(Standing::Stale)) => Standing::Stale,
         _ if trust_disk => Standing::Confirmed,
-        (recorded, Some(true)) => recorded,
-        (_, None) => Standing::Unvouched,
+        _ => Standing::Unvouched,
     }
 }

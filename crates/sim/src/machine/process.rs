@@ -26,8 +26,6 @@ const CLUSTER: &str = "sim";
 const TICK: Duration = ms(10);
 /// How long the server waits for a transfer that has fallen silent.
 const TRANSFER_STALL: Duration = ms(10_000);
-/// How long the server's probes take to give up on a connection that the network is holding up.
-const PROBES_FAIL_AFTER: Duration = ms(2000);
 
 /// Work that another thread would do, in order, some time later.
 pub(super) struct Queue<T> {
@@ -261,12 +259,8 @@ impl Process {
             Output::FetchSnapshot { from, since } => {
                 env.referee.count("fetches begun");
                 let (to, run, delay) = (self.machine, env.runs[self.machine], env.latency(disk * 8));
-                let (at, from) = (env.now + delay.min(PROBES_FAIL_AFTER), from.0 as usize - 1);
-                let event = if delay > PROBES_FAIL_AFTER {
-                    Event::FetchLost { to, run, from }
-                } else {
-                    Event::Fetch { to, run, from, since, give_up_at: at + TRANSFER_STALL }
-                };
+                let (at, from) = (env.now + delay, from.0 as usize - 1);
+                let event = Event::Fetch { to, run, from, since, give_up_at: at + TRANSFER_STALL };
                 env.schedule(at, event);
             }
         }

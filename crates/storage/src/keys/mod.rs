@@ -53,10 +53,10 @@ struct Buffers {
 
 impl From<fjall::Error> for Error {
     fn from(error: fjall::Error) -> Self {
-        use std::io::ErrorKind::{AlreadyExists, InvalidData, NotFound, UnexpectedEof};
+        use std::io::ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof};
         match error {
             fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
-                if !matches!(error.kind(), AlreadyExists | InvalidData | NotFound | UnexpectedEof) =>
+                if !matches!(error.kind(), AlreadyExists | InvalidData | InvalidInput | NotFound | UnexpectedEof) =>
             {
                 Self::Io(error)
             }
@@ -86,9 +86,11 @@ impl KeyStore {
     pub fn open(path: &Path, snapshot: Index) -> Result<Self> {
         gavel_tables::prepare(path, |aside| Self::start(aside, 0).map(drop))?;
         let store = Self::start(path, 2)?;
-        let mark = store.records.get(COMPLETE_THROUGH)?;
-        if mark.and_then(|mark| mark.first_chunk().copied()).map_or(0, u64::from_be_bytes) < snapshot.0 {
-            return damaged("the key store is older than the snapshot");
+        for keyspace in [&store.records, &store.attention] {
+            let mark = keyspace.get(COMPLETE_THROUGH)?;
+            if mark.and_then(|mark| mark.first_chunk().copied()).map_or(0, u64::from_be_bytes) < snapshot.0 {
+                return damaged("the key store is older than the snapshot");
+            }
         }
         Ok(store)
     }
@@ -152,9 +154,9 @@ impl KeyStore {
         let mut attention: Vec<_> = buffer.attention.iter().map(|key| (&key[..], Some(&[][..]))).collect();
         attention.sort_unstable();
         attention.dedup();
-        self.ingest(&self.attention, attention.into_iter())?;
-        let sorted = buffer.sorted();
         let mark = mark.as_ref().map(|mark| (&COMPLETE_THROUGH[..], Some(&mark[..])));
+        self.ingest(&self.attention, attention.into_iter().chain(mark))?;
+        let sorted = buffer.sorted();
         self.ingest(&self.records, sorted.iter().map(|(id, record)| (&id.0[..], Some(*record))).chain(mark))?;
 
         self.buffers.write().expect(POISONED).writing = Arc::default();

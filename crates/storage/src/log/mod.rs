@@ -17,7 +17,7 @@ use gavel_core::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use replay::Replay;
+pub(crate) use replay::{Replay, Testimony};
 pub use segment::Segment;
 use segment::{Preamble, Summary};
 

@@ -13,6 +13,16 @@ use super::{
 };
 use crate::{Disk, DiskFile, Result, Witness, damaged, frame};
 
+/// What the witness says of a log.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Testimony {
+    Absent,
+    /// The log does not pass through the witness's mark.
+    Missed,
+    /// It does, and had this standing there.
+    Reached(Standing),
+}
+
 pub(crate) struct Replay {
     segments: VecDeque<Segment>,
     /// Files that are no part of the chain: a torn newest segment, or old ones whose removal was lost.
@@ -24,8 +34,7 @@ pub(crate) struct Replay {
     snapshot: Position,
     /// The entries after the snapshot, unless the log does not lead up to the snapshot.
     pub(crate) entries: Option<Vec<Entry>>,
-    /// Whether the log passed through the witness's mark, unless that shows nothing either way.
-    pub(crate) reaches_witness: Option<bool>,
+    pub(crate) testimony: Testimony,
 }
 
 impl Replay {
@@ -38,8 +47,13 @@ impl Replay {
         let Some(start) = chain.iter().rposition(|(preamble, _)| preamble.before.last.index <= snapshot.index) else {
             return damaged("the log does not go back as far as the snapshot");
         };
+        // The witness can be a sync behind, and its mark in an earlier segment.
+        let precedes_mark = |(preamble, _): &(Preamble, u64)| {
+            preamble.before.last.index <= snapshot.index
+                && witnessed.is_some_and(|mark| preamble.before.mark.frames <= mark.frames)
+        };
+        let start = chain.iter().rposition(precedes_mark).unwrap_or(start);
         let summary = chain[start].0.before;
-        let witnessed = witnessed.filter(|mark| mark.frames >= summary.mark.frames);
         let mut replay = Self {
             segments: chain.iter().map(|&(preamble, bytes)| Segment::described(preamble, bytes)).collect(),
             strays,
@@ -48,7 +62,7 @@ impl Replay {
             summary,
             snapshot,
             entries: (summary.last == snapshot).then(Vec::new),
-            reaches_witness: witnessed.map(|_| false),
+            testimony: witnessed.map_or(Testimony::Absent, |_| Testimony::Missed),
         };
         replay.compare_with(witnessed);
         for (preamble, _) in &chain[start..] {
@@ -75,9 +89,7 @@ impl Replay {
 
     fn compare_with(&mut self, witnessed: Option<Mark>) {
         if witnessed == Some(self.summary.mark) {
-            // A run that was not confirmed may have started on an old or empty disk, and written again a frame from
-            // long ago. Every copy taken since then passes through that mark.
-            self.reaches_witness = (self.summary.hard.standing == Standing::Confirmed).then_some(true);
+            self.testimony = Testimony::Reached(self.summary.hard.standing);
         }
     }
 

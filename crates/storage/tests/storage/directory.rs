@@ -161,6 +161,19 @@ fn a_key_store_without_its_empty_journal_is_damage() {
 }
 
 #[test]
+fn a_missing_index_of_failed_jobs_is_damage() {
+    assert_rebuilt_after(|_, data| fs::remove_dir_all(data.join("keys/keyspaces/2")).unwrap());
+}
+
+#[test]
+fn an_emptied_table_of_keys_is_damage() {
+    assert_rebuilt_after(|_, data| {
+        let table = fs::read_dir(data.join("keys/keyspaces/1/tables")).unwrap().next().unwrap();
+        fs::write(table.unwrap().path(), []).unwrap();
+    });
+}
+
+#[test]
 fn any_rot_in_the_key_stores_list_of_tables_is_damage() {
     let machine = Machine::used();
     machine.save_snapshot(2);

@@ -68,14 +68,42 @@ fn an_old_copy_is_stale_and_a_reboot_does_not_forget_it() {
 /// Every start on an empty disk writes the same first frame, so a copy may well pass through the witness's mark.
 #[test]
 fn a_start_on_an_empty_disk_does_not_vouch_for_a_copy_that_is_restored_next() {
-    let machine = Machine::empty();
-    machine.acknowledge(1..=3);
-    let restore = machine.back_up_log();
+    for trust_disk in [false, true] {
+        let mut machine = Machine::empty();
+        machine.trust_disk = trust_disk;
+        machine.acknowledge(1..=3);
+        let restore = machine.back_up_log();
+        machine.acknowledge(4..=5);
+        fs::remove_dir_all(machine.data()).unwrap();
+        assert_eq!(machine.standing(), Stale);
+        restore();
+        assert_eq!([machine.standing(), machine.standing()], [Stale, Stale]);
+    }
+}
+
+#[test]
+fn a_copy_from_before_a_rebuild_is_stale_although_its_log_is_the_longer() {
+    for trust_disk in [false, true] {
+        let mut machine = Machine::used();
+        machine.trust_disk = trust_disk;
+        (4..=9).for_each(|index| machine.acknowledge(index..=index));
+        let restore = machine.back_up_log();
+        fs::remove_dir_all(machine.data()).unwrap();
+        machine.acknowledge(1..=12);
+        machine.save_snapshot(8);
+        restore();
+        assert_eq!(machine.standing(), Stale);
+    }
+}
+
+#[test]
+fn a_second_crash_before_the_witness_hears_of_the_recovery_costs_nothing() {
+    let machine = Machine::used();
+    let earlier = fs::read(machine.witness()).unwrap();
     machine.acknowledge(4..=5);
-    fs::remove_dir_all(machine.data()).unwrap();
-    assert_eq!(machine.standing(), Stale);
-    restore();
-    assert_eq!(machine.standing(), Unvouched);
+    machine.save_snapshot(5);
+    fs::write(machine.witness(), earlier).unwrap();
+    assert_eq!(machine.standing(), Confirmed);
 }
 
 #[test]
