@@ -26,10 +26,14 @@ This is that check. A star marks a change made before the test's first commit, w
 | scenario, catching up by snapshot * | 600 keys instead of 200, or no snapshot was fetched. | Stricter. |
 | simulator, a slow fetch (seeds 19439, 71015, 80428) | A fetch's random delay, of up to 12.8 s, outlasted healing, and so counted a fault that had not ended. At first, any over 2 s was made to fail at 2 s. | That was **weaker**, since no fetch was slow and then succeeded. Its reviewer replaced it, and its author checked the replacement: the whole delay stands while faults last, and only what is still pending 2 s after healing fails. The server's probes of a silent transfer were tried by hand (2.0 s), and have no test. |
 | simulator, a stalled snapshot save (seed 102590) | Healing ends a delay on saving a snapshot, as it already did for the log and the keys. | Justified, and as strict: the 5 s start when the faults end, and until then the stall is as long as ever. |
+| simulator, the closing comparison (seed 16912) | A replica's replies sat behind a message delayed before healing, so it was merely behind when compared. The 500 ms of quiet now start once no link is held up. | Justified, and as strict. The old test counted a fault that had not ended. The wait depends only on the network, never on a replica's progress, and a delay is at most 1 s. The assertions, the faults and the 5 s and 60 s limits are the same. The seed fails without the wait, passes with it, and is kept. |
 
-Two scenarios were failing at the time of this check, and were changed in the course of it, so they **still need a second reader**. In both the story's premise had not
-come about, and the final assertion is untouched. The shard's "old" disk was a random backup that already held the vote; it is now the empty one. The entry on a
-minority had never reached the log, behind two entries of reconnections; those now settle first, and the story asserts that it is there.
+Two more scenarios were changed in the course of this check, and have since had a second reader. In both the story's premise had not come about, and the final
+assertion is untouched.
+
+- **A shard that has forgotten a vote.** Its "old" disk was a random backup that already held the vote; in stories it is now the empty one. As strict: the vote is
+  always lost. Random runs still restore older disks that are not empty, but no scripted story does.
+- **An entry on a minority.** It had never reached the log, behind two entries of reconnections. Those now settle for 500 ms first. Stricter: the story also asserts that the entry is there.
 
 ## The simulator, read as an adversary
 
