@@ -60,7 +60,9 @@ impl Sequencer {
     }
 
     fn time(&self, now: Now) -> LogTime {
-        self.origin.0 + now.monotonic.saturating_sub(self.origin.1)
+        // Followers reset their origin only when the time moves. One that kept an earlier origin would, on
+        // becoming leader, jump ahead of this epoch's clock and cut its delays short.
+        self.origin.0 + now.monotonic.saturating_sub(self.origin.1).max(Duration::from_micros(1))
     }
 
     /// Takes each parcel once, and in order. Returns the number from which the front must send again, if any.

@@ -33,7 +33,7 @@ fn random_faults_break_no_promise() {
 fn seeds_that_once_failed() {
     for seed in [
         84, 87, 143, 193, 577, 591, 2016, 2402, 16912, 19439, 45376, 55361, 60935, 66705, 71015, 80428, 86644, 100048,
-        102590, 114536,
+        102590, 114536, 197172,
     ] {
         run_seed(seed).unwrap();
     }
