@@ -27,5 +27,7 @@ So a front that lives through an election knows every request's fate, and `outco
 The log has its own clock instead, which each leader advances by its monotonic clock from where the last left off. It can only run late, by the time that the
 whole cluster is down.
 
+We were wrong about that once: see seed 197172 in [the simulator's finds](simulator.md).
+
 **Timers.** The Raft library is never ticked. Its timeouts come from a generator that we cannot seed, and its CheckQuorum would count amnesiacs. Our own are
 about a hundred lines, and they run on a clock that stops while the process is paused, so a replica that wakes does not blame everybody else for its silence.

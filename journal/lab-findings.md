@@ -13,7 +13,8 @@ The latencies are pessimistic, and are not benchmarks. Each line is one run.
 | `orphan-suffix` | before 989332f | 20,001 keys in the ex-leader's files were never committed, and 20,000 abandoned operations ended absent everywhere. It led again. | 1,369,808 keys, no violation. No participant received an orphan. |
 | `retry-storm` | b2c3fe2 | The laggard missed 2,106,207 operations. All 20,000 clients had a call unanswered when their connections were dropped. | No violation, but **two expectations missed**: commits stopped for 1,883 ms under the new leader (limit 99), and the laggard served after 20,007 ms (limit 20,000). |
 
-`retry-storm` has not yet passed at full size. It was run three other times:
+`retry-storm` passed once, at 6c25835 on an idle machine, with a gap of 30 ms and the laggard serving after 17.2 s. But its participants then shared connections.
+With those [restored](changed-tests.md), it [fails](against-the-baseline.md). Before that, it was run three other times:
 - With the leader killed rather than paused, the failover was so quick that only 12,348 clients were still waiting. The gap was 99 ms, and the laggard served after 15.4 s. The leader is now paused, which is harsher.
 - Before the lab's shortage of ports was found (below), 83,104 calls went unanswered.
 - With 80 load processes instead of 15, to see whether the generator caused the gap, the machine was overloaded from the start. That run found items 5 and 6.
