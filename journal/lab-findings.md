@@ -13,6 +13,9 @@ The latencies are pessimistic, and are not benchmarks. Each line is one run.
 | `orphan-suffix` | before 989332f | 20,001 keys in the ex-leader's files were never committed, and 20,000 abandoned operations ended absent everywhere. It led again. | 1,369,808 keys, no violation. No participant received an orphan. |
 | `retry-storm` | b2c3fe2 | The laggard missed 2,106,207 operations. All 20,000 clients had a call unanswered when their connections were dropped. | No violation, but **two expectations missed**: commits stopped for 1,883 ms under the new leader (limit 99), and the laggard served after 20,007 ms (limit 20,000). |
 
+The first two passed again at 9d99b3c, on an otherwise idle machine. In `leader-stall`, 13,490 decisions were undelivered and 37,606 stale messages arrived. In
+`orphan-suffix`, 20,001 orphans were on disk and 20,000 ended absent.
+
 `retry-storm` passed once, at 6c25835 on an idle machine, with a gap of 30 ms and the laggard serving after 17.2 s. But its participants then shared connections.
 With those [restored](changed-tests.md), it [fails](against-the-baseline.md). Before that, it was run three other times:
 - With the leader killed rather than paused, the failover was so quick that only 12,348 clients were still waiting. The gap was 99 ms, and the laggard served after 15.4 s. The leader is now paused, which is harsher.

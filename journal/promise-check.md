@@ -51,3 +51,9 @@ The 5 s is as [the guarantees](../docs/guarantees.md) qualify it. Four of five r
 Full scale and the three large scenarios; separate machines; real power cuts, and so whether syncs reach the disk (a reboot here is a deleted
 witness); failed writes; wrong clocks; a day's retention, and ULIDs; memory over a long history; overload of a whole replica; clusters of
 other than five. Network faults were judged only by the lab's own checker. Nobody else has reviewed the separate one.
+
+## Repeated after the last fix
+
+The code's author ran the same scripts, unchanged, at 9d99b3c. The three lab workloads passed. The separate recorder made 217,782 calls on 52,199 keys, and its only alarm was
+the one about a woken worker: 9 programs logged their start up to 4 ms after one of a higher epoch, all about 80 ms after the worker woke. 108 were as much out of order
+within one epoch, so that record still cannot settle it.
