@@ -98,12 +98,14 @@ impl Log {
         self.epochs.drain(..over);
     }
 
-    /// The entry that a follower needs from the disk, and the last one of its epoch.
-    pub(super) fn take_wanted(&mut self) -> Option<(Position, Index)> {
+    /// The entry that a follower needs from the disk, and the last one of its epoch that is `settled` there.
+    ///
+    /// That may overlap what is in memory. It must, since memory will have moved on by the time the read is done.
+    pub(super) fn take_wanted(&mut self, settled: Index) -> Option<(Position, Index)> {
         let index = self.wanted.take().filter(|&index| index > self.base)?;
         let next_epoch = self.epochs.iter().map(|opening| opening.index).find(|&opening| opening > index);
-        let end = next_epoch.map_or(self.first_in_memory(), |opening| opening.min(self.first_in_memory()));
-        Some((Position { epoch: self.epoch_at(index), index }, Index(end.0 - 1)))
+        let through = next_epoch.map_or(settled, |opening| settled.min(Index(opening.0 - 1)));
+        Some((Position { epoch: self.epoch_at(index), index }, through))
     }
 
     pub(super) fn keep_read_back(&mut self, entries: Vec<Entry>) {

@@ -285,8 +285,9 @@ impl Consensus {
             self.take_ready();
         }
         self.announce_commit();
+        let handed_over = Index(self.node.raft.raft_log.applied);
         if !self.reading_log
-            && let Some((from, through)) = self.node.mut_store().take_wanted()
+            && let Some((from, through)) = self.node.mut_store().take_wanted(handed_over)
         {
             self.reading_log = true;
             self.actions.push(Action::ReadLog(from, through));

@@ -250,7 +250,8 @@ impl Process {
                 }
             }
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
-            Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk, env),
+            // These handle whole segments.
+            Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk * 8, env),
             Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records), disk, env),
             Output::LookUp(keys) => self.keys.push(KeyTask::LookUp(keys), disk, env),
             Output::SaveSnapshot(snapshot) => {

@@ -1,7 +1,7 @@
 //! What may be cut from a log, and what may not.
 
 use gavel_proto::Code;
-use gavel_sim::{Fault::*, Loss, Order, ms};
+use gavel_sim::{Fault::*, Loss, Order, World, ms};
 
 use crate::{Script, code, story};
 
@@ -95,5 +95,26 @@ fn a_fetch_from_a_leader_that_is_cut_off_does_not_hold_up_one_from_its_successor
         world.inject(Partition(vec![a, e]));
         world.await_service(b);
         world.save(b, "x");
+    });
+}
+
+/// The leader forgets old entries as fast as it adds new ones, so reading only up to its memory never reaches it.
+#[test]
+fn a_replica_that_catches_up_from_the_leaders_disk_overtakes_a_steady_load() {
+    story(|world, [a, b, ..]| {
+        let mut keys = (0..).map(|n| format!("key-{n}"));
+        let mut load = |world: &mut World, count| {
+            for key in keys.by_ref().take(count) {
+                world.send(a, Order::job(&key));
+                world.run(ms(1) / 4);
+            }
+        };
+        world.inject(Crash(b, Loss::Nothing));
+        load(world, 60);
+        world.inject(Start(b));
+        load(world, 300);
+        let reads = world.count("reads of old log");
+        load(world, 100);
+        assert!(reads > 0 && world.count("reads of old log") == reads, "{reads} reads, and still reading");
     });
 }
