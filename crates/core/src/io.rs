@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Epoch, Index, KeyId, LogTime, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis, WriteNumber,
     consensus::{Entry, Header, Pulse, RaftMessage, Write},
-    front::{Reply, Request},
+    front::{Patience, Reply, Request},
     state::{Image, Parcel},
 };
 
@@ -50,7 +50,7 @@ pub enum Input {
 pub enum Output {
     /// Best sent in one packet. Each may be lost, delayed or repeated.
     Send(ReplicaId, Vec<Envelope>),
-    Reply(StreamId, Vec<(u64, Reply)>),
+    Reply(StreamId, Patience, Vec<(u64, Reply)>),
     Write(WriteNumber, Write),
     /// Read back a run of committed entries of one epoch. Any number from one up will do.
     ReadLog {

@@ -8,11 +8,13 @@ mod api;
 mod calls;
 mod outbox;
 mod participants;
+mod patience;
 mod streams;
 
 use std::time::Duration;
 
 pub use api::*;
+pub use patience::Patience;
 
 use crate::{
     BootId, Code, Output, Refusal, Relay, Settings, StreamId, Ticket,

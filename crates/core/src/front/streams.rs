@@ -2,11 +2,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use super::{Address, Reply};
+use super::{Address, Patience, Reply, patience::Strain};
 use crate::{HashMap, Output, Refusal, StreamId};
-
-/// A stream that is owed something hears from the front at least this often.
-const SIGN_OF_LIFE_EVERY: Duration = Duration::from_millis(80);
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -17,6 +14,7 @@ pub(super) struct Stream {
     /// The ids of its shards and workers.
     pub(super) participants: BTreeSet<u64>,
     quiet_since: Duration,
+    patience: Patience,
 }
 
 #[derive(Clone, Copy)]
@@ -30,12 +28,14 @@ pub(super) struct Streams {
     open: HashMap<StreamId, Stream>,
     with_replies: Vec<StreamId>,
     lasting: usize,
+    strain: Strain,
 }
 
 impl Streams {
     pub(super) fn open(&mut self, id: StreamId, now: Duration) {
         let stream = self.open.entry(id).or_default();
         if !stream.is_owed() {
+            stream.patience = stream.patience.after_idling(now - stream.quiet_since);
             stream.quiet_since = now;
         }
     }
@@ -59,6 +59,7 @@ impl Streams {
     pub(super) fn welcome(&mut self, to: Address, wishes: Wishes) {
         if let Some(stream) = self.open.get_mut(&to.stream) {
             self.lasting += usize::from(stream.lasting.replace(wishes).is_none());
+            self.strain.note_newcomer();
             self.send(to, Reply::Welcome);
         }
     }
@@ -117,18 +118,20 @@ impl Streams {
     /// Says "still waiting", so that an election moves nobody.
     pub(super) fn show_signs_of_life(&mut self, now: Duration) {
         for (&id, stream) in &self.open {
-            let is_due = stream.is_owed() && now >= stream.quiet_since + SIGN_OF_LIFE_EVERY;
+            let is_due = stream.is_owed() && now >= stream.quiet_since + stream.patience.sign_of_life_after();
             if is_due && stream.lasting.is_some() && stream.replies.is_empty() {
+                self.strain.note_sign_of_life();
                 self.with_replies.push(id);
             }
         }
     }
 
     pub(super) fn flush(&mut self, now: Duration, out: &mut impl FnMut(Output)) {
+        let patience = self.strain.patience(now);
         for id in self.with_replies.drain(..) {
             if let Some(stream) = self.open.get_mut(&id) {
-                stream.quiet_since = now;
-                out(Output::Reply(id, std::mem::take(&mut stream.replies)));
+                (stream.quiet_since, stream.patience) = (now, patience);
+                out(Output::Reply(id, patience, std::mem::take(&mut stream.replies)));
             }
         }
     }

@@ -22,6 +22,8 @@ const UNREACHABLE: &str = "cannot reach";
 pub(super) struct Stream {
     pub(super) requests: mpsc::Sender<Request>,
     pub(super) replies: Streaming<Replies>,
+    /// What the replica asked for with its welcome.
+    pub(super) patience_ms: u32,
 }
 
 pub(crate) fn endpoint(address: &str, local_address: Option<IpAddr>) -> Result<Endpoint, Problem> {
@@ -40,6 +42,10 @@ pub(super) fn unreachable(endpoint: &Endpoint, why: &str) -> Problem {
     Problem::new(Code::NoQuorum, format!("{UNREACHABLE} {address}: {why}; check that the replicas are running"))
 }
 
+pub(super) fn silent(endpoint: &Endpoint) -> Problem {
+    unreachable(endpoint, "it does not answer")
+}
+
 pub(super) fn is_unreachable(problem: &Problem) -> bool {
     problem.detail.starts_with(UNREACHABLE)
 }
@@ -56,9 +62,9 @@ pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<(Stream, W
     let mut replies = client.exchange(Frames(queued)).await.map_err(|error| broken(&error))?.into_inner();
     loop {
         let frame = replies.message().await.map_err(|error| broken(&error))?;
-        let frame = frame.ok_or_else(|| unreachable(endpoint, "it closed the stream"))?;
-        match frame.items.into_iter().rev().find_map(|reply| reply.body) {
-            Some(reply::Body::Welcome(welcome)) => return Ok((Stream { requests, replies }, welcome)),
+        let Replies { items, patience_ms } = frame.ok_or_else(|| unreachable(endpoint, "it closed the stream"))?;
+        match items.into_iter().rev().find_map(|reply| reply.body) {
+            Some(reply::Body::Welcome(welcome)) => return Ok((Stream { requests, replies, patience_ms }, welcome)),
             Some(reply::Body::Problem(problem)) => return Err(problem),
             Some(reply::Body::Leave(leave)) => {
                 return Err(leave.problem.unwrap_or_else(|| unreachable(endpoint, "it is busy")));

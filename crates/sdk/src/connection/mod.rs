@@ -6,6 +6,8 @@
 mod budget;
 mod dial;
 mod driver;
+mod patience;
+mod search;
 mod switchboard;
 
 use std::{fmt, net::IpAddr, sync::Arc, time::Duration};
@@ -31,7 +33,7 @@ pub struct Options {
     pub cluster: Option<String>,
     /// Stay with the leader instead of with any replica. This makes failovers slower.
     pub leader_only: bool,
-    /// How long a replica that owes an answer may be silent before the connection moves.
+    /// How long a replica that owes an answer may be silent before another is sought. A busy replica may ask for more.
     pub patience: Duration,
     /// The address to connect from.
     pub local_address: Option<IpAddr>,

@@ -1,9 +1,6 @@
 //! Routes messages between a connection's users and whichever stream is current.
 
-use std::{
-    sync::{Mutex, MutexGuard},
-    time::Duration,
-};
+use std::sync::{Mutex, MutexGuard};
 
 use foldhash::HashMap;
 use gavel_proto::{Code, Problem, Reply, Request, reply, request};
@@ -48,7 +45,7 @@ struct Lines {
 /// What the driver must watch for on the current stream.
 pub(super) enum Attention {
     Idle,
-    ExpectReplyBy(Instant),
+    OwedSince(Instant),
     GivenUp,
 }
 
@@ -130,6 +127,12 @@ impl Switchboard {
         self.changed.notify_one();
     }
 
+    pub(super) async fn given_up(&self) {
+        while self.lines().stream.is_some() {
+            self.changed.notified().await;
+        }
+    }
+
     pub(super) fn has_calls(&self) -> bool {
         !self.lines().calls.is_empty()
     }
@@ -138,7 +141,7 @@ impl Switchboard {
         !self.lines().participants.is_empty()
     }
 
-    pub(super) fn attention(&self, patience: Duration) -> Attention {
+    pub(super) fn attention(&self) -> Attention {
         let lines = &mut *self.lines();
         if lines.calls.is_empty() && lines.participants.is_empty() {
             lines.owed_since = None;
@@ -146,7 +149,7 @@ impl Switchboard {
         match (&lines.stream, lines.owed_since) {
             (None, _) => Attention::GivenUp,
             (Some(_), None) => Attention::Idle,
-            (Some(_), Some(since)) => Attention::ExpectReplyBy(since + patience),
+            (Some(_), Some(since)) => Attention::OwedSince(since),
         }
     }
 

@@ -24,7 +24,7 @@ pub(super) fn open(service: Arc<Service>, requests: Streaming<proto::Requests>) 
     let (stream, replies) = service.core.open_stream();
     let (rejections, rejected) = mpsc::channel(UNREAD_PROBLEMS);
     let reader = tokio::spawn(read(service.clone(), requests, stream, rejections));
-    Frames { service, replies, rejected, ready: Replies::default(), reader }
+    Frames { service, replies, rejected, ready: Replies::default(), patience_ms: 0, reader }
 }
 
 async fn read(
@@ -71,6 +71,7 @@ pub(super) struct Frames {
     rejected: mpsc::Receiver<Result<proto::Reply, Status>>,
     /// Taken from the core, and left over from the last frame.
     ready: Replies,
+    patience_ms: u32,
     reader: tokio::task::JoinHandle<()>,
 }
 
@@ -79,7 +80,9 @@ impl tokio_stream::Stream for Frames {
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         if let Poll::Ready(Some(rejection)) = self.rejected.poll_recv(cx) {
-            return Poll::Ready(Some(rejection.map(|reply| proto::Replies { items: vec![reply] })));
+            return Poll::Ready(Some(
+                rejection.map(|reply| proto::Replies { items: vec![reply], patience_ms: self.patience_ms }),
+            ));
         }
         if self.ready.items.is_empty() {
             match std::task::ready!(self.replies.poll_recv(cx)) {
@@ -100,11 +103,12 @@ impl tokio_stream::Stream for Frames {
                 break;
             }
         }
+        self.patience_ms = self.ready.patience.duration().as_millis() as u32;
         if self.ready.items.is_empty() {
             // An idle stream must not keep its share of the allowance for large answers.
             self.ready = Replies::default();
         }
-        Poll::Ready(Some(Ok(proto::Replies { items })))
+        Poll::Ready(Some(Ok(proto::Replies { items, patience_ms: self.patience_ms })))
     }
 }
 

@@ -123,7 +123,7 @@ impl Outputs {
     fn perform(&mut self, output: Output) {
         match output {
             Output::Send(to, envelopes) => self.peers.send(to, envelopes),
-            Output::Reply(stream, replies) => self.replies.send(stream, replies),
+            Output::Reply(stream, patience, replies) => self.replies.send(stream, patience, replies),
             Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),
             Output::Trim { snapshot, wanted_after } => self.log.send(log::Task::Trim { snapshot, wanted_after }),

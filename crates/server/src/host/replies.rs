@@ -3,7 +3,10 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
-use gavel_core::{Code, Input, Refusal, StreamId, front::Reply};
+use gavel_core::{
+    Code, Input, Refusal, StreamId,
+    front::{Patience, Reply},
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::Handle;
@@ -15,6 +18,7 @@ const LARGE_ANSWERS_BYTES: usize = 256 << 20;
 #[derive(Default)]
 pub(crate) struct Replies {
     pub(crate) items: VecDeque<(u64, Reply)>,
+    pub(crate) patience: Patience,
     shares: Vec<OwnedSemaphorePermit>,
 }
 
@@ -55,8 +59,8 @@ impl Dispatcher {
     }
 
     /// Withholds the large answers that there is no room for.
-    pub(super) fn send(&mut self, stream: StreamId, items: Vec<(u64, Reply)>) {
-        let mut replies = Replies { items: items.into(), shares: Vec::new() };
+    pub(super) fn send(&mut self, stream: StreamId, patience: Patience, items: Vec<(u64, Reply)>) {
+        let mut replies = Replies { items: items.into(), patience, shares: Vec::new() };
         for (_, reply) in &mut replies.items {
             let Reply::Status { status, .. } = reply else { continue };
             if let bytes @ LARGE_ANSWER_BYTES.. = status.bytes() {

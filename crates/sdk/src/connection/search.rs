@@ -1,0 +1,115 @@
+//! Looks for a replica that will take a stream.
+
+use std::{collections::VecDeque, time::Duration};
+
+use gavel_proto::{Hello, Problem, Welcome};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tonic::transport::Endpoint;
+
+use super::dial::{self, Stream};
+
+pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// A dial that is slow is joined by another, and not given up until this long has passed.
+const DIAL_WITHIN: Duration = Duration::from_secs(4);
+const LONGEST_HEAD_START: Duration = Duration::from_secs(1);
+const MOST_EXCUSES: u32 = 4;
+
+type Dialled = Result<(Stream, Welcome), Problem>;
+
+pub(super) struct Found {
+    /// Which of the endpoints it is.
+    pub(super) place: usize,
+    pub(super) stream: Stream,
+    pub(super) welcome: Welcome,
+}
+
+/// Dials the endpoints in order, the next whenever a dial has failed or is slow. Dropping it ends every dial.
+pub(super) struct Search {
+    endpoints: Vec<Endpoint>,
+    hello: Hello,
+    /// The endpoints that have no dial, each with the pause that it has earned.
+    due: VecDeque<(usize, Duration)>,
+    dials: JoinSet<(usize, Duration, Dialled)>,
+    problems: Vec<Option<Problem>>,
+    /// It doubles, since slow dials are more often a crowd than several dead replicas.
+    head_start: Duration,
+    dial_at: Instant,
+    excuses: u32,
+}
+
+impl Search {
+    pub(super) fn new(endpoints: Vec<Endpoint>, hello: Hello, head_start: Duration) -> Self {
+        let mut search = Self {
+            due: (0..endpoints.len()).map(|place| (place, Duration::ZERO)).collect(),
+            problems: vec![None; endpoints.len()],
+            dials: JoinSet::new(),
+            dial_at: Instant::now(),
+            excuses: 0,
+            endpoints,
+            hello,
+            head_start,
+        };
+        search.dial_next();
+        search
+    }
+
+    /// Waits for a dial to end. An error is the best account so far, and the search goes on.
+    /// Nothing is lost if the future is dropped.
+    pub(super) async fn next(&mut self) -> Result<Found, Problem> {
+        loop {
+            let Ok(joined) = timeout_at(self.dial_at, self.dials.join_next()).await else {
+                self.note_slow_dial();
+                continue;
+            };
+            match joined.expect("a dial is in flight") {
+                Ok((place, _, Ok((stream, welcome)))) => return Ok(Found { place, stream, welcome }),
+                Ok((place, pause, Err(problem))) => {
+                    self.problems[place] = Some(problem);
+                    self.due.push_back((place, (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)));
+                    self.dial_next();
+                    return Err(self.most_telling());
+                }
+                Err(crash) if crash.is_panic() => std::panic::resume_unwind(crash.into_panic()),
+                Err(_runtime_is_ending) => std::future::pending().await,
+            }
+        }
+    }
+
+    fn note_slow_dial(&mut self) {
+        // If it was this process that was slow, the answer may be waiting for its turn.
+        if self.dial_at.elapsed() > self.head_start / 8 && self.excuses < MOST_EXCUSES {
+            self.excuses += 1;
+            self.dial_at = Instant::now() + self.head_start;
+        } else {
+            self.head_start = (self.head_start * 2).min(LONGEST_HEAD_START);
+            self.dial_next();
+        }
+    }
+
+    fn dial_next(&mut self) {
+        (self.dial_at, self.excuses) = (Instant::now() + self.head_start, 0);
+        if let Some((place, pause)) = self.due.pop_front() {
+            let (endpoint, hello) = (self.endpoints[place].clone(), self.hello.clone());
+            self.dials.spawn(async move { (place, pause, dial_after(pause, &endpoint, hello).await) });
+        }
+    }
+
+    /// Hope beats a refusal for good, and a replica's own account says more than a failure to reach one.
+    fn most_telling(&self) -> Problem {
+        let unheard = self.problems.iter().position(Option::is_none).map(|place| dial::silent(&self.endpoints[place]));
+        let telling = |problem: &&Problem| (problem.code().is_retryable(), !dial::is_unreachable(problem));
+        let problems = unheard.iter().chain(self.problems.iter().flatten());
+        problems.max_by_key(telling).expect("there is an endpoint").clone()
+    }
+}
+
+async fn dial_after(pause: Duration, endpoint: &Endpoint, hello: Hello) -> Dialled {
+    if !pause.is_zero() {
+        sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
+    }
+    timeout(DIAL_WITHIN, dial::dial(endpoint, hello)).await.unwrap_or_else(|_| Err(dial::silent(endpoint)))
+}
