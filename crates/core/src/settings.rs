@@ -31,7 +31,7 @@ impl Default for Settings {
             worker_lease: Duration::from_secs(4),
             key_retention: Duration::from_secs(24 * 3600),
             recent_keys: 100_000,
-            snapshot_every_bytes: 64 << 20,
+            snapshot_every_bytes: 256 << 20,
             log_cache_bytes: 32 << 20,
             shard_backlog: 50_000,
             backlog_bytes: 512 << 20,

@@ -2,6 +2,8 @@
 //!
 //! The replicas' key store and the SDK's shard store both use it that way. This relies on fjall 3's file layout.
 
+mod view;
+
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
@@ -10,6 +12,8 @@ use std::{
 
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::PartitioningPolicy};
 use xxhash_rust::xxh3::xxh3_128;
+
+pub use view::View;
 
 /// The engine's folder, with a tree for each keyspace and one for its own settings.
 const TREES: &str = "keyspaces";
@@ -45,8 +49,28 @@ pub fn prepare(folder: &Path, create: impl FnOnce(&Path) -> fjall::Result<()>) -
     Ok(fs::read_dir(folder.join(TREES))?.try_for_each(|tree| check_manifest(&tree?.path()))?)
 }
 
-/// Call this before adding each table.
-pub fn make_room(database: &Database, keyspace: &Keyspace) -> fjall::Result<()> {
+/// Adds one table, atomically and durably. The keys must be in order, and `None` deletes.
+pub fn ingest<'a>(
+    database: &Database,
+    keyspace: &Keyspace,
+    entries: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+) -> fjall::Result<()> {
+    let mut entries = entries.peekable();
+    if entries.peek().is_none() {
+        return Ok(());
+    }
+    make_room(database, keyspace)?;
+    let mut table = keyspace.start_ingestion()?;
+    for (key, value) in entries {
+        match value {
+            Some(value) => table.write(key, value)?,
+            None => table.write_tombstone(key)?,
+        }
+    }
+    table.finish()
+}
+
+fn make_room(database: &Database, keyspace: &Keyspace) -> fjall::Result<()> {
     // There is nothing to persist, but only this tells of a failed compaction, after which there are no more.
     database.persist(PersistMode::Buffer)?;
     if keyspace.l0_table_count() >= MOST_UNCOMPACTED {

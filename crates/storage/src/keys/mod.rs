@@ -10,6 +10,7 @@ mod attention;
 mod buffer;
 
 use std::{
+    mem,
     path::Path,
     sync::{
         Arc, Mutex, RwLock,
@@ -19,6 +20,7 @@ use std::{
 
 use fjall::{Database, Keyspace, config::CompressionPolicy};
 use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
+use gavel_tables::{View, ingest};
 
 pub use attention::{Attention, Page};
 pub use buffer::Buffer;
@@ -40,15 +42,16 @@ pub struct KeyStore {
     database: Database,
     records: Keyspace,
     attention: Keyspace,
-    buffers: Arc<RwLock<Buffers>>,
+    layers: Arc<RwLock<Layers>>,
     /// Locked while a buffer is being written.
     watchers: Arc<Mutex<Vec<SyncSender<Arc<Buffer>>>>>,
 }
 
-#[derive(Default)]
-struct Buffers {
+/// Every record is in one of these. The lock on them is never held through a write.
+struct Layers {
     filling: Buffer,
     writing: Arc<Buffer>,
+    written: View,
 }
 
 impl From<fjall::Error> for Error {
@@ -101,30 +104,14 @@ impl KeyStore {
         // Digests do not compress.
         let options = || gavel_tables::options().data_block_compression_policy(CompressionPolicy::disabled());
         let (records, attention) = (database.keyspace("records", options)?, database.keyspace("attention", options)?);
-        Ok(Self { database, records, attention, buffers: Arc::default(), watchers: Arc::default() })
-    }
-
-    /// Writes one table, atomically and durably. The keys must be in order, and `None` deletes.
-    fn ingest<'a>(&self, into: &Keyspace, entries: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Result<()> {
-        let mut entries = entries.peekable();
-        if entries.peek().is_none() {
-            return Ok(());
-        }
-        gavel_tables::make_room(&self.database, into)?;
-        let mut table = into.start_ingestion()?;
-        for (key, value) in entries {
-            match value {
-                Some(value) => table.write(key, value)?,
-                None => table.write_tombstone(key)?,
-            }
-        }
-        Ok(table.finish()?)
+        let layers = Layers { filling: Buffer::default(), writing: Arc::default(), written: View::of(&records) };
+        Ok(Self { database, records, attention, layers: Arc::new(RwLock::new(layers)), watchers: Arc::default() })
     }
 
     /// Adds records. They can be looked up at once, and are durable after the next [`KeyStore::checkpoint`].
     pub fn store(&self, records: &[(KeyId, Record)]) -> Result<()> {
         let is_full = {
-            let filling = &mut self.buffers.write().expect(POISONED).filling;
+            let filling = &mut self.layers.write().expect(POISONED).filling;
             records.iter().for_each(|(id, record)| filling.add(*id, record));
             filling.bytes() > BUFFER_BYTES
         };
@@ -143,25 +130,41 @@ impl KeyStore {
 
     fn write(&self, mark: Option<[u8; 8]>) -> Result<()> {
         let mut watchers = self.watchers.lock().expect(POISONED);
+        let size = self.layers.read().expect(POISONED).filling.size();
+        let fresh = Buffer::with_room_for(size);
         let buffer = {
-            let Buffers { filling, writing } = &mut *self.buffers.write().expect(POISONED);
+            let Layers { filling, writing, .. } = &mut *self.layers.write().expect(POISONED);
             if writing.bytes() > 0 {
                 return Err(std::io::Error::other("an earlier write of finished keys failed").into());
             }
-            *writing = Arc::new(std::mem::take(filling));
+            *writing = Arc::new(mem::replace(filling, fresh));
             writing.clone()
         };
         let mut attention: Vec<_> = buffer.attention.iter().map(|key| (&key[..], Some(&[][..]))).collect();
         attention.sort_unstable();
         attention.dedup();
         let mark = mark.as_ref().map(|mark| (&COMPLETE_THROUGH[..], Some(&mark[..])));
-        self.ingest(&self.attention, attention.into_iter().chain(mark))?;
+        ingest(&self.database, &self.attention, attention.into_iter().chain(mark))?;
         let sorted = buffer.sorted();
-        self.ingest(&self.records, sorted.iter().map(|(id, record)| (&id.0[..], Some(*record))).chain(mark))?;
+        ingest(
+            &self.database,
+            &self.records,
+            sorted.iter().map(|(id, record)| (&id.0[..], Some(*record))).chain(mark),
+        )?;
 
-        self.buffers.write().expect(POISONED).writing = Arc::default();
+        self.show_written();
         watchers.retain(|watcher| watcher.try_send(buffer.clone()).is_ok());
         Ok(())
+    }
+
+    /// The caller must hold `watchers`, so that no buffer is half written.
+    fn show_written(&self) {
+        let mut view = View::of(&self.records);
+        let mut layers = self.layers.write().expect(POISONED);
+        mem::swap(&mut layers.written, &mut view);
+        layers.writing = Arc::default();
+        // Dropping the old view may delete files.
+        drop(layers);
     }
 
     /// Receives each buffer that is written from now on. It is disconnected if it falls behind.
@@ -172,13 +175,11 @@ impl KeyStore {
     }
 
     pub fn get(&self, id: KeyId) -> Result<Option<Record>> {
-        {
-            let Buffers { filling, writing } = &*self.buffers.read().expect(POISONED);
-            if let Some(bytes) = filling.get(id).or_else(|| writing.get(id)) {
-                return decode(bytes).map(Some);
-            }
+        let Layers { filling, writing, written } = &*self.layers.read().expect(POISONED);
+        match filling.get(id).or_else(|| writing.get(id)) {
+            Some(bytes) => decode(bytes).map(Some),
+            None => written.get(&id.0)?.map(|bytes| decode(&bytes)).transpose(),
         }
-        self.records.get(id.0)?.map(|bytes| decode(&bytes)).transpose()
     }
 
     pub fn look_up(&self, look_up: &LookUp) -> Result<Found> {
@@ -201,7 +202,7 @@ impl KeyStore {
         page: Option<Page>,
     ) -> Result<impl Iterator<Item = Result<(KeyId, Record)>>> {
         let is_all_written = {
-            let Buffers { filling, writing } = &*self.buffers.read().expect(POISONED);
+            let Layers { filling, writing, .. } = &*self.layers.read().expect(POISONED);
             filling.attention.is_empty() && writing.attention.is_empty()
         };
         if !is_all_written {
@@ -227,10 +228,11 @@ impl KeyStore {
                 attention.extend(attention::key_for(id, &record));
             }
             attention.sort_unstable();
-            self.ingest(&self.attention, attention.iter().map(|key| (&key[..], None)))?;
-            self.ingest(&self.records, ids.iter().map(|id| (&id.0[..], None)))?;
+            ingest(&self.database, &self.attention, attention.iter().map(|key| (&key[..], None)))?;
+            ingest(&self.database, &self.records, ids.iter().map(|id| (&id.0[..], None)))?;
             swept += ids.len();
             if ids.len() < KEYS_PER_TABLE {
+                // Look-ups see the deletions from the next write on.
                 return Ok(swept);
             }
         }
@@ -263,6 +265,7 @@ mod tests {
         store.store(&records).unwrap();
         store.flush().unwrap();
         assert_eq!(store.sweep(UnixMillis(1000)).unwrap(), 1);
+        store.flush().unwrap();
         assert_eq!(records.map(|(id, _)| store.get(id).unwrap().is_some()), [false, true, true]);
     }
 

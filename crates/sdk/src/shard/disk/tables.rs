@@ -72,19 +72,11 @@ impl Tables {
 
     /// Atomic, and durable once it returns.
     pub(super) fn add(&self, generation: u64, changes: &Changes) -> io::Result<()> {
-        gavel_tables::make_room(&self.database, &self.entries).map_err(failure)?;
         let mut sorted: Vec<_> = changes.iter().map(|(key, value)| (&key[..], value.as_deref())).collect();
         sorted.sort_unstable_by_key(|&(key, _)| key);
-        let mut table = self.entries.start_ingestion().map_err(failure)?;
-        table.write(GENERATION_KEY, generation.to_le_bytes()).map_err(failure)?;
-        for (key, value) in sorted {
-            match value {
-                Some(value) => table.write(key, value),
-                None => table.write_tombstone(key),
-            }
-            .map_err(failure)?;
-        }
-        table.finish().map_err(failure)
+        let generation = generation.to_le_bytes();
+        let entries = [(GENERATION_KEY, Some(&generation[..]))].into_iter().chain(sorted);
+        gavel_tables::ingest(&self.database, &self.entries, entries).map_err(failure)
     }
 }
 
