@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Index, KeyId, LogTime, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis, WriteNumber,
+    Epoch, Index, KeyId, LogTime, Name, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis,
+    WriteNumber,
     consensus::{Entry, Header, Pulse, RaftMessage, Write},
     front::{Patience, Reply, Request},
     state::{Image, Parcel},
@@ -112,8 +113,10 @@ pub enum Message {
 }
 
 /// What fronts tell each other.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gossip {
+    /// Where clients reach it.
+    pub address: Name,
     /// The time of the last entry applied.
     pub time: LogTime,
     /// How many streams it has, if it is serving.

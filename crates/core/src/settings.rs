@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use crate::Name;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// Where clients reach this replica, for the others to send them here.
+    pub address: Name,
     /// How long a replica may be silent before the others act without it.
     pub failure_timeout: Duration,
     /// How long a worker may be silent before its jobs are taken away.
@@ -27,11 +31,12 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            address: Name::default(),
             failure_timeout: Duration::from_millis(200),
             worker_lease: Duration::from_secs(4),
             key_retention: Duration::from_secs(24 * 3600),
             recent_keys: 100_000,
-            snapshot_every_bytes: 256 << 20,
+            snapshot_every_bytes: 128 << 20,
             log_cache_bytes: 32 << 20,
             shard_backlog: 50_000,
             backlog_bytes: 512 << 20,

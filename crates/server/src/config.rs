@@ -27,6 +27,11 @@ pub struct Config {
     #[arg(long, env = "GAVEL_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
     pub listen: SocketAddr,
 
+    /// How clients write this replica's address, so that the others can send them here [default: --listen, or if that
+    /// is every address, its port at this replica's host in --peers]
+    #[arg(long, env = "GAVEL_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+
     /// Every replica, this one included, with the address at which the others reach it
     #[arg(long, env = "GAVEL_PEERS", value_name = "NAME=HOST:PORT", value_delimiter = ',', required = true)]
     pub peers: Vec<Member>,
@@ -156,13 +161,22 @@ impl Config {
         Ok(Group { cluster: self.cluster.clone(), own: ReplicaId(own as u64 + 1), members })
     }
 
+    pub(crate) fn settings(&self, group: &Group) -> Settings {
+        let address = match (&self.advertise, group.member(group.own).address.rsplit_once(':')) {
+            (Some(address), _) => address.clone(),
+            (None, Some((host, _))) if self.listen.ip().is_unspecified() => format!("{host}:{}", self.listen.port()),
+            (None, _) => self.listen.to_string(),
+        };
+        Settings { address: address.into(), ..self.tuning.settings() }
+    }
+
     pub(crate) fn witness(&self) -> PathBuf {
         self.witness.clone().unwrap_or_else(|| format!("/dev/shm/{}.{}.witness", self.cluster, self.name).into())
     }
 }
 
 impl Tuning {
-    pub(crate) fn settings(&self) -> Settings {
+    fn settings(&self) -> Settings {
         Settings {
             key_retention: *self.key_retention,
             worker_lease: *self.worker_lease,

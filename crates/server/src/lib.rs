@@ -9,6 +9,7 @@ mod api;
 mod config;
 mod host;
 mod peers;
+mod tcp;
 pub mod wire;
 
 use std::{path::Path, sync::Arc};
@@ -57,7 +58,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
         );
     }
     let keys = opened.keys.clone();
-    let (replica, mut ended) = host::start(&directory, opened, config.tuning.settings(), group.clone(), peer_listener)?;
+    let (replica, mut ended) = host::start(&directory, opened, config.settings(&group), group.clone(), peer_listener)?;
     let stop = async {
         shutdown.await;
         tracing::info!("stopping");

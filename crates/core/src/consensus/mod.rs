@@ -32,8 +32,9 @@ use crate::{BootId, Epoch, Index, Position, ReplicaId, Settings, WriteNumber};
 use log::Log;
 use peers::Peer;
 
-const APPEND_BYTES: u64 = 256 << 10;
-const APPENDS_IN_FLIGHT: usize = 64;
+/// Together these limit what a laggard's catching up can put in the network's queues, ahead of everybody else.
+const APPEND_BYTES: u64 = 128 << 10;
+const APPENDS_IN_FLIGHT: usize = 32;
 /// A follower with this much committed work unapplied, or this much unwritten, takes no more for now.
 const BACKLOG_BYTES: usize = 64 << 20;
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use crate::{
-    Epoch, Fingerprint, JobSpec, Key, KeyId, Keyed, Milestone, Refusal, Sequence, SessionId, Status, TransactionSpec,
+    Epoch, Fingerprint, JobSpec, Key, KeyId, Keyed, Milestone, Name, Refusal, Sequence, SessionId, Status,
+    TransactionSpec,
     state::{Delivery, Dismissal, Dispatch, OpenShard, OpenWorker, ShardReport, WorkerReport},
 };
 
@@ -54,8 +55,10 @@ impl Action {
 #[derive(Clone, Debug)]
 pub enum Reply {
     Welcome,
-    /// Go to another replica: at once if there is a reason, and otherwise at leisure.
-    Leave(Option<Refusal>),
+    /// Go to another replica at once.
+    Leave(Refusal),
+    /// Go, when it suits you, to the replica at this address.
+    Move(Name),
     Refused(Refusal),
     Status {
         key: Key,

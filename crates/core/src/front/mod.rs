@@ -5,6 +5,7 @@
 
 mod admission;
 mod api;
+mod balance;
 mod calls;
 mod outbox;
 mod participants;
@@ -14,6 +15,7 @@ mod streams;
 use std::time::Duration;
 
 pub use api::*;
+pub(crate) use balance::Neighbour;
 pub use patience::Patience;
 
 use crate::{
@@ -57,8 +59,7 @@ pub(crate) struct Front {
     calls: calls::Calls,
     participants: participants::Participants,
     outbox: outbox::Outbox,
-    /// How many streams each serving front would have if they were spread evenly.
-    fair_share: usize,
+    balance: balance::Balance,
     sweep_at: Duration,
     report_alive_at: Duration,
     tidy_at: Duration,
@@ -85,7 +86,7 @@ impl Front {
             calls: Default::default(),
             participants: Default::default(),
             outbox: outbox::Outbox::new(boot),
-            fair_share: 0,
+            balance: Default::default(),
             sweep_at: Duration::ZERO,
             report_alive_at: Duration::ZERO,
             tidy_at: Duration::ZERO,
@@ -104,12 +105,12 @@ impl Front {
             let from = Address { stream, id };
             match (request, self.why_closed()) {
                 (Request::Call(_), Some(why)) => self.streams.send(from, Reply::Refused(why)),
-                (_, Some(why)) => self.streams.send(from, Reply::Leave(Some(why))),
+                (_, Some(why)) => self.streams.send(from, Reply::Leave(why)),
                 (Request::Hello { .. }, None) if self.leaving.is_some() => {
-                    self.streams.send(from, Reply::Leave(Some(stopping())))
+                    self.streams.send(from, Reply::Leave(stopping()))
                 }
                 (Request::Hello { leader_only: true, .. }, None) if self.follows => {
-                    self.streams.send(from, Reply::Leave(Some(not_the_leader())));
+                    self.streams.send(from, Reply::Leave(not_the_leader()));
                 }
                 (Request::Hello { leader_only, movable }, None) => {
                     self.streams.welcome(from, Wishes { leader_only, movable })
@@ -134,7 +135,7 @@ impl Front {
     }
 
     pub(crate) fn close_stream(&mut self, stream: StreamId) {
-        for id in self.streams.close(stream).map(|closed| closed.participants).unwrap_or_default() {
+        for id in self.streams.close(stream).into_iter().flat_map(|closed| closed.participants.into_keys()) {
             self.hang_up(Address { stream, id });
         }
     }
@@ -178,10 +179,8 @@ impl Front {
         self.follows = follows;
     }
 
-    /// Takes the number of streams on each of the other fronts that are serving.
-    pub(crate) fn set_others_streams(&mut self, others: impl Iterator<Item = usize>) {
-        let (fronts, streams) = others.fold((1, self.streams()), |(fronts, sum), streams| (fronts + 1, sum + streams));
-        self.fair_share = streams / fronts;
+    pub(crate) fn survey(&mut self, leads: bool, neighbours: &[Neighbour]) {
+        self.balance.survey(self.streams.staying(), leads, neighbours);
     }
 
     pub(crate) fn is_open(&self) -> bool {
@@ -233,25 +232,19 @@ impl Front {
             self.sweep_at = self.now + SWEEP_EVERY;
             self.end_overdue_waits(state);
             self.participants.sweep();
-            self.streams.ask_to_move(self.leaving.unwrap_or_default());
+            let moves = self.leaving.unwrap_or_else(|| self.balance.moves(self.streams.staying(), SWEEP_EVERY));
+            self.streams.ask_to_move(moves, &self.balance.roomiest);
             self.streams.show_signs_of_life(self.now);
             self.oldest_look_up = self.calls.oldest_look_up();
         }
         if self.now >= self.tidy_at {
             self.tidy_at = self.now + TIDY_EVERY;
             self.participants.wake_settled();
-            self.shed_streams();
         }
         if !self.calls.look_ups.is_empty() {
             out(Output::LookUp(std::mem::take(&mut self.calls.look_ups)));
         }
         self.flush_participants(state);
         self.streams.flush(self.now, out);
-    }
-
-    /// Asks a few streams to move if this front has clearly more than its share, as it will after another's outage.
-    fn shed_streams(&mut self) {
-        let excess = self.streams().saturating_sub(self.fair_share + self.fair_share / 10 + 2);
-        self.streams.ask_to_move(excess.div_ceil(8));
     }
 }

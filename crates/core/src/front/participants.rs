@@ -121,7 +121,7 @@ impl Front {
             self.participants.resuming.insert(from, session);
             self.participants.alive.insert(session);
         }
-        self.streams.add_participant(from);
+        self.streams.set_participant(from, true);
         self.outbox.push(command, Waiter::Claim(from));
     }
 
@@ -160,6 +160,7 @@ impl Front {
     fn attach(&mut self, address: Address, grant: Grant, state: &State) {
         let Grant { session, participant, .. } = grant;
         self.hang_up(address);
+        self.streams.set_participant(address, true);
         let (position, deliveries, dispatches) = match participant {
             Participant::Shard(shard) => {
                 self.participants.by_shard.insert(shard, session);
@@ -226,7 +227,11 @@ impl Front {
                     line.settled.push(dispatch);
                 }
             }
-            Effect::SessionMoved(session) => _ = participants.detach(session),
+            Effect::SessionMoved(session) => {
+                if let Some(line) = participants.detach(session) {
+                    self.streams.set_participant(line.address, false);
+                }
+            }
             Effect::Dismiss(session, why) => self.dismiss(session, why),
         }
     }

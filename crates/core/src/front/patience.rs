@@ -24,6 +24,8 @@ pub struct Patience {
 }
 
 impl Patience {
+    pub(super) const MOST: Self = Self { beyond_least: MOST.saturating_sub(LEAST) };
+
     pub fn duration(self) -> Duration {
         LEAST + self.beyond_least
     }

@@ -1,9 +1,9 @@
 //! The front's connections: what each is owed, and which should move elsewhere.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{Address, Patience, Reply, patience::Strain};
-use crate::{HashMap, Output, Refusal, StreamId};
+use crate::{HashMap, HashSet, Name, Output, Refusal, StreamId};
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -11,8 +11,8 @@ pub(super) struct Stream {
     /// It has said hello, and has not been told to leave.
     lasting: Option<Wishes>,
     calls: usize,
-    /// The ids of its shards and workers.
-    pub(super) participants: BTreeSet<u64>,
+    /// The ids of its shards and workers, each with whether it is still here. The SDK keeps reading a stream it has left.
+    pub(super) participants: BTreeMap<u64, bool>,
     quiet_since: Duration,
     patience: Patience,
 }
@@ -28,6 +28,7 @@ pub(super) struct Streams {
     open: HashMap<StreamId, Stream>,
     with_replies: Vec<StreamId>,
     lasting: usize,
+    asked_to_move: HashSet<StreamId>,
     strain: Strain,
 }
 
@@ -41,6 +42,7 @@ impl Streams {
     }
 
     pub(super) fn close(&mut self, id: StreamId) -> Option<Stream> {
+        self.asked_to_move.remove(&id);
         self.open.remove(&id).inspect(|stream| self.lasting -= usize::from(stream.lasting.is_some()))
     }
 
@@ -56,6 +58,10 @@ impl Streams {
         self.lasting
     }
 
+    pub(super) fn staying(&self) -> usize {
+        self.lasting - self.asked_to_move.len()
+    }
+
     pub(super) fn welcome(&mut self, to: Address, wishes: Wishes) {
         if let Some(stream) = self.open.get_mut(&to.stream) {
             self.lasting += usize::from(stream.lasting.replace(wishes).is_none());
@@ -64,9 +70,9 @@ impl Streams {
         }
     }
 
-    pub(super) fn add_participant(&mut self, at: Address) {
+    pub(super) fn set_participant(&mut self, at: Address, is_here: bool) {
         if let Some(stream) = self.open.get_mut(&at.stream) {
-            stream.participants.insert(at.id);
+            stream.participants.insert(at.id, is_here);
         }
     }
 
@@ -100,18 +106,20 @@ impl Streams {
             .filter_map(|(&id, stream)| stream.lasting.take_if(|wishes| chosen(*wishes)).map(|_| id));
         for stream in leaving.collect::<Vec<_>>() {
             self.lasting -= 1;
-            self.send(Address { stream, id: 0 }, Reply::Leave(Some(why.clone())));
+            self.asked_to_move.remove(&stream);
+            self.send(Address { stream, id: 0 }, Reply::Leave(why.clone()));
         }
     }
 
     /// Asks up to `most` streams to move when it suits them. None is asked twice.
-    pub(super) fn ask_to_move(&mut self, most: usize) {
+    pub(super) fn ask_to_move(&mut self, most: usize, to: &Name) {
         let asked = self
             .open
             .iter_mut()
             .filter_map(|(&id, stream)| std::mem::take(&mut stream.lasting.as_mut()?.movable).then_some(id));
         for stream in asked.take(most).collect::<Vec<_>>() {
-            self.send(Address { stream, id: 0 }, Reply::Leave(None));
+            self.asked_to_move.insert(stream);
+            self.send(Address { stream, id: 0 }, Reply::Move(to.clone()));
         }
     }
 
@@ -130,6 +138,9 @@ impl Streams {
         let patience = self.strain.patience(now);
         for id in self.with_replies.drain(..) {
             if let Some(stream) = self.open.get_mut(&id) {
+                // A client that has been told once to wait need not be told again soon.
+                let is_long_wait = stream.replies.is_empty() && !stream.has_participants();
+                let patience = if is_long_wait { Patience::MOST } else { patience };
                 (stream.quiet_since, stream.patience) = (now, patience);
                 out(Output::Reply(id, patience, std::mem::take(&mut stream.replies)));
             }
@@ -139,6 +150,10 @@ impl Streams {
 
 impl Stream {
     fn is_owed(&self) -> bool {
-        self.calls > 0 || !self.participants.is_empty()
+        self.calls > 0 || self.has_participants()
+    }
+
+    fn has_participants(&self) -> bool {
+        self.participants.values().any(|&is_here| is_here)
     }
 }

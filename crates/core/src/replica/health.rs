@@ -6,7 +6,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::Replica;
-use crate::{Code, Epoch, Gossip, Index, Refusal, ReplicaId, consensus::Standing, front::stopping, state::Batch};
+use crate::{
+    Code, Epoch, Gossip, Index, Refusal, ReplicaId,
+    consensus::Standing,
+    front::{Neighbour, stopping},
+    state::Batch,
+};
 
 /// How long requests are held while nothing commits, as during an election.
 const HOLD: Duration = Duration::from_millis(1200);
@@ -126,11 +131,18 @@ impl Replica {
         })
     }
 
+    pub(super) fn survey_fronts(&mut self) {
+        let leader = self.consensus.leader();
+        let in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
+        let serving = in_touch.filter_map(|(&peer, Gossip { address, streams, .. })| {
+            Some(Neighbour { address, streams: (*streams)?, leads: leader == Some(peer) })
+        });
+        // During an election, nobody knows who will want to be spared.
+        self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
+    }
+
     pub(super) fn check_health(&mut self) {
         self.front.set_following(self.consensus.leader().is_some_and(|leader| leader != self.id));
-        let in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
-        self.front.set_others_streams(in_touch.filter_map(|(_, gossip)| gossip.streams));
-
         let trouble = self.trouble();
         if let Some(since) = self.health.stopping_since {
             let must_end = trouble.is_some() || self.uptime >= since + STOP_WITHIN;

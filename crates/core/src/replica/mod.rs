@@ -141,11 +141,13 @@ impl Replica {
     pub fn drain(&mut self, out: &mut impl FnMut(Output)) {
         if self.consensus.tick() {
             let gossip = Gossip {
+                address: self.settings.address.clone(),
                 time: self.state.time(),
                 streams: self.front.refusal().is_none().then(|| self.front.streams()),
             };
+            self.survey_fronts();
             for peer in self.consensus.peers().collect::<Vec<_>>() {
-                self.post(peer, Message::Pulse(self.consensus.pulse(peer), gossip));
+                self.post(peer, Message::Pulse(self.consensus.pulse(peer), gossip.clone()));
             }
         }
         // Others are waiting for what this sends, so it goes before applying.

@@ -2,8 +2,8 @@
 
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
-use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, reply};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use gavel_proto::{Code, Hello, Leave, PROTOCOL_VERSION, Problem, Replies, reply};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Endpoint;
 
@@ -39,6 +39,8 @@ struct Parting {
 }
 
 enum Next {
+    /// The replica is well, and would only like the stream to go to this address.
+    Suggested(String),
     Unsought,
     Sought(Search),
     Found(Found),
@@ -77,12 +79,9 @@ impl Driver {
             tracing::debug!(problem = %parting.why, "moving to another replica");
             let is_wanted = self.board.has_calls() || self.board.has_participants();
             self.board.disconnected(parting.why);
-            if self.board.has_participants() {
-                let late = linger(stream, self.board.clone(), self.options.tap.clone());
-                lingering
-                    .insert(self.in_use().uri().clone(), AbortOnDropHandle::new(tokio::spawn(timeout(LINGER, late))));
-            }
             next = parting.next;
+            let reader = if matches!(next, Next::Suggested(_)) { None } else { self.keep_reading(stream) };
+            lingering.insert(self.in_use().uri().clone(), reader);
             if since.elapsed() < FIRST_PAUSE {
                 sleep(FIRST_PAUSE).await;
             }
@@ -96,6 +95,25 @@ impl Driver {
         self.endpoints.back().expect("there is an endpoint")
     }
 
+    fn put_first(&mut self, address: &str) {
+        let is_there = |endpoint: &Endpoint| endpoint.uri().authority().is_some_and(|own| own == address);
+        self.endpoints.rotate_left(self.endpoints.iter().position(is_there).unwrap_or_default());
+    }
+
+    /// A replica that was given up may only have been slow, and what it sends is committed work. If it has been
+    /// deposed meanwhile, the participant's fence rejects it and counts it.
+    fn keep_reading(&self, mut stream: Stream) -> Option<AbortOnDropHandle<()>> {
+        let (board, tap) = (self.board.clone(), self.options.tap.clone());
+        let until = Instant::now() + LINGER;
+        let read = async move {
+            while let Ok(Ok(Some(frame))) = timeout_at(until, stream.replies.message()).await {
+                observe(&tap, &frame);
+                board.route_late(frame.items);
+            }
+        };
+        self.board.has_participants().then(|| AbortOnDropHandle::new(tokio::spawn(read)))
+    }
+
     fn search(&self) -> Search {
         let hello = Hello {
             protocol_version: PROTOCOL_VERSION,
@@ -107,8 +125,11 @@ impl Driver {
     }
 
     async fn connect(&mut self, next: Next) -> Stream {
+        if let Next::Suggested(address) = &next {
+            self.put_first(address);
+        }
         let Found { place, stream, welcome } = match next {
-            Next::Unsought => self.finish(self.search()).await,
+            Next::Suggested(_) | Next::Unsought => self.finish(self.search()).await,
             Next::Sought(search) => self.finish(search).await,
             Next::Found(found) => found,
         };
@@ -131,8 +152,8 @@ impl Driver {
     }
 
     async fn listen(&mut self, stream: &mut Stream) -> Parting {
-        let mut leave_by = None;
-        while !leave_by.is_some_and(|by| Instant::now() >= by || !self.board.has_calls()) {
+        let mut suggestion = None;
+        loop {
             let frame = match self.next_frame(stream).await {
                 Ok(frame) => frame,
                 Err(parting) => return parting,
@@ -140,17 +161,19 @@ impl Driver {
             observe(&self.options.tap, &frame);
             self.patience.grant(frame.patience_ms);
             let leave = frame.items.iter().rev().find_map(|reply| match &reply.body {
-                Some(reply::Body::Leave(leave)) => Some(leave.problem.clone()),
+                Some(reply::Body::Leave(leave)) => Some(leave.clone()),
                 _ => None,
             });
             self.board.route(frame.items.into_iter());
             match leave {
-                Some(Some(problem)) => return problem.into(),
-                Some(None) => leave_by = leave_by.or(Some(Instant::now() + MOVE_WITHIN)),
+                Some(Leave { problem: Some(problem), .. }) => return problem.into(),
+                Some(Leave { address, .. }) => suggestion = Some((address, Instant::now() + MOVE_WITHIN)),
                 None => {}
             }
+            if let Some((address, _)) = suggestion.take_if(|(_, by)| Instant::now() >= *by || !self.board.has_calls()) {
+                return Parting { why: moving(), next: Next::Suggested(address) };
+            }
         }
-        moving().into()
     }
 
     async fn next_frame(&mut self, stream: &mut Stream) -> Result<Replies, Parting> {
@@ -206,15 +229,6 @@ async fn run_out(wait: Option<(Instant, Duration)>) {
     sleep_until(since + patience).await;
     // If this process is running late, the answer may be here already, waiting for its turn.
     sleep((2 * (since + patience).elapsed()).max(GRACE).min(patience)).await;
-}
-
-/// Keeps reading a stream that was given up. Its replica may only have been slow, and what it sends is
-/// committed work; if it has been deposed meanwhile, the participant's fence rejects it and counts it.
-async fn linger(mut stream: Stream, board: Arc<Switchboard>, tap: Option<Tap>) {
-    while let Ok(Some(frame)) = stream.replies.message().await {
-        observe(&tap, &frame);
-        board.route_late(frame.items);
-    }
 }
 
 fn observe(tap: &Option<Tap>, frame: &Replies) {

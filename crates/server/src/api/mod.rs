@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tonic::{service::Routes, transport::Server};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::{config::Group, host::Handle};
+use crate::{config::Group, host::Handle, tcp};
 use service::Service;
 
 /// When a replica fails, thousands of its clients arrive here at once.
@@ -28,6 +28,7 @@ pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let listen = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        tcp::send_bursts_at_once((&socket).into());
         socket.bind(address)?;
         socket.listen(ACCEPT_BACKLOG)
     };

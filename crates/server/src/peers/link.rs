@@ -11,10 +11,10 @@ use gavel_storage::frame;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use crate::config::Group;
+use crate::{config::Group, tcp};
 
 /// Raised whenever the encoding of anything that replicas exchange changes.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const FRAME_BYTES: usize = 32 << 20;
 const CONNECT_WITHIN: Duration = Duration::from_millis(300);
 const GREET_WITHIN: Duration = Duration::from_secs(1);
@@ -59,6 +59,7 @@ impl Link {
         if same_family.is_some() && !source.is_unspecified() {
             socket.bind(&SocketAddr::new(source, 0).into())?;
         }
+        tcp::send_bursts_at_once((&socket).into());
         socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
         // Whoever fetches a snapshot only listens, and without probes could not tell a lost link from a slow sender.
         socket

@@ -19,6 +19,7 @@ use gavel_core::{Envelope, Index, Input, ReplicaId};
 use crate::{
     config::Group,
     host::{Handle, KeyKeeper, hurry, spawn},
+    tcp,
 };
 use link::{Link, Purpose};
 
@@ -33,6 +34,7 @@ const MAX_CONNECTIONS: usize = 64;
 pub(crate) fn bind(address: Option<SocketAddr>, group: &Group) -> anyhow::Result<TcpListener> {
     let address = address.map_or_else(|| group.member(group.own).address.clone(), |address| address.to_string());
     TcpListener::bind(&address)
+        .inspect(|listener| tcp::send_bursts_at_once(listener.into()))
         .with_context(|| format!("cannot listen for replicas on {address}; free that port, or set --peer-listen"))
 }
 

@@ -20,7 +20,8 @@ impl Sender {
         let cluster = || self.cluster.clone();
         match reply {
             Reply::Welcome => Body::Welcome(proto::Welcome { cluster: cluster(), replica: self.replica.clone() }),
-            Reply::Leave(why) => Body::Leave(proto::Leave { problem: why.map(problem) }),
+            Reply::Leave(why) => Body::Leave(proto::Leave { problem: Some(problem(why)), address: String::new() }),
+            Reply::Move(address) => Body::Leave(proto::Leave { problem: None, address: address.into() }),
             Reply::Refused(why) => Body::Problem(problem(why)),
             Reply::Status { key, status: Status::Transaction(status), duplicate } => {
                 Body::Transaction(proto::Transaction { duplicate, ..transaction(&key, status) })

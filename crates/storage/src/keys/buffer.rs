@@ -15,21 +15,12 @@ pub struct Buffer {
     pub(super) attention: Vec<Vec<u8>>,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Size {
-    records: usize,
-    bytes: usize,
-}
-
 impl Buffer {
-    /// Growing a large buffer would hold up look-ups.
-    pub(super) fn with_room_for(Size { records, bytes }: Size) -> Self {
-        let places = HashMap::with_capacity_and_hasher(records + records / 8, Default::default());
-        Self { encoded: Vec::with_capacity(bytes + bytes / 8), places, attention: Vec::new() }
-    }
-
-    pub(super) fn size(&self) -> Size {
-        Size { records: self.places.len(), bytes: self.encoded.len() }
+    pub(super) fn emptied(mut self) -> Self {
+        self.encoded.clear();
+        self.places.clear();
+        self.attention.clear();
+        self
     }
 
     pub(super) fn add(&mut self, id: KeyId, record: &Record) {

@@ -44,7 +44,14 @@ pub struct KeyStore {
     attention: Keyspace,
     layers: Arc<RwLock<Layers>>,
     /// Locked while a buffer is being written.
-    watchers: Arc<Mutex<Vec<SyncSender<Arc<Buffer>>>>>,
+    writer: Arc<Mutex<Writer>>,
+}
+
+#[derive(Default)]
+struct Writer {
+    watchers: Vec<SyncSender<Arc<Buffer>>>,
+    /// Growing a new buffer, in memory that has never been touched, would hold up look-ups.
+    spare: Buffer,
 }
 
 /// Every record is in one of these. The lock on them is never held through a write.
@@ -105,7 +112,7 @@ impl KeyStore {
         let options = || gavel_tables::options().data_block_compression_policy(CompressionPolicy::disabled());
         let (records, attention) = (database.keyspace("records", options)?, database.keyspace("attention", options)?);
         let layers = Layers { filling: Buffer::default(), writing: Arc::default(), written: View::of(&records) };
-        Ok(Self { database, records, attention, layers: Arc::new(RwLock::new(layers)), watchers: Arc::default() })
+        Ok(Self { database, records, attention, layers: Arc::new(RwLock::new(layers)), writer: Arc::default() })
     }
 
     /// Adds records. They can be looked up at once, and are durable after the next [`KeyStore::checkpoint`].
@@ -129,15 +136,14 @@ impl KeyStore {
     }
 
     fn write(&self, mark: Option<[u8; 8]>) -> Result<()> {
-        let mut watchers = self.watchers.lock().expect(POISONED);
-        let size = self.layers.read().expect(POISONED).filling.size();
-        let fresh = Buffer::with_room_for(size);
+        let mut writer = self.writer.lock().expect(POISONED);
+        let Writer { watchers, spare } = &mut *writer;
         let buffer = {
             let Layers { filling, writing, .. } = &mut *self.layers.write().expect(POISONED);
             if writing.bytes() > 0 {
                 return Err(std::io::Error::other("an earlier write of finished keys failed").into());
             }
-            *writing = Arc::new(mem::replace(filling, fresh));
+            *writing = Arc::new(mem::replace(filling, mem::take(spare)));
             writing.clone()
         };
         let mut attention: Vec<_> = buffer.attention.iter().map(|key| (&key[..], Some(&[][..]))).collect();
@@ -154,10 +160,11 @@ impl KeyStore {
 
         self.show_written();
         watchers.retain(|watcher| watcher.try_send(buffer.clone()).is_ok());
+        *spare = Arc::into_inner(buffer).map(Buffer::emptied).unwrap_or_default();
         Ok(())
     }
 
-    /// The caller must hold `watchers`, so that no buffer is half written.
+    /// The caller must hold the writer, so that no buffer is half written.
     fn show_written(&self) {
         let mut view = View::of(&self.records);
         let mut layers = self.layers.write().expect(POISONED);
@@ -170,7 +177,7 @@ impl KeyStore {
     /// Receives each buffer that is written from now on. It is disconnected if it falls behind.
     pub fn watch(&self) -> Receiver<Arc<Buffer>> {
         let (watcher, written) = mpsc::sync_channel(UNREAD_BUFFERS);
-        self.watchers.lock().expect(POISONED).push(watcher);
+        self.writer.lock().expect(POISONED).watchers.push(watcher);
         written
     }
 

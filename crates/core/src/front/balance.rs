@@ -1,0 +1,82 @@
+//! Spreads streams over the fronts, a few at a time, as after a replica's outage.
+//!
+//! In a crowded cluster the leader keeps none, if enough others can carry them. Its network is the busiest already,
+//! and then its failure costs an election, but no reconnecting.
+
+use std::time::Duration;
+
+use crate::Name;
+
+/// With fewer streams than this on each front, they cost too little to be worth the leader's shorter path.
+const CROWD: usize = 256;
+const ENOUGH_FOLLOWERS: usize = 4;
+/// A front sheds all of its excess in about a second, unless that would be more than this.
+const MOST_MOVES_PER_S: f64 = 1500.0;
+
+/// Another front that is serving.
+pub(crate) struct Neighbour<'a> {
+    pub(crate) address: &'a Name,
+    pub(crate) streams: usize,
+    pub(crate) leads: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Balance {
+    share: Option<usize>,
+    /// The address of the front with the most room.
+    pub(super) roomiest: Name,
+    /// The moves that are due, which may be less than one.
+    due: f64,
+}
+
+impl Balance {
+    pub(super) fn survey(&mut self, own: usize, leads: bool, neighbours: &[Neighbour]) {
+        let all = own + neighbours.iter().map(|front| front.streams).sum::<usize>();
+        let is_crowded = all > CROWD * (neighbours.len() + 1);
+        let hosts = || neighbours.iter().filter(|front| !(is_crowded && front.leads));
+        let Some(roomiest) = hosts().min_by_key(|front| front.streams) else { return self.share = None };
+        self.roomiest.clone_from(roomiest.address);
+        let mean = (own + hosts().map(|front| front.streams).sum::<usize>()) / (hosts().count() + 1);
+        let is_spared = leads && is_crowded && neighbours.len() >= ENOUGH_FOLLOWERS;
+        self.share = Some(if is_spared { 0 } else { mean + mean / 10 + 2 });
+    }
+
+    /// How many of its streams to ask to move, `elapsed` after the last time.
+    pub(super) fn moves(&mut self, own: usize, elapsed: Duration) -> usize {
+        let excess = self.share.map_or(0, |share| own.saturating_sub(share));
+        self.due = self.due.fract() + (excess as f64).min(MOST_MOVES_PER_S) * elapsed.as_secs_f64();
+        self.due as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Where the streams are after 20 s. The first front leads.
+    fn settle<const N: usize>(mut streams: [usize; N]) -> [usize; N] {
+        let addresses: [Name; N] = std::array::from_fn(|front| front.to_string().into());
+        let mut balances: [Balance; N] = std::array::from_fn(|_| Balance::default());
+        for own in (0..N).cycle().take(1000 * N) {
+            let neighbour = |at: usize| Neighbour { address: &addresses[at], streams: streams[at], leads: at == 0 };
+            let neighbours: Vec<_> = (0..N).filter(|&at| at != own).map(neighbour).collect();
+            balances[own].survey(streams[own], own == 0, &neighbours);
+            let moves = balances[own].moves(streams[own], Duration::from_millis(20));
+            streams[own] -= moves;
+            streams[balances[own].roomiest.parse::<usize>().unwrap()] += moves;
+        }
+        streams
+    }
+
+    #[test]
+    fn a_crowded_leader_gives_its_streams_to_a_replica_that_returns() {
+        assert_eq!(settle([5000, 5000, 5000, 5000, 0]), [0, 5000, 5000, 5000, 5000]);
+    }
+
+    #[test]
+    fn it_keeps_them_while_a_follower_is_missing_or_they_are_few() {
+        assert_eq!(settle([5000; 4]), [5000; 4]);
+        assert_eq!(settle([20; 5]), [20; 5]);
+        assert!(settle([50, 50, 50, 50, 0])[4] > 10);
+    }
+}
