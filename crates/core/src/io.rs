@@ -70,6 +70,8 @@ pub enum Output {
     FetchSnapshot {
         from: ReplicaId,
         since: Index,
+        /// The log would do too, so give up unless the peer has those keys to hand.
+        is_shortcut: bool,
     },
 }
 
@@ -119,6 +121,8 @@ pub struct Gossip {
     pub address: Name,
     /// The time of the last entry applied.
     pub time: LogTime,
+    /// A replica that has applied fewer operations than this would catch up sooner by copying the sender's snapshot.
+    pub shortcut_below: u64,
     /// How many streams it has, if it is serving.
     pub streams: Option<usize>,
 }

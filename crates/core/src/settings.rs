@@ -18,6 +18,8 @@ pub struct Settings {
     pub recent_keys: usize,
     /// How much log is applied between snapshots.
     pub snapshot_every_bytes: usize,
+    /// A laggard copies a snapshot, although the log would do, if that spares it this many operations.
+    pub shortcut_operations: u64,
     /// How much applied log stays in memory for followers that are slightly behind.
     pub log_cache_bytes: usize,
     /// The most unfinished parts that one shard may have.
@@ -37,6 +39,7 @@ impl Default for Settings {
             key_retention: Duration::from_secs(24 * 3600),
             recent_keys: 100_000,
             snapshot_every_bytes: 128 << 20,
+            shortcut_operations: 50_000,
             log_cache_bytes: 32 << 20,
             shard_backlog: 50_000,
             backlog_bytes: 512 << 20,

@@ -20,6 +20,8 @@ pub(crate) struct Profile {
     pub(crate) think: Duration,
     pub(crate) network: Duration,
     pub(crate) disk: Duration,
+    /// How much longer it takes to read or remove a whole segment.
+    pub(crate) chore: Duration,
     /// The chances, for each message or disk operation, that it is slow, lost or repeated.
     pub(crate) spikes: f64,
     pub(crate) loss: f64,
@@ -44,6 +46,7 @@ impl Profile {
             think: ms(50),
             network: Duration::from_micros(300),
             disk: Duration::from_micros(500),
+            chore: Duration::from_micros(3500),
             spikes: 0.0,
             loss: 0.0,
             repeats: 0.0,
@@ -62,6 +65,7 @@ impl Profile {
             key_retention: pick(random, &[ms(1500), ms(4000), ms(3_600_000)]),
             recent_keys: pick(random, &[0, 4, 64, 4096]),
             snapshot_every_bytes: pick(random, &[2 << 10, 16 << 10, 128 << 10]),
+            shortcut_operations: pick(random, &[0, 20, 50_000]),
             log_cache_bytes: pick(random, &[0, 8 << 10, 1 << 20]),
             shard_backlog: pick(random, &[8, 10_000]),
             max_calls: pick(random, &[8, 10_000, 10_000]),
@@ -85,6 +89,7 @@ impl Profile {
             think: pick(random, &[ms(25), ms(80), ms(250)]),
             network: Duration::from_micros(pick(random, &[100, 1000, 5000])),
             disk: Duration::from_micros(pick(random, &[100, 1000, 8000])),
+            chore: Duration::ZERO,
             spikes: pick(random, &[0.0, 0.001, 0.01]),
             loss: pick(random, &[0.0, 0.0, 0.01, 0.1]),
             repeats: pick(random, &[0.0, 0.0, 0.002, 0.05]),

@@ -213,6 +213,10 @@ impl Front {
         self.wind_down(why);
     }
 
+    pub(crate) fn strain(&mut self) -> Duration {
+        self.streams.strain(self.now)
+    }
+
     pub(crate) fn calls(&self) -> usize {
         self.calls.len()
     }

@@ -5,7 +5,7 @@
 
 use std::{collections::hash_map::Entry, mem};
 
-use super::{Address, Assignments, Front, Reply, Waiter};
+use super::{Address, Assignments, Front, Reply, Waiter, streams::Presence};
 use crate::{
     HashMap, HashSet, Sequence, SessionId,
     state::{
@@ -18,7 +18,7 @@ use crate::{
 const MESSAGE_BYTES: usize = 256 << 10;
 const ITEM_OVERHEAD_BYTES: usize = 300;
 /// A front that sends its participants more messages than this between two sweeps is busy. A decision then waits
-/// for the next prepare or the next sweep, which saves a packet each way and one of the shard's syncs.
+/// for the next prepare or the next sweep but one, which saves a packet each way and one of the shard's syncs.
 const BUSY_MESSAGES: usize = 50;
 
 struct Line {
@@ -30,6 +30,8 @@ struct Line {
     settled: Vec<Sequence>,
     revoked: Vec<Sequence>,
     is_due: bool,
+    /// Its deliveries have waited through one sweep.
+    was_passed_over: bool,
 }
 
 #[derive(Default)]
@@ -69,7 +71,7 @@ impl Participants {
         Some(line)
     }
 
-    fn wake_all(&mut self, chosen: impl Fn(&Line) -> bool) {
+    fn wake_all(&mut self, chosen: impl Fn(&mut Line) -> bool) {
         for (&session, line) in &mut self.lines {
             if chosen(line) && !mem::replace(&mut line.is_due, true) {
                 self.due.push(session);
@@ -79,7 +81,7 @@ impl Participants {
 
     pub(super) fn sweep(&mut self) {
         self.is_busy = mem::take(&mut self.messages_since_sweep) > BUSY_MESSAGES;
-        self.wake_all(|line| !line.deliveries.is_empty());
+        self.wake_all(|line| !line.deliveries.is_empty() && mem::replace(&mut line.was_passed_over, true));
     }
 
     fn deliver(&mut self, shard: ShardId, notice: Notice, state: &State) {
@@ -121,7 +123,8 @@ impl Front {
             self.participants.resuming.insert(from, session);
             self.participants.alive.insert(session);
         }
-        self.streams.set_participant(from, true);
+        let presence = if matches!(command, Outgoing::OpenShard(_)) { Presence::Shard } else { Presence::Worker };
+        self.streams.set_participant(from, presence);
         self.outbox.push(command, Waiter::Claim(from));
     }
 
@@ -160,13 +163,14 @@ impl Front {
     fn attach(&mut self, address: Address, grant: Grant, state: &State) {
         let Grant { session, participant, .. } = grant;
         self.hang_up(address);
-        self.streams.set_participant(address, true);
         let (position, deliveries, dispatches) = match participant {
             Participant::Shard(shard) => {
+                self.streams.set_participant(address, Presence::Shard);
                 self.participants.by_shard.insert(shard, session);
                 (state.shard_position(shard), state.unanswered(shard), Vec::new())
             }
             Participant::Worker => {
+                self.streams.set_participant(address, Presence::Worker);
                 self.participants.alive.insert(session);
                 let (issued, dispatches) = state.dispatches(session);
                 (issued, Vec::new(), dispatches)
@@ -177,7 +181,16 @@ impl Front {
         self.streams.send(address, Reply::Opened { epoch: state.epoch(), session, position, running, lease });
 
         let has_work = !deliveries.is_empty() || !dispatches.is_empty();
-        let line = Line { address, grant, deliveries, dispatches, settled: vec![], revoked: vec![], is_due: false };
+        let line = Line {
+            address,
+            grant,
+            deliveries,
+            dispatches,
+            settled: vec![],
+            revoked: vec![],
+            is_due: false,
+            was_passed_over: false,
+        };
         let Entry::Vacant(vacant) = self.participants.lines.entry(session) else {
             unreachable!("a claim's effect detaches its session before its verdict attaches it");
         };
@@ -229,7 +242,7 @@ impl Front {
             }
             Effect::SessionMoved(session) => {
                 if let Some(line) = participants.detach(session) {
-                    self.streams.set_participant(line.address, false);
+                    self.streams.set_participant(line.address, Presence::Moved);
                 }
             }
             Effect::Dismiss(session, why) => self.dismiss(session, why),
@@ -247,7 +260,7 @@ impl Front {
         self.participants.messages_since_sweep += self.participants.due.len();
         for session in self.participants.due.drain(..) {
             let Some(line) = self.participants.lines.get_mut(&session).filter(|line| line.is_due) else { continue };
-            line.is_due = false;
+            (line.is_due, line.was_passed_over) = (false, false);
             if let Participant::Shard(shard) = line.grant.participant {
                 let size =
                     |delivery: &Delivery| if let Step::Prepare(payload) = &delivery.step { payload.len() } else { 0 };

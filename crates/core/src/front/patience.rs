@@ -13,12 +13,12 @@ const MOST: Duration = Duration::from_secs(1);
 const LAPSES_AFTER: Duration = Duration::from_millis(1500);
 
 /// In signs of life a second.
-const BUDGET: f64 = 4000.0;
+const BUDGET: f64 = 3000.0;
 /// A new stream takes about as many packets as this many signs of life.
 const NEWCOMER: f64 = 10.0;
 
 /// What one stream was last asked for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Patience {
     beyond_least: Duration,
 }
@@ -26,13 +26,18 @@ pub struct Patience {
 impl Patience {
     pub(super) const MOST: Self = Self { beyond_least: MOST.saturating_sub(LEAST) };
 
+    /// A worker is mostly sent signs of life, so where there are hundreds, each waits up to twice as long.
+    pub(super) fn among_workers(streams: usize) -> Self {
+        Self { beyond_least: Duration::from_millis(streams as u64).saturating_sub(LEAST).min(LEAST) }
+    }
+
     pub fn duration(self) -> Duration {
         LEAST + self.beyond_least
     }
 
     /// Leaves the rest for the sign's journey.
     pub(super) fn sign_of_life_after(self) -> Duration {
-        self.duration() * 2 / 5
+        self.duration() / 2
     }
 
     pub(super) fn after_idling(self, idle: Duration) -> Self {

@@ -11,10 +11,18 @@ pub(super) struct Stream {
     /// It has said hello, and has not been told to leave.
     lasting: Option<Wishes>,
     calls: usize,
-    /// The ids of its shards and workers, each with whether it is still here. The SDK keeps reading a stream it has left.
-    pub(super) participants: BTreeMap<u64, bool>,
+    /// Its shards and workers, by their ids.
+    pub(super) participants: BTreeMap<u64, Presence>,
     quiet_since: Duration,
     patience: Patience,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Presence {
+    Shard,
+    Worker,
+    /// It has claimed its session elsewhere, although it may still be reading this stream.
+    Moved,
 }
 
 #[derive(Clone, Copy)]
@@ -30,6 +38,8 @@ pub(super) struct Streams {
     lasting: usize,
     asked_to_move: HashSet<StreamId>,
     strain: Strain,
+    /// As of the last sweep.
+    lone_workers: usize,
 }
 
 impl Streams {
@@ -62,6 +72,11 @@ impl Streams {
         self.lasting - self.asked_to_move.len()
     }
 
+    /// How much longer than usual the streams are being asked to wait.
+    pub(super) fn strain(&mut self, now: Duration) -> Duration {
+        self.strain.patience(now).duration() - Patience::default().duration()
+    }
+
     pub(super) fn welcome(&mut self, to: Address, wishes: Wishes) {
         if let Some(stream) = self.open.get_mut(&to.stream) {
             self.lasting += usize::from(stream.lasting.replace(wishes).is_none());
@@ -70,9 +85,9 @@ impl Streams {
         }
     }
 
-    pub(super) fn set_participant(&mut self, at: Address, is_here: bool) {
+    pub(super) fn set_participant(&mut self, at: Address, presence: Presence) {
         if let Some(stream) = self.open.get_mut(&at.stream) {
-            stream.participants.insert(at.id, is_here);
+            stream.participants.insert(at.id, presence);
         }
     }
 
@@ -125,7 +140,9 @@ impl Streams {
 
     /// Says "still waiting", so that an election moves nobody.
     pub(super) fn show_signs_of_life(&mut self, now: Duration) {
+        self.lone_workers = 0;
         for (&id, stream) in &self.open {
+            self.lone_workers += usize::from(stream.is_one_worker());
             let is_due = stream.is_owed() && now >= stream.quiet_since + stream.patience.sign_of_life_after();
             if is_due && stream.lasting.is_some() && stream.replies.is_empty() {
                 self.strain.note_sign_of_life();
@@ -135,12 +152,15 @@ impl Streams {
     }
 
     pub(super) fn flush(&mut self, now: Duration, out: &mut impl FnMut(Output)) {
-        let patience = self.strain.patience(now);
+        let usual = self.strain.patience(now);
         for id in self.with_replies.drain(..) {
             if let Some(stream) = self.open.get_mut(&id) {
-                // A client that has been told once to wait need not be told again soon.
-                let is_long_wait = stream.replies.is_empty() && !stream.has_participants();
-                let patience = if is_long_wait { Patience::MOST } else { patience };
+                let patience = match stream {
+                    _ if stream.is_one_worker() => usual.max(Patience::among_workers(self.lone_workers)),
+                    // A client that has been told once to wait need not be told again soon.
+                    _ if stream.replies.is_empty() && !stream.has_participants() => Patience::MOST,
+                    _ => usual,
+                };
                 (stream.quiet_since, stream.patience) = (now, patience);
                 out(Output::Reply(id, patience, std::mem::take(&mut stream.replies)));
             }
@@ -154,6 +174,10 @@ impl Stream {
     }
 
     fn has_participants(&self) -> bool {
-        self.participants.values().any(|&is_here| is_here)
+        self.participants.values().any(|&presence| presence != Presence::Moved)
+    }
+
+    fn is_one_worker(&self) -> bool {
+        self.calls == 0 && self.participants.values().eq([&Presence::Worker])
     }
 }

@@ -28,6 +28,7 @@ pub(super) struct Health {
     /// When this replica last applied an entry that left it level with the current leader.
     fresh_at: Option<Duration>,
     cut_off_since: Option<Duration>,
+    outnumbered_since: Option<Duration>,
     trouble: Option<Trouble>,
     stopping_since: Option<Duration>,
 }
@@ -113,17 +114,23 @@ impl Replica {
 
     fn trouble(&mut self) -> Option<Trouble> {
         let health = &mut self.health;
-        // In an ordinary failover the others give up on the leader a moment after we do.
-        health.cut_off_since =
-            self.consensus.is_cut_off_from_leader().then(|| health.cut_off_since.unwrap_or(self.uptime));
-        let is_cut_off =
-            health.cut_off_since.is_some_and(|since| self.uptime > since + self.settings.failure_timeout / 2);
+        // Sending its streams away costs the others dearly, so a front that may only be congested is slow to do it.
+        let grace = self.front.strain();
+        let has_lasted = |since: &mut Option<Duration>, holds: bool, span| {
+            *since = holds.then(|| since.unwrap_or(self.uptime));
+            since.is_some_and(|since| self.uptime >= since + span)
+        };
+        let is_outnumbered = has_lasted(&mut health.outnumbered_since, !self.consensus.has_majority(), grace);
+        // In an ordinary failover the others give up on the leader a moment after we do, and apply nothing meanwhile.
+        let moment = self.settings.failure_timeout / 2;
+        let others_move_on = health.gossip.values().any(|gossip| gossip.time.since(self.state.time()) > moment);
+        let is_cut_off = has_lasted(&mut health.cut_off_since, self.consensus.is_cut_off_from_leader(), moment + grace);
         let is_fresh = health.fresh_at.is_some_and(|at| self.uptime < at + HOLD);
         Some(match self.consensus.durable_standing() {
             Standing::Stale => Trouble::StaleDisk,
             Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent().count() },
-            _ if !self.consensus.has_majority() => Trouble::NoMajority,
-            _ if is_cut_off => Trouble::CutOffFromLeader,
+            _ if is_outnumbered => Trouble::NoMajority,
+            _ if is_cut_off && others_move_on => Trouble::CutOffFromLeader,
             _ if !is_fresh && self.is_behind() => Trouble::Behind,
             _ if !is_fresh => Trouble::NoLeader,
             _ if self.front.look_up_delay() > SLOW_LOOK_UP => Trouble::SlowDisk,

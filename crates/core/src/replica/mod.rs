@@ -6,6 +6,7 @@ mod snapshots;
 use std::{collections::BTreeMap, time::Duration};
 
 pub use health::{ReplicaStatus, Role};
+use snapshots::Need;
 
 use crate::{
     BootId, Envelope, Gossip, Input, LogTime, Message, Now, Output, ReplicaId, Settings, Snapshot,
@@ -65,7 +66,7 @@ impl Replica {
             front: Front::new(identity.boot, settings.clone()),
             sequencer: None,
             health: health::Health::default(),
-            snapshots: snapshots::Snapshots::new(state.applied()),
+            snapshots: snapshots::Snapshots::new(state.applied(), identity, &settings),
             now,
             uptime: Duration::ZERO,
             log_time: (state.time(), now.monotonic),
@@ -143,9 +144,11 @@ impl Replica {
             let gossip = Gossip {
                 address: self.settings.address.clone(),
                 time: self.state.time(),
+                shortcut_below: self.snapshots.shortcut_below,
                 streams: self.front.refusal().is_none().then(|| self.front.streams()),
             };
             self.survey_fronts();
+            self.take_any_shortcut(out);
             for peer in self.consensus.peers().collect::<Vec<_>>() {
                 self.post(peer, Message::Pulse(self.consensus.pulse(peer), gossip.clone()));
             }
@@ -194,7 +197,7 @@ impl Replica {
                 }
                 Action::Write(number, write) => out(Output::Write(number, write)),
                 Action::ReadLog(from, through) => out(Output::ReadLog { from, through }),
-                Action::FetchSnapshot(from) => self.fetch_snapshot(from, out),
+                Action::FetchSnapshot(from) => self.fetch_snapshot(from, Need::LogIsGone, out),
                 Action::Cut(entries) => {
                     let operations: u64 = entries.iter().map(|entry| Batch::operations_in(&entry.data)).sum();
                     tracing::info!(entries = entries.len(), operations, "cut what was never committed from the log");

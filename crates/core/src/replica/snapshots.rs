@@ -3,24 +3,48 @@
 use std::time::Duration;
 
 use super::Replica;
-use crate::{Code, Index, Output, Refusal, ReplicaId, Snapshot, state::State};
+use crate::{Code, Index, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Identity, state::State};
 
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const SHORTCUT_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// Why a snapshot is fetched.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Need {
+    LogIsGone,
+    /// Finished work leaves far less in a snapshot than it took in the log, and need not be applied.
+    Shortcut,
+}
 
 pub(super) struct Snapshots {
     /// The last entry of the newest snapshot on disk that this replica's log continues from.
     pub(super) saved: Index,
+    /// What the others are told of it. See [`Gossip`](crate::Gossip).
+    pub(super) shortcut_below: u64,
     applied_bytes: usize,
-    saving: bool,
+    /// While a snapshot is being saved, what they will be told of that.
+    saving: Option<u64>,
     trim_due: bool,
     /// The peers that a snapshot is being fetched from.
     sources: Vec<ReplicaId>,
     fetch_at: Duration,
+    shortcut_at: Duration,
 }
 
 impl Snapshots {
-    pub(super) fn new(saved: Index) -> Self {
-        Self { saved, applied_bytes: 0, saving: false, trim_due: false, sources: Vec::new(), fetch_at: Duration::ZERO }
+    pub(super) fn new(saved: Index, identity: &Identity, settings: &Settings) -> Self {
+        // Replicas take theirs in turn, so a majority is never slowed at once, and somebody's is always fresh.
+        let turn = identity.members.iter().filter(|&&member| member < identity.id).count();
+        Self {
+            saved,
+            shortcut_below: 0,
+            applied_bytes: settings.snapshot_every_bytes / identity.members.len() * turn,
+            saving: None,
+            trim_due: false,
+            sources: Vec::new(),
+            fetch_at: Duration::ZERO,
+            shortcut_at: Duration::ZERO,
+        }
     }
 
     pub(super) fn note_applied(&mut self, bytes: usize) {
@@ -33,8 +57,12 @@ impl Replica {
         let snapshots = &mut self.snapshots;
         // With a large backlog, snapshots come less often, so that they never write much more than the log does.
         let backlog = self.state.transaction_bytes() + self.state.job_bytes();
-        if !snapshots.saving && snapshots.applied_bytes >= self.settings.snapshot_every_bytes.max(backlog / 2) {
-            (snapshots.saving, snapshots.applied_bytes) = (true, 0);
+        if snapshots.saving.is_none() && snapshots.applied_bytes >= self.settings.snapshot_every_bytes.max(backlog / 2)
+        {
+            // Open work must be copied whole, so it spares nothing.
+            let open = (self.state.open_transactions() + self.state.open_jobs()) as u64;
+            let shortcut_below = self.state.operations().saturating_sub(open + self.settings.shortcut_operations);
+            (snapshots.saving, snapshots.applied_bytes) = (Some(shortcut_below), 0);
             out(Output::SaveSnapshot(Box::new(Snapshot { term: self.consensus.term(), image: self.state.image() })));
         }
         if std::mem::take(&mut snapshots.trim_due) {
@@ -44,25 +72,39 @@ impl Replica {
     }
 
     pub(super) fn snapshot_saved(&mut self, index: Index) {
-        self.snapshots.saving = false;
+        self.snapshots.shortcut_below = self.snapshots.saving.take().unwrap_or_default();
         self.snapshots.saved = self.snapshots.saved.max(index);
         self.snapshots.trim_due = true;
     }
 
-    pub(super) fn fetch_snapshot(&mut self, from: ReplicaId, out: &mut impl FnMut(Output)) {
+    pub(super) fn take_any_shortcut(&mut self, out: &mut impl FnMut(Output)) {
+        let in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
+        if let Some((below, peer)) = in_touch.map(|(&peer, gossip)| (gossip.shortcut_below, peer)).max()
+            && self.state.operations() < below
+            && !self.front.is_open()
+        {
+            self.fetch_snapshot(peer, Need::Shortcut, out);
+        }
+    }
+
+    pub(super) fn fetch_snapshot(&mut self, from: ReplicaId, need: Need, out: &mut impl FnMut(Output)) {
         // A fetch from a peer that has been cut off takes a long time to fail, and is not waited for.
         let is_fetching =
             self.snapshots.sources.iter().any(|&source| source == from || self.consensus.is_in_touch(source));
-        if !is_fetching && self.uptime >= self.snapshots.fetch_at {
-            tracing::info!("too far behind for the leader's log; fetching a snapshot");
+        let is_shortcut = need == Need::Shortcut;
+        // Shortcuts that keep being refused must leave a fetch that is needed its turn.
+        let due_at = if is_shortcut { self.snapshots.shortcut_at } else { self.snapshots.fetch_at };
+        if !is_fetching && self.uptime >= due_at {
+            tracing::info!(?need, "far behind; fetching a snapshot");
             self.snapshots.sources.push(from);
-            out(Output::FetchSnapshot { from, since: self.state.applied() });
+            out(Output::FetchSnapshot { from, since: self.state.applied(), is_shortcut });
         }
     }
 
     pub(super) fn snapshot_fetched(&mut self, from: ReplicaId, snapshot: Option<Box<Snapshot>>) {
         self.snapshots.sources.retain(|&source| source != from);
         self.snapshots.fetch_at = self.uptime + FETCH_AGAIN_AFTER;
+        self.snapshots.shortcut_at = self.uptime + SHORTCUT_AGAIN_AFTER;
         let Some(Snapshot { term, image }) = snapshot.map(|snapshot| *snapshot) else { return };
         if !self.consensus.install(image.position(), image.epochs(), term) {
             return;

@@ -112,12 +112,17 @@ impl State {
         {
             previous = Some(pool);
             let mut turns = self.queues.in_turn(&queues);
-            while let Some(queue) = turns.pop_front()
-                && let Some(worker) = self.workers.least_busy(pool)
+            while !turns.is_empty()
+                && let Some((worker, mut wanted)) = self.workers.least_busy(pool)
             {
-                if let Some(job) = self.queues.first_ready(queue) {
-                    self.start_attempt(job, worker);
-                    turns.push_back(queue);
+                while wanted > 0
+                    && let Some(queue) = turns.pop_front()
+                {
+                    if let Some(job) = self.queues.first_ready(queue) {
+                        self.start_attempt(job, worker);
+                        turns.push_back(queue);
+                        wanted -= 1;
+                    }
                 }
             }
         }

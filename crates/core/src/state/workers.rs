@@ -15,6 +15,8 @@ use super::{
 };
 use crate::{HashMap, Name, Sequence, SessionId, Token};
 
+const MOST_IN_A_ROW: usize = 4;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Worker {
     name: Name,
@@ -132,8 +134,12 @@ impl Workers {
         later.find(|(_, pool)| !pool.with_room.is_empty()).map(|(&id, pool)| (id, pool.queues.clone()))
     }
 
-    pub(super) fn least_busy(&self, pool: PoolId) -> Option<SessionId> {
-        self.pools[&pool].with_room.first().map(|&(.., session)| session)
+    /// The least busy worker, and how many jobs it may be given in a row. Those travel in one packet.
+    pub(super) fn least_busy(&self, pool: PoolId) -> Option<(SessionId, usize)> {
+        let &(running, _, session) = self.pools[&pool].with_room.first()?;
+        let room = self.seats[&session].worker.slots as usize - running;
+        // So no worker gets more than half as much again as the least busy has.
+        Some((session, (running / 2).clamp(1, MOST_IN_A_ROW).min(room)))
     }
 
     pub(super) fn count_by_queue(&self) -> impl Iterator<Item = (&Name, usize)> {

@@ -25,7 +25,10 @@ pub(crate) use handle::{Handle, Stream};
 pub(crate) use keys::KeyKeeper;
 pub(crate) use replies::Replies;
 
-use crate::{config::Group, peers::Peers};
+use crate::{
+    config::Group,
+    peers::{Peers, Wanted},
+};
 
 /// How often the core's timers are looked at when nothing arrives.
 const TICK: Duration = Duration::from_millis(4);
@@ -130,7 +133,9 @@ impl Outputs {
             Output::StoreKeys(records) => self.keys.store(records),
             Output::LookUp(look_ups) => self.keys.look_up(look_ups),
             Output::SaveSnapshot(snapshot) => self.keys.save(snapshot, None),
-            Output::FetchSnapshot { from, since } => self.peers.fetch_snapshot(from, since),
+            Output::FetchSnapshot { from, since, is_shortcut } => {
+                self.peers.fetch_snapshot(from, Wanted { since, is_shortcut })
+            }
         }
     }
 }

@@ -6,11 +6,12 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::{Index, ReplicaId};
+use gavel_core::ReplicaId;
 use gavel_storage::frame;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
+use super::Wanted;
 use crate::{config::Group, tcp};
 
 /// Raised whenever the encoding of anything that replicas exchange changes.
@@ -25,7 +26,7 @@ const TRANSFER_STALL: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Purpose {
     Messages,
-    Snapshot { since: Index },
+    Snapshot(Wanted),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +61,7 @@ impl Link {
             socket.bind(&SocketAddr::new(source, 0).into())?;
         }
         tcp::send_bursts_at_once((&socket).into());
+        tcp::resend_early((&socket).into());
         socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
         // Whoever fetches a snapshot only listens, and without probes could not tell a lost link from a slow sender.
         socket

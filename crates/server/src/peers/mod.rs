@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{Envelope, Index, Input, ReplicaId};
+use gavel_core::{Envelope, Input, ReplicaId};
 
 use crate::{
     config::Group,
@@ -22,6 +22,7 @@ use crate::{
     tcp,
 };
 use link::{Link, Purpose};
+pub(crate) use transfer::Wanted;
 
 /// Beyond this many waiting batches, further ones are dropped. The core sends again whatever matters.
 const QUEUED_BATCHES: usize = 4096;
@@ -73,11 +74,11 @@ impl Peers {
         let _ = self.queues[&to].try_send(envelopes);
     }
 
-    pub(crate) fn fetch_snapshot(&self, from: ReplicaId, since: Index) {
+    pub(crate) fn fetch_snapshot(&self, from: ReplicaId, wanted: Wanted) {
         let shared = self.shared.clone();
         spawn("snapshot-fetch", move || {
             let Shared { group, source, core, keys, .. } = &*shared;
-            let link = Link::dial(group, from, *source, Purpose::Snapshot { since });
+            let link = Link::dial(group, from, *source, Purpose::Snapshot(wanted));
             match link.and_then(|link| transfer::receive(link, keys, core)) {
                 Ok(snapshot) => keys.save(snapshot, Some(from)),
                 Err(error) => {
@@ -134,7 +135,7 @@ impl Shared {
     fn serve(&self, socket: TcpStream) -> io::Result<()> {
         match Link::answer(socket, &self.group)? {
             (link, peer, Purpose::Messages) => self.receive_all(link, peer),
-            (link, _, Purpose::Snapshot { since }) => transfer::send(link, since, &self.keys, &self.core),
+            (link, _, Purpose::Snapshot(wanted)) => transfer::send(link, wanted, &self.keys, &self.core),
         }
     }
 

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use gavel_core::{Index, KeyId, Record, Snapshot};
-use gavel_storage::{Buffer, snapshot};
+use gavel_storage::{Buffer, Watch, snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::link::Link;
@@ -29,6 +29,15 @@ enum Chunk {
     Keys(Vec<(KeyId, Record)>),
     Snapshot(Bytes),
     End,
+    NoShortcut,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Wanted {
+    /// The receiver has every key that finished by this entry.
+    pub(crate) since: Index,
+    /// It is not worth a scan of every key.
+    pub(crate) is_shortcut: bool,
 }
 
 fn disk_failed() -> io::Error {
@@ -36,14 +45,25 @@ fn disk_failed() -> io::Error {
 }
 
 /// A scan of every key can take far longer than the log is kept. So keys that finish meanwhile are sent along as they
-/// are written, and the snapshot is chosen last, when it is fresh.
-pub(super) fn send(link: Link, since: Index, keys: &KeyKeeper, core: &Handle) -> io::Result<()> {
-    let mut sender =
-        Sender { link, since, core, written: keys.store.watch(), records: Vec::new(), sent_at: Instant::now() };
-    for entry in keys.store.records() {
-        sender.offer(entry)?;
-        sender.offer_newly_written()?;
+/// are written, and the snapshot is chosen last, when it is fresh. After a short absence, there is no scan at all.
+pub(super) fn send(
+    link: Link,
+    Wanted { since, is_shortcut }: Wanted,
+    keys: &KeyKeeper,
+    core: &Handle,
+) -> io::Result<()> {
+    let Watch { is_complete, written } = keys.store.watch(since);
+    let mut sender = Sender { link, since, core, written, records: Vec::new(), sent_at: Instant::now() };
+    if !is_complete {
+        if is_shortcut {
+            return sender.link.send(&Chunk::NoShortcut);
+        }
+        for entry in keys.store.records() {
+            sender.offer(entry)?;
+            sender.offer_newly_written()?;
+        }
     }
+    sender.offer_newly_written()?;
     let snapshot = core.check(snapshot::load(&keys.folder)).ok_or_else(disk_failed)?;
     let snapshot = snapshot.ok_or_else(|| io::Error::other("there is no snapshot yet"))?;
     sender.offer_newly_written()?;
@@ -107,6 +127,7 @@ pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Re
         match chunk {
             Chunk::Keys(more) => records.extend(more),
             Chunk::Snapshot(bytes) => encoded.extend_from_slice(&bytes),
+            Chunk::NoShortcut => return Err(io::Error::other("it would have to scan every key; the log is quicker")),
             Chunk::End => return snapshot::decode(&encoded).map(Box::new).map_err(io::Error::other),
         }
     }

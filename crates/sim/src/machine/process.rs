@@ -250,15 +250,14 @@ impl Process {
                 }
             }
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
-            // These handle whole segments.
-            Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk * 8, env),
+            Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk + env.profile.chore, env),
             Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records), disk, env),
             Output::LookUp(keys) => self.keys.push(KeyTask::LookUp(keys), disk, env),
             Output::SaveSnapshot(snapshot) => {
                 self.keys.push(KeyTask::Save(Save { snapshot, fetched_from: None }), disk, env)
             }
-            Output::FetchSnapshot { from, since } => {
-                env.referee.count("fetches begun");
+            Output::FetchSnapshot { from, since, is_shortcut } => {
+                env.referee.count(if is_shortcut { "shortcuts begun" } else { "fetches begun" });
                 let (to, run, delay) = (self.machine, env.runs[self.machine], env.latency(disk * 8));
                 let (at, from) = (env.now + delay, from.0 as usize - 1);
                 let event = Event::Fetch { to, run, from, since, give_up_at: at + TRANSFER_STALL };

@@ -38,9 +38,15 @@ impl Referee {
     fn check_replicas(&mut self, machines: &[Machine]) {
         let horizon = self.log.model.horizon();
         for (index, machine) in machines.iter().enumerate() {
-            self.log.inspect(index, machine.replica().expect("every replica is running"), true);
+            let replica = machine.replica().expect("every replica is running");
+            self.log.inspect(index, replica, true);
+            let applied = replica.state().applied();
             for (&id, record) in self.log.finished.iter().filter(|(_, record)| !record.has_expired(horizon)) {
-                assert_eq!(machine.storage.record(id), Some(record), "replica {index} must have every key");
+                assert_eq!(
+                    machine.storage.record(id),
+                    Some(record),
+                    "replica {index}, at {applied:?}, must have every key"
+                );
             }
         }
     }

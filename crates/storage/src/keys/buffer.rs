@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use gavel_core::{KeyId, Record};
+use gavel_core::{Index, KeyId, Record};
 
 use super::{attention, decode};
 use crate::Result;
@@ -13,6 +13,7 @@ pub struct Buffer {
     encoded: Vec<u8>,
     places: HashMap<KeyId, Range<usize>>,
     pub(super) attention: Vec<Vec<u8>>,
+    pub(super) latest_finish: Index,
 }
 
 impl Buffer {
@@ -20,13 +21,14 @@ impl Buffer {
         self.encoded.clear();
         self.places.clear();
         self.attention.clear();
-        self
+        Self { latest_finish: Index(0), ..self }
     }
 
     pub(super) fn add(&mut self, id: KeyId, record: &Record) {
         let start = self.encoded.len();
         self.encoded = postcard::to_extend(record, std::mem::take(&mut self.encoded)).expect("records always encode");
         self.places.insert(id, start..self.encoded.len());
+        self.latest_finish = self.latest_finish.max(record.finished_at);
         self.attention.extend(attention::key_for(id, record));
     }
 

@@ -8,14 +8,12 @@
 
 mod attention;
 mod buffer;
+mod recent;
 
 use std::{
     mem,
     path::Path,
-    sync::{
-        Arc, Mutex, RwLock,
-        mpsc::{self, Receiver, SyncSender},
-    },
+    sync::{Arc, Mutex, RwLock},
 };
 
 use fjall::{Database, Keyspace, config::CompressionPolicy};
@@ -24,6 +22,8 @@ use gavel_tables::{View, ingest};
 
 pub use attention::{Attention, Page};
 pub use buffer::Buffer;
+use recent::Recent;
+pub use recent::Watch;
 
 use crate::{Error, Result, damaged};
 
@@ -32,7 +32,6 @@ use crate::{Error, Result, damaged};
 const COMPLETE_THROUGH: [u8; 1] = [0xff];
 /// If snapshots do not keep up, whoever fills the buffer this far writes it.
 const BUFFER_BYTES: usize = 128 << 20;
-const UNREAD_BUFFERS: usize = 32;
 const OPEN_FILES: usize = 256;
 const POISONED: &str = "nothing panics under this lock";
 
@@ -44,14 +43,7 @@ pub struct KeyStore {
     attention: Keyspace,
     layers: Arc<RwLock<Layers>>,
     /// Locked while a buffer is being written.
-    writer: Arc<Mutex<Writer>>,
-}
-
-#[derive(Default)]
-struct Writer {
-    watchers: Vec<SyncSender<Arc<Buffer>>>,
-    /// Growing a new buffer, in memory that has never been touched, would hold up look-ups.
-    spare: Buffer,
+    recent: Arc<Mutex<Recent>>,
 }
 
 /// Every record is in one of these. The lock on them is never held through a write.
@@ -94,8 +86,8 @@ fn entries(iter: fjall::Iter) -> impl Iterator<Item = Result<(KeyId, Record)>> {
 impl KeyStore {
     /// Opens the store, which must hold every key that finished by `snapshot`.
     pub fn open(path: &Path, snapshot: Index) -> Result<Self> {
-        gavel_tables::prepare(path, |aside| Self::start(aside, 0).map(drop))?;
-        let store = Self::start(path, 2)?;
+        gavel_tables::prepare(path, |aside| Self::start(aside, snapshot, 0).map(drop))?;
+        let store = Self::start(path, snapshot, 2)?;
         for keyspace in [&store.records, &store.attention] {
             let mark = keyspace.get(COMPLETE_THROUGH)?;
             if mark.and_then(|mark| mark.first_chunk().copied()).map_or(0, u64::from_be_bytes) < snapshot.0 {
@@ -105,14 +97,20 @@ impl KeyStore {
         Ok(store)
     }
 
-    fn start(path: &Path, compactors: usize) -> fjall::Result<Self> {
+    fn start(path: &Path, snapshot: Index, compactors: usize) -> fjall::Result<Self> {
         let builder = Database::builder(path).cache_size(256 << 20).max_cached_files(Some(OPEN_FILES));
         let database = builder.worker_threads_unchecked(compactors).open()?;
         // Digests do not compress.
         let options = || gavel_tables::options().data_block_compression_policy(CompressionPolicy::disabled());
         let (records, attention) = (database.keyspace("records", options)?, database.keyspace("attention", options)?);
         let layers = Layers { filling: Buffer::default(), writing: Arc::default(), written: View::of(&records) };
-        Ok(Self { database, records, attention, layers: Arc::new(RwLock::new(layers)), writer: Arc::default() })
+        Ok(Self {
+            database,
+            records,
+            attention,
+            layers: Arc::new(RwLock::new(layers)),
+            recent: Arc::new(Mutex::new(Recent::new(snapshot))),
+        })
     }
 
     /// Adds records. They can be looked up at once, and are durable after the next [`KeyStore::checkpoint`].
@@ -136,14 +134,13 @@ impl KeyStore {
     }
 
     fn write(&self, mark: Option<[u8; 8]>) -> Result<()> {
-        let mut writer = self.writer.lock().expect(POISONED);
-        let Writer { watchers, spare } = &mut *writer;
+        let mut recent = self.recent.lock().expect(POISONED);
         let buffer = {
             let Layers { filling, writing, .. } = &mut *self.layers.write().expect(POISONED);
             if writing.bytes() > 0 {
                 return Err(std::io::Error::other("an earlier write of finished keys failed").into());
             }
-            *writing = Arc::new(mem::replace(filling, mem::take(spare)));
+            *writing = Arc::new(mem::replace(filling, mem::take(&mut recent.spare)));
             writing.clone()
         };
         let mut attention: Vec<_> = buffer.attention.iter().map(|key| (&key[..], Some(&[][..]))).collect();
@@ -159,12 +156,11 @@ impl KeyStore {
         )?;
 
         self.show_written();
-        watchers.retain(|watcher| watcher.try_send(buffer.clone()).is_ok());
-        *spare = Arc::into_inner(buffer).map(Buffer::emptied).unwrap_or_default();
+        recent.add(buffer);
         Ok(())
     }
 
-    /// The caller must hold the writer, so that no buffer is half written.
+    /// The caller must hold `recent`, so that no buffer is half written.
     fn show_written(&self) {
         let mut view = View::of(&self.records);
         let mut layers = self.layers.write().expect(POISONED);
@@ -174,11 +170,9 @@ impl KeyStore {
         drop(layers);
     }
 
-    /// Receives each buffer that is written from now on. It is disconnected if it falls behind.
-    pub fn watch(&self) -> Receiver<Arc<Buffer>> {
-        let (watcher, written) = mpsc::sync_channel(UNREAD_BUFFERS);
-        self.writer.lock().expect(POISONED).watchers.push(watcher);
-        written
+    /// For a replica that has every key that finished by `since`.
+    pub fn watch(&self, since: Index) -> Watch {
+        self.recent.lock().expect(POISONED).watch(since)
     }
 
     pub fn get(&self, id: KeyId) -> Result<Option<Record>> {
