@@ -44,6 +44,10 @@ impl KeyId {
         Self([TIMED, a, b, c, d, e, f, 0, 0, 0, 0, 0, 0, 0, 0, 0])
     }
 
+    pub fn kind(self) -> Kind {
+        if self.0[15] & 1 == Kind::Job as u8 { Kind::Job } else { Kind::Transaction }
+    }
+
     /// When the key says it was made, if it says.
     pub fn time(self) -> Option<UnixMillis> {
         let [marker, a, b, c, d, e, f, ..] = self.0;

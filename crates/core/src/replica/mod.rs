@@ -235,6 +235,8 @@ impl Replica {
         if bytes > 0 {
             self.snapshots.note_applied(bytes);
             self.note_progress();
+            // A snapshot does not count: it is no sign that the log is reaching this replica.
+            self.note_freshness();
         }
     }
 
@@ -246,6 +248,5 @@ impl Replica {
         if self.state.admitted(self.id) == Some(self.boot) && self.consensus.confirm() {
             tracing::info!("this replica has caught up and been admitted");
         }
-        self.note_freshness();
     }
 }

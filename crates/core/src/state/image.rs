@@ -76,11 +76,11 @@ impl State {
             state.queues.ensure(&queue, served);
         }
         state.transactions.rows = transactions;
-        for slot in state.transactions.rows.slots() {
+        for slot in state.transactions.rows.slots_by(|transaction| transaction.serial) {
             state.index_transaction(slot);
         }
         state.jobs.rows = jobs;
-        for slot in state.jobs.rows.slots() {
+        for slot in state.jobs.rows.slots_by(|job| job.serial) {
             state.index_job(slot);
         }
         state

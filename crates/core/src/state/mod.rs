@@ -11,6 +11,7 @@ mod effect;
 mod image;
 mod jobs;
 mod keys;
+mod numbered;
 mod queues;
 mod session;
 mod shards;
@@ -32,7 +33,7 @@ pub use queues::QueueSummary;
 pub use shards::ShardSummary;
 
 use crate::{
-    BootId, Epoch, Fingerprint, Index, KeyId, LogTime, Milestone, Position, Record, ReplicaId, SessionId, Status,
+    BootId, Epoch, Fingerprint, Index, KeyId, Kind, LogTime, Milestone, Position, Record, ReplicaId, SessionId, Status,
     Token, UnixMillis, consensus::Entry,
 };
 
@@ -187,11 +188,17 @@ impl State {
     }
 
     pub fn open(&self, id: KeyId) -> Option<Open> {
-        self.transactions.open(id).or_else(|| self.jobs.open(id))
+        match id.kind() {
+            Kind::Transaction => self.transactions.open(id),
+            Kind::Job => self.jobs.open(id),
+        }
     }
 
     /// The status of an open transaction or job.
     pub fn status(&self, id: KeyId) -> Option<Status> {
-        self.transaction_status(id).map(Status::Transaction).or_else(|| self.jobs.status(id).map(Status::Job))
+        match id.kind() {
+            Kind::Transaction => self.transaction_status(id).map(Status::Transaction),
+            Kind::Job => self.jobs.status(id).map(Status::Job),
+        }
     }
 }

@@ -47,7 +47,9 @@ impl Queues {
     }
 
     pub(super) fn ensure(&mut self, name: &Name, served: Token) {
-        self.by_name.entry(name.clone()).or_insert_with(|| Queue { served, ..Queue::default() });
+        if !self.by_name.contains_key(name) {
+            self.by_name.insert(name.clone(), Queue { served, ..Queue::default() });
+        }
     }
 
     pub(super) fn drop_if_empty(&mut self, name: &Name) {

@@ -1,11 +1,10 @@
 //! Shards: their sessions, the numbering of their deliveries, and what each still owes.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use super::{
     Delivery, Dismissal, Effect, Notice, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
+    numbered::Numbered,
     session::{Holder, Ruling, judge},
     transactions::PartRef,
 };
@@ -26,7 +25,7 @@ pub(super) struct Shard {
 #[derive(Debug, Default)]
 struct Backlog {
     /// Its unfinished parts, by the numbers of their prepares.
-    parts: BTreeMap<Sequence, PartRef>,
+    parts: Numbered<PartRef>,
     /// How many of them wait for this shard rather than for another, and the memory that their transactions hold.
     owed: usize,
     owed_bytes: usize,
@@ -92,7 +91,7 @@ impl Shards {
     }
 
     pub(super) fn remove_part(&mut self, shard: ShardId, number: Sequence) {
-        self.backlogs[shard.0].parts.remove(&number);
+        self.backlogs[shard.0].parts.remove(number);
     }
 
     pub(super) fn charge(&mut self, shard: ShardId, bytes: usize) {
@@ -176,12 +175,12 @@ impl State {
         }
         shard.position = shard.position.max(report.position.min(shard.issued));
         for (number, vote) in report.votes {
-            if let Some(&part) = self.shards.backlogs[id.0].parts.get(&number) {
+            if let Some(part) = self.shards.backlogs[id.0].parts.get(number) {
                 self.take_vote(part, vote);
             }
         }
         for number in report.applied {
-            if let Some(&part) = self.shards.backlogs[id.0].parts.get(&number) {
+            if let Some(part) = self.shards.backlogs[id.0].parts.get(number) {
                 self.take_acknowledgement(part);
             }
         }
@@ -189,7 +188,7 @@ impl State {
 
     /// The delivery, unless it has an answer in the log already.
     pub fn delivery(&self, shard: ShardId, notice: Notice) -> Option<Delivery> {
-        let part = |number| self.shards.backlogs[shard.0].parts.get(&number).copied();
+        let part = |number| self.shards.backlogs[shard.0].parts.get(number);
         match notice {
             Notice::Prepare(number) => self.transactions.prepare(part(number)?),
             Notice::Decision(number) => self.transactions.decision(part(number)?),
@@ -198,9 +197,9 @@ impl State {
 
     /// Every delivery to the shard that has no answer in the log, in order.
     pub fn unanswered(&self, shard: ShardId) -> Vec<Delivery> {
-        let parts = self.shards.backlogs[shard.0].parts.values();
+        let parts = self.shards.backlogs[shard.0].parts.items();
         let mut deliveries: Vec<_> = parts
-            .flat_map(|&part| [self.transactions.prepare(part), self.transactions.decision(part)])
+            .flat_map(|part| [self.transactions.prepare(part), self.transactions.decision(part)])
             .flatten()
             .collect();
         deliveries.sort_by_key(|delivery| delivery.number);
@@ -209,8 +208,7 @@ impl State {
 
     /// No part with a lower number is unfinished.
     pub fn floor(&self, shard: ShardId) -> Sequence {
-        let oldest = self.shards.backlogs[shard.0].parts.keys().next();
-        oldest.copied().unwrap_or(self.shards.rows[shard.0].issued.next())
+        self.shards.backlogs[shard.0].parts.lowest().unwrap_or(self.shards.rows[shard.0].issued.next())
     }
 
     /// The furthest that the shard has said its disk had got.

@@ -1,11 +1,10 @@
 //! A slab that is cheap to clone, so that taking a snapshot does not hold up commits.
 
-use std::{
-    ops::{Index, IndexMut},
-    sync::Arc,
-};
+use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
+// Unlike the standard one, it can tell that it is unshared without an atomic write, which each change to a row asks.
+use triomphe::Arc;
 
 const PAGE: usize = 64;
 
@@ -31,8 +30,10 @@ impl<T> Table<T> {
         self.pages.len() * PAGE - self.free.len()
     }
 
-    pub(super) fn slots(&self) -> Vec<Slot> {
-        self.iter().map(|(slot, _)| slot).collect()
+    pub(super) fn slots_by<K: Ord>(&self, order: impl Fn(&T) -> K) -> Vec<Slot> {
+        let mut slots: Vec<_> = self.iter().map(|(slot, _)| slot).collect();
+        slots.sort_by_cached_key(|&slot| order(&self[slot]));
+        slots
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {

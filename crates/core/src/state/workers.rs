@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReport,
+    numbered::Numbered,
     session::{Holder, Ruling, judge},
     table::Slot,
 };
@@ -33,7 +34,7 @@ pub(super) struct Worker {
 struct Seat {
     worker: Worker,
     pool: PoolId,
-    running: BTreeMap<Sequence, Slot>,
+    running: Numbered<Slot>,
 }
 
 /// A hash of a pool's queues, which puts pools in the same order on every replica.
@@ -77,7 +78,7 @@ impl Workers {
         let new_pool = || Pool { queues: worker.queues.clone(), members: 0, with_room: BTreeSet::new() };
         let pool = self.pools.entry(id).or_insert_with(new_pool);
         worker.queues = pool.queues.clone();
-        let seat = Seat { worker, pool: id, running: BTreeMap::new() };
+        let seat = Seat { worker, pool: id, running: Numbered::default() };
         pool.members += 1;
         pool.with_room.extend(seat.rank());
         self.by_name.insert(seat.worker.name.clone(), seat.worker.holder.session);
@@ -122,7 +123,7 @@ impl Workers {
     }
 
     pub(super) fn vacate(&mut self, session: SessionId, dispatch: Sequence) {
-        self.change(session, |seat| seat.running.remove(&dispatch));
+        self.change(session, |seat| seat.running.remove(dispatch));
     }
 
     pub(super) fn holder(&self, session: SessionId) -> Option<Holder> {
@@ -187,7 +188,7 @@ impl State {
     pub(super) fn take_worker_report(&mut self, session: SessionId, report: WorkerReport) {
         for (dispatch, ending) in report.endings {
             // Only the current attempt is here to be found, so a late or repeated ending changes nothing.
-            if let Some(&job) = self.workers.seats.get(&session).and_then(|seat| seat.running.get(&dispatch)) {
+            if let Some(job) = self.workers.seats.get(&session).and_then(|seat| seat.running.get(dispatch)) {
                 self.end_attempt(job, ending);
             }
         }
@@ -199,20 +200,20 @@ impl State {
     pub(super) fn end_worker(&mut self, session: SessionId, why: Dismissal) {
         let Some(seat) = self.workers.remove(session) else { return };
         self.out.effects.push(Effect::Dismiss(session, why));
-        for job in seat.running.into_values() {
+        for job in seat.running.items() {
             self.end_attempt(job, Ending::WorkerLost);
         }
     }
 
     /// A dispatch that the latest entry has made. Those come last in an entry, so it still stands.
     pub fn dispatch(&self, session: SessionId, number: Sequence) -> Dispatch {
-        self.jobs.rows[self.workers.seats[&session].running[&number]].dispatch()
+        self.jobs.rows[self.workers.seats[&session].running.get(number).expect("it stands")].dispatch()
     }
 
     /// The number of an open session's latest dispatch, and those of its dispatches that still stand, in order.
     pub fn dispatches(&self, session: SessionId) -> (Sequence, Vec<Dispatch>) {
         let seat = &self.workers.seats[&session];
-        (seat.worker.issued, seat.running.values().map(|&job| self.jobs.rows[job].dispatch()).collect())
+        (seat.worker.issued, seat.running.items().map(|job| self.jobs.rows[job].dispatch()).collect())
     }
 
     pub fn worker_sessions(&self) -> impl ExactSizeIterator<Item = SessionId> {

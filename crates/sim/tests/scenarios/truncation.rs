@@ -118,3 +118,18 @@ fn a_replica_that_catches_up_from_the_leaders_disk_overtakes_a_steady_load() {
         assert!(reads > 0 && world.count("reads of old log") == reads, "{reads} reads, and still reading");
     });
 }
+
+#[test]
+fn a_snapshot_alone_does_not_make_a_replica_serve() {
+    story(|world, [a, b, ..]| {
+        world.inject(Crash(b, Loss::Nothing));
+        (0..600).for_each(|n| world.save(a, &format!("key-{n}")));
+        world.inject(Start(b));
+        let applied = |world: &World| world.replica(b).unwrap().state().applied();
+        assert!(world.run_until(ms(1000), |world| world.count("snapshots fetched") > 0));
+        world.inject(StallLog(b, ms(500)));
+        let before = applied(world);
+        assert!(!world.run_until(ms(400), |world| world.is_serving(b)), "it must first apply an entry");
+        assert!(applied(world) > before);
+    });
+}

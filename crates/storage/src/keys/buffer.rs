@@ -17,9 +17,12 @@ pub struct Buffer {
 }
 
 impl Buffer {
-    pub(super) fn emptied(mut self) -> Self {
+    /// Empty, with room for a little more than `like` holds.
+    pub(super) fn emptied_for(mut self, like: &Self) -> Self {
         self.encoded.clear();
+        self.encoded.reserve_exact(like.encoded.len() * 9 / 8);
         self.places.clear();
+        self.places.reserve(like.places.len() * 9 / 8);
         self.attention.clear();
         Self { latest_finish: Index(0), ..self }
     }

@@ -28,7 +28,7 @@ pub(super) struct Recent {
     /// Every record that finished after this entry, and by the latest checkpoint, is in a buffer that is kept.
     complete_after: Index,
     watchers: Vec<SyncSender<Arc<Buffer>>>,
-    /// Growing a new buffer, in memory that has never been touched, would hold up look-ups.
+    /// The next to be filled. Growing it then would hold up look-ups.
     pub(super) spare: Buffer,
 }
 
@@ -40,12 +40,14 @@ impl Recent {
 
     pub(super) fn add(&mut self, written: Arc<Buffer>) {
         self.watchers.retain(|watcher| watcher.try_send(written.clone()).is_ok());
-        self.kept.push_back(written);
+        self.kept.push_back(written.clone());
+        let mut reusable = None;
         while self.kept.len() > KEPT_BUFFERS || self.kept.iter().map(|it| it.bytes()).sum::<usize>() > KEPT_BYTES {
             let oldest = self.kept.pop_front().expect("there are too many");
             self.complete_after = self.complete_after.max(oldest.latest_finish);
-            self.spare = Arc::into_inner(oldest).map(Buffer::emptied).unwrap_or_default();
+            reusable = Arc::into_inner(oldest);
         }
+        self.spare = reusable.unwrap_or_default().emptied_for(&written);
     }
 
     pub(super) fn watch(&mut self, since: Index) -> Watch {
