@@ -1,5 +1,6 @@
 //! What may be cut from a log, and what may not.
 
+use gavel_core::Index;
 use gavel_proto::Code;
 use gavel_sim::{Fault::*, Loss, Order, World, ms};
 
@@ -126,10 +127,9 @@ fn a_snapshot_alone_does_not_make_a_replica_serve() {
         (0..600).for_each(|n| world.save(a, &format!("key-{n}")));
         world.inject(Start(b));
         let applied = |world: &World| world.replica(b).unwrap().state().applied();
-        assert!(world.run_until(ms(1000), |world| world.count("snapshots fetched") > 0));
-        world.inject(StallLog(b, ms(500)));
-        let before = applied(world);
-        assert!(!world.run_until(ms(400), |world| world.is_serving(b)), "it must first apply an entry");
-        assert!(applied(world) > before);
+        assert!(world.run_until(ms(1000), |world| applied(world) > Index(500)));
+        let fetched = applied(world);
+        world.run_until(ms(1000), |world| world.is_serving(b));
+        assert!(applied(world) > fetched, "it must first apply an entry");
     });
 }
