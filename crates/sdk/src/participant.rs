@@ -58,12 +58,16 @@ pub enum Rejection {
 
 /// The newest epoch that a participant has seen from its cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Fence {
+pub struct Fence {
     cluster: Option<String>,
     epoch: u64,
 }
 
 impl Fence {
+    pub fn new(cluster: Option<String>, epoch: u64) -> Self {
+        Self { cluster, epoch }
+    }
+
     pub fn epoch(&self) -> u64 {
         self.epoch
     }

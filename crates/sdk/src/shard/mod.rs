@@ -38,6 +38,7 @@
 //! ```
 
 mod disk;
+mod feed;
 mod ledger;
 mod session;
 mod store;
@@ -52,6 +53,7 @@ use gavel_proto::Vote;
 use tokio_util::sync::CancellationToken;
 
 pub use disk::{Disk, Durability};
+pub use feed::{Arrival, Feed};
 pub use ledger::{Ledger, LedgerStatus};
 pub use session::{Clerk, Incoming, Session};
 pub use store::{Backend, Memory, Store, Writes};

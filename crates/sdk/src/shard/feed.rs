@@ -1,0 +1,86 @@
+//! The fence and the claim without a ledger, for a shard that keeps its own records.
+
+use gavel_proto::{Deliveries, OpenShard, ShardReport, reply, request};
+
+use crate::{
+    Connection,
+    connection::Line,
+    participant::{Claimant, Event, Fence, Stopped, new_incarnation},
+};
+
+/// What a [`Feed`] brings.
+#[derive(Debug)]
+pub enum Arrival {
+    /// Call [`Feed::claim`].
+    MustClaim,
+    /// The cluster has accepted a claim. `position` is the highest that this shard has ever reported.
+    Opened { position: u64 },
+    /// Work that has passed the fence. It may repeat, or overtake, what came before.
+    Deliveries(Deliveries),
+}
+
+/// A shard's conversation with the cluster. Its user must do what a [`Ledger`](super::Ledger) otherwise would: act on
+/// each delivery once, and save the effect, the fence and a position before reporting it.
+pub struct Feed {
+    name: String,
+    line: Line,
+    claimant: Claimant,
+    fence: Fence,
+    is_open: bool,
+}
+
+impl Feed {
+    /// Starts a claim on `name`, from the fence that was last saved.
+    pub fn new(connection: &Connection, name: &str, fence: Fence) -> Self {
+        let claimant = Claimant::new(name, new_incarnation());
+        Self { name: name.into(), line: connection.line(), claimant, fence, is_open: false }
+    }
+
+    /// Keeps the session, but drops whatever is on its way. All that has no answer comes again, in order.
+    pub fn rewind(self, connection: &Connection) -> Self {
+        Self { line: connection.line(), is_open: false, ..self }
+    }
+
+    pub fn fence(&self) -> &Fence {
+        &self.fence
+    }
+
+    /// Nothing is lost if the future is dropped.
+    pub async fn next(&mut self) -> Result<Arrival, Stopped> {
+        loop {
+            match self.line.events.recv().await.expect("a line keeps its connection open") {
+                Event::Connected => return Ok(Arrival::MustClaim),
+                Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
+                Event::Message(reply::Body::SessionOpened(opened)) => {
+                    self.fence.open(&opened)?;
+                    self.claimant.opened(&opened);
+                    self.is_open = true;
+                    return Ok(Arrival::Opened { position: opened.position });
+                }
+                Event::Message(reply::Body::SessionRefused(refused)) => {
+                    if self.claimant.refused(refused)? {
+                        return Ok(Arrival::MustClaim);
+                    }
+                }
+                Event::Message(reply::Body::Deliveries(deliveries)) => {
+                    match self.fence.admit(&deliveries.cluster, deliveries.epoch) {
+                        Ok(()) if self.is_open => return Ok(Arrival::Deliveries(deliveries)),
+                        verdict => tracing::debug!(shard = self.name, ?verdict, "deliveries dropped"),
+                    }
+                }
+                Event::Epoch { cluster, epoch } => _ = self.fence.admit(&cluster, epoch),
+                Event::Message(_) => {}
+            }
+        }
+    }
+
+    /// Asks for a session. A new one is refused if `position` is behind one reported, or above the deliveries made.
+    pub fn claim(&mut self, position: u64, accept_data_loss: bool) {
+        let (claim, cluster) = (Some(self.claimant.claim()), self.fence.cluster().unwrap_or_default().into());
+        self.line.send(request::Body::OpenShard(OpenShard { claim, position, accept_data_loss, cluster }));
+    }
+
+    pub fn report(&self, report: ShardReport) {
+        self.line.send(request::Body::ShardReport(report));
+    }
+}
