@@ -33,8 +33,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one replica
     Server(Box<gavel_server::Config>),
-    /// Run a shard that counts stock
-    Shard(nodes::shard::Args),
+    /// Run a shard that counts stock, or make a PostgreSQL database a shard
+    Shard(Box<nodes::shard::Command>),
     /// Run a program for each job
     Worker(nodes::worker::Args),
     /// Submit and read transactions
@@ -56,7 +56,7 @@ impl Command {
         match self {
             Self::Dev(args) => dev::run(args).await?,
             Self::Server(config) => nodes::server::run(*config).await?,
-            Self::Shard(args) => nodes::shard::run(args).await?,
+            Self::Shard(command) => command.run().await?,
             Self::Worker(args) => nodes::worker::run(args).await?,
             Self::Txn(command) => return command.run().await,
             Self::Job(command) => return command.run().await,

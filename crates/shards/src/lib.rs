@@ -1,3 +1,4 @@
 //! Ready-made shards, built on the SDK alone.
 
+pub mod postgres;
 pub mod stock;

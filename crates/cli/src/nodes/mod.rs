@@ -1,5 +1,6 @@
 //! The processes that run until they are told to stop.
 
+mod postgres;
 mod program;
 pub mod server;
 pub mod shard;

@@ -1,4 +1,4 @@
-//! `gavel shard`: the stock shard, on a disk of its own.
+//! `gavel shard`: the stock shard, on a disk of its own, unless another kind is named.
 
 use std::{
     future,
@@ -15,10 +15,36 @@ use tokio::net::TcpListener;
 use crate::{endpoints::Endpoints, process::StopSignals};
 
 #[derive(clap::Args)]
-#[group(skip)]
-pub struct Args {
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Command {
+    #[command(subcommand)]
+    kind: Option<Kind>,
+
+    #[command(flatten)]
+    stock: Option<Args>,
+}
+
+#[derive(clap::Subcommand)]
+enum Kind {
+    /// Make a PostgreSQL database a shard, whose parts are calls of its functions
+    Postgres(super::postgres::Args),
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self.kind {
+            Some(Kind::Postgres(args)) => super::postgres::run(args).await,
+            None => run(self.stock.expect("its options are required without a subcommand")).await,
+        }
+    }
+}
+
+#[derive(clap::Args)]
+#[group(id = "stock")]
+struct Args {
     /// The name that transactions call it by
-    #[arg(long)]
+    // Clap leaves the group of a struct that flattens another empty, and would take `stock` to be absent.
+    #[arg(long, group = "stock")]
     name: String,
 
     /// Its data directory, which is created if missing
@@ -45,7 +71,7 @@ pub struct Args {
     endpoints: Endpoints,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+async fn run(args: Args) -> anyhow::Result<()> {
     let mut signals = StopSignals::catch()?;
     let ledger = Arc::new(Mutex::new(open_ledger(&args)?));
     let listener = match args.http {

@@ -14,6 +14,7 @@ mod harness;
 mod http;
 mod jobs;
 mod keys;
+mod postgres;
 mod shards;
 mod transactions;
 mod workers;

@@ -1,0 +1,57 @@
+//! `gavel shard postgres`: a PostgreSQL database as a shard.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use gavel_shards::postgres::{self, Mode, Settings};
+
+use crate::{endpoints::Endpoints, process::StopSignals};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// The name that transactions call it by
+    #[arg(long)]
+    name: String,
+
+    /// The database, such as postgres://user:password@host/database. Connect directly, not through a pooler
+    #[arg(long, env = "GAVEL_POSTGRES_URL", hide_env_values = true)]
+    url: String,
+
+    /// The schema whose functions clients may call
+    #[arg(long)]
+    schema: String,
+
+    /// `prepared` runs a function inside PREPARE TRANSACTION. `reserve` runs NAME_try, then NAME_confirm or NAME_cancel
+    #[arg(long, default_value = "prepared")]
+    mode: Mode,
+
+    /// How many functions and decisions may run at once. It opens one connection more
+    #[arg(long, value_name = "COUNT", default_value_t = 16, value_parser = clap::value_parser!(u16).range(2..))]
+    connections: u16,
+
+    /// How long a function may wait for a lock before its part is refused
+    #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
+    lock_timeout: Duration,
+
+    /// End a quarantine by carrying on without what the database has forgotten. Pass it for one start only
+    #[arg(long)]
+    accept_data_loss: bool,
+
+    #[command(flatten)]
+    endpoints: Endpoints,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let Args { name, url, schema, mode, connections, lock_timeout, accept_data_loss, endpoints } = args;
+    let server = url.parse().context("--url must look like postgres://user:password@host/database")?;
+    let connections = connections.into();
+    let settings = Settings { name: name.clone(), server, schema, mode, connections, lock_timeout, accept_data_loss };
+    let mut signals = StopSignals::catch()?;
+    let connection = super::join(&endpoints)?;
+    // Whatever the shard has answered is already saved, so it can stop at any moment.
+    tokio::select! {
+        error = postgres::serve(&connection, settings) => bail!("{name} stopped: {error}"),
+        () = signals.next() => Ok(()),
+    }
+}

@@ -1,0 +1,107 @@
+//! Payloads, keys, and what is said when something is wrong.
+
+use std::time::Duration;
+
+use gavel_sdk::TransactionState;
+
+use super::*;
+
+#[tokio::test]
+async fn a_bad_call_is_refused_with_the_reason_and_no_payload_is_sql() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    bank.execute("CREATE FUNCTION public.secret() RETURNS int LANGUAGE sql AS 'SELECT 1'").await;
+    let _adapter = bank.adapter(&cluster, "--connections 2").await;
+    let call = |function: &str, args: Value| json!({"function": function, "args": args}).to_string();
+    let refusals = [
+        ("SELECT 1".into(), "expected {"),
+        (r#"{"function": "add", "\u0000": 1}"#.into(), "unknown field"),
+        (call("secret", json!({})), "there is no function secret in the schema api"),
+        (call("public.secret", json!({})), "there is no function"),
+        (call("add(0, 1); --", json!({})), "there is no function"),
+        (call("add", json!({"account": 0})), "add takes (account integer, amount bigint"),
+        (call("add", json!({"account": 0, "amount": 1, "tag => 1); --": 1})), "add takes ("),
+        (call("add", json!({"account": "zero", "amount": 1})), "invalid input syntax"),
+        (call("add", json!({"account": 0, "amount": 1, "tag": "\0"})), "Unicode"),
+        (add(0, -101).to_string(), "violates check constraint"),
+    ];
+    for (n, (payload, reason)) in refusals.iter().enumerate() {
+        let outcome = apply(&cluster, alone(&format!("bad-{n}"), payload)).await;
+        assert_mentions(&outcome.reason().unwrap(), &[reason]);
+    }
+    let twice = apply(&cluster, alone("twice", add(0, 1)).part("bank", add(0, 2).to_string())).await;
+    assert_mentions(&twice.reason().unwrap(), &["the same key"]);
+
+    // The amount is beyond what a float holds exactly.
+    let (tag, amount) = (r"\'); DROP TABLE entries; -- é $$", (1 << 60) + 1_i64);
+    let good = apply(&cluster, alone("good", call("add", json!({"account": 0, "amount": amount, "tag": tag})))).await;
+    assert_eq!(good.parts[0].vote.as_ref().unwrap().detail, (100 + amount).to_string());
+    let entries = bank.rows("SELECT tag FROM entries").await;
+    assert_eq!(Vec::from_iter(entries.iter().map(|row| row.get::<_, &str>(0))), [tag]);
+    bank.assert_holds_nothing().await;
+}
+
+#[tokio::test]
+async fn a_wrong_setup_is_explained() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let mut bank = Bank::create(&cluster, "bank", 0, "").await;
+    run(bank.command(&cluster, "")).await.complains(1, &["max_prepared_transactions is 0", "--mode reserve"]);
+    run(bank.command(&cluster, "--mode reserve --schema apu")).await.complains(1, &["no schema \"apu\""]);
+    run(bank.command(&cluster, "--mode reserve --schema gavel")).await.complains(1, &["--schema"]);
+    let elsewhere = format!("shard postgres --name bank --schema api --url {}", bank.server.url("nowhere"));
+    cluster.cli(&elsewhere).await.complains(1, &["database \"nowhere\" does not exist"]);
+
+    let _adapter = bank.adapter(&cluster, "--mode reserve").await;
+    bank.name = "another";
+    run(bank.command(&cluster, "--mode reserve")).await.complains(1, &["belongs to shard \"bank\""]);
+    cluster.commit(alone("works", add(0, 1))).await;
+}
+
+#[tokio::test]
+async fn declared_conflicts_wait_even_across_a_restart_and_undeclared_ones_are_refused() {
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let adapter = bank.adapter(&cluster, "").await;
+    cluster.kill("shard-0").await;
+    let first = begin_undecided(&cluster, "first", add(0, 50)).await;
+    bank.until_voted(1).await;
+    drop(adapter);
+    let _adapter = bank.adapter(&cluster, "--lock-timeout 50ms").await;
+
+    // It can be afforded only after the first.
+    let second = alone("second", add(0, -150));
+    cluster.client().submit_transaction(second.clone(), TransactionWait::Saved).await.unwrap();
+    cluster.commit(alone("unrelated", add(1, 1))).await;
+    let undeclared = json!({"function": "add", "args": {"account": 0, "amount": 1}});
+    let refusal = apply(&cluster, alone("undeclared", undeclared)).await;
+    assert_mentions(&refusal.reason().unwrap(), &["lock timeout", "\"keys\""]);
+    let impatient = apply(&cluster, alone("impatient", add(0, 1)).vote_timeout(Duration::from_millis(200))).await;
+    assert_mentions(&impatient.reason().unwrap(), &["did not vote in time"]);
+    assert_eq!(cluster.client().get_transaction("second").await.unwrap().state(), TransactionState::Pending);
+
+    cluster.restart("shard-0");
+    cluster.commit(first).await;
+    cluster.commit(second).await;
+    assert_eq!(bank.balance(0).await, 0);
+    bank.assert_holds_nothing().await;
+}
+
+#[tokio::test]
+async fn a_confirm_that_fails_is_tried_until_it_is_mended() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, "").await;
+    let adapter = bank.adapter(&cluster, "--mode reserve").await;
+    bank.execute("ALTER FUNCTION api.add_cancel RENAME TO mislaid").await;
+    assert_mentions(&apply(&cluster, alone("early", add(0, 1))).await.reason().unwrap(), &["no function add_cancel"]);
+
+    bank.execute("ALTER FUNCTION api.mislaid RENAME TO add_cancel").await;
+    bank.execute("ALTER TABLE accounts ADD CONSTRAINT ceiling CHECK (balance < 200)").await;
+    let large = alone("large", add(0, 500));
+    assert_eq!(cluster.client().transact(large.clone()).await.unwrap().state(), TransactionState::Committed);
+    until("it complains", async || adapter.output().contains("ceiling")).await;
+    cluster.commit(alone("meanwhile", add(0, -1))).await;
+    bank.execute("ALTER TABLE accounts DROP CONSTRAINT ceiling").await;
+    cluster.commit(large).await;
+    assert_eq!(bank.balance(0).await, 599);
+    bank.assert_holds_nothing().await;
+}

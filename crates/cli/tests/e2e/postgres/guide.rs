@@ -1,0 +1,29 @@
+//! Runs the commands in `docs/postgres.md`.
+
+use std::{env, path::Path};
+
+use super::*;
+
+const GUIDE: &str = include_str!("../../../../../docs/postgres.md");
+
+#[tokio::test]
+async fn the_guide_works_as_written() {
+    let snippets = Vec::from_iter(GUIDE.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0));
+    assert!(snippets[0].lines().count() < 20);
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 1").await;
+    let server = Server::create(cluster.site.first_port + 60, SETTINGS).await.unwrap();
+
+    let ours =
+        [Path::new(env!("CARGO_BIN_EXE_gavel")).parent().unwrap().into(), gavel_postgres_rig::programs().unwrap()];
+    let path = env::join_paths(ours.into_iter().chain(env::split_paths(&env::var_os("PATH").unwrap()))).unwrap();
+    let mut shell = Command::new("bash");
+    shell.arg("-ec").arg(format!("export GAVEL_DIE_WITH_PARENT=$$\n{}", snippets.concat()));
+    shell.env("PATH", path).env("DB", server.url("postgres")).env("GAVEL_ENDPOINTS", cluster.endpoints().join(","));
+    let ran = run(shell).await.exits(0);
+
+    let promised =
+        GUIDE.lines().filter_map(|line| line.split_once("# prints ")).flat_map(|(_, it)| it.split(", then "));
+    let promised = Vec::from_iter(promised);
+    assert!(promised.len() >= snippets.len());
+    assert_mentions(&ran.stdout, &promised);
+}

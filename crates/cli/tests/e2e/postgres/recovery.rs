@@ -1,0 +1,113 @@
+//! Adapters that are replaced, and databases that are not as they were left.
+
+use std::time::Duration;
+
+use gavel_sdk::Code;
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+
+use super::*;
+
+#[tokio::test]
+async fn an_adapter_that_wakes_after_its_replacement_changes_nothing() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let mut sleeper = bank.adapter(&cluster, "").await;
+    cluster.commit(alone("before", add(0, 1))).await;
+    sleeper.signal(SIGSTOP);
+    // This waits in the sleeper's socket, and it would prepare it on waking.
+    let unread = alone("unread", add(0, 10));
+    cluster.client().submit_transaction(unread.clone(), TransactionWait::Saved).await.unwrap();
+    let connections = bank.rows("SELECT pid::text FROM pg_stat_activity WHERE application_name = 'gavel bank'").await;
+    let connections = Vec::from_iter(connections.iter().map(|row| row.get::<_, &str>(0))).join(",");
+
+    let _successor = bank.adapter(&cluster, "").await;
+    assert_eq!(bank.count(&format!("pg_stat_activity WHERE pid IN ({connections})")).await, 0);
+    cluster.commit(unread).await;
+    sleeper.signal(SIGCONT);
+    assert_eq!(sleeper.exit().await.code(), Some(1));
+    assert_mentions(&sleeper.output(), &["stopped: ", "another"]);
+    cluster.commit(alone("after", add(0, 100))).await;
+    assert_eq!(bank.balance(0).await, 211);
+    bank.assert_holds_nothing().await;
+}
+
+#[tokio::test]
+async fn a_start_settles_its_own_prepared_transactions_and_no_others() {
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let adapter = bank.adapter(&cluster, "").await;
+    cluster.kill("shard-0").await;
+    let in_doubt = begin_undecided(&cluster, "in-doubt", add(0, 5)).await;
+    bank.until_voted(1).await;
+    drop(adapter);
+    let ours: String = bank.rows("SELECT gid FROM pg_prepared_xacts").await[0].get(0);
+    let unvoted = format!("{ours}0");
+    for (account, gid) in [(1, unvoted.as_str()), (2, "another program's"), (3, "gavel:0:1")] {
+        bank.execute(&format!("BEGIN; SELECT api.add({account}, 7); PREPARE TRANSACTION $${gid}$$")).await;
+    }
+    bank.server.crash();
+    bank.server.start().await.unwrap();
+
+    cluster.restart("shard-0");
+    let _adapter = bank.adapter(&cluster, "--mode reserve").await;
+    cluster.commit(in_doubt).await;
+    let left = bank.rows("SELECT gid FROM pg_prepared_xacts ORDER BY gid").await;
+    assert_eq!(Vec::from_iter(left.iter().map(|row| row.get::<_, &str>(0))), ["another program's", "gavel:0:1"]);
+    assert_eq!([bank.balance(0).await, bank.balance(1).await], [105, 100]);
+}
+
+#[tokio::test]
+async fn a_restored_database_is_quarantined_until_a_person_accepts_the_loss() {
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let mut adapter = bank.adapter(&cluster, "").await;
+    // The second waits for the first throughout, so the lowest unfinished delivery says nothing of the loss.
+    cluster.kill("shard-0").await;
+    let first = begin_undecided(&cluster, "first", add(0, 1)).await;
+    let second = begin_undecided(&cluster, "second", add(0, 2)).await;
+    bank.until_voted(1).await;
+    bank.server.crash();
+    bank.server.back_up().unwrap();
+    bank.server.start().await.unwrap();
+    cluster.commit(alone("forgotten", add(1, 10))).await;
+    bank.server.crash();
+    bank.server.restore().unwrap();
+    bank.server.start().await.unwrap();
+
+    // Both the adapter that saw it happen and a new one.
+    cluster.client().submit_transaction(alone("nudge", add(2, 1)), TransactionWait::Saved).await.unwrap();
+    assert_eq!(adapter.exit().await.code(), Some(1));
+    assert_mentions(&adapter.output(), &["quarantined"]);
+    run(bank.command(&cluster, "")).await.complains(1, &["quarantined", "--accept-data-loss"]);
+    let refusal = cluster.client().retry_for(Duration::from_millis(300)).transact(alone("meanwhile", add(1, 1))).await;
+    assert_eq!(refusal.unwrap_err().code(), Code::ShardUnavailable);
+
+    drop(bank.adapter(&cluster, "--accept-data-loss").await);
+    let _adapter = bank.adapter(&cluster, "").await;
+    cluster.restart("shard-0");
+    for spec in [first, second, alone("nudge", add(2, 1)), alone("after", add(1, 100))] {
+        cluster.commit(spec).await;
+    }
+    assert_eq!([bank.balance(0).await, bank.balance(1).await, bank.balance(2).await], [103, 200, 101]);
+    bank.assert_holds_nothing().await;
+}
+
+#[tokio::test]
+async fn a_prepared_transaction_that_was_ended_by_hand_is_never_passed_off_as_committed() {
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let mut adapter = bank.adapter(&cluster, "").await;
+    cluster.kill("shard-0").await;
+    let meddled = begin_undecided(&cluster, "meddled", add(0, 5)).await;
+    bank.until_voted(1).await;
+    let gid: String = bank.rows("SELECT gid FROM pg_prepared_xacts").await[0].get(0);
+    bank.execute(&format!("ROLLBACK PREPARED '{gid}'")).await;
+
+    cluster.restart("shard-0");
+    assert_eq!(adapter.exit().await.code(), Some(1));
+    assert_mentions(&adapter.output(), &["\"meddled\"", "--accept-data-loss"]);
+    assert!(!cluster.client().get_transaction("meddled").await.unwrap().applied);
+    let _adapter = bank.adapter(&cluster, "--accept-data-loss").await;
+    cluster.commit(meddled).await;
+    bank.assert_holds_nothing().await;
+}

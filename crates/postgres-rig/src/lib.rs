@@ -1,0 +1,122 @@
+//! Throwaway PostgreSQL servers, for tests and benchmarks. Each dies with the thread that started it.
+
+use std::{
+    env,
+    fs::{self, File},
+    os::unix::fs::chown,
+    path::PathBuf,
+    process::{Child, Command},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::{Pid, Uid},
+};
+use tempfile::TempDir;
+use tokio_postgres::{Client, NoTls};
+
+const READY_WITHIN: Duration = Duration::from_secs(60);
+/// PostgreSQL refuses to run as root.
+const NOBODY: u32 = 65_534;
+
+/// The folder of PostgreSQL's server programs: `GAVEL_POSTGRES_BIN`, Debian's newest, or one on the `PATH`.
+pub fn programs() -> Result<PathBuf> {
+    let debian = (14..40).rev().map(|version| PathBuf::from(format!("/usr/lib/postgresql/{version}/bin")));
+    let folders: Vec<PathBuf> = match env::var_os("GAVEL_POSTGRES_BIN") {
+        Some(chosen) => vec![chosen.into()],
+        None => debian.chain(env::split_paths(&env::var_os("PATH").unwrap_or_default())).collect(),
+    };
+    let found = folders.into_iter().find(|folder| folder.join("initdb").exists());
+    found.context("there is no PostgreSQL server; run `apt install postgresql`, or set GAVEL_POSTGRES_BIN")
+}
+
+/// A server on loopback, with its data in the temporary directory.
+pub struct Server {
+    pub port: u16,
+    process: Option<Child>,
+    home: TempDir,
+}
+
+impl Server {
+    /// Creates and starts one. `settings` are lines of `postgresql.conf`.
+    pub async fn create(port: u16, settings: &str) -> Result<Self> {
+        let mut server = Self { port, process: None, home: TempDir::with_prefix("gavel-postgres-")? };
+        if Uid::effective().is_root() {
+            chown(server.home.path(), Some(NOBODY), Some(NOBODY))?;
+        }
+        let options = "-D data -U postgres -A trust -E UTF8 --no-locale --no-sync".split(' ');
+        let status = server.command("initdb")?.args(options).status().context("cannot run setpriv, from util-linux")?;
+        ensure!(status.success(), "initdb failed: {}", server.log());
+        let place = format!("port = {port}\nlisten_addresses = '127.0.0.1'\nunix_socket_directories = ''");
+        fs::write(server.home.path().join("data/postgresql.conf"), format!("{place}\n{settings}\n"))?;
+        server.start().await?;
+        Ok(server)
+    }
+
+    fn command(&self, program: &str) -> Result<Command> {
+        let mut command = Command::new("setpriv");
+        if Uid::effective().is_root() {
+            command.args([format!("--reuid={NOBODY}"), format!("--regid={NOBODY}"), "--clear-groups".into()]);
+        }
+        let log = File::options().create(true).append(true).open(self.home.path().join("log"))?;
+        command.arg("--pdeathsig=QUIT").arg(programs()?.join(program));
+        command.current_dir(self.home.path()).stdout(log.try_clone()?).stderr(log);
+        Ok(command)
+    }
+
+    /// Returns once it has recovered and takes connections.
+    pub async fn start(&mut self) -> Result<()> {
+        self.process = Some(self.command("postgres")?.args(["-D", "data"]).spawn()?);
+        let started = Instant::now();
+        while self.connect("postgres").await.is_err() {
+            let has_ended = self.process.as_mut().is_some_and(|process| !matches!(process.try_wait(), Ok(None)));
+            ensure!(!has_ended && started.elapsed() < READY_WITHIN, "PostgreSQL did not start: {}", self.log());
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Ok(())
+    }
+
+    /// Ends all its processes at once. What they had not written is lost, and the next start must recover.
+    pub fn crash(&mut self) {
+        if let Some(mut process) = self.process.take()
+            && matches!(process.try_wait(), Ok(None))
+        {
+            let _ = kill(Pid::from_raw(process.id().cast_signed()), Signal::SIGQUIT);
+            let _ = process.wait();
+        }
+    }
+
+    /// Copies the data of a server that is down, for [`Server::restore`].
+    pub fn back_up(&self) -> Result<()> {
+        let status = Command::new("cp").args(["-a", "data", "backup"]).current_dir(self.home.path()).status()?;
+        ensure!(status.success(), "cp ended with {status}");
+        Ok(())
+    }
+
+    pub fn restore(&self) -> Result<()> {
+        fs::remove_dir_all(self.home.path().join("data"))?;
+        Ok(fs::rename(self.home.path().join("backup"), self.home.path().join("data"))?)
+    }
+
+    pub fn url(&self, database: &str) -> String {
+        format!("postgres://postgres@127.0.0.1:{}/{database}", self.port)
+    }
+
+    pub async fn connect(&self, database: &str) -> Result<Client> {
+        let (client, connection) = tokio_postgres::connect(&self.url(database), NoTls).await?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.home.path().join("log")).unwrap_or_default()
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.crash();
+    }
+}

@@ -1,0 +1,327 @@
+//! Which deliveries are done, what may run next, and what is owed to the cluster. Nothing here does I/O.
+//!
+//! It holds only unfinished parts, so the cluster's cap on a shard's backlog bounds it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
+
+use gavel_sdk::{
+    Vote,
+    proto::{Deliveries, Delivery, delivery::Step, limits, shard_report::PartVote},
+};
+use rangemap::RangeSet;
+
+use super::{Error, Mode, call::Call, turns::Turns};
+
+/// What a yes vote leaves in the database until its decision.
+#[derive(Clone, Debug)]
+pub struct Hold {
+    pub call: Arc<Call>,
+    pub mode: Mode,
+}
+
+/// A part that has been voted on and awaits its decision.
+#[derive(Clone, Debug)]
+pub struct Voted {
+    pub part: u64,
+    pub vote: Vote,
+    pub hold: Option<Hold>,
+}
+
+#[derive(Debug)]
+pub enum Task {
+    Prepare { part: u64, hold: Hold },
+    Settle { part: u64, hold: Hold, commit: bool },
+}
+
+/// What one checkpoint must save, and the answers that may be sent once it has.
+#[derive(Debug, Default)]
+pub struct Checkpoint {
+    pub done: RangeSet<u64>,
+    pub position: u64,
+    pub new_votes: Vec<Voted>,
+    pub finished: Vec<u64>,
+    pub votes_owed: Vec<PartVote>,
+    pub acknowledgements_owed: Vec<u64>,
+}
+
+struct Part {
+    /// Empty if it was loaded from the database, until its decision arrives.
+    transaction: String,
+    stage: Stage,
+    /// What it holds or, before its vote, asks for.
+    hold: Option<Hold>,
+    decision: Option<Decision>,
+}
+
+enum Stage {
+    Waiting,
+    Preparing,
+    Voted(Vote),
+}
+
+#[derive(Clone, Copy)]
+struct Decision {
+    /// Absent if the delivery was among data that was lost.
+    delivery: Option<u64>,
+    commit: bool,
+}
+
+pub struct Book {
+    mode: Mode,
+    accept_data_loss: bool,
+    /// The numbers of the deliveries that need nothing more. It is every abort's tombstone.
+    done: RangeSet<u64>,
+    least_position: u64,
+    parts: BTreeMap<u64, Part>,
+    turns: Turns,
+    to_prepare: BTreeSet<u64>,
+    to_settle: BTreeSet<u64>,
+    /// The parts that have, or are making, a prepared transaction.
+    prepared: BTreeSet<u64>,
+    unsaved: Checkpoint,
+}
+
+impl Book {
+    pub fn new(mode: Mode, accept_data_loss: bool, done: RangeSet<u64>, position: u64, votes: Vec<Voted>) -> Self {
+        let (parts, turns, to_prepare, to_settle, prepared, unsaved) = Default::default();
+        let least_position = position;
+        let mut book = Self {
+            mode,
+            accept_data_loss,
+            done,
+            least_position,
+            parts,
+            turns,
+            to_prepare,
+            to_settle,
+            prepared,
+            unsaved,
+        };
+        for Voted { part, vote, hold } in votes {
+            if let Some(Hold { call, mode: Mode::Prepared }) = &hold {
+                book.turns.join(part, &call.keys);
+                book.prepared.insert(part);
+            }
+            let stage = Stage::Voted(vote);
+            book.parts.insert(part, Part { transaction: String::new(), stage, hold, decision: None });
+        }
+        book
+    }
+
+    /// Takes the highest position ever reported. The cluster lets it be above ours only if the loss was accepted.
+    pub fn open(&mut self, reported: u64) {
+        if reported > self.position() {
+            tracing::warn!(lost = reported - self.position(), "carrying on without forgotten deliveries");
+            self.least_position = reported;
+        }
+    }
+
+    fn position(&self) -> u64 {
+        self.done.iter().map(|run| run.end - run.start).sum::<u64>().max(self.least_position)
+    }
+
+    fn mark_done(&mut self, delivery: u64) {
+        self.done.insert(delivery..delivery + 1);
+    }
+
+    pub fn receive(&mut self, Deliveries { floor, items, .. }: Deliveries) -> Result<(), Error> {
+        self.raise_floor(floor);
+        for Delivery { number, part, transaction_key, step } in items {
+            match step.ok_or_else(|| Error::Setup("a delivery is of an unknown kind; upgrade this shard".into()))? {
+                Step::Prepare(payload) => self.take_prepare(part, transaction_key, &payload),
+                Step::Commit(_) if self.done.contains(&number) => self.unsaved.acknowledgements_owed.push(part),
+                Step::Commit(commit) => {
+                    self.take_decision(part, transaction_key, Decision { delivery: Some(number), commit })?;
+                }
+                // The abort that follows marks it done.
+                Step::Skip(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// This changes nothing, unless data was lost: the cluster finishes only with what this shard has answered.
+    fn raise_floor(&mut self, floor: u64) {
+        if floor > 1 {
+            self.done.insert(1..floor);
+        }
+        let undecided = self.parts.range(..floor).filter(|(_, part)| part.decision.is_none());
+        for number in Vec::from_iter(undecided.map(|(&number, _)| number)) {
+            let payload = self.parts[&number].hold.as_ref().map(|hold| &hold.call.json);
+            tracing::error!(payload, "releasing a part whose decision was lost; check its outcome");
+            self.decide(number, Decision { delivery: None, commit: false });
+        }
+    }
+
+    fn take_prepare(&mut self, number: u64, transaction: String, payload: &[u8]) {
+        match self.parts.get(&number) {
+            Some(Part { stage: Stage::Voted(vote), .. }) => return self.owe_vote(number, vote.clone()),
+            Some(_) => return,
+            None if self.done.contains(&number) => return,
+            None => {}
+        }
+        let call = Call::parse(payload).and_then(|call| {
+            let mut ahead = self.turns.ahead(number, &call.keys);
+            if self.mode == Mode::Prepared && ahead.any(|other| self.parts[&other].transaction == transaction) {
+                return Err("two parts of this transaction declare the same key; make them one call".into());
+            }
+            drop(ahead);
+            Ok(Arc::new(call))
+        });
+        let hold = call.clone().ok().map(|call| Hold { call, mode: self.mode });
+        self.parts.insert(number, Part { transaction, stage: Stage::Waiting, hold, decision: None });
+        match call {
+            Ok(call) => {
+                self.turns.join(number, &call.keys);
+                self.wake(number);
+            }
+            Err(reason) => self.voted(number, Vote::no(reason)),
+        }
+    }
+
+    fn take_decision(&mut self, number: u64, transaction: String, decision: Decision) -> Result<(), Error> {
+        let part = self.parts.get_mut(&number);
+        if decision.commit && !matches!(part, Some(Part { stage: Stage::Voted(Vote { yes: true, .. }), .. })) {
+            self.note_loss(&transaction)?;
+        }
+        match self.parts.get_mut(&number) {
+            Some(Part { decision: Some(_), .. }) => {}
+            Some(part) => {
+                part.transaction = transaction;
+                self.decide(number, decision);
+            }
+            None => self.acknowledge(number, decision),
+        }
+        Ok(())
+    }
+
+    fn note_loss(&self, transaction: &str) -> Result<(), Error> {
+        if !self.accept_data_loss {
+            return Err(Error::Lost(transaction.into()));
+        }
+        tracing::error!(transaction, "the database cannot follow this decision; correct its rows by hand");
+        Ok(())
+    }
+
+    fn decide(&mut self, number: u64, decision: Decision) {
+        let part = self.parts.get_mut(&number).expect("the caller found it");
+        part.decision = Some(decision);
+        match part.stage {
+            Stage::Preparing => {}
+            Stage::Voted(_) if part.hold.is_some() => _ = self.to_settle.insert(number),
+            Stage::Voted(_) | Stage::Waiting => self.finish(number),
+        }
+    }
+
+    /// Queues a part if it is waiting and its turn has come.
+    fn wake(&mut self, number: u64) {
+        if let Part { stage: Stage::Waiting, hold: Some(hold), .. } = &self.parts[&number]
+            && self.turns.ahead(number, &hold.call.keys).next().is_none()
+        {
+            self.to_prepare.insert(number);
+        }
+    }
+
+    fn release(&mut self, number: u64, hold: &Hold) {
+        self.prepared.remove(&number);
+        for next in self.turns.leave(number, &hold.call.keys) {
+            self.wake(next);
+        }
+    }
+
+    pub fn next_to_settle(&mut self) -> Option<Task> {
+        let part = self.to_settle.pop_first()?;
+        let Part { hold: Some(hold), decision: Some(decision), .. } = &self.parts[&part] else {
+            unreachable!("only a decided part that holds something is settled");
+        };
+        Some(Task::Settle { part, hold: hold.clone(), commit: decision.commit })
+    }
+
+    /// `most_prepared` is how many prepared transactions the server can hold.
+    pub fn next_to_prepare(&mut self, most_prepared: usize) -> Option<Task> {
+        let needs_slot = self.mode == Mode::Prepared;
+        if needs_slot && self.prepared.len() >= most_prepared {
+            return None;
+        }
+        let number = self.to_prepare.pop_first()?;
+        self.prepared.extend(needs_slot.then_some(number));
+        let part = self.parts.get_mut(&number).expect("a finished part leaves the queue");
+        part.stage = Stage::Preparing;
+        Some(Task::Prepare { part: number, hold: part.hold.clone().expect("only a call is queued") })
+    }
+
+    pub fn voted(&mut self, number: u64, mut vote: Vote) {
+        vote.detail.truncate(limits::DETAIL_BYTES);
+        let part = self.parts.get_mut(&number).expect("a part stays while it runs");
+        part.stage = Stage::Voted(vote.clone());
+        let asked = part.hold.take();
+        part.hold = asked.clone().filter(|_| vote.yes);
+        let (hold, decision) = (part.hold.clone(), part.decision);
+
+        // A reservation locks nothing, and has saved its own vote.
+        let is_reserved = vote.yes && self.mode == Mode::Reserve;
+        if let Some(asked) = asked.filter(|_| is_reserved || !vote.yes) {
+            self.release(number, &asked);
+        }
+        if !is_reserved {
+            self.unsaved.new_votes.push(Voted { part: number, vote: vote.clone(), hold });
+        }
+        match decision {
+            Some(decision) => self.decide(number, decision),
+            None => self.owe_vote(number, vote),
+        }
+    }
+
+    fn owe_vote(&mut self, part: u64, vote: Vote) {
+        self.mark_done(part);
+        self.unsaved.votes_owed.push(PartVote { part, vote: Some(vote) });
+    }
+
+    /// `as_decided` is false if the database had already gone the other way.
+    pub fn settled(&mut self, number: u64, as_decided: bool) -> Result<(), Error> {
+        let part = &self.parts[&number];
+        if !as_decided && part.decision.is_some_and(|decision| decision.delivery.is_some()) {
+            self.note_loss(&part.transaction)?;
+        }
+        self.finish(number);
+        Ok(())
+    }
+
+    pub fn settle_again(&mut self, number: u64) {
+        self.to_settle.insert(number);
+    }
+
+    fn finish(&mut self, number: u64) {
+        let part = self.parts.remove(&number).expect("a part finishes once");
+        self.to_prepare.remove(&number);
+        if let Some(hold) = &part.hold {
+            self.release(number, hold);
+        }
+        self.unsaved.finished.push(number);
+        self.acknowledge(number, part.decision.expect("only a decided part finishes"));
+    }
+
+    fn acknowledge(&mut self, part: u64, decision: Decision) {
+        self.mark_done(part);
+        if let Some(delivery) = decision.delivery {
+            self.mark_done(delivery);
+            self.unsaved.acknowledgements_owed.push(part);
+        }
+    }
+
+    pub fn has_unsaved(&self) -> bool {
+        let Checkpoint { votes_owed, acknowledgements_owed, finished, .. } = &self.unsaved;
+        !(votes_owed.is_empty() && acknowledgements_owed.is_empty() && finished.is_empty())
+    }
+
+    pub fn checkpoint(&mut self) -> Checkpoint {
+        Checkpoint { done: self.done.clone(), position: self.position(), ..mem::take(&mut self.unsaved) }
+    }
+}
+
+#[cfg(test)]
+mod tests;

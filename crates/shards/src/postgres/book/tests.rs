@@ -1,0 +1,85 @@
+use gavel_sdk::Bytes;
+
+use super::*;
+
+fn book(mode: Mode) -> Book {
+    Book::new(mode, false, RangeSet::new(), 0, Vec::new())
+}
+
+fn prepare(number: u64, keys: &[&str]) -> Delivery {
+    let payload = Bytes::from(serde_json::json!({"function": "f", "keys": keys}).to_string());
+    Delivery { number, part: number, transaction_key: format!("t{number}"), step: Some(Step::Prepare(payload)) }
+}
+
+fn decision(number: u64, part: u64, commit: bool) -> Delivery {
+    Delivery { number, part, transaction_key: format!("t{part}"), step: Some(Step::Commit(commit)) }
+}
+
+/// Returns the parts that may then be prepared.
+fn deliver(book: &mut Book, items: impl Into<Vec<Delivery>>) -> Vec<u64> {
+    book.receive(Deliveries { items: items.into(), ..Deliveries::default() }).unwrap();
+    let tasks = std::iter::from_fn(|| book.next_to_prepare(usize::MAX));
+    tasks.map(|(Task::Prepare { part, .. } | Task::Settle { part, .. })| part).collect()
+}
+
+#[test]
+fn conflicting_parts_run_in_log_order_and_the_rest_at_once() {
+    let mut book = book(Mode::Prepared);
+    let parts = [prepare(1, &["a"]), prepare(2, &["a", "b"]), prepare(3, &["b"]), prepare(4, &["c"])];
+    assert_eq!(deliver(&mut book, parts), [1, 4]);
+    book.voted(1, Vote::yes(""));
+    assert!(deliver(&mut book, [decision(5, 1, true)]).is_empty());
+    assert!(matches!(book.next_to_settle(), Some(Task::Settle { part: 1, commit: true, .. })));
+    book.settled(1, true).unwrap();
+    assert_eq!(deliver(&mut book, []), [2]);
+    book.voted(2, Vote::no(""));
+    assert_eq!(deliver(&mut book, []), [3]);
+}
+
+#[test]
+fn a_reservation_keeps_its_keys_only_while_it_runs() {
+    let mut book = book(Mode::Reserve);
+    assert_eq!(deliver(&mut book, [prepare(1, &["a"]), prepare(2, &["a"])]), [1]);
+    book.voted(1, Vote::yes(""));
+    assert_eq!(deliver(&mut book, []), [2]);
+}
+
+#[test]
+fn the_position_grows_with_every_answer_although_an_earlier_part_is_stuck() {
+    let mut book = book(Mode::Prepared);
+    deliver(&mut book, [prepare(1, &[]), prepare(2, &[])]);
+    book.voted(2, Vote::yes(""));
+    assert_eq!(book.checkpoint().position, 1);
+    deliver(&mut book, [prepare(2, &[]), decision(3, 2, true)]);
+    assert_eq!(book.checkpoint().position, 1);
+    book.next_to_settle().unwrap();
+    book.settled(2, true).unwrap();
+    assert_eq!(book.checkpoint().position, 2);
+}
+
+#[test]
+fn a_prepare_that_its_abort_overtook_never_runs() {
+    let mut book = book(Mode::Prepared);
+    assert!(deliver(&mut book, [decision(2, 1, false), prepare(1, &[])]).is_empty());
+    let Checkpoint { done, position, acknowledgements_owed, .. } = book.checkpoint();
+    assert_eq!(acknowledgements_owed, [1]);
+    assert!(deliver(&mut Book::new(Mode::Prepared, false, done, position, Vec::new()), [prepare(1, &[])]).is_empty());
+}
+
+#[test]
+fn an_abort_waits_for_a_prepare_that_is_running_and_then_undoes_it() {
+    let mut book = book(Mode::Prepared);
+    deliver(&mut book, [prepare(1, &[])]);
+    deliver(&mut book, [decision(2, 1, false)]);
+    assert!(book.next_to_settle().is_none() && !book.has_unsaved());
+    book.voted(1, Vote::yes(""));
+    assert!(matches!(book.next_to_settle(), Some(Task::Settle { part: 1, commit: false, .. })));
+}
+
+#[test]
+fn a_commit_of_an_unknown_part_is_never_acknowledged() {
+    let mut book = book(Mode::Reserve);
+    let commit = Deliveries { items: vec![decision(2, 1, true)], ..Deliveries::default() };
+    assert!(matches!(book.receive(commit), Err(Error::Lost(_))));
+    assert!(!book.has_unsaved());
+}

@@ -1,0 +1,38 @@
+//! A part's payload: `{"function": "take", "args": {"item": "sku-1", "count": 3}, "keys": ["sku-1"]}`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, de::IgnoredAny};
+
+/// PostgreSQL would cut a longer name short, and find another function than the one named.
+const NAME_BYTES: usize = 63 - "_confirm".len();
+const MOST_KEYS: usize = 1024;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Call {
+    pub function: String,
+    /// Only the names. The database reads the values from `json`, so that no number is rounded on the way.
+    #[serde(default)]
+    pub args: BTreeMap<String, IgnoredAny>,
+    #[serde(default)]
+    pub keys: BTreeSet<String>,
+    #[serde(skip)]
+    pub json: String,
+}
+
+impl Call {
+    /// An error is the reason for a no vote.
+    pub fn parse(payload: &[u8]) -> Result<Self, String> {
+        let expected = r#"expected {"function": NAME, "args": {NAME: VALUE}, "keys": [STRING]}"#;
+        let json = str::from_utf8(payload).ok().filter(|json| json.trim_start().starts_with('{')).ok_or(expected)?;
+        let call: Self = serde_json::from_str(json).map_err(|error| format!("{expected}: {error}"))?;
+        if call.function.len() > NAME_BYTES {
+            return Err(format!("a function's name may have at most {NAME_BYTES} bytes"));
+        }
+        if call.keys.len() > MOST_KEYS {
+            return Err(format!("a part may declare at most {MOST_KEYS} keys"));
+        }
+        Ok(Self { json: json.into(), ..call })
+    }
+}

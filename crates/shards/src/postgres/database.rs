@@ -1,0 +1,191 @@
+//! The shard's own records, and the connection that writes them.
+
+use std::{sync::Arc, time::Duration};
+
+use gavel_sdk::{Vote, participant::Fence};
+use postgres_protocol::escape::escape_literal;
+use rangemap::RangeSet;
+use tokio::task::JoinSet;
+use tokio_postgres::{Client, NoTls, Row, types::Type};
+
+use super::{
+    Error, Mode, Settings,
+    book::{Checkpoint, Hold, Voted},
+    call::Call,
+    runner::Runner,
+};
+
+/// The first half of this shard's advisory locks: "gave" in ASCII. `schema.sql` has it too.
+const LOCKS: i32 = 1_734_440_549;
+/// The first with multiranges.
+const OLDEST_VERSION: i32 = 14;
+const NETWORK_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What the last checkpoint left.
+pub struct Saved {
+    pub fence: Fence,
+    pub done: RangeSet<u64>,
+    pub position: u64,
+    pub votes: Vec<Voted>,
+}
+
+pub struct Database {
+    client: Client,
+    /// Starts the names of this shard's prepared transactions, which all of a server's databases share.
+    gid_prefix: String,
+    pub most_prepared: usize,
+}
+
+impl Database {
+    /// Checks the server, and installs the shard's tables if they are missing.
+    pub async fn connect(settings: &Settings) -> Result<Self, Error> {
+        let client = connect(settings).await?;
+        let facts = "SELECT current_setting('server_version_num')::int / 10000,
+                current_setting('max_prepared_transactions')::int, current_setting('fsync')::bool,
+                EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
+                format('gavel:%s:', (SELECT oid FROM pg_database WHERE datname = current_database()))";
+        let facts = client.query_one(facts, &[&settings.schema]).await?;
+        let (version, most_prepared): (i32, i32) = (facts.get(0), facts.get(1));
+        check(settings, version, most_prepared, facts.get(3)).map_err(Error::Setup)?;
+        if !facts.get::<_, bool>(2) {
+            tracing::warn!("fsync is off in PostgreSQL, so a power cut can lose what this shard has voted for");
+        }
+
+        // A checkpoint must be durable, and takes as long as that takes, whatever the role's settings.
+        let session = "SET statement_timeout = 0; SET lock_timeout = 0;
+            SET default_transaction_isolation = 'read committed';
+            SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+        client.batch_execute(session).await?;
+        // One statement, so that an adapter which pauses here holds no lock.
+        let install = format!(
+            "DO $install$ BEGIN
+                PERFORM pg_advisory_xact_lock({LOCKS}, 0);
+                IF NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'shard')) THEN
+                    EXECUTE {};
+                END IF;
+            END $install$",
+            escape_literal(include_str!("schema.sql"))
+        );
+        client.batch_execute(&install).await?;
+        Ok(Self { client, gid_prefix: facts.get(4), most_prepared: most_prepared as usize })
+    }
+
+    /// After this, no earlier connection of any adapter can change anything.
+    pub async fn take_over(&self, name: &str, token: i64, from_another: bool) -> Result<(), Error> {
+        let take_over = format!("SELECT gavel.take_over({}, {token}, {from_another})", escape_literal(name));
+        Ok(self.client.batch_execute(&take_over).await?)
+    }
+
+    /// Puts this connection behind the fence, and reads what no other can now change.
+    pub async fn load(&self, token: i64) -> Result<Saved, Error> {
+        enter(&self.client, token).await?;
+        let head = self.client.query_one("SELECT cluster, epoch, position FROM gavel.shard", &[]).await?;
+        let done = self.client.query("SELECT lower(run), upper(run) FROM gavel.shard, unnest(done) run", &[]).await?;
+        let votes = self.client.query("SELECT part, yes, detail, payload, reserved FROM gavel.votes", &[]).await?;
+        Ok(Saved {
+            fence: Fence::new(head.get(0), number(&head, 1)),
+            position: number(&head, 2),
+            done: done.iter().map(|run| number(run, 0)..number(run, 1)).collect(),
+            votes: votes.iter().map(read_vote).collect::<Result<_, _>>()?,
+        })
+    }
+
+    pub async fn runners(&self, settings: &Settings, token: i64) -> Result<Vec<Runner>, Error> {
+        let mut connecting = JoinSet::new();
+        for _ in 0..settings.connections {
+            let (settings, gid_prefix) = (settings.clone(), self.gid_prefix.clone());
+            connecting.spawn(async move {
+                let client = connect(&settings).await?;
+                enter(&client, token).await?;
+                Runner::new(client, &settings, gid_prefix).await
+            });
+        }
+        connecting.join_all().await.into_iter().collect()
+    }
+
+    /// Rolls back what an earlier tenure prepared and never saved a vote for, and so never sent one.
+    pub async fn roll_back_unvoted(&self) -> Result<(), Error> {
+        let unvoted = "SELECT gid FROM pg_prepared_xacts
+            WHERE database = current_database() AND gid ~ ('^' || $1 || '[0-9]+$')
+            EXCEPT SELECT $1 || part FROM gavel.votes";
+        for row in self.client.query(unvoted, &[&self.gid_prefix]).await? {
+            self.client.batch_execute(&format!("ROLLBACK PREPARED '{}'", row.get::<_, &str>(0))).await?;
+        }
+        Ok(())
+    }
+
+    /// The write-ahead log is one sequence, so this also makes durable all that the runners have done until now.
+    pub async fn save(&self, fence: &Fence, checkpoint: &Checkpoint) -> Result<(), Error> {
+        let Checkpoint { done, position, new_votes, finished, .. } = checkpoint;
+        let done = Vec::from_iter(done.iter().map(|run| format!("[{},{})", run.start, run.end))).join(",");
+        let parts = Vec::from_iter(new_votes.iter().map(|new| new.part as i64));
+        let yeses = Vec::from_iter(new_votes.iter().map(|new| new.vote.yes));
+        let details = Vec::from_iter(new_votes.iter().map(|new| &new.vote.detail[..]));
+        let payloads = Vec::from_iter(new_votes.iter().map(|new| Some(new.hold.as_ref()?.call.json.as_bytes())));
+        let finished = Vec::from_iter(finished.iter().map(|&part| part as i64));
+        self.client
+            .query_typed(
+                "SELECT gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9)",
+                &[
+                    (&fence.cluster(), Type::TEXT),
+                    (&(fence.epoch() as i64), Type::INT8),
+                    (&format!("{{{done}}}"), Type::TEXT),
+                    (&(*position as i64), Type::INT8),
+                    (&parts, Type::INT8_ARRAY),
+                    (&yeses, Type::BOOL_ARRAY),
+                    (&details, Type::BYTEA_ARRAY),
+                    (&payloads, Type::BYTEA_ARRAY),
+                    (&finished, Type::INT8_ARRAY),
+                ],
+            )
+            .await?;
+        Ok(())
+    }
+}
+
+fn check(settings: &Settings, version: i32, most_prepared: i32, has_schema: bool) -> Result<(), String> {
+    let schema = &settings.schema;
+    Err(if version < OLDEST_VERSION {
+        format!("this is PostgreSQL {version}; upgrade it to {OLDEST_VERSION} or later")
+    } else if most_prepared == 0 && settings.mode == Mode::Prepared {
+        "max_prepared_transactions is 0; run `ALTER SYSTEM SET max_prepared_transactions = 1000` and restart \
+         PostgreSQL, or use --mode reserve"
+            .into()
+    } else if schema == "gavel" || schema.starts_with("pg_") {
+        format!("clients could call every function in {schema:?}; give --schema one that is meant for them")
+    } else if !has_schema {
+        format!("there is no schema {schema:?} in this database; create it, or check --schema and --url")
+    } else {
+        return Ok(());
+    })
+}
+
+/// A connection that never reconnects, and that fails within seconds if the server's machine vanishes.
+async fn connect(settings: &Settings) -> Result<Client, Error> {
+    let mut config = settings.server.clone();
+    config.application_name(format!("gavel {}", settings.name));
+    config.connect_timeout(*settings.server.get_connect_timeout().unwrap_or(&NETWORK_PATIENCE));
+    config.tcp_user_timeout(*settings.server.get_tcp_user_timeout().unwrap_or(&(2 * NETWORK_PATIENCE)));
+    config.keepalives_idle(NETWORK_PATIENCE).keepalives_interval(NETWORK_PATIENCE);
+    let (client, connection) = config.connect(NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+/// Two transactions, so that the check sees whatever takeover the lock had to wait for.
+async fn enter(client: &Client, token: i64) -> Result<(), Error> {
+    client.batch_execute(&format!("SELECT pg_advisory_lock_shared({LOCKS}, 1)")).await?;
+    Ok(client.batch_execute(&format!("SELECT gavel.check_holder({token})")).await?)
+}
+
+fn number(row: &Row, column: usize) -> u64 {
+    row.get::<_, i64>(column) as u64
+}
+
+fn read_vote(row: &Row) -> Result<Voted, Error> {
+    let call = row.get::<_, Option<&[u8]>>(3).map(Call::parse).transpose();
+    let call = call.map_err(|why| Error::Setup(format!("a row of gavel.votes has been changed; restore it: {why}")))?;
+    let mode = if row.get(4) { Mode::Reserve } else { Mode::Prepared };
+    let vote = Vote { yes: row.get(1), detail: row.get::<_, Vec<u8>>(2).into() };
+    Ok(Voted { part: number(row, 0), vote, hold: call.map(|call| Hold { call: Arc::new(call), mode }) })
+}

@@ -1,0 +1,186 @@
+//! One connection, which runs the user's functions and carries out decisions.
+//!
+//! Each transaction is sent as one string. The server then skips the rest of it after an error, so that success means
+//! that its last statement succeeded; and an adapter that pauses can never leave a transaction half sent.
+
+use std::collections::HashMap;
+
+use gavel_sdk::{Vote, proto::limits::DETAIL_BYTES};
+use postgres_protocol::escape::escape_literal;
+use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
+
+use super::{
+    Error, Mode, Settings,
+    book::{Hold, Task},
+    call::Call,
+    error::explain,
+};
+
+const MOST_STATEMENTS: usize = 256;
+
+type Attempt<T> = Result<T, tokio_postgres::Error>;
+
+pub enum Outcome {
+    Voted(u64, Vote),
+    Settled {
+        part: u64,
+        as_decided: bool,
+    },
+    /// The decision stands, and must be tried again.
+    Unsettled(u64),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Action {
+    Prepare,
+    Try,
+    Confirm,
+    Cancel,
+}
+
+impl Action {
+    fn suffix(self) -> &'static str {
+        match self {
+            Self::Prepare => "",
+            Self::Try => "_try",
+            Self::Confirm => "_confirm",
+            Self::Cancel => "_cancel",
+        }
+    }
+
+    /// Joins a call to the record of it. `$1` is the part, and `$2` its payload.
+    fn statement(self, call: &str) -> String {
+        match self {
+            Self::Prepare => format!("WITH record AS (INSERT INTO gavel.settled VALUES ($1)) {call}"),
+            Self::Try => format!(
+                "WITH call AS MATERIALIZED ({call}), record AS (
+                    INSERT INTO gavel.votes
+                    SELECT $1, true, convert_to(left(coalesce(result, ''), {DETAIL_BYTES}), 'UTF8'),
+                        convert_to($2, 'UTF8'), true
+                    FROM call
+                ) SELECT result FROM call"
+            ),
+            Self::Confirm | Self::Cancel => format!(
+                "WITH record AS (INSERT INTO gavel.settled VALUES ($1) ON CONFLICT DO NOTHING RETURNING part)
+                {call} WHERE EXISTS (SELECT FROM record)"
+            ),
+        }
+    }
+}
+
+pub struct Runner {
+    client: Client,
+    schema: String,
+    gid_prefix: String,
+    /// The numbers of this connection's statements, by function and the names of its arguments.
+    statements: HashMap<(Action, String, Vec<String>), usize>,
+}
+
+impl Runner {
+    pub async fn new(client: Client, settings: &Settings, gid_prefix: String) -> Result<Self, Error> {
+        // The checkpoint waits for the disk and the standbys, so a row need not stay locked for that.
+        let lock_timeout = settings.lock_timeout.as_millis().max(1);
+        client.batch_execute(&format!("SET synchronous_commit = off; SET lock_timeout = {lock_timeout}")).await?;
+        Ok(Self { client, schema: settings.schema.clone(), gid_prefix, statements: HashMap::new() })
+    }
+
+    /// An error means that the connection is lost, and with it the knowledge of what happened.
+    pub async fn run(&mut self, task: Task) -> Result<Outcome, Error> {
+        Ok(match task {
+            Task::Prepare { part, hold } => match self.prepare(part, &hold).await {
+                Ok(result) => Outcome::Voted(part, Vote::yes(result)),
+                Err(error) => Outcome::Voted(part, Vote::no(self.recover(error).await?)),
+            },
+            Task::Settle { part, hold, commit } => match self.settle(part, &hold, commit).await {
+                Ok(as_decided) => Outcome::Settled { part, as_decided },
+                Err(error) => {
+                    let (function, why) = (&hold.call.function, self.recover(error).await?);
+                    tracing::error!(part, function, commit, "a decision failed, and is tried until it works: {why}");
+                    Outcome::Unsettled(part)
+                }
+            },
+        })
+    }
+
+    /// Returns what to say of an error. That the connection still answers proves that the work was undone.
+    async fn recover(&mut self, error: tokio_postgres::Error) -> Result<String, Error> {
+        // A failure of another class may mean that the function has changed since it was looked up.
+        let is_routine = error.code().is_some_and(|code| ["P0", "23", "40", "55"].contains(&&code.code()[..2]));
+        self.client.batch_execute("ROLLBACK").await?;
+        if !is_routine {
+            self.forget_statements().await?;
+        }
+        Ok(match error.code() {
+            Some(&SqlState::LOCK_NOT_AVAILABLE) => {
+                format!(r#"{}; name the rows in "keys", so that parts wait their turn"#, explain(&error))
+            }
+            _ => explain(&error),
+        })
+    }
+
+    async fn prepare(&mut self, part: u64, Hold { call, mode }: &Hold) -> Attempt<String> {
+        match mode {
+            Mode::Prepared => {
+                let end = format!("PREPARE TRANSACTION '{}{part}'", self.gid_prefix);
+                self.transact(Action::Prepare, part, call, &end).await
+            }
+            Mode::Reserve => {
+                // Nothing may be reserved that could not be settled.
+                self.statement(Action::Confirm, call).await?;
+                self.statement(Action::Cancel, call).await?;
+                self.transact(Action::Try, part, call, "COMMIT").await
+            }
+        }
+    }
+
+    /// Returns whether the database now agrees with the decision. Doing it twice is harmless.
+    async fn settle(&mut self, part: u64, Hold { call, mode }: &Hold, commit: bool) -> Attempt<bool> {
+        if *mode == Mode::Reserve {
+            let action = if commit { Action::Confirm } else { Action::Cancel };
+            return self.transact(action, part, call, "COMMIT").await.map(|_| true);
+        }
+        let verb = if commit { "COMMIT" } else { "ROLLBACK" };
+        match self.client.batch_execute(&format!("{verb} PREPARED '{}{part}'", self.gid_prefix)).await {
+            // It has ended already, and only the row that it wrote tells which way.
+            Err(error) if error.code() == Some(&SqlState::UNDEFINED_OBJECT) => {
+                let row = self.client.query_opt("SELECT FROM gavel.settled WHERE part = $1", &[&(part as i64)]).await?;
+                Ok(row.is_some() == commit)
+            }
+            ended => ended.map(|()| true),
+        }
+    }
+
+    /// Returns the function's result.
+    async fn transact(&mut self, action: Action, part: u64, call: &Call, end: &str) -> Attempt<String> {
+        let (statement, payload) = (self.statement(action, call).await?, escape_literal(&call.json));
+        let sql = format!("BEGIN; EXECUTE call_{statement}({part}, {payload}); {end}");
+        let answer = self.client.simple_query(&sql).await?;
+        let result = answer.iter().find_map(|message| match message {
+            SimpleQueryMessage::Row(row) => row.get(0),
+            _ => None,
+        });
+        Ok(result.unwrap_or_default().into())
+    }
+
+    async fn statement(&mut self, action: Action, call: &Call) -> Attempt<usize> {
+        let key = (action, format!("{}{}", call.function, action.suffix()), Vec::from_iter(call.args.keys().cloned()));
+        if let Some(&number) = self.statements.get(&key) {
+            return Ok(number);
+        }
+        if self.statements.len() >= MOST_STATEMENTS {
+            self.forget_statements().await?;
+        }
+        let (number, (_, function, args)) = (self.statements.len(), &key);
+        let query =
+            self.client.query_one("SELECT gavel.call_query($1, $2, $3)", &[&self.schema, function, args]).await?;
+        let statement = action.statement(query.get(0));
+        self.client.batch_execute(&format!("PREPARE call_{number}(bigint, text) AS {statement}")).await?;
+        self.statements.insert(key, number);
+        Ok(number)
+    }
+
+    async fn forget_statements(&mut self) -> Attempt<()> {
+        self.statements.clear();
+        self.client.batch_execute("DEALLOCATE ALL").await
+    }
+}

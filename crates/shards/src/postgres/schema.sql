@@ -1,0 +1,107 @@
+-- The shard's own tables, and the functions that must each be one step. Installed once, in one transaction.
+CREATE SCHEMA IF NOT EXISTS gavel;
+
+CREATE TABLE gavel.shard (
+    single   boolean PRIMARY KEY DEFAULT true CHECK (single),
+    format   integer NOT NULL DEFAULT 1,
+    name     text,
+    -- The one adapter process that may act.
+    holder   bigint,
+    -- The fence against old leaders.
+    cluster  text,
+    epoch    bigint NOT NULL DEFAULT 0,
+    -- The deliveries that need nothing more, and how many they are.
+    done     int8multirange NOT NULL DEFAULT '{}',
+    position bigint NOT NULL DEFAULT 0
+);
+INSERT INTO gavel.shard DEFAULT VALUES;
+
+-- Parts that await their decision. Bytes, because clients choose them, and text cannot hold every character.
+CREATE TABLE gavel.votes (
+    part     bigint PRIMARY KEY,
+    yes      boolean NOT NULL,
+    detail   bytea NOT NULL,
+    payload  bytea,
+    reserved boolean NOT NULL
+);
+
+-- A row commits together with a prepared transaction, a confirm or a cancel, and stays until a checkpoint covers it.
+CREATE TABLE gavel.settled (part bigint PRIMARY KEY);
+
+-- COMMIT PREPARED cannot share a transaction with a check, so connections are fenced rather than statements. Each
+-- shares the advisory lock (1734440549, 1) for as long as it lives, and makes this check once it has the lock.
+CREATE FUNCTION gavel.check_holder(token bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF (SELECT holder <> token FROM gavel.shard) THEN
+        RAISE 'another adapter has taken this database, or it was restored from before this one started';
+    END IF;
+END $$;
+
+-- Ends every connection that shares the lock, and names a holder. All that they did is then over, one way or the other.
+CREATE FUNCTION gavel.take_over(shard_name text, token bigint, from_another boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    head gavel.shard;
+BEGIN
+    SELECT * INTO STRICT head FROM gavel.shard FOR UPDATE;
+    IF head.format <> 1 THEN
+        RAISE 'the tables in the schema gavel are of another version; upgrade this shard';
+    ELSIF head.name <> shard_name THEN
+        RAISE 'this database belongs to shard "%"; give "%" its own', head.name, shard_name;
+    ELSIF NOT from_another THEN
+        PERFORM gavel.check_holder(token);
+    END IF;
+    WHILE NOT pg_try_advisory_xact_lock(1734440549, 1) LOOP
+        PERFORM pg_terminate_backend(pid) FROM pg_locks
+        WHERE (locktype, classid, objid, objsubid) = ('advisory', 1734440549, 1, 2)
+            AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
+        PERFORM pg_sleep(0.01);
+    END LOOP;
+    UPDATE gavel.shard SET name = shard_name, holder = token;
+END $$;
+
+-- The tables are nearly empty when analysed and full of dead rows soon after, so a plan to scan them ages badly.
+CREATE FUNCTION gavel.checkpoint(
+    new_cluster text, new_epoch bigint, new_done text, new_position bigint,
+    parts bigint[], yeses boolean[], details bytea[], payloads bytea[], finished bigint[]
+) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    UPDATE gavel.shard
+    SET cluster = new_cluster, epoch = greatest(epoch, new_epoch), done = new_done::int8multirange, position = new_position
+    WHERE single;
+    INSERT INTO gavel.votes SELECT *, false FROM unnest(parts, yeses, details, payloads);
+    DELETE FROM gavel.votes WHERE part = ANY (finished);
+    DELETE FROM gavel.settled WHERE part = ANY (finished);
+END $$;
+
+-- A query that calls a function with the arguments in the payload $2, and gives its result as JSON text.
+-- Every name in it comes from the catalog, and none from a client.
+CREATE FUNCTION gavel.call_query(schema_name text, function_name text, given text[]) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    matches pg_proc[] := ARRAY(
+        SELECT p FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+        WHERE nspname = schema_name AND proname = function_name::name AND prokind = 'f');
+    target pg_proc := matches[1];
+    known text[];
+    arguments text;
+    columns text;
+BEGIN
+    IF cardinality(matches) = 0 THEN
+        RAISE undefined_function USING MESSAGE = format('there is no function %I in the schema %I', function_name, schema_name);
+    ELSIF cardinality(matches) > 1 OR target.proretset THEN
+        RAISE '% is overloaded or returns a set; give it a name of its own and one result', function_name;
+    END IF;
+    SELECT array_agg(name), string_agg(format('%I => args.%1$I', name), ', '),
+        string_agg(format('%I %s', name, format_type(type, -1)), ', ')
+    INTO known, arguments, columns
+    FROM unnest(target.proargnames, coalesce(target.proallargtypes, target.proargtypes::oid[]), target.proargmodes)
+        AS parameter(name, type, mode)
+    WHERE name = ANY (given) AND name <> '' AND coalesce(mode, 'i') IN ('i', 'b');
+    IF NOT given <@ coalesce(known, '{}') OR cardinality(given) < target.pronargs - target.pronargdefaults THEN
+        RAISE undefined_function USING MESSAGE = format('%I takes (%s), and was given (%s)',
+            function_name, pg_get_function_arguments(target.oid), array_to_string(given, ', '));
+    END IF;
+    RETURN format(
+        CASE target.prorettype WHEN 'void'::regtype THEN 'SELECT %s.%I(%s)::text' ELSE 'SELECT to_jsonb(%s.%I(%s))::text' END,
+        target.pronamespace::regnamespace, target.proname, arguments
+    ) || ' AS result' || coalesce(' FROM jsonb_to_record($2::jsonb -> ''args'') AS args(' || columns || ')', '');
+END $$;

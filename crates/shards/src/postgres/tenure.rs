@@ -1,0 +1,178 @@
+//! Serves the shard from one takeover of the database until any connection to it fails.
+//!
+//! Nothing is repaired in place. The next tenure ends what is left of this one, and starts from the last checkpoint.
+
+use std::{convert::Infallible, mem, sync::Arc, time::Duration};
+
+use gavel_sdk::{
+    proto::{ShardReport, limits},
+    shard::{Arrival, Feed},
+};
+use tokio::{task::JoinSet, time::sleep};
+
+use super::{
+    Error, Settings,
+    book::{Book, Checkpoint, Task},
+    database::{Database, Saved},
+    runner::{Outcome, Runner},
+};
+
+const SETTLE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const VOTES_PER_REPORT: usize = limits::FRAME_TARGET_BYTES / limits::DETAIL_BYTES;
+const ACKNOWLEDGEMENTS_PER_REPORT: usize = limits::FRAME_TARGET_BYTES / size_of::<u64>();
+
+enum Finished {
+    Task(Runner, Outcome),
+    Checkpoint { saved: Checkpoint, then_claim: bool, was_open: bool },
+    Backoff(u64),
+}
+
+pub struct Tenure {
+    /// That of the last checkpoint.
+    pub position: u64,
+    /// It has a session, and has saved what it learned from that.
+    pub is_serving: bool,
+    is_open: bool,
+    accept_data_loss: bool,
+    database: Arc<Database>,
+    book: Book,
+    idle: Vec<Runner>,
+    /// How many more prepares may start. Some runners are kept for decisions, which free the locks that prepares await.
+    spare_prepares: usize,
+    running: JoinSet<Result<Finished, Error>>,
+    is_saving: bool,
+    must_save: bool,
+    must_claim: bool,
+}
+
+impl Tenure {
+    pub fn new(settings: &Settings, database: Database, runners: Vec<Runner>, saved: Saved) -> Self {
+        Self {
+            position: saved.position,
+            is_serving: false,
+            is_open: false,
+            accept_data_loss: settings.accept_data_loss,
+            database: Arc::new(database),
+            book: Book::new(settings.mode, settings.accept_data_loss, saved.done, saved.position, saved.votes),
+            spare_prepares: runners.len() * 3 / 4,
+            idle: runners,
+            running: JoinSet::new(),
+            is_saving: false,
+            must_save: false,
+            must_claim: false,
+        }
+    }
+
+    pub async fn run(&mut self, feed: &mut Feed) -> Result<Infallible, Error> {
+        loop {
+            let epoch = feed.fence().epoch();
+            tokio::select! {
+                arrival = feed.next() => self.take(arrival?).await?,
+                Some(finished) = self.running.join_next() => self.finish(finished??, feed)?,
+            }
+            self.must_save |= feed.fence().epoch() > epoch;
+            while let Some(finished) = self.running.try_join_next() {
+                self.finish(finished??, feed)?;
+            }
+            self.start_tasks();
+            self.start_checkpoint(feed);
+        }
+    }
+
+    async fn take(&mut self, arrival: Arrival) -> Result<(), Error> {
+        match arrival {
+            Arrival::MustClaim => self.must_claim = true,
+            Arrival::Opened { position } => {
+                // Not sooner, so that a database which is quarantined stays as it was found.
+                if !mem::replace(&mut self.is_open, true) {
+                    self.database.roll_back_unvoted().await?;
+                }
+                self.book.open(position);
+                self.must_save = true;
+            }
+            Arrival::Deliveries(deliveries) => self.book.receive(deliveries)?,
+        }
+        Ok(())
+    }
+
+    fn start_tasks(&mut self) {
+        while !self.idle.is_empty()
+            && let Some(task) = self.next_task()
+        {
+            let mut runner = self.idle.pop().expect("one is idle");
+            self.running.spawn(async move {
+                let outcome = runner.run(task).await?;
+                Ok(Finished::Task(runner, outcome))
+            });
+        }
+    }
+
+    fn next_task(&mut self) -> Option<Task> {
+        self.book.next_to_settle().or_else(|| {
+            let spare = self.spare_prepares.checked_sub(1)?;
+            self.book.next_to_prepare(self.database.most_prepared).inspect(|_| self.spare_prepares = spare)
+        })
+    }
+
+    /// A claim waits for a checkpoint too. That proves that this process still held the database after it learned
+    /// which session to replace, so one that has been replaced cannot take the name back from its successor.
+    fn start_checkpoint(&mut self, feed: &Feed) {
+        if self.is_saving || !(self.must_save || self.must_claim || self.book.has_unsaved()) {
+            return;
+        }
+        (self.is_saving, self.must_save) = (true, false);
+        let (database, fence) = (self.database.clone(), feed.fence().clone());
+        let (saved, then_claim, was_open) = (self.book.checkpoint(), mem::take(&mut self.must_claim), self.is_open);
+        self.running.spawn(async move {
+            database.save(&fence, &saved).await?;
+            Ok(Finished::Checkpoint { saved, then_claim, was_open })
+        });
+    }
+
+    fn finish(&mut self, finished: Finished, feed: &mut Feed) -> Result<(), Error> {
+        match finished {
+            Finished::Task(runner, outcome) => {
+                self.idle.push(runner);
+                self.note(outcome)?;
+            }
+            Finished::Backoff(part) => self.book.settle_again(part),
+            Finished::Checkpoint { saved, then_claim, was_open } => {
+                (self.is_saving, self.position) = (false, saved.position);
+                report(feed, saved);
+                if was_open && !mem::replace(&mut self.is_serving, true) {
+                    tracing::info!("serving from position {}", self.position);
+                }
+                if then_claim && !self.must_claim {
+                    feed.claim(self.position, self.accept_data_loss);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, outcome: Outcome) -> Result<(), Error> {
+        match outcome {
+            Outcome::Voted(part, vote) => {
+                self.spare_prepares += 1;
+                self.book.voted(part, vote);
+            }
+            Outcome::Settled { part, as_decided } => self.book.settled(part, as_decided)?,
+            Outcome::Unsettled(part) => {
+                self.running.spawn(async move {
+                    sleep(SETTLE_AGAIN_AFTER).await;
+                    Ok(Finished::Backoff(part))
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+fn report(feed: &Feed, Checkpoint { position, votes_owed, acknowledgements_owed, .. }: Checkpoint) {
+    let mut votes = votes_owed.chunks(VOTES_PER_REPORT).peekable();
+    let mut applied = acknowledgements_owed.chunks(ACKNOWLEDGEMENTS_PER_REPORT).peekable();
+    while votes.peek().is_some() || applied.peek().is_some() {
+        let (votes, applied) = (votes.next().unwrap_or_default().into(), applied.next().unwrap_or_default().into());
+        feed.report(ShardReport { position, votes, applied });
+    }
+}
