@@ -4,7 +4,7 @@
 //! `clock`, `workload` (the file), `script` (what each operation asks for), `history` (what is written down),
 //! `hosts` (load, shard and worker processes), `rig` (a cluster on this machine), `run` (the timetable),
 //! `check` (the promises) and `report` (the figures). The last two need nothing but a run's directory.
-//! `versus` builds on them all, to compare Gavel with etcd.
+//! `versus` builds on them all, to compare Gavel with etcd and with bare PostgreSQL.
 //! `across` does what `run` does, on many machines.
 
 mod across;

@@ -2,10 +2,13 @@
 //!
 //! A trial is a workload run on a fresh cluster. `plan` writes the workloads, `gavel` and `etcd` each know how to run
 //! one, `search` picks the rates, and `report` sums up. Only this file knows the order of the trials.
+//!
+//! `gavel-lab versus postgres` is a comparison of another kind, and all in `postgres`.
 
 mod etcd;
 mod gavel;
 mod plan;
+mod postgres;
 mod report;
 mod search;
 mod trial;
@@ -35,6 +38,8 @@ const LOAD_DURING_FAULTS: f64 = 0.25;
 pub enum Peer {
     /// Five etcd members used as a bare coordinator log
     Etcd(Args),
+    /// A client that drives two-phase commit on two PostgreSQL servers, with no coordinator
+    Postgres(postgres::Args),
 }
 
 #[derive(clap::Args)]
@@ -60,7 +65,14 @@ pub struct Args {
 }
 
 /// Returns whether every trial passed its check, whichever system was faster.
-pub fn run(Peer::Etcd(args): Peer) -> Result<bool> {
+pub fn run(peer: Peer) -> Result<bool> {
+    match peer {
+        Peer::Etcd(args) => versus_etcd(args),
+        Peer::Postgres(args) => postgres::run(args),
+    }
+}
+
+fn versus_etcd(args: Args) -> Result<bool> {
     let (etcd, gavel) = (Etcd::find(args.etcd)?, Gavel::find(args.gavel)?);
     let plan = Plan::new(args.quick, args.p99_ms, args.settings)?;
     fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;

@@ -1,4 +1,4 @@
-//! The comparison with etcd, at a size that says nothing of speed.
+//! The comparisons with etcd and PostgreSQL, at a size that says nothing of speed.
 
 use std::{
     env,
@@ -47,4 +47,17 @@ fn without_etcd_it_says_how_to_get_one() {
     let output = output.output().unwrap();
     assert_eq!(output.status.code(), Some(2));
     assert!(text(&output).contains("apt install etcd-server"), "{}", text(&output));
+}
+
+#[test]
+fn a_short_comparison_with_postgres_checks_every_row_of_each_side() {
+    let lab = Lab::new();
+    let options = "versus postgres --keys zipf --rounds 1 --seconds 1 --direct-clients 4 --clients 8 --connections 4";
+    let output = command().args(options.split(' ')).arg("--out").arg(&lab.out).output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    let report = lab.report();
+    for (trial, side) in ["direct", "prepared", "reserve"].into_iter().enumerate() {
+        let trial = &report["trials"][trial];
+        assert!(trial["side"] == side && trial["per_s"].as_f64().unwrap() > 0.0 && trial["wrong_rows"] == 0, "{trial}");
+    }
 }
