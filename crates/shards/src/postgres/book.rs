@@ -254,8 +254,7 @@ impl Book {
         Some(Task::Prepare { part: number, hold: part.hold.clone().expect("only a call is queued") })
     }
 
-    pub fn voted(&mut self, number: u64, mut vote: Vote) {
-        vote.detail.truncate(limits::DETAIL_BYTES);
+    pub fn voted(&mut self, number: u64, vote: Vote) {
         let part = self.parts.get_mut(&number).expect("a part stays while it runs");
         part.stage = Stage::Voted(vote.clone());
         let asked = part.hold.take();
@@ -276,7 +275,8 @@ impl Book {
         }
     }
 
-    fn owe_vote(&mut self, part: u64, vote: Vote) {
+    fn owe_vote(&mut self, part: u64, mut vote: Vote) {
+        vote.detail.truncate(limits::DETAIL_BYTES);
         self.mark_done(part);
         self.unsaved.votes_owed.push(PartVote { part, vote: Some(vote) });
     }

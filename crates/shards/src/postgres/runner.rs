@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use gavel_sdk::{Vote, proto::limits::DETAIL_BYTES};
+use gavel_sdk::Vote;
 use postgres_protocol::escape::escape_literal;
 use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
 
@@ -55,9 +55,7 @@ impl Action {
             Self::Try => format!(
                 "WITH call AS MATERIALIZED ({call}), record AS (
                     INSERT INTO gavel.votes
-                    SELECT $1, true, convert_to(left(coalesce(result, ''), {DETAIL_BYTES}), 'UTF8'),
-                        convert_to($2, 'UTF8'), true
-                    FROM call
+                    SELECT $1, true, convert_to(coalesce(result, ''), 'UTF8'), convert_to($2, 'UTF8'), true FROM call
                 ) SELECT result FROM call"
             ),
             Self::Confirm | Self::Cancel => format!(

@@ -42,7 +42,9 @@ CREATE FUNCTION gavel.take_over(shard_name text, token bigint, from_another bool
 DECLARE
     head gavel.shard;
 BEGIN
-    SELECT * INTO STRICT head FROM gavel.shard FOR UPDATE;
+    -- Takeovers queue on a lock of their own, since a paused adapter may be holding the row.
+    PERFORM pg_advisory_xact_lock(1734440549, 0);
+    SELECT * INTO STRICT head FROM gavel.shard;
     IF head.format <> 1 THEN
         RAISE 'the tables in the schema gavel are of another version; upgrade this shard';
     ELSIF head.name <> shard_name THEN

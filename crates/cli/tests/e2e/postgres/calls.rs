@@ -38,6 +38,10 @@ async fn a_bad_call_is_refused_with_the_reason_and_no_payload_is_sql() {
     assert_eq!(good.parts[0].vote.as_ref().unwrap().detail, (100 + amount).to_string());
     let entries = bank.rows("SELECT tag FROM entries").await;
     assert_eq!(Vec::from_iter(entries.iter().map(|row| row.get::<_, &str>(0))), [tag]);
+
+    bank.execute("CREATE FUNCTION api.essay() RETURNS text LANGUAGE sql AS $$SELECT repeat('é', 9999)$$").await;
+    let essay = apply(&cluster, alone("essay", json!({"function": "essay"}))).await;
+    assert!(essay.parts[0].vote.as_ref().is_some_and(|vote| vote.yes && vote.detail.len() == 4096), "{essay:?}");
     bank.assert_holds_nothing().await;
 }
 

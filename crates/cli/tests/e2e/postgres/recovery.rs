@@ -32,6 +32,41 @@ async fn an_adapter_that_wakes_after_its_replacement_changes_nothing() {
 }
 
 #[tokio::test]
+async fn work_that_no_checkpoint_covered_is_neither_answered_nor_done_twice() {
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let blocker = bank.server.connect("postgres").await.unwrap();
+    let blocked = "pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '%checkpoint%'";
+    for (account, mode) in [(0, "--mode prepared"), (1, "--mode reserve")] {
+        cluster.kill("shard-0").await;
+        let (mut adapter, client) = (bank.adapter(&cluster, mode).await, cluster.client());
+        // First its vote, and then its decision.
+        for is_decided in [false, true] {
+            blocker.batch_execute("BEGIN; SELECT FROM gavel.shard FOR UPDATE").await.unwrap();
+            begin_undecided(&cluster, mode, add(account, -5)).await;
+            if is_decided {
+                cluster.restart("shard-0");
+            }
+            until("the checkpoint waits", async || bank.count(blocked).await == 1).await;
+            until("the work is done", async || bank.balance(account).await == if is_decided { 95 } else { 100 }).await;
+            let status = client.get_transaction(mode).await.unwrap();
+            assert!(!status.applied && status.parts[1].vote.is_some() == is_decided, "{status:?}");
+            drop(adapter);
+            bank.execute(&format!(
+                "SELECT pg_terminate_backend(pid, 10000) FROM {blocked} AND pid <> pg_backend_pid()"
+            ))
+            .await;
+            blocker.batch_execute("ROLLBACK").await.unwrap();
+            adapter = bank.adapter(&cluster, mode).await;
+            until("it has voted", async || client.get_transaction(mode).await.unwrap().parts[1].vote.is_some()).await;
+        }
+        cluster.commit(begin_undecided(&cluster, mode, add(account, -5)).await).await;
+        assert_eq!(bank.balance(account).await, 95);
+        bank.assert_holds_nothing().await;
+    }
+}
+
+#[tokio::test]
 async fn a_start_settles_its_own_prepared_transactions_and_no_others() {
     let mut cluster = Cluster::start(SMALL_CLUSTER).await;
     let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
