@@ -73,6 +73,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
     process::log_to_stderr()?;
     let mut runtime = match command {
         Command::Server(_) => runtime::Builder::new_multi_thread(),
+        Command::Shard(ref shard) if shard.is_concurrent() => runtime::Builder::new_multi_thread(),
         _ => runtime::Builder::new_current_thread(),
     };
     // More threads than this only wake each other up.

@@ -31,6 +31,11 @@ enum Kind {
 }
 
 impl Command {
+    /// Whether it has work for more than one thread.
+    pub fn is_concurrent(&self) -> bool {
+        self.kind.is_some()
+    }
+
     pub async fn run(self) -> anyhow::Result<()> {
         match self.kind {
             Some(Kind::Postgres(args)) => super::postgres::run(args).await,
