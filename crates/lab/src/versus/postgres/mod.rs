@@ -58,7 +58,7 @@ pub struct Args {
     #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     clients: u32,
     /// Each adapter's connections to its server
-    #[arg(long, default_value_t = 128)]
+    #[arg(long, default_value_t = 64)]
     connections: u32,
 }
 
