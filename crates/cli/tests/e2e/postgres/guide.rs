@@ -12,13 +12,18 @@ async fn the_guide_works_as_written() {
     assert!(snippets[0].lines().count() < 20);
     let cluster = Cluster::start("--replicas 1 --shards 0 --workers 1").await;
     let server = Server::create(cluster.site.first_port + 60, SETTINGS).await.unwrap();
+    // A reader is unlikely to be a superuser.
+    let administrator = server.connect("postgres").await.unwrap();
+    administrator.batch_execute("CREATE USER me").await.unwrap();
+    administrator.batch_execute("CREATE DATABASE shop OWNER me").await.unwrap();
+    let url = format!("postgres://me@127.0.0.1:{}/shop", server.port);
 
     let ours =
         [Path::new(env!("CARGO_BIN_EXE_gavel")).parent().unwrap().into(), gavel_postgres_rig::programs().unwrap()];
     let path = env::join_paths(ours.into_iter().chain(env::split_paths(&env::var_os("PATH").unwrap()))).unwrap();
     let mut shell = Command::new("bash");
     shell.arg("-ec").arg(format!("export GAVEL_DIE_WITH_PARENT=$$\n{}", snippets.concat()));
-    shell.env("PATH", path).env("DB", server.url("postgres")).env("GAVEL_ENDPOINTS", cluster.endpoints().join(","));
+    shell.env("PATH", path).env("DB", url).env("GAVEL_ENDPOINTS", cluster.endpoints().join(","));
     let ran = run(shell).await.exits(0);
 
     let promised =
