@@ -112,12 +112,16 @@ impl Book {
         book
     }
 
-    /// Takes the highest position ever reported. The cluster lets it be above ours only if the loss was accepted.
-    pub fn open(&mut self, reported: u64) {
+    /// Takes the highest position ever reported.
+    pub fn open(&mut self, reported: u64) -> Result<(), Error> {
         if reported > self.position() {
+            if !self.accept_data_loss {
+                return Err(Error::Setup("the database is behind what was reported for it; start again".into()));
+            }
             tracing::warn!(lost = reported - self.position(), "carrying on without forgotten deliveries");
             self.least_position = reported;
         }
+        Ok(())
     }
 
     fn position(&self) -> u64 {

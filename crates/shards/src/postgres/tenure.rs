@@ -83,11 +83,11 @@ impl Tenure {
         match arrival {
             Arrival::MustClaim => self.must_claim = true,
             Arrival::Opened { position } => {
+                self.book.open(position)?;
                 // Not sooner, so that a database which is quarantined stays as it was found.
                 if !mem::replace(&mut self.is_open, true) {
                     self.database.roll_back_unvoted().await?;
                 }
-                self.book.open(position);
                 self.must_save = true;
             }
             Arrival::Deliveries(deliveries) => self.book.receive(deliveries)?,
