@@ -60,6 +60,8 @@ flight, and keeps no record of its decisions; Gavel has 512, and waits for `appl
 The aim was 70% on uncontended rows. Prepared mode meets it narrowly: round by round it was between 65% and 83%. With a single-threaded adapter,
 which used a whole core, it was 62% to 68% with the machine otherwise idle. On a hot row it must lose, since the lock is held through consensus.
 
+- **A later run missed the aim,** with other work on nearly half of the cores. Direct gave 6,908, 9,666 and 11,772; prepared 3,024, 6,022 and 7,724,
+  or 62% by the medians; and reserve 7,686, 4,030 and 10,207, or 80%. One client alone then waited 10 ms for `applied`, against 1 ms directly.
 - In prepared mode the server's connections mostly wait for its log and for its lock on two-phase state. 128 of them did no better than 64.
 - Leaving out the row that each prepared transaction writes gave 8% to 20% more, in three pairs of runs. It stays, because nothing else
   tells a transaction that this shard committed from one that was rolled back by hand or left out of a dump.
