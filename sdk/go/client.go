@@ -1,0 +1,142 @@
+// Package gavel is the client of a Gavel cluster, which decides transactions across shards and hands out jobs.
+// Packages [gavel/worker] and [gavel/shard] are for the programs that carry them out.
+//
+// A payload or a result can be any value. A []byte is sent as it is, and anything else as JSON.
+package gavel
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/google/uuid"
+
+	"gavel/internal/link"
+	"gavel/internal/pb"
+)
+
+// Options say how to reach a cluster. The zero value reaches that of `gavel dev`.
+type Options struct {
+	// Endpoints are the replicas' addresses, as host:port. The default is $GAVEL_ENDPOINTS, separated by commas.
+	Endpoints []string
+	// Cluster is the only cluster to accept. The default is $GAVEL_CLUSTER, or else the first that is reached.
+	Cluster string
+	// Patience is how long a replica that owes an answer may be silent before others are tried. The default is 250 ms.
+	Patience time.Duration
+	// Logger defaults to slog's.
+	Logger *slog.Logger
+}
+
+// A Client submits and reads transactions and jobs. Any number of goroutines may share one.
+//
+// Each call is sent again, with the same key and to whichever replica is alive, until it has an answer or its context
+// ends. A context without a deadline gets 40 s. A call whose work is saved by the deadline returns the state so far.
+// The errors that come of a call are of type [*Error].
+type Client struct {
+	link    *link.Link
+	retries *budget
+}
+
+// NewClient starts connecting in the background. It fails only if an endpoint is not an address.
+func NewClient(options Options) (*Client, error) {
+	l, err := link.ForClient(link.Options(options))
+	if err != nil {
+		return nil, err
+	}
+	return &Client{link: l, retries: newBudget()}, nil
+}
+
+// Close fails the calls in flight, and any later ones.
+func (c *Client) Close() { c.link.Close() }
+
+// NewKey makes an idempotency key that carries its time (a UUIDv7), so that the cluster can safely forget it one day.
+func NewKey() string { return uuid.Must(uuid.NewV7()).String() }
+
+// A TransactionWait is how far a transaction must have got before a call returns.
+type TransactionWait int32
+
+// A JobWait is how far a job must have got before a call returns.
+type JobWait int32
+
+const (
+	TransactionSaved   = TransactionWait(pb.TransactionWait_TRANSACTION_WAIT_SAVED)
+	TransactionDecided = TransactionWait(pb.TransactionWait_TRANSACTION_WAIT_DECIDED)
+	TransactionApplied = TransactionWait(pb.TransactionWait_TRANSACTION_WAIT_APPLIED)
+
+	JobSaved    = JobWait(pb.JobWait_JOB_WAIT_SAVED)
+	JobStarted  = JobWait(pb.JobWait_JOB_WAIT_STARTED)
+	JobFinished = JobWait(pb.JobWait_JOB_WAIT_FINISHED)
+)
+
+// Transact submits a transaction and waits for its decision. An abort is an outcome, not an error.
+func (c *Client) Transact(ctx context.Context, spec TransactionSpec) (*Transaction, error) {
+	return c.SubmitTransaction(ctx, spec, TransactionDecided)
+}
+
+// SubmitTransaction submits a transaction and waits until it is saved, decided or applied.
+func (c *Client) SubmitTransaction(ctx context.Context, spec TransactionSpec, until TransactionWait) (*Transaction, error) {
+	if spec.Key == "" {
+		spec.Key = NewKey()
+	}
+	message, err := spec.message()
+	if err != nil {
+		return nil, &Error{Code: Invalid, Detail: err.Error(), Key: spec.Key}
+	}
+	return call(ctx, c, spec.Key, transactionIn, func(waitMs *uint64) *pb.Request {
+		submit := &pb.SubmitTransactionRequest{Transaction: message, Wait: pb.TransactionWait(until), WaitMs: waitMs}
+		return &pb.Request{Body: &pb.Request_SubmitTransaction{SubmitTransaction: submit}}
+	})
+}
+
+// Transaction reads a transaction. The answer reflects everything that was acknowledged before the call.
+func (c *Client) Transaction(ctx context.Context, key string) (*Transaction, error) {
+	return c.WaitForTransaction(ctx, key, TransactionSaved)
+}
+
+// WaitForTransaction reads a transaction once it is decided or applied.
+func (c *Client) WaitForTransaction(ctx context.Context, key string, until TransactionWait) (*Transaction, error) {
+	return call(ctx, c, key, transactionIn, func(waitMs *uint64) *pb.Request {
+		get := &pb.GetTransactionRequest{Key: key, Wait: pb.TransactionWait(until), WaitMs: waitMs}
+		return &pb.Request{Body: &pb.Request_GetTransaction{GetTransaction: get}}
+	})
+}
+
+// Enqueue submits a job and waits until it is saved.
+func (c *Client) Enqueue(ctx context.Context, spec JobSpec) (*Job, error) {
+	return c.SubmitJob(ctx, spec, JobSaved)
+}
+
+// SubmitJob submits a job and waits until it is saved, started or finished.
+func (c *Client) SubmitJob(ctx context.Context, spec JobSpec, until JobWait) (*Job, error) {
+	if spec.Key == "" {
+		spec.Key = NewKey()
+	}
+	message, err := spec.message()
+	if err != nil {
+		return nil, &Error{Code: Invalid, Detail: err.Error(), Key: spec.Key}
+	}
+	return call(ctx, c, spec.Key, jobIn, func(waitMs *uint64) *pb.Request {
+		submit := &pb.SubmitJobRequest{Job: message, Wait: pb.JobWait(until), WaitMs: waitMs}
+		return &pb.Request{Body: &pb.Request_SubmitJob{SubmitJob: submit}}
+	})
+}
+
+// Job reads a job. The answer reflects everything that was acknowledged before the call.
+func (c *Client) Job(ctx context.Context, key string) (*Job, error) {
+	return c.WaitForJob(ctx, key, JobSaved)
+}
+
+// WaitForJob reads a job once it has started or finished.
+func (c *Client) WaitForJob(ctx context.Context, key string, until JobWait) (*Job, error) {
+	return call(ctx, c, key, jobIn, func(waitMs *uint64) *pb.Request {
+		get := &pb.GetJobRequest{Key: key, Wait: pb.JobWait(until), WaitMs: waitMs}
+		return &pb.Request{Body: &pb.Request_GetJob{GetJob: get}}
+	})
+}
+
+// CancelJob cancels a job and returns its final state, which is another if it had already finished.
+func (c *Client) CancelJob(ctx context.Context, key string) (*Job, error) {
+	return call(ctx, c, key, jobIn, func(*uint64) *pb.Request {
+		return &pb.Request{Body: &pb.Request_CancelJob{CancelJob: &pb.CancelJobRequest{Key: key}}}
+	})
+}

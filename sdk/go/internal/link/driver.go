@@ -1,0 +1,208 @@
+package link
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"gavel/internal/pb"
+)
+
+const (
+	// How long a move that is not urgent waits for a moment with no call in flight.
+	moveWithin = 300 * time.Millisecond
+	// How long a silent stream stays in use while no other can be had.
+	benefitOfDoubt = 500 * time.Millisecond
+	// How long a link that nobody is waiting for lets the others redial first, on average.
+	idleRedialAfter = 1500 * time.Millisecond
+	lingerFor       = 30 * time.Second
+)
+
+// A driver is the goroutine that finds a live replica, listens to it, and moves on when it fails.
+type driver struct {
+	*Link
+	options  Options // the first endpoint is the next to try
+	patience patience
+	// The zero search, whose channels never deliver, unless one is under way.
+	search    search
+	lingering map[string]*stream
+}
+
+func newDriver(l *Link, options Options) *driver {
+	return &driver{Link: l, options: options, patience: patience{least: options.Patience}, lingering: map[string]*stream{}}
+}
+
+func (d *driver) run(ctx context.Context) {
+	for current := d.find(ctx); current != nil; {
+		since := time.Now()
+		d.adopt(ctx, current)
+		next, trouble := d.listen(ctx, current)
+		d.retire(ctx, current)
+		if next == nil {
+			d.options.Logger.Debug("gavel: leaving a replica", "endpoint", current.endpoint, "why", trouble.Detail)
+			wasOwed := d.isOwed()
+			d.switchTo(nil, trouble)
+			if time.Since(since) < firstPause {
+				Sleep(ctx, firstPause)
+			}
+			if !wasOwed {
+				d.waitUntilWanted(ctx)
+			}
+			next = d.find(ctx)
+		}
+		current = next
+	}
+	d.stopSearching()
+	d.switchTo(nil, pb.Problemf(pb.Code_CODE_INVALID, "the client has been closed; make a new one"))
+	for _, old := range d.lingering {
+		old.close()
+	}
+}
+
+func (d *driver) waitUntilWanted(ctx context.Context) {
+	select {
+	case <-d.wanted:
+	case <-time.After(Jitter(idleRedialAfter)):
+	case <-ctx.Done():
+	}
+}
+
+func (d *driver) startSearching() {
+	if d.search.cancel == nil {
+		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Movable: len(d.options.Endpoints) > 1}
+		d.search = newSearch(d.options.Endpoints, hello, d.patience.now()/2)
+	}
+}
+
+func (d *driver) stopSearching() {
+	if d.search.cancel != nil {
+		d.search.cancel()
+		d.search = search{}
+	}
+}
+
+// find returns a welcomed stream, or nil once the link is closed.
+func (d *driver) find(ctx context.Context) *stream {
+	heard := map[string]*pb.Problem{}
+	for ctx.Err() == nil {
+		d.startSearching()
+		select {
+		case found := <-d.search.found:
+			return found
+		case refusal := <-d.search.refusals:
+			heard[refusal.endpoint] = refusal.problem
+			trouble := mostTelling(d.options.Endpoints, heard)
+			d.switchTo(nil, trouble)
+			if !trouble.IsRetryable() {
+				d.tell(ctx, Event{Reply: &pb.Reply{Body: &pb.Reply_Problem{Problem: trouble}}})
+			}
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (d *driver) adopt(ctx context.Context, s *stream) {
+	d.stopSearching()
+	after := slices.Index(d.options.Endpoints, s.endpoint) + 1
+	d.options.Endpoints = slices.Concat(d.options.Endpoints[after:], d.options.Endpoints[:after])
+	d.options.Cluster = s.cluster
+	d.patience.grant(s.patienceMs)
+	d.switchTo(s, nil)
+	d.tell(ctx, Event{Reply: &pb.Reply{Body: &pb.Reply_Welcome{Welcome: &pb.Welcome{}}}})
+}
+
+// listen serves a stream until there is a better one, or until it cannot be used. It returns the one, or why.
+func (d *driver) listen(ctx context.Context, s *stream) (*stream, *pb.Problem) {
+	moving := pb.Problemf(pb.Code_CODE_NO_QUORUM, "the connection is moving to another replica; try again")
+	silence := time.NewTimer(d.patience.now())
+	var leaveBy, giveUpBy <-chan time.Time
+	for {
+		select {
+		case frame, ok := <-s.frames:
+			if !ok {
+				return nil, unreachable(s.endpoint, "the stream broke")
+			}
+			d.stopSearching()
+			giveUpBy = nil
+			leave := d.route(ctx, frame)
+			if leave.GetProblem() != nil {
+				return nil, leave.Problem
+			} else if leave != nil && leaveBy == nil {
+				leaveBy = time.After(moveWithin)
+			}
+			if leaveBy != nil && !d.hasCalls() {
+				return nil, moving
+			}
+			d.patience.grant(frame.PatienceMs)
+			silence.Reset(d.patience.now())
+		case <-d.wanted:
+			silence.Reset(d.patience.now())
+		case <-silence.C:
+			// A silence is often one lost packet, and leaving means sending everything again. So the stream is kept meanwhile.
+			if giveUpBy == nil && d.isOwed() {
+				d.startSearching()
+				d.patience.noteSilence()
+				giveUpBy = time.After(benefitOfDoubt)
+			}
+		case next := <-d.search.found:
+			return next, nil
+		case <-d.search.refusals:
+		case <-giveUpBy:
+			return nil, unreachable(s.endpoint, "it does not answer")
+		case <-leaveBy:
+			return nil, moving
+		case <-ctx.Done():
+			return nil, moving
+		}
+	}
+}
+
+// route hands over a frame, and returns the replica's request to leave, if it has one.
+func (d *driver) route(ctx context.Context, frame *pb.Replies) (leave *pb.Leave) {
+	for _, reply := range frame.Items {
+		if reply.GetLeave() != nil {
+			leave = reply.GetLeave()
+		} else if reply.Id == participantID {
+			d.tell(ctx, Event{Reply: reply})
+		} else {
+			d.answer(reply)
+		}
+	}
+	return leave
+}
+
+// retire closes a client's stream, and goes on reading a participant's. The replica may only have been slow, and what
+// it sends is committed work. If it has been deposed meanwhile, it is for the fence to say so.
+func (d *driver) retire(ctx context.Context, s *stream) {
+	if d.events == nil {
+		s.close()
+		return
+	}
+	if older := d.lingering[s.endpoint]; older != nil {
+		older.close()
+	}
+	d.lingering[s.endpoint] = s
+	go func() {
+		defer s.close()
+		defer time.AfterFunc(lingerFor, s.close).Stop()
+		for frame := range s.frames {
+			for _, reply := range frame.Items {
+				switch reply.Body.(type) {
+				case *pb.Reply_Deliveries, *pb.Reply_Assignments, *pb.Reply_SessionOpened:
+					d.tell(ctx, Event{Reply: reply, Late: true})
+				}
+			}
+		}
+	}()
+}
+
+// tell waits for room, so a participant that falls behind slows its stream down.
+func (d *driver) tell(ctx context.Context, event Event) {
+	if d.events != nil {
+		select {
+		case d.events <- event:
+		case <-ctx.Done():
+		}
+	}
+}

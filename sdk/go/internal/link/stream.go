@@ -1,0 +1,141 @@
+package link
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"gavel/internal/pb"
+)
+
+const (
+	exchangeMethod = "/gavel.v1.Gavel/Exchange"
+	dialWithin     = 4 * time.Second
+	// A frame is closed once it is this big.
+	frameTargetBytes = 256 << 10
+	maxUnsent        = 1 << 14
+)
+
+// LargestRequest leaves room in a frame for the items before it.
+const LargestRequest = pb.FrameBytes - 2*frameTargetBytes
+
+// A stream is one Exchange call, on a connection of its own to one replica.
+type stream struct {
+	endpoint   string
+	cluster    string
+	patienceMs uint32 // what the replica asked for with its welcome
+	requests   chan *pb.Request
+	frames     chan *pb.Replies // closed when the stream has ended
+	close      func()
+}
+
+// connect is the one place that decides how a replica is reached, and so the place for credentials.
+func connect(endpoint string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+endpoint,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*pb.FrameBytes)))
+}
+
+// dial returns a stream that has been welcomed. The context governs only the dial.
+func dial(ctx context.Context, endpoint string, hello *pb.Hello) (*stream, *pb.Problem) {
+	conn, err := connect(endpoint)
+	if err != nil {
+		return nil, unreachable(endpoint, err.Error())
+	}
+	life, cancel := context.WithCancel(context.Background())
+	s := &stream{
+		endpoint: endpoint,
+		requests: make(chan *pb.Request, maxUnsent),
+		frames:   make(chan *pb.Replies),
+		close:    func() { cancel(); conn.Close() },
+	}
+	ctx, done := context.WithTimeout(ctx, dialWithin)
+	defer done()
+	spare := context.AfterFunc(ctx, s.close)
+	problem := s.greet(life, conn, hello)
+	if !spare() {
+		problem = unreachable(endpoint, "it does not answer")
+	}
+	if problem != nil {
+		s.close()
+		return nil, problem
+	}
+	return s, nil
+}
+
+func (s *stream) greet(ctx context.Context, conn *grpc.ClientConn, hello *pb.Hello) *pb.Problem {
+	call, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, exchangeMethod)
+	if err != nil {
+		return unreachable(s.endpoint, status.Convert(err).Message())
+	}
+	s.requests <- &pb.Request{Body: &pb.Request_Hello{Hello: hello}}
+	go s.write(ctx, call)
+	go s.read(ctx, call)
+	for frame := range s.frames {
+		var refusal *pb.Problem
+		for _, reply := range frame.Items {
+			switch body := reply.Body.(type) {
+			case *pb.Reply_Welcome:
+				s.cluster, s.patienceMs = body.Welcome.Cluster, frame.PatienceMs
+			case *pb.Reply_Problem:
+				refusal = body.Problem
+			case *pb.Reply_Leave:
+				refusal = body.Leave.Problem
+			}
+		}
+		if refusal != nil || s.cluster != "" {
+			return refusal
+		}
+	}
+	return unreachable(s.endpoint, "it closed the stream")
+}
+
+// write sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it.
+func (s *stream) write(ctx context.Context, call grpc.ClientStream) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-s.requests:
+			items, size := []*pb.Request{first}, proto.Size(first)
+			for len(s.requests) > 0 && size < frameTargetBytes && len(items) < pb.FrameItems {
+				next := <-s.requests
+				items, size = append(items, next), size+proto.Size(next)
+			}
+			// A failure ends the call, which the reader sees.
+			if call.SendMsg(&pb.Requests{Items: items}) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (s *stream) read(ctx context.Context, call grpc.ClientStream) {
+	defer close(s.frames)
+	for {
+		frame := new(pb.Replies)
+		if call.RecvMsg(frame) != nil {
+			return
+		}
+		select {
+		case s.frames <- frame:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// send reports whether there was room for the request.
+func (s *stream) send(request *pb.Request) bool {
+	select {
+	case s.requests <- request:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,94 @@
+// Package session holds what shards and workers share: the fence, and the claim on a name. Nothing here does I/O.
+package session
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"gavel"
+	"gavel/internal/pb"
+)
+
+// A Fence is the newest epoch that a participant has seen from its cluster.
+type Fence struct {
+	Cluster string `json:"cluster"`
+	Epoch   uint64 `json:"epoch"`
+}
+
+// Open learns the current epoch from a new session. The first session also settles which cluster this is.
+func (f *Fence) Open(opened *pb.SessionOpened) error {
+	if f.Cluster != "" && f.Cluster != opened.Cluster {
+		return fmt.Errorf("gavel: this data belongs to cluster %q, not %q; check the endpoints", f.Cluster, opened.Cluster)
+	}
+	f.Cluster, f.Epoch = opened.Cluster, max(f.Epoch, opened.Epoch)
+	return nil
+}
+
+// Admit lets a message through, and rises to its epoch, unless it is from an older one or from another cluster.
+func (f *Fence) Admit(cluster string, epoch uint64) bool {
+	if cluster != f.Cluster || epoch < f.Epoch {
+		return false
+	}
+	f.Epoch = epoch
+	return true
+}
+
+// A Claimant is one process's claim on the name of a shard or a worker.
+//
+// Taking a name from an earlier process needs two steps: learn its session, then ask to replace exactly that one.
+// A claim that a dead process left in some buffer then names a session that is long gone, and harms nobody.
+type Claimant struct {
+	name        string
+	incarnation uint64
+	serial      uint64
+	// At most one of these names a session.
+	resume, replace *uint64
+}
+
+func NewClaimant(name string) *Claimant {
+	return &Claimant{name: name, incarnation: rand.Uint64()}
+}
+
+// Claim returns the claim to send now.
+func (c *Claimant) Claim() *pb.Claim {
+	c.serial++
+	claim := &pb.Claim{Name: c.name, Incarnation: c.incarnation, Serial: c.serial}
+	if c.resume != nil {
+		claim.Intent = &pb.Claim_Resume{Resume: *c.resume}
+	} else if c.replace != nil {
+		claim.Intent = &pb.Claim_Replace{Replace: *c.replace}
+	}
+	return claim
+}
+
+func (c *Claimant) Opened(opened *pb.SessionOpened) {
+	c.resume, c.replace = &opened.Session, nil
+}
+
+// Refused reports whether the participant must claim again. An error means that it must stop.
+func (c *Claimant) Refused(refused *pb.SessionRefused) (again bool, err error) {
+	switch refused.Reason {
+	case pb.SessionRefused_REASON_HELD:
+		if c.resume != nil {
+			// The answer to an earlier claim. Dropping a live session for it could start its jobs a second time.
+			return false, nil
+		}
+		c.replace = &refused.Session
+	case pb.SessionRefused_REASON_EXPIRED:
+		if c.resume != nil && *c.resume != refused.Session {
+			return false, nil
+		}
+		c.resume, c.replace = nil, nil
+	case pb.SessionRefused_REASON_CHALLENGED:
+	case pb.SessionRefused_REASON_QUARANTINED:
+		return false, fmt.Errorf("%w: %s", gavel.ErrQuarantined, refused.Detail)
+	default:
+		return false, fmt.Errorf("%w: another process has taken the name %q; give each its own", gavel.ErrReplaced, c.name)
+	}
+	return true, nil
+}
+
+// Error is the error with which a problem stops a participant.
+func Error(problem *pb.Problem) error {
+	return &gavel.Error{Code: gavel.Code(problem.Name()), Detail: problem.Detail}
+}

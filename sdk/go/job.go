@@ -1,0 +1,106 @@
+package gavel
+
+import (
+	"fmt"
+	"time"
+
+	"gavel/internal/payload"
+	"gavel/internal/pb"
+)
+
+// A JobSpec is work for any worker that serves its queue.
+type JobSpec struct {
+	// Key is the idempotency key. Without one, the client makes one for each call.
+	Key     string
+	Queue   string
+	Payload any
+	// Priority orders the jobs of a queue. Higher starts first.
+	Priority int32
+	// Delay is how long after it is saved the job may start.
+	Delay time.Duration
+	// Timeout limits one attempt. The default is no limit.
+	Timeout time.Duration
+	// MaxAttempts defaults to 10.
+	MaxAttempts uint32
+	// Backoff is the wait after the first failure, doubled after each later one. The default is 1 s.
+	Backoff time.Duration
+	// AtMostOnce never starts the job a second time. If its worker vanishes, it ends as [Lost].
+	AtMostOnce bool
+}
+
+// A JobState never changes once it is neither waiting nor running.
+type JobState string
+
+const (
+	Waiting   JobState = "waiting"
+	Running   JobState = "running"
+	Succeeded JobState = "succeeded"
+	Failed    JobState = "failed"
+	Cancelled JobState = "cancelled"
+	// Lost is the end of an at-most-once job whose worker fell silent. It may or may not have run.
+	Lost JobState = "lost"
+)
+
+// A Job is what the cluster has on record under a key.
+type Job struct {
+	Key   string
+	State JobState
+	Queue string
+	// Attempts counts those that have been started.
+	Attempts uint32
+	// Duplicate says that the key was already on record, perhaps from an earlier try of the same call.
+	Duplicate bool
+	// Result is set once the job has succeeded.
+	Result []byte
+	// Error says why the latest attempt failed.
+	Error string
+}
+
+func (s JobSpec) message() (*pb.JobSpec, error) {
+	encoded, err := payload.Encode(s.Payload)
+	if err != nil {
+		return nil, fmt.Errorf("the payload for queue %s: %w", s.Queue, err)
+	}
+	message := &pb.JobSpec{
+		Key:        s.Key,
+		Queue:      s.Queue,
+		Payload:    encoded,
+		Priority:   s.Priority,
+		DelayMs:    millis(s.Delay),
+		TimeoutMs:  optionalMillis(s.Timeout),
+		BackoffMs:  optionalMillis(s.Backoff),
+		AtMostOnce: s.AtMostOnce,
+	}
+	if s.MaxAttempts != 0 {
+		message.MaxAttempts = &s.MaxAttempts
+	}
+	return message, nil
+}
+
+// millis rounds up, so that a job never starts early.
+func millis(d time.Duration) uint64 {
+	return (uint64(max(d, 0)) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond)
+}
+
+func optionalMillis(d time.Duration) *uint64 {
+	if d == 0 {
+		return nil
+	}
+	return new(millis(d))
+}
+
+func jobIn(reply *pb.Reply) *Job {
+	message := reply.GetJob()
+	if message == nil {
+		return nil
+	}
+	return &Job{
+		Key:       message.Key,
+		State:     JobState(pb.Name(message.State, "JOB_STATE_")),
+		Queue:     message.Queue,
+		Attempts:  message.Attempts,
+		Duplicate: message.Duplicate,
+		Result:    message.Result,
+		Error:     message.Error,
+	}
+}

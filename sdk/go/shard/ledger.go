@@ -1,0 +1,230 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"gavel/internal/pb"
+	"gavel/internal/session"
+)
+
+const (
+	format      = 1
+	headKey     = "h"
+	votedPrefix = "v"
+
+	votesPerReport            = 64
+	acknowledgementsPerReport = 1 << 15
+)
+
+// A ledger is the participant's side of two-phase commit. It does no I/O but through its backend, and after any error
+// it must be opened again.
+//
+// Deliveries are numbered from the log, and the ledger acts only on the one after its position. That one number is the
+// record of every decision applied and the tombstone of every abort: a prepare at or below it is never run again, and a
+// decision cannot overtake its prepare. Only parts that await a decision need records of their own.
+type ledger struct {
+	shard   Shard
+	backend Backend
+	log     *slog.Logger
+
+	head, savedHead head
+	voted           map[uint64]voted
+	floor           uint64
+	unsaved         map[string][]byte
+
+	votesOwed            []*pb.ShardReport_PartVote
+	acknowledgementsOwed []uint64
+}
+
+type head struct {
+	Format   int           `json:"format"`
+	Name     string        `json:"name"`
+	Fence    session.Fence `json:"fence"`
+	Position uint64        `json:"position"`
+}
+
+// A voted part awaits its decision.
+type voted struct {
+	Number         uint64 `json:"number"`
+	TransactionKey string `json:"key"`
+	Yes            bool   `json:"yes"`
+	Detail         []byte `json:"detail"`
+	Payload        []byte `json:"payload"`
+}
+
+func votedKey(number uint64) string { return fmt.Sprint(votedPrefix, number) }
+
+// openLedger carries on from what the backend holds, which must be nothing or this shard's data.
+func openLedger(name string, shard Shard, backend Backend, log *slog.Logger) (*ledger, error) {
+	l := &ledger{shard: shard, backend: backend, log: log, voted: map[uint64]voted{}, unsaved: map[string][]byte{}}
+	saved, err := backend.Get(headKey)
+	if err != nil {
+		return nil, err
+	}
+	if saved == nil {
+		l.head = head{Format: format, Name: name}
+	} else if json.Unmarshal(saved, &l.head) != nil || l.head.Format != format {
+		return nil, errors.New("its data is damaged, or in a format that needs a newer SDK")
+	} else if l.head.Name != name {
+		return nil, fmt.Errorf("this data belongs to shard %q; give each shard its own", l.head.Name)
+	}
+	l.savedHead = l.head
+	return l, backend.Scan(votedPrefix, func(_ string, record []byte) error {
+		var part voted
+		err := json.Unmarshal(record, &part)
+		l.voted[part.Number] = part
+		return err
+	})
+}
+
+func (l *ledger) openSession(opened *pb.SessionOpened, acceptDataLoss bool) error {
+	if err := l.head.Fence.Open(opened); err != nil {
+		return err
+	}
+	if acceptDataLoss && opened.Position > l.head.Position {
+		l.log.Warn("gavel: carrying on without forgotten deliveries", "lost", opened.Position-l.head.Position)
+		l.head.Position = opened.Position
+	}
+	return nil
+}
+
+// receive acts on a message. Nothing is durable, and nothing is answered, until save.
+// After a gap, the session must be opened again.
+func (l *ledger) receive(message *pb.Deliveries) (gap bool, err error) {
+	if !l.head.Fence.Admit(message.Cluster, message.Epoch) {
+		l.log.Info("gavel: the fence rejected a message", "epoch", message.Epoch, "fence", l.head.Fence.Epoch)
+		return false, nil
+	}
+	for _, delivery := range message.Items {
+		if delivery.Number > l.head.Position+1 {
+			return true, nil
+		}
+		if err := l.take(delivery, message.Epoch); err != nil {
+			return false, fmt.Errorf("gavel: transaction %s: %w", delivery.TransactionKey, err)
+		}
+	}
+	return false, l.releaseBelow(message.Floor, message.Epoch)
+}
+
+func (l *ledger) take(delivery *pb.Delivery, epoch uint64) error {
+	isNew := delivery.Number > l.head.Position
+	l.head.Position = max(l.head.Position, delivery.Number)
+	switch step := delivery.Step.(type) {
+	case *pb.Delivery_Prepare:
+		if isNew {
+			if err := l.prepare(Part{delivery.TransactionKey, step.Prepare, delivery.Part, epoch}); err != nil {
+				return err
+			}
+		}
+		// A repeat gets the same vote, or none if the part has since been decided.
+		if part, ok := l.voted[delivery.Part]; ok {
+			vote := &pb.Vote{Yes: part.Yes, Detail: part.Detail}
+			l.votesOwed = append(l.votesOwed, &pb.ShardReport_PartVote{Part: part.Number, Vote: vote})
+		}
+	case *pb.Delivery_Commit:
+		if _, ok := l.voted[delivery.Part]; isNew && step.Commit && !ok {
+			l.log.Error("gavel: a committed part was among the data lost; redo it by hand", "key", delivery.TransactionKey)
+		}
+		l.acknowledgementsOwed = append(l.acknowledgementsOwed, delivery.Part)
+		return l.decide(delivery.Part, step.Commit, epoch)
+	case *pb.Delivery_Skip_:
+	default:
+		return errors.New("a delivery is of an unknown kind; upgrade the SDK")
+	}
+	return nil
+}
+
+func (l *ledger) prepare(part Part) error {
+	record := voted{Number: part.Number, TransactionKey: part.TransactionKey, Payload: bytes.Clone(part.Payload)}
+	store := l.store()
+	vote, err := l.shard.Prepare(store, part)
+	if err := cmp.Or(store.err, err); err != nil {
+		return err
+	}
+	if store.hasOverlongKey() {
+		vote = No(fmt.Sprintf("the shard cannot store a key of over %d bytes", MaxKeyBytes))
+	}
+	record.Yes, record.Detail = vote.yes, []byte(vote.detail[:min(len(vote.detail), pb.DetailBytes)])
+	if vote.yes {
+		maps.Copy(l.unsaved, store.written)
+	} else {
+		record.Payload = nil
+	}
+	l.voted[part.Number] = record
+	l.unsaved[votedKey(part.Number)], err = json.Marshal(record)
+	return err
+}
+
+// decide does nothing unless the part awaits its decision, which it does at most once.
+func (l *ledger) decide(number uint64, commit bool, epoch uint64) error {
+	record, ok := l.voted[number]
+	if !ok {
+		return nil
+	}
+	delete(l.voted, number)
+	l.unsaved[votedKey(number)] = nil
+	if !record.Yes {
+		return nil
+	}
+	apply, store := l.shard.Abort, l.store()
+	if commit {
+		apply = l.shard.Commit
+	}
+	err := apply(store, Part{record.TransactionKey, record.Payload, number, epoch})
+	maps.Copy(l.unsaved, store.written)
+	return cmp.Or(store.err, err)
+}
+
+// releaseBelow aborts the parts that the cluster has finished with. Only a shard that has accepted data loss has any.
+func (l *ledger) releaseBelow(floor, epoch uint64) error {
+	if floor <= l.floor {
+		return nil
+	}
+	l.floor = floor
+	var lost []uint64
+	for number := range l.voted {
+		if number < floor {
+			lost = append(lost, number)
+		}
+	}
+	slices.Sort(lost)
+	for _, number := range lost {
+		l.log.Error("gavel: releasing a part whose decision was lost; check its outcome", "key", l.voted[number].TransactionKey)
+		if err := l.decide(number, false, epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *ledger) store() *Store {
+	return &Store{backend: l.backend, unsaved: l.unsaved, written: map[string][]byte{}}
+}
+
+// save writes the shard's changes, the fence and the position in one atomic batch, and returns the answers now due.
+func (l *ledger) save() (reports []*pb.ShardReport, err error) {
+	if l.head != l.savedHead || len(l.unsaved) > 0 {
+		if l.unsaved[headKey], err = json.Marshal(l.head); err != nil {
+			return nil, err
+		}
+		if err := l.backend.Write(l.unsaved); err != nil {
+			return nil, err
+		}
+		l.savedHead, l.unsaved = l.head, map[string][]byte{}
+	}
+	for votes := range slices.Chunk(l.votesOwed, votesPerReport) {
+		reports = append(reports, &pb.ShardReport{Position: l.head.Position, Votes: votes})
+	}
+	for applied := range slices.Chunk(l.acknowledgementsOwed, acknowledgementsPerReport) {
+		reports = append(reports, &pb.ShardReport{Position: l.head.Position, Applied: applied})
+	}
+	l.votesOwed, l.acknowledgementsOwed = nil, nil
+	return reports, nil
+}

@@ -1,0 +1,165 @@
+// Package shard makes your data take part in transactions. Implement [Shard], and run it with a [Server].
+//
+// The server saves your writes in one atomic batch with the fence and its place in the stream of deliveries. So each of
+// your three methods takes effect exactly once for a part, through any crash, repeat or failover.
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"gavel"
+	"gavel/internal/link"
+	"gavel/internal/pb"
+	"gavel/internal/session"
+)
+
+const eventsPerBatch = 256
+
+// A Shard is your logic. Calls come one at a time, in log order. An error stops the server, and nothing of that call is
+// saved. Only what goes through the [Store] is covered by the promise of exactly one effect.
+type Shard interface {
+	// Prepare votes on a part. After a yes, Commit must be able to succeed whatever else is prepared, so reserve what it
+	// needs. After a no, the call's writes are discarded and nothing more is heard of the part.
+	// A payload that makes no sense deserves a no, not an error.
+	Prepare(*Store, Part) (Vote, error)
+	// Commit carries out a part that Prepare voted for.
+	Commit(*Store, Part) error
+	// Abort releases a part that Prepare voted for.
+	Abort(*Store, Part) error
+}
+
+// A Part is this shard's share of a transaction.
+type Part struct {
+	TransactionKey string
+	Payload        []byte
+	// Number names the part on this shard, and grows in log order.
+	Number uint64
+	// Epoch is that of the message that is being acted on.
+	Epoch uint64
+}
+
+// A Vote comes from [Yes] or [No]. The client sees up to 4 KiB of its result or reason.
+type Vote struct {
+	yes    bool
+	detail string
+}
+
+// Yes promises that the part can be committed, whatever happens.
+func Yes(result []byte) Vote { return Vote{yes: true, detail: string(result)} }
+
+// No aborts the transaction.
+func No(reason string) Vote { return Vote{detail: reason} }
+
+// A Server connects a shard to a cluster.
+type Server struct {
+	gavel.Options
+	// Name is what transactions call this shard.
+	Name    string
+	Shard   Shard
+	Backend Backend
+	// AcceptDataLoss ends a quarantine by carrying on without what the backend has forgotten.
+	// Only a person should decide that.
+	AcceptDataLoss bool
+}
+
+// Get reads one of the shard's keys as last saved, or nil. It is safe while the server runs.
+func (s *Server) Get(key string) ([]byte, error) { return s.Backend.Get(userPrefix + key) }
+
+// Scan visits the shard's keys that start with the prefix, as last saved. It is safe while the server runs.
+func (s *Server) Scan(prefix string, visit func(key string, value []byte) error) error {
+	return s.Backend.Scan(userPrefix+prefix, func(key string, value []byte) error {
+		return visit(key[len(userPrefix):], value)
+	})
+}
+
+// Run serves until the context ends, and then returns nil, or until it cannot go on: see [gavel.ErrReplaced] and
+// [gavel.ErrQuarantined]. Stopping at any moment is safe, and a later Run carries on from what was saved.
+func (s *Server) Run(ctx context.Context) error {
+	if s.Name == "" || s.Shard == nil || s.Backend == nil {
+		return errors.New("gavel: a shard's server needs a Name, a Shard and a Backend")
+	}
+	ledger, err := openLedger(s.Name, s.Shard, s.Backend, cmp.Or(s.Logger, slog.Default()).With("shard", s.Name))
+	if err != nil {
+		return fmt.Errorf("gavel: opening shard %s: %w", s.Name, err)
+	}
+	l, err := link.ForParticipant(link.Options(s.Options))
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	c := &clerk{link: l, ledger: ledger, claimant: session.NewClaimant(s.Name), acceptDataLoss: s.AcceptDataLoss}
+	for {
+		select {
+		case event := <-l.Events():
+			if err := c.process(event); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// A clerk carries messages between a link and a ledger.
+type clerk struct {
+	link           *link.Link
+	ledger         *ledger
+	claimant       *session.Claimant
+	acceptDataLoss bool
+	mustClaim      bool
+}
+
+// process acts on an event and on those that wait behind it, saves the result in one write, and only then answers.
+func (c *clerk) process(first link.Event) error {
+	err := c.take(first)
+	for taken := 1; err == nil && taken < eventsPerBatch && len(c.link.Events()) > 0; taken++ {
+		err = c.take(<-c.link.Events())
+	}
+	if err != nil {
+		return err
+	}
+	reports, err := c.ledger.save()
+	if err != nil {
+		return fmt.Errorf("gavel: saving the shard's data: %w", err)
+	}
+	for _, report := range reports {
+		c.link.Send(&pb.Request{Body: &pb.Request_ShardReport{ShardReport: report}})
+	}
+	if c.mustClaim {
+		c.mustClaim = false
+		c.link.Send(&pb.Request{Body: &pb.Request_OpenShard{OpenShard: &pb.OpenShard{
+			Claim:          c.claimant.Claim(),
+			Position:       c.ledger.head.Position,
+			Cluster:        c.ledger.head.Fence.Cluster,
+			AcceptDataLoss: c.acceptDataLoss,
+		}}})
+	}
+	return nil
+}
+
+func (c *clerk) take(event link.Event) (err error) {
+	mustClaim := false
+	switch body := event.Body.(type) {
+	case *pb.Reply_Welcome:
+		mustClaim = true
+	case *pb.Reply_Problem:
+		err = session.Error(body.Problem)
+	case *pb.Reply_SessionOpened:
+		if opened := body.SessionOpened; event.Late {
+			c.ledger.head.Fence.Admit(opened.Cluster, opened.Epoch)
+		} else {
+			c.claimant.Opened(opened)
+			err = c.ledger.openSession(opened, c.acceptDataLoss)
+		}
+	case *pb.Reply_SessionRefused:
+		mustClaim, err = c.claimant.Refused(body.SessionRefused)
+	case *pb.Reply_Deliveries:
+		mustClaim, err = c.ledger.receive(body.Deliveries)
+	}
+	c.mustClaim = c.mustClaim || mustClaim
+	return err
+}

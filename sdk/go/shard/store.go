@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+)
+
+// MaxKeyBytes limits a key in a [Store]. A Prepare that writes a longer one is turned into a no.
+const MaxKeyBytes = 16 << 10
+
+// userPrefix sets a shard's own keys apart from the ledger's.
+const userPrefix = "u"
+
+// A Backend is storage with atomic batches, such as a [Disk]. Implement it to keep a shard in a database of your own.
+//
+// It must have one writer: while a process has it open, even a paused one, no other may open it.
+// Reads may come from any goroutine.
+type Backend interface {
+	// Get returns nil if and only if the key is absent. The caller keeps the value.
+	Get(key string) ([]byte, error)
+	// Scan visits every key that starts with the prefix, until visit fails. The caller keeps the values.
+	Scan(prefix string, visit func(key string, value []byte) error) error
+	// Write makes all of the changes or none, and returns once they would survive a crash. A nil value deletes its key.
+	Write(changes map[string][]byte) error
+}
+
+// A Store is a shard's view of its data during one call. It sees that call's writes, and those of every earlier one.
+type Store struct {
+	backend Backend
+	unsaved map[string][]byte // by earlier calls
+	written map[string][]byte // by this one
+	err     error
+}
+
+// Get returns a key's value, or nil if it has none.
+// If the backend fails, the server stops when the call returns, and nothing that the call did has any effect.
+func (s *Store) Get(key string) []byte {
+	key = userPrefix + key
+	if value, ok := s.written[key]; ok {
+		return bytes.Clone(value)
+	}
+	if value, ok := s.unsaved[key]; ok {
+		return bytes.Clone(value)
+	}
+	value, err := s.backend.Get(key)
+	s.err = cmp.Or(s.err, err)
+	return value
+}
+
+// Put sets a key to a copy of the value.
+func (s *Store) Put(key string, value []byte) { s.written[userPrefix+key] = append([]byte{}, value...) }
+
+// Delete removes a key, if it is there.
+func (s *Store) Delete(key string) { s.written[userPrefix+key] = nil }
+
+func (s *Store) hasOverlongKey() bool {
+	for key := range s.written {
+		if len(key) > len(userPrefix)+MaxKeyBytes {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,146 @@
+package gavel
+
+import (
+	"fmt"
+	"time"
+
+	"gavel/internal/payload"
+	"gavel/internal/pb"
+)
+
+// A TransactionSpec is work for several shards, of which all happens or none does.
+type TransactionSpec struct {
+	// Key is the idempotency key. Without one, the client makes one for each call.
+	Key   string
+	Parts []Part
+	// Jobs are enqueued if and only if the transaction commits. One without a key is called KEY.job-N.
+	Jobs []JobSpec
+	// Completes names a running attempt, whose job succeeds if and only if the transaction commits.
+	Completes *Completion
+	// VoteTimeout is how long the shards have to vote. The default is 30 s.
+	VoteTimeout time.Duration
+}
+
+// A Part is one shard's share of a transaction.
+type Part struct {
+	Shard   string
+	Payload any
+}
+
+// A Completion ends a job with a result, provided that the attempt with this token is still the current one.
+type Completion struct {
+	JobKey string
+	Token  uint64
+	Result any
+}
+
+// A TransactionState is pending until the decision, and then never changes.
+type TransactionState string
+
+const (
+	Pending   TransactionState = "pending"
+	Committed TransactionState = "committed"
+	Aborted   TransactionState = "aborted"
+)
+
+// An AbortCause says why a transaction was aborted.
+type AbortCause string
+
+const (
+	ShardRefused  AbortCause = "refused"
+	ShardTimedOut AbortCause = "timed_out"
+	// StaleAttempt means that the attempt that the transaction would complete was no longer the current one.
+	StaleAttempt AbortCause = "stale_attempt"
+)
+
+// A Transaction is what the cluster has on record under a key.
+type Transaction struct {
+	Key   string
+	State TransactionState
+	// Epoch is that in which it was decided or, while it is pending, begun.
+	Epoch uint64
+	// Duplicate says that the key was already on record, perhaps from an earlier try of the same call.
+	Duplicate bool
+	// Applied says that every shard has applied the decision.
+	Applied    bool
+	AbortCause AbortCause
+	// Votes are in the order of the parts.
+	Votes []Vote
+	// Jobs are the keys of the jobs that it enqueues if it commits.
+	Jobs []string
+}
+
+// A Vote is a shard's answer to a part.
+type Vote struct {
+	Shard string
+	// Cast is false if the shard has not voted, or had not by the decision.
+	Cast bool
+	Yes  bool
+	// Detail is the shard's result after a yes, and its reason after a no.
+	Detail []byte
+}
+
+// Reason says in words why the transaction has not committed. It is empty if it has.
+func (t *Transaction) Reason() string {
+	for _, vote := range t.Votes {
+		if t.AbortCause == ShardRefused && vote.Cast && !vote.Yes {
+			return fmt.Sprintf("%s voted no: %s", vote.Shard, vote.Detail)
+		} else if t.AbortCause == ShardTimedOut && !vote.Cast {
+			return vote.Shard + " did not vote in time"
+		}
+	}
+	switch {
+	case t.State == Pending:
+		return "it has not been decided yet"
+	case t.AbortCause == StaleAttempt:
+		return "the attempt that it would complete is no longer the current one"
+	}
+	return string(t.AbortCause)
+}
+
+func (s TransactionSpec) message() (*pb.TransactionSpec, error) {
+	message := &pb.TransactionSpec{Key: s.Key, VoteTimeoutMs: optionalMillis(s.VoteTimeout)}
+	for _, part := range s.Parts {
+		encoded, err := payload.Encode(part.Payload)
+		if err != nil {
+			return nil, fmt.Errorf("the payload for %s: %w", part.Shard, err)
+		}
+		message.Parts = append(message.Parts, &pb.Part{Shard: part.Shard, Payload: encoded})
+	}
+	for _, job := range s.Jobs {
+		encoded, err := job.message()
+		if err != nil {
+			return nil, err
+		}
+		message.Jobs = append(message.Jobs, encoded)
+	}
+	if s.Completes != nil {
+		result, err := payload.Encode(s.Completes.Result)
+		if err != nil {
+			return nil, fmt.Errorf("the job's result: %w", err)
+		}
+		message.Completes = &pb.Completion{JobKey: s.Completes.JobKey, Token: s.Completes.Token, Result: result}
+	}
+	return message, nil
+}
+
+func transactionIn(reply *pb.Reply) *Transaction {
+	message := reply.GetTransaction()
+	if message == nil {
+		return nil
+	}
+	var votes []Vote
+	for _, part := range message.Parts {
+		votes = append(votes, Vote{part.Shard, part.Vote != nil, part.Vote.GetYes(), part.Vote.GetDetail()})
+	}
+	return &Transaction{
+		Key:        message.Key,
+		State:      TransactionState(pb.Name(message.State, "TRANSACTION_STATE_")),
+		Epoch:      message.Epoch,
+		Duplicate:  message.Duplicate,
+		Applied:    message.Applied,
+		AbortCause: AbortCause(pb.Name(message.AbortCause, "ABORT_CAUSE_")),
+		Votes:      votes,
+		Jobs:       message.Jobs,
+	}
+}

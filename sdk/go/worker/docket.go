@@ -1,0 +1,125 @@
+package worker
+
+import (
+	"slices"
+
+	"gavel/internal/pb"
+	"gavel/internal/session"
+)
+
+// A docket is a worker's record of its session. It starts each dispatch at most once, and keeps each ending until that
+// is in the log. It does no I/O.
+type docket struct {
+	fence   session.Fence
+	session *uint64
+	// The number of the last dispatch accounted for.
+	position uint64
+	// At or below the position, and said to be running when the session was opened, but not yet received.
+	announced map[uint64]bool
+	// Started, and not yet settled.
+	held map[uint64]*task
+}
+
+// A task is a dispatch that has been started. Numbers begin again with each session, so only its address names it.
+type task struct {
+	*pb.Dispatch
+	epoch  uint64
+	stop   func()
+	ending *pb.WorkerReport_Ending
+}
+
+// isClear reports whether the cluster expects nothing more of this worker.
+func (d *docket) isClear() bool { return len(d.held)+len(d.announced) == 0 }
+
+// open catches up with what happened while there was no stream.
+func (d *docket) open(opened *pb.SessionOpened) error {
+	if err := d.fence.Open(opened); err != nil {
+		return err
+	}
+	if !d.isIn(opened.Session) {
+		d.close()
+		d.session, d.held = &opened.Session, map[uint64]*task{}
+	}
+	running, announced := map[uint64]bool{}, map[uint64]bool{}
+	for _, number := range opened.Running {
+		running[number] = true
+		if number > d.position || d.announced[number] {
+			announced[number] = true
+		}
+	}
+	for number := range d.held {
+		if number <= opened.Position && !running[number] {
+			d.revoke(number)
+		}
+	}
+	d.announced, d.position = announced, max(d.position, opened.Position)
+	return nil
+}
+
+// close stops every task and forgets the session, but not the fence.
+func (d *docket) close() {
+	for number := range d.held {
+		d.revoke(number)
+	}
+	*d = docket{fence: d.fence}
+}
+
+func (d *docket) isIn(session uint64) bool { return d.session != nil && *d.session == session }
+
+func (d *docket) revoke(number uint64) {
+	if task := d.held[number]; task != nil {
+		task.stop()
+	}
+	d.forget(number)
+}
+
+func (d *docket) forget(number uint64) {
+	delete(d.held, number)
+	delete(d.announced, number)
+}
+
+// receive returns the tasks to start. After a gap it does nothing, and the session must be opened again.
+func (d *docket) receive(message *pb.Assignments) (start []*task, gap bool) {
+	if !d.fence.Admit(message.Cluster, message.Epoch) || !d.isIn(message.Session) {
+		return nil, false
+	}
+	last := d.position
+	for _, dispatch := range message.Dispatches {
+		if dispatch.Number > last+1 {
+			return nil, true
+		}
+		last = max(last, dispatch.Number)
+	}
+	for _, dispatch := range message.Dispatches {
+		number := dispatch.Number
+		if (number > d.position || d.announced[number]) && !slices.Contains(message.Revoked, number) {
+			d.held[number] = &task{Dispatch: dispatch, epoch: message.Epoch, stop: func() {}}
+			start = append(start, d.held[number])
+		}
+		delete(d.announced, number)
+		d.position = max(d.position, number)
+	}
+	for _, number := range message.Settled {
+		d.forget(number)
+	}
+	for _, number := range message.Revoked {
+		d.revoke(number)
+	}
+	return start, false
+}
+
+// finish records how a task ended, and reports whether the cluster still cares.
+func (d *docket) finish(t *task, ending *pb.WorkerReport_Ending) bool {
+	t.ending = ending
+	return d.held[t.Number] == t
+}
+
+// unsettled returns the endings to report again on a new stream.
+func (d *docket) unsettled() (endings []*pb.WorkerReport_Ending) {
+	for _, task := range d.held {
+		if task.ending != nil {
+			endings = append(endings, task.ending)
+		}
+	}
+	return endings
+}

@@ -1,0 +1,233 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"gavel"
+	"gavel/internal/link"
+	"gavel/internal/pb"
+	"gavel/internal/session"
+)
+
+const (
+	heartbeatsPerLease = 5
+	endingsPerReport   = pb.FrameBytes / pb.ResultBytes / 2
+	// How long an idle worker that is shutting down waits for a cluster that does not answer.
+	farewellWait = 2 * time.Second
+)
+
+// A shift is a running worker: its session, its handlers, its heartbeat and its orderly end.
+// One goroutine owns it, and handlers reach it only through finished.
+type shift struct {
+	*Worker
+	link     *link.Link
+	client   func() (*gavel.Client, error)
+	log      *slog.Logger
+	claimant *session.Claimant
+	docket   docket
+	slots    uint32
+	// Whether the latest claim has been granted.
+	isOpen    bool
+	heartbeat *time.Ticker
+	// The parent of the handlers' contexts.
+	jobs     context.Context
+	running  int
+	finished chan finished
+}
+
+type finished struct {
+	task   *task
+	ending *pb.WorkerReport_Ending
+}
+
+func newShift(w *Worker, l *link.Link, client func() (*gavel.Client, error)) *shift {
+	return &shift{
+		Worker:    w,
+		link:      l,
+		client:    client,
+		log:       cmp.Or(w.Logger, slog.Default()),
+		claimant:  session.NewClaimant(cmp.Or(w.Name, fmt.Sprintf("worker-%016x", rand.Uint64()))),
+		slots:     cmp.Or(w.Slots, 1),
+		heartbeat: time.NewTicker(time.Second),
+		finished:  make(chan finished),
+	}
+}
+
+func (s *shift) run(ctx context.Context) error {
+	jobs, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	s.jobs = jobs
+	defer func() {
+		cancel()
+		s.link.Close()
+		for range s.running {
+			<-s.finished
+		}
+	}()
+	for ctx.Err() == nil {
+		if err := s.step(ctx); err != nil {
+			return err
+		}
+	}
+	return s.windDown()
+}
+
+func (s *shift) windDown() error {
+	grace := context.Background()
+	if s.Grace > 0 {
+		var cancel context.CancelFunc
+		grace, cancel = context.WithTimeout(grace, s.Grace)
+		defer cancel()
+	}
+	s.slots = 0
+	s.claim()
+	for lastBusy := time.Now(); grace.Err() == nil; {
+		if s.running > 0 || !s.docket.isClear() {
+			lastBusy = time.Now()
+		} else if s.isOpen {
+			break
+		} else if time.Since(lastBusy) > farewellWait {
+			return nil
+		}
+		if err := s.step(grace); err != nil {
+			return err
+		}
+	}
+	s.sayGoodbye()
+	return nil
+}
+
+// sayGoodbye closes the session. If the message is lost, the lease does that instead.
+func (s *shift) sayGoodbye() {
+	s.docket.close()
+	s.send(&pb.WorkerReport{Goodbye: true})
+	for timeout := time.After(farewellWait); ; {
+		select {
+		case event := <-s.link.Events():
+			if event.GetSessionRefused() != nil {
+				return
+			}
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// step waits for one thing to happen, and deals with it.
+func (s *shift) step(ctx context.Context) error {
+	select {
+	case event := <-s.link.Events():
+		return s.take(event)
+	case done := <-s.finished:
+		s.running--
+		if s.docket.finish(done.task, done.ending) {
+			s.report(done.ending)
+		}
+	case <-s.heartbeat.C:
+		s.send(&pb.WorkerReport{})
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+func (s *shift) take(event link.Event) error {
+	switch body := event.Body.(type) {
+	case *pb.Reply_Welcome:
+		s.claim()
+	case *pb.Reply_Problem:
+		return session.Error(body.Problem)
+	case *pb.Reply_SessionOpened:
+		opened := body.SessionOpened
+		if event.Late {
+			s.docket.fence.Admit(opened.Cluster, opened.Epoch)
+			break
+		}
+		if err := s.docket.open(opened); err != nil {
+			return err
+		}
+		s.claimant.Opened(opened)
+		s.isOpen = true
+		s.heartbeat.Reset(time.Duration(max(opened.LeaseMs/heartbeatsPerLease, 1)) * time.Millisecond)
+		s.report(s.docket.unsettled()...)
+	case *pb.Reply_SessionRefused:
+		again, err := s.claimant.Refused(body.SessionRefused)
+		if again {
+			s.docket.close()
+			s.claim()
+		}
+		return err
+	case *pb.Reply_Assignments:
+		tasks, gap := s.docket.receive(body.Assignments)
+		if gap {
+			s.claim()
+		}
+		for _, task := range tasks {
+			s.start(task)
+		}
+	}
+	return nil
+}
+
+func (s *shift) claim() {
+	s.isOpen = false
+	open := &pb.OpenWorker{Claim: s.claimant.Claim(), Queues: slices.Sorted(maps.Keys(s.handlers)), Slots: s.slots}
+	s.link.Send(&pb.Request{Body: &pb.Request_OpenWorker{OpenWorker: open}})
+}
+
+func (s *shift) report(endings ...*pb.WorkerReport_Ending) {
+	for some := range slices.Chunk(endings, endingsPerReport) {
+		s.send(&pb.WorkerReport{Endings: some})
+	}
+}
+
+func (s *shift) send(report *pb.WorkerReport) {
+	s.link.Send(&pb.Request{Body: &pb.Request_WorkerReport{WorkerReport: report}})
+}
+
+func (s *shift) start(t *task) {
+	ctx, cancel := context.WithCancel(s.jobs)
+	t.stop = cancel
+	s.running++
+	attempt := &Attempt{Key: t.JobKey, Queue: t.Queue, Number: t.Attempt, Token: t.Token, Epoch: t.epoch, client: s.client}
+	go func() {
+		var result []byte
+		err := errors.New("the handler ended its goroutine")
+		defer func() {
+			if panicked := recover(); panicked != nil {
+				err = fmt.Errorf("panic: %v\n%s", panicked, debug.Stack())
+			}
+			if err != nil && ctx.Err() == nil {
+				s.log.Warn("gavel: an attempt failed", "job", t.JobKey, "attempt", t.Attempt, "error", err)
+			}
+			cancel()
+			s.finished <- finished{t, ending(t.Number, result, err)}
+		}()
+		result, err = s.handlers[t.Queue](ctx, attempt, t.Payload)
+	}()
+}
+
+func ending(dispatch uint64, result []byte, err error) *pb.WorkerReport_Ending {
+	if len(result) > pb.ResultBytes {
+		const format = "the job ran, but its result has %d bytes and the limit is %d; return less"
+		err = Permanent(fmt.Errorf(format, len(result), pb.ResultBytes))
+	}
+	ending := &pb.WorkerReport_Ending{Dispatch: dispatch, Outcome: &pb.WorkerReport_Ending_Result{Result: result}}
+	if err != nil {
+		text := fmt.Sprint(err)
+		text = strings.ToValidUTF8(text[:min(len(text), pb.DetailBytes)], "?")
+		ending.Outcome = &pb.WorkerReport_Ending_Error{Error: text}
+		if _, ok := errors.AsType[permanent](err); ok {
+			ending.Outcome = &pb.WorkerReport_Ending_PermanentError{PermanentError: text}
+		}
+	}
+	return ending
+}

@@ -1,0 +1,34 @@
+"""Client and worker libraries for Gavel, which decides transactions across shards and hands out jobs.
+
+A payload or a result can be any value. `bytes` are sent as they are, and anything else as JSON. Times are in seconds.
+"""
+
+from .client import AsyncClient, Client
+from .errors import Error, Invalid, KeyExpired, KeyReused, NotFound, OutcomeUnknown, Refused, Replaced, Unavailable
+from .model import Completion, Job, JobSpec, Part, Transaction, Vote, new_key
+from .worker import Attempt, Finish, PermanentFailure, Worker
+
+__all__ = [
+    "AsyncClient",
+    "Attempt",
+    "Client",
+    "Completion",
+    "Error",
+    "Finish",
+    "Invalid",
+    "Job",
+    "JobSpec",
+    "KeyExpired",
+    "KeyReused",
+    "NotFound",
+    "OutcomeUnknown",
+    "Part",
+    "PermanentFailure",
+    "Refused",
+    "Replaced",
+    "Transaction",
+    "Unavailable",
+    "Vote",
+    "Worker",
+    "new_key",
+]

@@ -1,0 +1,228 @@
+"""Routes messages over whichever stream is current, and decides when to look for another."""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Callable
+from typing import Protocol
+
+from .. import _thread, _wire
+from ..errors import Error, Invalid, OutcomeUnknown, Unavailable
+from ..v1 import exchange_pb2 as pb
+from .options import Options
+from .patience import Patience
+from .search import Search
+from .stream import Stream, unreachable
+
+_PARTICIPANT_ID = 1
+_MAX_CALLS = 1 << 17
+_MOVE_WITHIN = 0.3
+"""How long a move that is not urgent waits for a moment with no call in flight."""
+_BENEFIT_OF_DOUBT = 0.5
+"""How long a silent stream stays in use while no other can be had."""
+_LINGER_FOR = 30.0
+
+_log = logging.getLogger("gavel")
+
+
+def _later(seconds: float, action: Callable[..., None], *arguments: object) -> asyncio.TimerHandle:
+    return asyncio.get_running_loop().call_later(seconds, action, *arguments)
+
+
+class Participant(Protocol):
+    def connected(self) -> None:
+        """There is a new stream, which knows nothing of the participant."""
+
+    def refused(self, error: Error) -> None:
+        """Every endpoint has refused the link for good."""
+
+    def receive(self, reply: pb.Reply) -> None: ...
+
+    def receive_late(self, reply: pb.Reply) -> None:
+        """From a stream that was given up. Only its work and its epoch still matter."""
+
+
+class Link:
+    """Carries a client's calls, or one worker's messages.
+
+    It never repeats a message. When it moves, it fails the calls in flight and tells its participant, and they decide
+    what to send again.
+    """
+
+    def __init__(self, options: Options, participant: Participant | None = None) -> None:
+        self._endpoints, self._cluster = list(options.endpoints), options.cluster
+        self._patience = Patience(options.patience)
+        self._participant = participant
+        self._ids = itertools.count(_PARTICIPANT_ID + 1)
+        # A call stays here when its caller stops waiting, or a run of impatient callers would never notice a silence.
+        self._calls: dict[int, asyncio.Future[pb.Reply | None]] = {}
+        self._stream: Stream | None = None
+        self._trouble: Error = Unavailable("no_quorum", "no replica has answered yet; check the endpoints")
+        self._changed = asyncio.Event()
+        self._search: Search | None = None
+        self._silence: asyncio.TimerHandle | None = None
+        self._lingering: dict[str, Stream] = {}
+        self._is_asked_to_move = False
+        self._is_closed = False
+
+    def connect(self) -> None:
+        """Looks for a new stream. The current one, if any, stays in use until there is another."""
+        if self._search is None and not self._is_closed:
+            hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self._cluster, movable=len(self._endpoints) > 1)
+            self._search = Search(self._endpoints, hello, self._patience.now() / 2, self._adopt, self._note_refusal)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._stop_searching()
+        self._switch_to(None)
+        self._set_trouble(Invalid("invalid", "the client has been closed; make a new one"))
+        for stream in self._lingering.values():
+            stream.close()
+
+    def send(self, request: pb.Request) -> None:
+        """A participant's message is either sent or followed by a new stream, never just dropped."""
+        request.id = _PARTICIPANT_ID
+        if self._stream and not self._stream.send(request):
+            self._move(self._stream)
+
+    async def call(self, build: Callable[[], pb.Request], deadline: float) -> pb.Reply:
+        """Waits for a stream, sends one request and waits for its reply."""
+        loop = asyncio.get_running_loop()
+        while self._stream is None:
+            self.connect()
+            if loop.time() >= deadline or not _wire.is_retryable(self._trouble):
+                raise self._trouble.with_traceback(None)
+            change = asyncio.ensure_future(self._changed.wait())
+            try:
+                await asyncio.wait([change], timeout=deadline - loop.time())
+            finally:
+                change.cancel()
+
+        request = build()
+        request.id = next(self._ids)
+        if len(self._calls) >= _MAX_CALLS or not self._stream.send(request):
+            raise Unavailable("overloaded", "this client has too many calls in flight; send fewer")
+        self._calls[request.id] = loop.create_future()
+        answer = self._calls[request.id]
+        if len(self._calls) == 1:
+            self._watch_for_silence()
+        await asyncio.wait([answer], timeout=deadline - loop.time())
+
+        if not answer.done():
+            raise OutcomeUnknown("outcome_unknown", "the deadline passed with no answer; try again with the same key")
+        if (reply := answer.result()) is None:
+            raise OutcomeUnknown("outcome_unknown", "the replica was lost first; try again with the same key")
+        if reply.HasField("problem"):
+            raise _wire.error(reply.problem)
+        return reply
+
+    def _adopt(self, stream: Stream) -> None:
+        after = self._endpoints.index(stream.endpoint) + 1
+        self._endpoints = self._endpoints[after:] + self._endpoints[:after]
+        self._cluster = stream.cluster
+        self._patience.grant(stream.patience_ms)
+        self._stop_searching()
+        self._switch_to(stream)
+        _thread.spawn(self._listen(stream))
+        if self._participant:
+            self._participant.connected()
+
+    async def _listen(self, stream: Stream) -> None:
+        try:
+            while True:
+                frame = await stream.read()
+                if stream is self._stream:
+                    self._take(stream, frame)
+                elif self._participant and not self._is_closed:
+                    for reply in frame.items:
+                        self._participant.receive_late(reply)
+        except Error as error:
+            self._lose(stream, error)
+
+    def _take(self, stream: Stream, frame: pb.Replies) -> None:
+        self._stop_searching()
+        leave = None
+        for reply in frame.items:
+            if reply.HasField("leave"):
+                leave = reply.leave
+            elif reply.id == _PARTICIPANT_ID and self._participant:
+                self._participant.receive(reply)
+            elif answer := self._calls.pop(reply.id, None):
+                answer.set_result(reply)
+        self._patience.grant(frame.patience_ms)
+        self._watch_for_silence()
+
+        if leave and leave.HasField("problem"):
+            self._lose(stream, _wire.error(leave.problem))
+        elif leave:
+            self._is_asked_to_move = True
+            _later(_MOVE_WITHIN, self._move, stream)
+        if self._is_asked_to_move and not self._calls:
+            self._move(stream)
+
+    def _watch_for_silence(self) -> None:
+        if self._silence:
+            self._silence.cancel()
+        if self._stream and (self._calls or self._participant):
+            self._silence = _later(self._patience.now(), self._look_elsewhere, self._stream)
+
+    def _look_elsewhere(self, silent: Stream) -> None:
+        """A silence is often one lost packet, and leaving means sending everything again. So the stream is kept."""
+        self.connect()
+        self._patience.note_silence()
+        why = unreachable(silent.endpoint, "it does not answer")
+        self._silence = _later(_BENEFIT_OF_DOUBT, self._lose, silent, why)
+
+    def _stop_searching(self) -> None:
+        if self._search:
+            self._search.cancel()
+            self._search = None
+
+    def _move(self, stream: Stream) -> None:
+        self._lose(stream, Unavailable("no_quorum", "the connection is moving to another replica; try again"))
+
+    def _lose(self, stream: Stream, why: Error) -> None:
+        if stream is self._stream:
+            _log.debug("leaving %s: %s", stream.endpoint, why)
+            self._switch_to(None)
+            self._set_trouble(why)
+            # A client dials again with its next call, so an idle one keeps out of the crowd.
+            if self._participant:
+                self.connect()
+
+    def _note_refusal(self, why: Error) -> None:
+        if self._stream is None:
+            self._set_trouble(why)
+            if self._participant and not _wire.is_retryable(why):
+                self._participant.refused(why)
+
+    def _set_trouble(self, why: Error) -> None:
+        self._trouble = why
+        self._wake_callers()
+
+    def _wake_callers(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    def _switch_to(self, stream: Stream | None) -> None:
+        if self._stream:
+            self._retire(self._stream)
+        self._stream, self._is_asked_to_move = stream, False
+        for answer in self._calls.values():
+            answer.set_result(None)
+        self._calls.clear()
+        self._watch_for_silence()
+        self._wake_callers()
+
+    def _retire(self, stream: Stream) -> None:
+        """Closes a client's stream, and goes on reading a participant's.
+
+        The replica may only have been slow, and what it sends is committed work. If it has been deposed meanwhile,
+        it is for the fence to say so.
+        """
+        if self._participant is None:
+            return stream.close()
+        if older := self._lingering.get(stream.endpoint):
+            older.close()
+        self._lingering[stream.endpoint] = stream
+        _later(_LINGER_FOR, stream.close)

@@ -1,0 +1,32 @@
+"""How to reach a cluster."""
+
+import os
+import random
+import re
+from collections.abc import Iterable
+
+_DEV_ENDPOINTS = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405"
+
+
+class Options:
+    """What a client and a worker are both given, checked and with its defaults."""
+
+    def __init__(self, endpoints: str | Iterable[str] | None, cluster: str | None, patience: float) -> None:
+        if endpoints is None:
+            endpoints = os.environ.get("GAVEL_ENDPOINTS") or _DEV_ENDPOINTS
+        if isinstance(endpoints, str):
+            endpoints = endpoints.split(",")
+        self.endpoints = list({_address(endpoint) for endpoint in endpoints})
+        if not self.endpoints:
+            raise ValueError("no endpoints were given; name at least one replica")
+        # Each process has its own order, so a failed replica's streams spread over all the others.
+        random.SystemRandom().shuffle(self.endpoints)
+        self.cluster = cluster or os.environ.get("GAVEL_CLUSTER", "")
+        self.patience = patience
+
+
+def _address(endpoint: str) -> str:
+    address = endpoint.strip().removeprefix("http://")
+    if not re.fullmatch(r"[^/\s]+:\d+", address):
+        raise ValueError(f"{endpoint!r} is not an address; write it as host:port")
+    return address

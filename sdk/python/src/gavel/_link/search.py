@@ -1,0 +1,82 @@
+"""Dials replicas until one welcomes a stream."""
+
+import asyncio
+import random
+from collections.abc import Callable
+
+from .. import _thread, _wire
+from ..errors import Error
+from ..v1 import exchange_pb2 as pb
+from .stream import Stream, unreachable
+
+_DIAL_WITHIN = 4.0
+_FIRST_PAUSE = 0.02
+_LONGEST_PAUSE = 0.5
+_LONGEST_HEAD_START = 1.0
+
+
+def jitter(seconds: float) -> float:
+    """About that long, so that crowds spread out."""
+    return seconds * random.uniform(0.5, 1.5)
+
+
+class Search:
+    """Dials the endpoints in order: the next as soon as one fails, or has had its head start.
+
+    That doubles, since slow dials are more often a crowd than several dead replicas. Each endpoint is dialled again for
+    as long as it fails. `refused` is given the most telling refusal so far.
+    """
+
+    def __init__(
+        self,
+        endpoints: list[str],
+        hello: pb.Hello,
+        head_start: float,
+        found: Callable[[Stream], None],
+        refused: Callable[[Error], None],
+    ) -> None:
+        self._hello, self._found, self._refused = hello, found, refused
+        self._heard: dict[str, Error] = {each: unreachable(each, "it does not answer") for each in endpoints}
+        self._is_over = False
+        self._tasks = [_thread.spawn(self._widen(head_start))]
+
+    def cancel(self) -> None:
+        self._is_over = True
+        for task in self._tasks:
+            task.cancel()
+
+    async def _widen(self, head_start: float) -> None:
+        for endpoint in self._heard:
+            failed = asyncio.get_running_loop().create_future()
+            self._tasks.append(_thread.spawn(self._keep_dialling(endpoint, failed)))
+            await asyncio.wait([failed], timeout=head_start)
+            if not failed.done():
+                head_start = min(2 * head_start, _LONGEST_HEAD_START)
+
+    async def _keep_dialling(self, endpoint: str, failed: asyncio.Future[None]) -> None:
+        pause = _FIRST_PAUSE
+        while not self._is_over:
+            stream, is_kept = Stream(endpoint), False
+            try:
+                await asyncio.wait_for(stream.greet(self._hello), _DIAL_WITHIN)
+                is_kept = not self._is_over
+            except asyncio.TimeoutError:
+                self._heard[endpoint] = unreachable(endpoint, "it does not answer")
+            except Error as refusal:
+                self._heard[endpoint] = refusal
+            finally:
+                if not is_kept:
+                    stream.close()
+            if is_kept:
+                return self._found(stream)
+            if not failed.done():
+                failed.set_result(None)
+            if not self._is_over:
+                self._refused(max(self._heard.values(), key=_how_telling))
+                await asyncio.sleep(jitter(pause))
+                pause = min(2 * pause, _LONGEST_PAUSE)
+
+
+def _how_telling(error: Error) -> tuple[bool, bool]:
+    """Hope beats a refusal for good, and a replica's own account says more than a failure to reach one."""
+    return _wire.is_retryable(error), not error.detail.startswith("cannot reach")

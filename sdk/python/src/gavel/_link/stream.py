@@ -1,0 +1,88 @@
+"""One Exchange call, on a connection of its own to one replica."""
+
+import asyncio
+from collections.abc import AsyncIterator
+
+import grpc
+
+from .. import _thread, _wire
+from ..errors import Unavailable
+from ..v1 import exchange_pb2 as pb
+
+_FRAME_TARGET_BYTES = 256 << 10
+_MAX_UNSENT = 1 << 14
+LARGEST_REQUEST = _wire.FRAME_BYTES - 2 * _FRAME_TARGET_BYTES
+"""Leaves room in a frame for the items before it."""
+
+
+def _connect(endpoint: str) -> grpc.aio.Channel:
+    """The one place that decides how a replica is reached, and so the place for credentials."""
+    options = [
+        ("grpc.max_receive_message_length", 2 * _wire.FRAME_BYTES),
+        ("grpc.enable_http_proxy", 0),
+        # Or a new channel would inherit an old one's dead connection, and its backoff.
+        ("grpc.use_local_subchannel_pool", 1),
+    ]
+    return grpc.aio.insecure_channel(endpoint, options)
+
+
+def unreachable(endpoint: str, why: str | None) -> Unavailable:
+    return Unavailable("no_quorum", f"cannot reach {endpoint}: {why}; check that the replicas are running")
+
+
+class Stream:
+    def __init__(self, endpoint: str) -> None:
+        self.endpoint = endpoint
+        self.cluster = ""
+        self.patience_ms = 0
+        """What the replica asked for with its welcome."""
+        self._unsent: asyncio.Queue[pb.Request] = asyncio.Queue(_MAX_UNSENT)
+        self._channel = _connect(endpoint)
+        exchange = self._channel.stream_stream(
+            "/gavel.v1.Gavel/Exchange", pb.Requests.SerializeToString, pb.Replies.FromString
+        )
+        self._call = exchange(self._frames())
+
+    async def greet(self, hello: pb.Hello) -> None:
+        """Returns once the replica has welcomed the stream."""
+        self.send(pb.Request(hello=hello))
+        while not self.cluster:
+            frame = await self.read()
+            self.patience_ms = frame.patience_ms
+            for reply in frame.items:
+                if reply.HasField("problem"):
+                    raise _wire.error(reply.problem)
+                if reply.leave.HasField("problem"):
+                    raise _wire.error(reply.leave.problem)
+                self.cluster = self.cluster or reply.welcome.cluster
+
+    async def read(self) -> pb.Replies:
+        try:
+            frame = await self._call.read()
+        except grpc.aio.AioRpcError as error:
+            raise unreachable(self.endpoint, error.details()) from None
+        if not isinstance(frame, pb.Replies):
+            raise unreachable(self.endpoint, "it closed the stream")
+        return frame
+
+    def send(self, request: pb.Request) -> bool:
+        """Returns whether there was room for the request."""
+        if self._unsent.full():
+            return False
+        self._unsent.put_nowait(request)
+        return True
+
+    def close(self) -> None:
+        """Cancels whoever is reading."""
+        self._call.cancel()
+        _thread.spawn(self._channel.close())
+
+    async def _frames(self) -> AsyncIterator[pb.Requests]:
+        """Sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it."""
+        while True:
+            items = [await self._unsent.get()]
+            size = items[0].ByteSize()
+            while not self._unsent.empty() and size < _FRAME_TARGET_BYTES and len(items) < _wire.FRAME_ITEMS:
+                items.append(self._unsent.get_nowait())
+                size += items[-1].ByteSize()
+            yield pb.Requests(items=items)

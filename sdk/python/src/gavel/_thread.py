@@ -1,0 +1,53 @@
+"""The thread on which the SDK does its I/O.
+
+So blocking and asyncio programs share one implementation, and a handler that blocks cannot stop a worker's heartbeat.
+"""
+
+import asyncio
+import os
+import threading
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+_lock = threading.Lock()
+_loop: asyncio.AbstractEventLoop | None = None
+_pid = 0
+_tasks: set[asyncio.Task[None]] = set()
+
+
+def loop() -> asyncio.AbstractEventLoop:
+    """The thread's event loop. It starts when it is first needed, so a program may fork until then."""
+    global _loop, _pid
+    if _pid not in (0, os.getpid()):
+        raise RuntimeError("gRPC does not survive a fork; fork before the first call to Gavel, or spawn instead")
+    with _lock:
+        if _loop is None:
+            _loop, _pid = asyncio.new_event_loop(), os.getpid()
+            threading.Thread(target=_loop.run_forever, name="gavel", daemon=True).start()
+        return _loop
+
+
+async def run(work: Coroutine[Any, Any, T]) -> T:
+    """Awaits work on the thread, from any event loop."""
+    if asyncio.get_running_loop() is _loop:
+        return await work
+    return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(work, loop()))
+
+
+def block_on(work: Coroutine[Any, Any, T]) -> T:
+    """Waits for work on the thread, from any other. If the wait is interrupted, the work is cancelled."""
+    future = asyncio.run_coroutine_threadsafe(work, loop())
+    try:
+        return future.result()
+    finally:
+        future.cancel()
+
+
+def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    """Starts a task from the thread, and keeps it from the garbage collector."""
+    task = asyncio.create_task(work)
+    _tasks.add(task)
+    task.add_done_callback(_tasks.discard)
+    return task

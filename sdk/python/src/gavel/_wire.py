@@ -1,0 +1,113 @@
+"""Translates between the SDK's types and the protocol's messages."""
+
+import json
+import math
+from collections.abc import Iterable
+from typing import Any
+
+from . import errors
+from .model import Completion, Job, JobSpec, Part, Transaction, Vote
+from .v1 import types_pb2 as pb
+
+VERSION = 1
+
+# The sizes that every replica enforces.
+PAYLOAD_BYTES = 1 << 20
+RESULT_BYTES = 64 << 10
+ERROR_BYTES = 4 << 10
+FRAME_BYTES = 4 << 20
+FRAME_ITEMS = 4096
+
+_ERRORS: dict[str, type[errors.Error]] = {
+    **dict.fromkeys(["no_quorum", "recovering", "shard_unavailable", "overloaded"], errors.Unavailable),
+    **dict.fromkeys(["invalid", "too_large"], errors.Invalid),
+    **dict.fromkeys(["unauthenticated", "forbidden"], errors.Refused),
+    "outcome_unknown": errors.OutcomeUnknown,
+    "key_reused": errors.KeyReused,
+    "key_expired": errors.KeyExpired,
+    "not_found": errors.NotFound,
+}
+
+
+def payload(value: object) -> bytes:
+    if isinstance(value, bytes | bytearray | memoryview):
+        return bytes(value)
+    # Equal values must make equal bytes, or a retry would look like another request under the same key.
+    return json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False).encode()
+
+
+def millis(seconds: float | None) -> int | None:
+    """Rounds up, so that a job never starts early. A time that has passed is no time."""
+    return None if seconds is None else max(math.ceil(seconds * 1000), 0)
+
+
+def _name(enum: Any, number: int, prefix: str) -> Any:
+    """Spells an enum's value as HTTP and the command line do. Zero has no name."""
+    if number == 0:
+        return None
+    return enum.Name(number).removeprefix(prefix).lower() if number in enum.values() else str(number)
+
+
+def job_spec(job: JobSpec) -> pb.JobSpec:
+    return pb.JobSpec(
+        key=job.key,
+        queue=job.queue,
+        payload=payload(job.payload),
+        priority=job.priority,
+        delay_ms=millis(job.delay),
+        timeout_ms=millis(job.timeout),
+        max_attempts=job.max_attempts,
+        backoff_ms=millis(job.backoff),
+        at_most_once=job.at_most_once,
+    )
+
+
+def transaction_spec(
+    key: str, parts: Iterable[Part], jobs: Iterable[JobSpec], completes: Completion | None, vote_timeout: float | None
+) -> pb.TransactionSpec:
+    return pb.TransactionSpec(
+        key=key,
+        parts=[pb.Part(shard=part.shard, payload=payload(part.payload)) for part in parts],
+        jobs=[job_spec(job) for job in jobs],
+        completes=None if completes is None else _completion(completes),
+        vote_timeout_ms=millis(vote_timeout),
+    )
+
+
+def _completion(completion: Completion) -> pb.Completion:
+    return pb.Completion(job_key=completion.job_key, token=completion.token, result=payload(completion.result))
+
+
+def transaction(message: pb.Transaction) -> Transaction:
+    return Transaction(
+        key=message.key,
+        state=_name(pb.TransactionState, message.state, "TRANSACTION_STATE_"),
+        epoch=message.epoch,
+        duplicate=message.duplicate,
+        applied=message.applied,
+        abort_cause=_name(pb.AbortCause, message.abort_cause, "ABORT_CAUSE_"),
+        votes=tuple(Vote(p.shard, p.vote.yes if p.HasField("vote") else None, p.vote.detail) for p in message.parts),
+        jobs=tuple(message.jobs),
+    )
+
+
+def job(message: pb.Job) -> Job:
+    return Job(
+        key=message.key,
+        state=_name(pb.JobState, message.state, "JOB_STATE_"),
+        queue=message.queue,
+        attempts=message.attempts,
+        duplicate=message.duplicate,
+        result=message.result,
+        error=message.error,
+    )
+
+
+def error(problem: pb.Problem) -> errors.Error:
+    code = _name(pb.Code, problem.code, "CODE_")
+    return _ERRORS.get(code, errors.Error)(code, problem.detail)
+
+
+def is_retryable(error: errors.Error) -> bool:
+    """Whether the same request may succeed later."""
+    return isinstance(error, errors.Unavailable | errors.OutcomeUnknown)

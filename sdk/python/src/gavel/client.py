@@ -1,0 +1,167 @@
+"""Submits and reads transactions and jobs."""
+
+import functools
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from . import _thread, _wire
+from ._link import Options
+from ._retry import Caller
+from .model import Completion, Job, JobSpec, JobWait, Part, Transaction, TransactionWait, new_key
+from .v1 import exchange_pb2, types_pb2
+
+P = ParamSpec("P")
+T = TypeVar("T")
+Request = exchange_pb2.Request
+
+
+class AsyncClient:
+    """A client for asyncio. Any number of tasks, on any event loops, may share one.
+
+    Each call is sent again, with the same key and to whichever replica is alive, until it has an answer or its
+    deadline passes. A call whose work is saved by then returns the state so far.
+
+    Args:
+        endpoints: The replicas' addresses, as host:port. By default $GAVEL_ENDPOINTS, or else those of `gavel dev`.
+        cluster: The only cluster to accept. By default $GAVEL_CLUSTER, or else the first that is reached.
+        patience: How long a replica that owes an answer may be silent before others are tried.
+        deadline: How long a call may take, unless it is given a deadline of its own.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Iterable[str] | None = None,
+        *,
+        cluster: str | None = None,
+        patience: float = 0.25,
+        deadline: float = 40,
+    ) -> None:
+        self._caller = Caller(Options(endpoints, cluster, patience))
+        self._deadline = deadline
+
+    async def transact(
+        self,
+        *parts: Part,
+        key: str | None = None,
+        jobs: Iterable[JobSpec] = (),
+        completes: Completion | None = None,
+        vote_timeout: float | None = None,
+        wait: TransactionWait = "decided",
+        deadline: float | None = None,
+    ) -> Transaction:
+        """Submits a transaction, of which all happens or none does. An abort is an outcome, not an error.
+
+        Args:
+            key: The idempotency key. Without one, the client makes one for this call.
+            jobs: Enqueued if and only if it commits.
+            completes: A running attempt, whose job succeeds if and only if it commits.
+            vote_timeout: How long the shards have to vote. 30 s by default.
+        """
+        spec = _wire.transaction_spec(key or new_key(), parts, jobs, completes, vote_timeout)
+        submit = types_pb2.SubmitTransactionRequest(transaction=spec, wait=f"TRANSACTION_WAIT_{wait.upper()}")
+        return await self._transaction(spec.key, Request(submit_transaction=submit), deadline)
+
+    async def get_transaction(
+        self, key: str, *, wait: TransactionWait = "saved", deadline: float | None = None
+    ) -> Transaction:
+        """Reads a transaction. The answer reflects everything that was acknowledged before the call."""
+        get = types_pb2.GetTransactionRequest(key=key, wait=f"TRANSACTION_WAIT_{wait.upper()}")
+        return await self._transaction(key, Request(get_transaction=get), deadline)
+
+    async def enqueue(
+        self,
+        queue: str,
+        payload: object = None,
+        *,
+        key: str | None = None,
+        priority: int = 0,
+        delay: float = 0,
+        timeout: float | None = None,
+        max_attempts: int | None = None,
+        backoff: float | None = None,
+        at_most_once: bool = False,
+        wait: JobWait = "saved",
+        deadline: float | None = None,
+    ) -> Job:
+        """Submits a job. `JobSpec` describes the options. Without a key, the client makes one for this call."""
+        key = key or new_key()
+        job = JobSpec(
+            queue,
+            payload,
+            key=key,
+            priority=priority,
+            delay=delay,
+            timeout=timeout,
+            max_attempts=max_attempts,
+            backoff=backoff,
+            at_most_once=at_most_once,
+        )
+        submit = types_pb2.SubmitJobRequest(job=_wire.job_spec(job), wait=f"JOB_WAIT_{wait.upper()}")
+        return await self._job(key, Request(submit_job=submit), deadline)
+
+    async def get_job(self, key: str, *, wait: JobWait = "saved", deadline: float | None = None) -> Job:
+        """Reads a job. The answer reflects everything that was acknowledged before the call."""
+        get = types_pb2.GetJobRequest(key=key, wait=f"JOB_WAIT_{wait.upper()}")
+        return await self._job(key, Request(get_job=get), deadline)
+
+    async def cancel_job(self, key: str, *, deadline: float | None = None) -> Job:
+        """Cancels a job and returns its final state, which is another if it had already finished."""
+        return await self._job(key, Request(cancel_job=types_pb2.CancelJobRequest(key=key)), deadline)
+
+    async def close(self) -> None:
+        """Fails the calls in flight, and any later ones."""
+        await _thread.run(self._caller.close())
+
+    async def __aenter__(self) -> "AsyncClient":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def _transaction(self, key: str, request: Request, deadline: float | None) -> Transaction:
+        reply = await _thread.run(self._caller.call(key, request, "transaction", self._within(deadline)))
+        return _wire.transaction(reply.transaction)
+
+    async def _job(self, key: str, request: Request, deadline: float | None) -> Job:
+        reply = await _thread.run(self._caller.call(key, request, "job", self._within(deadline)))
+        return _wire.job(reply.job)
+
+    def _within(self, deadline: float | None) -> float:
+        return self._deadline if deadline is None else deadline
+
+
+def _blocking(
+    method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Client", P], T]:
+    @functools.wraps(method)
+    def blocking(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return _thread.block_on(method(self._client, *args, **kwargs))
+
+    return blocking
+
+
+class Client:
+    """A client whose calls block. Any number of threads may share one. In all else it is an `AsyncClient`."""
+
+    def __init__(
+        self,
+        endpoints: str | Iterable[str] | None = None,
+        *,
+        cluster: str | None = None,
+        patience: float = 0.25,
+        deadline: float = 40,
+    ) -> None:
+        self._client = AsyncClient(endpoints, cluster=cluster, patience=patience, deadline=deadline)
+
+    transact = _blocking(AsyncClient.transact)
+    get_transaction = _blocking(AsyncClient.get_transaction)
+    enqueue = _blocking(AsyncClient.enqueue)
+    get_job = _blocking(AsyncClient.get_job)
+    cancel_job = _blocking(AsyncClient.cancel_job)
+    close = _blocking(AsyncClient.close)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,50 @@
+"""Why a call failed, or a worker stopped."""
+
+
+class Error(Exception):
+    """The base of Gavel's errors.
+
+    `code` is spelled as in HTTP and on the command line, and `detail` says what to do.
+    `key` is that of the request, which the client may have made. Use it to try again.
+    """
+
+    def __init__(self, code: str, detail: str, key: str = "") -> None:
+        super().__init__(code, detail, key)
+        self.code = code
+        self.detail = detail
+        self.key = key
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.detail}" + (f" (key {self.key!r})" if self.key else "")
+
+
+class OutcomeUnknown(Error):
+    """The request may yet take effect. Send it again with the same key."""
+
+
+class KeyExpired(Error):
+    """The key is too old to check. It may have run once, and was not run now."""
+
+
+class NotFound(Error):
+    """Nothing had been saved under the key."""
+
+
+class Refused(Error):
+    """The call had no effect, and never will."""
+
+
+class Unavailable(Refused):
+    """The cluster could not take the request in time. It may later."""
+
+
+class KeyReused(Refused):
+    """The key is on record with another body."""
+
+
+class Invalid(Refused):
+    """The request is malformed or too large, or is meant for another cluster."""
+
+
+class Replaced(Error):
+    """A later process has taken the worker's name."""

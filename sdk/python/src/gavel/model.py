@@ -1,0 +1,129 @@
+"""What a client submits, and what the cluster answers."""
+
+import json
+import secrets
+import time
+import uuid
+from dataclasses import KW_ONLY, dataclass
+from typing import Any, Literal
+
+TransactionWait = Literal["saved", "decided", "applied"]
+JobWait = Literal["saved", "started", "finished"]
+
+
+def new_key() -> str:
+    """Makes an idempotency key that carries its time (a UUIDv7), so that the cluster can safely forget it one day."""
+    millis = time.time_ns() // 1_000_000
+    version, variant = 7, 0b10
+    bits = millis << 80 | version << 76 | secrets.randbits(12) << 64 | variant << 62 | secrets.randbits(62)
+    return str(uuid.UUID(int=bits))
+
+
+@dataclass(frozen=True)
+class Part:
+    """One shard's share of a transaction."""
+
+    shard: str
+    payload: object
+
+
+@dataclass(frozen=True)
+class JobSpec:
+    """Work for any worker that serves its queue."""
+
+    queue: str
+    payload: object = None
+    _: KW_ONLY
+    key: str | None = None
+    """The idempotency key. Within a transaction, a job without one is called KEY.job-N."""
+    priority: int = 0
+    """Within a queue, higher starts first."""
+    delay: float = 0
+    """How long after it is saved the job may start."""
+    timeout: float | None = None
+    """The limit on one attempt."""
+    max_attempts: int | None = None
+    """10 by default."""
+    backoff: float | None = None
+    """The wait after the first failure, doubled after each later one. 1 s by default."""
+    at_most_once: bool = False
+    """Never start the job a second time. If its worker vanishes, it ends as lost."""
+
+
+@dataclass(frozen=True)
+class Completion:
+    """Ends a job with a result, provided that the attempt with this token is still the current one."""
+
+    job_key: str
+    token: int
+    result: object = None
+
+
+@dataclass(frozen=True)
+class Vote:
+    """A shard's answer to a part."""
+
+    shard: str
+    yes: bool | None
+    """None if the shard has not voted, or had not by the decision."""
+    detail: bytes
+    """The shard's result after a yes, and its reason after a no."""
+
+    def json(self) -> Any:
+        return json.loads(self.detail)
+
+
+@dataclass(frozen=True)
+class Transaction:
+    """What the cluster has on record under a transaction's key."""
+
+    key: str
+    state: Literal["pending", "committed", "aborted"]
+    epoch: int
+    """That in which it was decided or, while it is pending, begun."""
+    duplicate: bool
+    """The key was already on record, perhaps from an earlier try of the same call."""
+    applied: bool
+    """Every shard has applied the decision."""
+    abort_cause: Literal["refused", "timed_out", "stale_attempt"] | None
+    votes: tuple[Vote, ...]
+    """In the order of the parts."""
+    jobs: tuple[str, ...]
+    """The keys of the jobs that it enqueues if it commits."""
+
+    @property
+    def committed(self) -> bool:
+        return self.state == "committed"
+
+    @property
+    def reason(self) -> str | None:
+        """Why it has not committed, in words."""
+        for vote in self.votes:
+            if self.abort_cause == "refused" and vote.yes is False:
+                return f"{vote.shard} voted no: {vote.detail.decode(errors='replace')}"
+            if self.abort_cause == "timed_out" and vote.yes is None:
+                return f"{vote.shard} did not vote in time"
+        if self.abort_cause == "stale_attempt":
+            return "the attempt that it would complete is no longer the current one"
+        return "it has not been decided yet" if self.state == "pending" else self.abort_cause
+
+
+@dataclass(frozen=True)
+class Job:
+    """What the cluster has on record under a job's key."""
+
+    key: str
+    state: Literal["waiting", "running", "succeeded", "failed", "cancelled", "lost"]
+    queue: str
+    attempts: int
+    """How many have been started."""
+    duplicate: bool
+    """The key was already on record, perhaps from an earlier try of the same call."""
+    result: bytes
+    """Set once the job has succeeded."""
+    error: str
+    """Why the latest attempt failed."""
+
+    def json(self) -> Any:
+        """The result, or None if there is none."""
+        return json.loads(self.result or "null")

@@ -1,0 +1,1 @@
+"""The protocol's messages, which sdk/generate makes from proto/."""

@@ -1,0 +1,273 @@
+from gavel.v1 import types_pb2 as _types_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Requests(_message.Message):
+    __slots__ = ("items",)
+    ITEMS_FIELD_NUMBER: _ClassVar[int]
+    items: _containers.RepeatedCompositeFieldContainer[Request]
+    def __init__(self, items: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
+
+class Replies(_message.Message):
+    __slots__ = ("items", "patience_ms")
+    ITEMS_FIELD_NUMBER: _ClassVar[int]
+    PATIENCE_MS_FIELD_NUMBER: _ClassVar[int]
+    items: _containers.RepeatedCompositeFieldContainer[Reply]
+    patience_ms: int
+    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., patience_ms: _Optional[int] = ...) -> None: ...
+
+class Request(_message.Message):
+    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    HELLO_FIELD_NUMBER: _ClassVar[int]
+    SUBMIT_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    GET_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    SUBMIT_JOB_FIELD_NUMBER: _ClassVar[int]
+    GET_JOB_FIELD_NUMBER: _ClassVar[int]
+    CANCEL_JOB_FIELD_NUMBER: _ClassVar[int]
+    OPEN_SHARD_FIELD_NUMBER: _ClassVar[int]
+    SHARD_REPORT_FIELD_NUMBER: _ClassVar[int]
+    OPEN_WORKER_FIELD_NUMBER: _ClassVar[int]
+    WORKER_REPORT_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    hello: Hello
+    submit_transaction: _types_pb2.SubmitTransactionRequest
+    get_transaction: _types_pb2.GetTransactionRequest
+    submit_job: _types_pb2.SubmitJobRequest
+    get_job: _types_pb2.GetJobRequest
+    cancel_job: _types_pb2.CancelJobRequest
+    open_shard: OpenShard
+    shard_report: ShardReport
+    open_worker: OpenWorker
+    worker_report: WorkerReport
+    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ...) -> None: ...
+
+class Reply(_message.Message):
+    __slots__ = ("id", "welcome", "leave", "problem", "transaction", "job", "session_opened", "session_refused", "deliveries", "assignments")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    WELCOME_FIELD_NUMBER: _ClassVar[int]
+    LEAVE_FIELD_NUMBER: _ClassVar[int]
+    PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    JOB_FIELD_NUMBER: _ClassVar[int]
+    SESSION_OPENED_FIELD_NUMBER: _ClassVar[int]
+    SESSION_REFUSED_FIELD_NUMBER: _ClassVar[int]
+    DELIVERIES_FIELD_NUMBER: _ClassVar[int]
+    ASSIGNMENTS_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    welcome: Welcome
+    leave: Leave
+    problem: _types_pb2.Problem
+    transaction: _types_pb2.Transaction
+    job: _types_pb2.Job
+    session_opened: SessionOpened
+    session_refused: SessionRefused
+    deliveries: Deliveries
+    assignments: Assignments
+    def __init__(self, id: _Optional[int] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., leave: _Optional[_Union[Leave, _Mapping]] = ..., problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., transaction: _Optional[_Union[_types_pb2.Transaction, _Mapping]] = ..., job: _Optional[_Union[_types_pb2.Job, _Mapping]] = ..., session_opened: _Optional[_Union[SessionOpened, _Mapping]] = ..., session_refused: _Optional[_Union[SessionRefused, _Mapping]] = ..., deliveries: _Optional[_Union[Deliveries, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ...) -> None: ...
+
+class Hello(_message.Message):
+    __slots__ = ("protocol_version", "cluster", "leader_only", "movable")
+    PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    LEADER_ONLY_FIELD_NUMBER: _ClassVar[int]
+    MOVABLE_FIELD_NUMBER: _ClassVar[int]
+    protocol_version: int
+    cluster: str
+    leader_only: bool
+    movable: bool
+    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., movable: bool = ...) -> None: ...
+
+class Welcome(_message.Message):
+    __slots__ = ("cluster", "replica")
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    REPLICA_FIELD_NUMBER: _ClassVar[int]
+    cluster: str
+    replica: str
+    def __init__(self, cluster: _Optional[str] = ..., replica: _Optional[str] = ...) -> None: ...
+
+class Leave(_message.Message):
+    __slots__ = ("problem",)
+    PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    problem: _types_pb2.Problem
+    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ...) -> None: ...
+
+class Claim(_message.Message):
+    __slots__ = ("name", "incarnation", "resume", "replace", "serial")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    INCARNATION_FIELD_NUMBER: _ClassVar[int]
+    RESUME_FIELD_NUMBER: _ClassVar[int]
+    REPLACE_FIELD_NUMBER: _ClassVar[int]
+    SERIAL_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    incarnation: int
+    resume: int
+    replace: int
+    serial: int
+    def __init__(self, name: _Optional[str] = ..., incarnation: _Optional[int] = ..., resume: _Optional[int] = ..., replace: _Optional[int] = ..., serial: _Optional[int] = ...) -> None: ...
+
+class OpenShard(_message.Message):
+    __slots__ = ("claim", "position", "accept_data_loss", "cluster")
+    CLAIM_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    ACCEPT_DATA_LOSS_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    claim: Claim
+    position: int
+    accept_data_loss: bool
+    cluster: str
+    def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., position: _Optional[int] = ..., accept_data_loss: bool = ..., cluster: _Optional[str] = ...) -> None: ...
+
+class OpenWorker(_message.Message):
+    __slots__ = ("claim", "queues", "slots")
+    CLAIM_FIELD_NUMBER: _ClassVar[int]
+    QUEUES_FIELD_NUMBER: _ClassVar[int]
+    SLOTS_FIELD_NUMBER: _ClassVar[int]
+    claim: Claim
+    queues: _containers.RepeatedScalarFieldContainer[str]
+    slots: int
+    def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., queues: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ...) -> None: ...
+
+class SessionOpened(_message.Message):
+    __slots__ = ("cluster", "epoch", "session", "position", "running", "lease_ms")
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    RUNNING_FIELD_NUMBER: _ClassVar[int]
+    LEASE_MS_FIELD_NUMBER: _ClassVar[int]
+    cluster: str
+    epoch: int
+    session: int
+    position: int
+    running: _containers.RepeatedScalarFieldContainer[int]
+    lease_ms: int
+    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ...) -> None: ...
+
+class SessionRefused(_message.Message):
+    __slots__ = ("reason", "session", "detail")
+    class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        REASON_UNSPECIFIED: _ClassVar[SessionRefused.Reason]
+        REASON_HELD: _ClassVar[SessionRefused.Reason]
+        REASON_REPLACED: _ClassVar[SessionRefused.Reason]
+        REASON_EXPIRED: _ClassVar[SessionRefused.Reason]
+        REASON_QUARANTINED: _ClassVar[SessionRefused.Reason]
+        REASON_CHALLENGED: _ClassVar[SessionRefused.Reason]
+    REASON_UNSPECIFIED: SessionRefused.Reason
+    REASON_HELD: SessionRefused.Reason
+    REASON_REPLACED: SessionRefused.Reason
+    REASON_EXPIRED: SessionRefused.Reason
+    REASON_QUARANTINED: SessionRefused.Reason
+    REASON_CHALLENGED: SessionRefused.Reason
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    DETAIL_FIELD_NUMBER: _ClassVar[int]
+    reason: SessionRefused.Reason
+    session: int
+    detail: str
+    def __init__(self, reason: _Optional[_Union[SessionRefused.Reason, str]] = ..., session: _Optional[int] = ..., detail: _Optional[str] = ...) -> None: ...
+
+class Deliveries(_message.Message):
+    __slots__ = ("cluster", "epoch", "floor", "items")
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    FLOOR_FIELD_NUMBER: _ClassVar[int]
+    ITEMS_FIELD_NUMBER: _ClassVar[int]
+    cluster: str
+    epoch: int
+    floor: int
+    items: _containers.RepeatedCompositeFieldContainer[Delivery]
+    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., floor: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Delivery, _Mapping]]] = ...) -> None: ...
+
+class Delivery(_message.Message):
+    __slots__ = ("number", "part", "transaction_key", "prepare", "commit", "skip")
+    class Skip(_message.Message):
+        __slots__ = ()
+        def __init__(self) -> None: ...
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    PART_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_KEY_FIELD_NUMBER: _ClassVar[int]
+    PREPARE_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    SKIP_FIELD_NUMBER: _ClassVar[int]
+    number: int
+    part: int
+    transaction_key: str
+    prepare: bytes
+    commit: bool
+    skip: Delivery.Skip
+    def __init__(self, number: _Optional[int] = ..., part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., prepare: _Optional[bytes] = ..., commit: bool = ..., skip: _Optional[_Union[Delivery.Skip, _Mapping]] = ...) -> None: ...
+
+class ShardReport(_message.Message):
+    __slots__ = ("position", "votes", "applied")
+    class PartVote(_message.Message):
+        __slots__ = ("part", "vote")
+        PART_FIELD_NUMBER: _ClassVar[int]
+        VOTE_FIELD_NUMBER: _ClassVar[int]
+        part: int
+        vote: _types_pb2.Vote
+        def __init__(self, part: _Optional[int] = ..., vote: _Optional[_Union[_types_pb2.Vote, _Mapping]] = ...) -> None: ...
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    VOTES_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    votes: _containers.RepeatedCompositeFieldContainer[ShardReport.PartVote]
+    applied: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, position: _Optional[int] = ..., votes: _Optional[_Iterable[_Union[ShardReport.PartVote, _Mapping]]] = ..., applied: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class Assignments(_message.Message):
+    __slots__ = ("cluster", "epoch", "session", "dispatches", "settled", "revoked")
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    DISPATCHES_FIELD_NUMBER: _ClassVar[int]
+    SETTLED_FIELD_NUMBER: _ClassVar[int]
+    REVOKED_FIELD_NUMBER: _ClassVar[int]
+    cluster: str
+    epoch: int
+    session: int
+    dispatches: _containers.RepeatedCompositeFieldContainer[Dispatch]
+    settled: _containers.RepeatedScalarFieldContainer[int]
+    revoked: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., dispatches: _Optional[_Iterable[_Union[Dispatch, _Mapping]]] = ..., settled: _Optional[_Iterable[int]] = ..., revoked: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class Dispatch(_message.Message):
+    __slots__ = ("number", "job_key", "queue", "payload", "attempt", "token")
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    JOB_KEY_FIELD_NUMBER: _ClassVar[int]
+    QUEUE_FIELD_NUMBER: _ClassVar[int]
+    PAYLOAD_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    number: int
+    job_key: str
+    queue: str
+    payload: bytes
+    attempt: int
+    token: int
+    def __init__(self, number: _Optional[int] = ..., job_key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., attempt: _Optional[int] = ..., token: _Optional[int] = ...) -> None: ...
+
+class WorkerReport(_message.Message):
+    __slots__ = ("endings", "goodbye")
+    class Ending(_message.Message):
+        __slots__ = ("dispatch", "result", "error", "permanent_error")
+        DISPATCH_FIELD_NUMBER: _ClassVar[int]
+        RESULT_FIELD_NUMBER: _ClassVar[int]
+        ERROR_FIELD_NUMBER: _ClassVar[int]
+        PERMANENT_ERROR_FIELD_NUMBER: _ClassVar[int]
+        dispatch: int
+        result: bytes
+        error: str
+        permanent_error: str
+        def __init__(self, dispatch: _Optional[int] = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., permanent_error: _Optional[str] = ...) -> None: ...
+    ENDINGS_FIELD_NUMBER: _ClassVar[int]
+    GOODBYE_FIELD_NUMBER: _ClassVar[int]
+    endings: _containers.RepeatedCompositeFieldContainer[WorkerReport.Ending]
+    goodbye: bool
+    def __init__(self, endings: _Optional[_Iterable[_Union[WorkerReport.Ending, _Mapping]]] = ..., goodbye: bool = ...) -> None: ...

@@ -1,0 +1,119 @@
+"""Runs handlers: coroutines on the program's event loop, and other functions on threads."""
+
+import asyncio
+import contextlib
+import inspect
+import logging
+import traceback
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+
+from .. import _wire
+from ..client import AsyncClient
+from ..model import Completion
+from ._docket import Ending
+from .attempt import Attempt, Finish, PermanentFailure
+
+Handler = Callable[[Attempt], object]
+
+_log = logging.getLogger("gavel")
+
+
+class Crew:
+    """Belongs to the event loop that makes it. Only `start` and `stop` are for other threads."""
+
+    def __init__(
+        self, handlers: Mapping[str, Handler], slots: int, client: AsyncClient, ended: Callable[[Attempt, Ending], None]
+    ) -> None:
+        self._handlers, self._client, self._ended = handlers, client, ended
+        self._loop = asyncio.get_running_loop()
+        # A thread cannot be stopped, so there are spares for while cancelled handlers run on.
+        self._threads = ThreadPoolExecutor(2 * slots, thread_name_prefix="gavel-handler")
+        self._tasks: dict[Attempt, asyncio.Task[None]] = {}
+        self._is_dismissed = False
+
+    def start(self, dispatch: int, attempt: Attempt) -> None:
+        self._soon(lambda: self._start(dispatch, attempt))
+
+    def stop(self, attempt: Attempt) -> None:
+        attempt.cancelled.set()
+        self._soon(lambda: attempt in self._tasks and self._tasks[attempt].cancel())
+
+    async def dismiss(self) -> None:
+        """Stops every handler, and waits for the coroutines among them."""
+        self._is_dismissed = True
+        for attempt in self._tasks:
+            if not attempt.cancelled.is_set():
+                self.stop(attempt)
+        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    def _soon(self, action: Callable[[], object]) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop has closed, and its tasks with it.
+            self._loop.call_soon_threadsafe(action)
+
+    def _start(self, dispatch: int, attempt: Attempt) -> None:
+        if not (attempt.cancelled.is_set() or self._is_dismissed):
+            self._tasks[attempt] = asyncio.create_task(self._run(dispatch, attempt))
+            self._tasks[attempt].add_done_callback(lambda _: self._tasks.pop(attempt))
+
+    async def _run(self, dispatch: int, attempt: Attempt) -> None:
+        try:
+            ending = Ending(dispatch=dispatch, result=await self._result(attempt))
+        except BaseException as error:  # Whatever it is, the job must not be left running for ever.
+            if attempt.cancelled.is_set():
+                return
+            _log.warning("attempt %d of job %r failed", attempt.number, attempt.key, exc_info=error)
+            if isinstance(error, PermanentFailure):
+                ending = Ending(dispatch=dispatch, permanent_error=_describe(error))
+            else:
+                ending = Ending(dispatch=dispatch, error=_describe(error))
+        if not attempt.cancelled.is_set():
+            self._ended(attempt, ending)
+
+    async def _result(self, attempt: Attempt) -> bytes:
+        handler = self._handlers[attempt.queue]
+        result: object
+        if inspect.iscoroutinefunction(handler):
+            result = handler(attempt)
+        else:
+            result = await self._loop.run_in_executor(self._threads, _call, handler, attempt)
+        if inspect.isawaitable(result):
+            result = await result
+        if isinstance(result, Finish):
+            return await self._finish(attempt, result)
+        return _encode(result)
+
+    async def _finish(self, attempt: Attempt, finish: Finish) -> bytes:
+        result = _encode(finish.result)
+        completes = Completion(attempt.key, attempt.token, result)
+        outcome = await self._client.transact(
+            *finish.parts, jobs=finish.jobs, completes=completes, vote_timeout=finish.vote_timeout
+        )
+        if not outcome.committed:
+            raise RuntimeError(f"transaction {outcome.key} has not committed: {outcome.reason}")
+        return result
+
+
+def _call(handler: Handler, attempt: Attempt) -> object:
+    try:
+        return handler(attempt)
+    except StopIteration as error:  # No future can carry one.
+        raise RuntimeError("the handler raised StopIteration") from error
+
+
+def _encode(result: object) -> bytes:
+    try:
+        encoded = _wire.payload(result)
+    except (TypeError, ValueError) as error:
+        raise PermanentFailure(f"the job ran, but its result is neither bytes nor JSON: {error}") from error
+    if len(encoded) > _wire.RESULT_BYTES:
+        raise PermanentFailure(
+            f"the job ran, but its result has {len(encoded)} bytes and the limit is {_wire.RESULT_BYTES}; return less"
+        )
+    return encoded
+
+
+def _describe(error: BaseException) -> str:
+    text = "".join(traceback.format_exception_only(error)).strip()
+    return text.encode(errors="replace")[: _wire.ERROR_BYTES].decode(errors="ignore")

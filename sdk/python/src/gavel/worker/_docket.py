@@ -1,0 +1,134 @@
+"""Which dispatches a worker starts, stops and answers, and its claim on its name. Nothing here does I/O."""
+
+import secrets
+from collections.abc import Callable
+
+from ..errors import Replaced
+from ..v1 import exchange_pb2 as pb
+from .attempt import Attempt
+
+Ending = pb.WorkerReport.Ending
+
+
+class Claimant:
+    """One process's claim on a name.
+
+    Taking a name from an earlier process needs two steps: learn its session, then ask to replace exactly that one.
+    A claim that a dead process left in some buffer then names a session that is long gone, and harms nobody.
+    """
+
+    def __init__(self, name: str) -> None:
+        self._claim = pb.Claim(name=name, incarnation=secrets.randbits(64))
+
+    def claim(self) -> pb.Claim:
+        """The claim to send now."""
+        self._claim.serial += 1
+        return self._claim
+
+    def opened(self, session: int) -> None:
+        self._claim.resume = session
+
+    def refused(self, refusal: pb.SessionRefused) -> bool:
+        """Returns whether the worker must give up any session that it has, and claim again."""
+        has_session = self._claim.HasField("resume")
+        if refusal.reason == refusal.REASON_HELD:
+            if has_session:
+                # The answer to an earlier claim. Dropping a live session for it could start its jobs a second time.
+                return False
+            self._claim.replace = refusal.session
+        elif refusal.reason == refusal.REASON_EXPIRED:
+            if has_session and self._claim.resume != refusal.session:
+                return False
+            self._claim.ClearField("intent")
+        else:
+            raise Replaced("replaced", f"another process has taken the name {self._claim.name!r}; give each its own")
+        return True
+
+
+class Docket:
+    """A worker's record of its session. It starts each dispatch at most once, and keeps each ending until that is in
+    the log.
+    """
+
+    def __init__(self, start: Callable[[int, Attempt], None], stop: Callable[[Attempt], None]) -> None:
+        self._start, self._stop = start, stop
+        self._fence = 0
+        self._session: int | None = None
+        self._position = 0
+        """The number of the last dispatch accounted for."""
+        self._announced: set[int] = set()
+        """At or below the position, and said to be running when the session was opened, but not yet received."""
+        self._held: dict[int, Attempt] = {}
+        """Started, and not yet settled."""
+        self.unsettled: dict[int, Ending] = {}
+        """The endings to report again on a new stream."""
+
+    def is_clear(self) -> bool:
+        """Whether the cluster expects nothing more of this worker."""
+        return not self._held and not self._announced
+
+    def admit(self, epoch: int) -> bool:
+        """Lets a message through the fence, which rises to its epoch, unless it is from an older one.
+
+        The cluster needs no checking: a worker's fence lasts no longer than its link, which keeps to one cluster.
+        """
+        self._fence = max(self._fence, epoch)
+        return epoch == self._fence
+
+    def open(self, opened: pb.SessionOpened) -> None:
+        """Catches up with what happened while there was no stream."""
+        self.admit(opened.epoch)
+        if opened.session != self._session:
+            self.close()
+            self._session = opened.session
+        running = set(opened.running)
+        for number in [number for number in self._held if number <= opened.position and number not in running]:
+            self._revoke(number)
+        self._announced = {number for number in running if number > self._position or number in self._announced}
+        self._position = max(self._position, opened.position)
+
+    def close(self) -> None:
+        """Stops every attempt and forgets the session, but not the fence."""
+        for number in list(self._held):
+            self._revoke(number)
+        self._session, self._position, self._announced = None, 0, set()
+
+    def receive(self, message: pb.Assignments) -> bool:
+        """Returns False, having done nothing, if there is a gap. The session must then be opened again."""
+        if not self.admit(message.epoch) or message.session != self._session:
+            return True
+        new = [dispatch.number for dispatch in message.dispatches if dispatch.number > self._position]
+        if any(number != expected for expected, number in enumerate(new, self._position + 1)):
+            return False
+        for dispatch in message.dispatches:
+            number = dispatch.number
+            if (number > self._position or number in self._announced) and number not in message.revoked:
+                self._held[number] = Attempt(
+                    dispatch.job_key, dispatch.queue, dispatch.payload, dispatch.attempt, dispatch.token, message.epoch
+                )
+                self._start(number, self._held[number])
+            self._announced.discard(number)
+            self._position = max(self._position, number)
+        for number in message.settled:
+            self._forget(number)
+        for number in message.revoked:
+            self._revoke(number)
+        return True
+
+    def finish(self, attempt: Attempt, ending: Ending) -> bool:
+        """Records how an attempt ended, and returns whether the cluster still cares."""
+        # Numbers begin again with each session, so the number alone could name another job.
+        if self._held.get(ending.dispatch) is not attempt:
+            return False
+        self.unsettled[ending.dispatch] = ending
+        return True
+
+    def _revoke(self, number: int) -> None:
+        if number in self._held:
+            self._stop(self._held[number])
+        self._forget(number)
+
+    def _forget(self, number: int) -> None:
+        self._held.pop(number, None)
+        self.unsettled.pop(number, None)
+        self._announced.discard(number)

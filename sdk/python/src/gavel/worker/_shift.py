@@ -1,0 +1,131 @@
+"""A running worker's conversation with the cluster: its session, its heartbeat and its orderly end.
+
+It all happens on the SDK's own thread.
+"""
+
+import asyncio
+
+from .. import _wire
+from .._link import Link, Options
+from ..errors import Error
+from ..v1 import exchange_pb2 as pb
+from ._docket import Claimant, Docket, Ending
+from .attempt import Attempt
+
+_HEARTBEATS_PER_LEASE = 5
+_ENDINGS_PER_REPORT = _wire.FRAME_BYTES // _wire.RESULT_BYTES // 2
+_FAREWELL_WAIT = 2.0
+"""How long an idle worker that is shutting down waits for a cluster that does not answer."""
+
+
+class Shift:
+    def __init__(self, options: Options, name: str, queues: list[str], slots: int, docket: Docket) -> None:
+        self._link = Link(options, self)
+        self._claimant = Claimant(name)
+        self._docket, self._queues, self._slots = docket, queues, slots
+        self._heartbeat_every = 1.0
+        self._is_open = False
+        """Whether the latest claim has been granted."""
+        self._has_said_goodbye = False
+        self._is_over = False
+        self._error: Error | None = None
+        self._changed = asyncio.Event()
+
+    async def run(self) -> None:
+        """Returns after `wind_down`, once every job has been reported. However it ends, the rest are stopped."""
+        now = asyncio.get_running_loop().time
+        last_busy = last_heartbeat = now()
+        self._link.connect()
+        try:
+            while not self._is_over:
+                if self._slots or not self._docket.is_clear():
+                    last_busy = now()
+                elif now() > last_busy + _FAREWELL_WAIT:
+                    break
+                elif self._is_open and not self._has_said_goodbye:
+                    # If the goodbye is lost, the lease ends the session instead.
+                    self._has_said_goodbye = True
+                    self._docket.close()
+                    self._send(pb.WorkerReport(goodbye=True))
+                if now() >= last_heartbeat + self._heartbeat_every:
+                    last_heartbeat = now()
+                    self._send(pb.WorkerReport())
+                await self._wait_for_change(last_heartbeat + self._heartbeat_every)
+        finally:
+            self._is_over = True
+            self._link.close()
+            self._docket.close()
+        if self._error:
+            raise self._error
+
+    def wind_down(self) -> None:
+        """Asks for no more jobs."""
+        if self._slots:
+            self._slots = 0
+            self._claim()
+            self._changed.set()
+
+    def finish(self, attempt: Attempt, ending: Ending) -> None:
+        if self._docket.finish(attempt, ending):
+            self._report([ending])
+
+    def connected(self) -> None:
+        self._claim()
+
+    def refused(self, error: Error) -> None:
+        self._error, self._is_over = error, True
+        self._changed.set()
+
+    def receive(self, reply: pb.Reply) -> None:
+        if self._has_said_goodbye or self._is_over:
+            self._is_over |= reply.HasField("session_refused")
+        elif reply.HasField("assignments"):
+            if not self._docket.receive(reply.assignments):
+                self._claim()
+        elif reply.HasField("session_opened"):
+            self._take_session(reply.session_opened)
+        elif reply.HasField("session_refused"):
+            self._take_refusal(reply.session_refused)
+        elif reply.HasField("problem"):
+            self.refused(_wire.error(reply.problem))
+        self._changed.set()
+
+    def receive_late(self, reply: pb.Reply) -> None:
+        if reply.HasField("assignments"):
+            self.receive(reply)
+        elif reply.HasField("session_opened"):
+            self._docket.admit(reply.session_opened.epoch)
+
+    def _take_session(self, opened: pb.SessionOpened) -> None:
+        self._docket.open(opened)
+        self._claimant.opened(opened.session)
+        self._is_open = True
+        self._heartbeat_every = opened.lease_ms / 1000 / _HEARTBEATS_PER_LEASE
+        self._report(list(self._docket.unsettled.values()))
+
+    def _take_refusal(self, refusal: pb.SessionRefused) -> None:
+        try:
+            if self._claimant.refused(refusal):
+                self._docket.close()
+                self._claim()
+        except Error as error:
+            self.refused(error)
+
+    def _claim(self) -> None:
+        if not self._has_said_goodbye:
+            self._is_open = False
+            claim = pb.OpenWorker(claim=self._claimant.claim(), queues=self._queues, slots=self._slots)
+            self._link.send(pb.Request(open_worker=claim))
+
+    def _report(self, endings: list[Ending]) -> None:
+        for first in range(0, len(endings), _ENDINGS_PER_REPORT):
+            self._send(pb.WorkerReport(endings=endings[first : first + _ENDINGS_PER_REPORT]))
+
+    def _send(self, report: pb.WorkerReport) -> None:
+        self._link.send(pb.Request(worker_report=report))
+
+    async def _wait_for_change(self, until: float) -> None:
+        timer = asyncio.get_running_loop().call_at(until, self._changed.set)
+        await self._changed.wait()
+        self._changed.clear()
+        timer.cancel()

@@ -1,0 +1,51 @@
+"""What a handler is given, and the ways in which it can end."""
+
+import json
+import threading
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+from ..model import JobSpec, Part
+
+
+@dataclass(frozen=True, eq=False)
+class Attempt:
+    """One try at a job."""
+
+    key: str
+    """The job's idempotency key, the same for every attempt."""
+    queue: str
+    payload: bytes
+    number: int = 1
+    """1 for the first attempt."""
+    token: int = 0
+    """Higher than that of every earlier attempt. A system that refuses lower ones is safe from a paused worker."""
+    epoch: int = 0
+    """That of the message that brought the attempt."""
+    cancelled: threading.Event = field(default_factory=threading.Event, repr=False)
+    """Set if the job is cancelled, times out, or goes to another worker because the lease was lost."""
+
+    def json(self) -> Any:
+        """The payload, or None if there is none."""
+        return json.loads(self.payload or "null")
+
+
+class Finish:
+    """Return this from a handler to end the job with a transaction.
+
+    The job succeeds with `result` if and only if the transaction commits, which it can do only while this attempt is
+    the current one. So its parts take effect once, however many attempts the job has. If it aborts, the attempt fails.
+    """
+
+    def __init__(
+        self, *parts: Part, result: object = None, jobs: Iterable[JobSpec] = (), vote_timeout: float | None = None
+    ) -> None:
+        self.parts = parts
+        self.result = result
+        self.jobs = tuple(jobs)
+        self.vote_timeout = vote_timeout
+
+
+class PermanentFailure(Exception):
+    """Raise this from a handler to fail the job, however many attempts it has left."""

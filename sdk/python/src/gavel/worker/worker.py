@@ -1,0 +1,113 @@
+"""The worker, as a program sees it."""
+
+import asyncio
+import secrets
+import signal
+import threading
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+from .. import _thread
+from .._link import Options
+from ..client import AsyncClient
+from ._crew import Crew, Handler
+from ._docket import Docket, Ending
+from ._shift import Shift
+from .attempt import Attempt
+
+H = TypeVar("H", bound=Handler)
+
+_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+
+class Worker:
+    """Takes jobs from a cluster, and keeps its lease while it runs them.
+
+    Args:
+        endpoints, cluster, patience: As for a client.
+        name: Random by default. A worker that restarts under the same name gives up its old jobs at once, without
+            waiting for the lease to run out.
+        slots: How many jobs to run at once.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Iterable[str] | None = None,
+        *,
+        name: str | None = None,
+        slots: int = 1,
+        cluster: str | None = None,
+        patience: float = 0.25,
+    ) -> None:
+        if slots < 1:
+            raise ValueError("a worker needs at least one slot")
+        self._options = Options(endpoints, cluster, patience)
+        self._name, self._slots = name, slots
+        self._handlers: dict[str, Handler] = {}
+        self._shift: Shift | None = None
+        self._is_shut_down = False
+
+    def handler(self, queue: str) -> Callable[[H], H]:
+        """Decorates the function that serves a queue. It takes an `Attempt`, and returns a result or a `Finish`.
+
+        An exception fails the attempt, and the job is tried again unless it is a `PermanentFailure`.
+        If the attempt is taken away, a coroutine is cancelled. Any other function runs on a thread, and should watch
+        `attempt.cancelled` if it takes long.
+        """
+
+        def register(function: H) -> H:
+            if queue in self._handlers:
+                raise ValueError(f"queue {queue!r} has a handler already")
+            self._handlers[queue] = function
+            return function
+
+        return register
+
+    def run(self) -> None:
+        """Blocks while it `serve`s. On the main thread, SIGINT or SIGTERM shuts it down, and a second one kills it."""
+        gets_signals = threading.current_thread() is threading.main_thread()
+        asyncio.run(self._serve_until_signalled() if gets_signals else self.serve())
+
+    async def serve(self) -> None:
+        """Runs jobs until `shutdown`. If it is cancelled, or cannot go on, as after `Replaced`, so are they."""
+        if not self._handlers:
+            raise ValueError("the worker has no handlers; decorate one with @worker.handler(QUEUE)")
+        if self._shift:
+            raise RuntimeError("a worker runs once; make another")
+
+        def ended(attempt: Attempt, ending: Ending) -> None:
+            _thread.loop().call_soon_threadsafe(shift.finish, attempt, ending)
+
+        options, name = self._options, self._name or f"worker-{secrets.token_hex(8)}"
+        async with AsyncClient(options.endpoints, cluster=options.cluster, patience=options.patience) as client:
+            crew = Crew(dict(self._handlers), self._slots, client, ended)
+            shift = self._shift = Shift(options, name, list(self._handlers), self._slots, Docket(crew.start, crew.stop))
+            try:
+                if not self._is_shut_down:
+                    await _thread.run(shift.run())
+            finally:
+                await crew.dismiss()
+
+    def shutdown(self) -> None:
+        """Makes the worker take no more jobs, finish and report those it has, and return. Any thread may call it."""
+        self._is_shut_down = True
+        if self._shift:
+            _thread.loop().call_soon_threadsafe(self._shift.wind_down)
+
+    async def _serve_until_signalled(self) -> None:
+        loop = asyncio.get_running_loop()
+        earlier = {number: signal.getsignal(number) for number in _SIGNALS}
+
+        def on_signal() -> None:
+            self.shutdown()
+            for number in _SIGNALS:
+                signal.signal(number, signal.SIG_DFL)
+
+        for number in _SIGNALS:
+            loop.add_signal_handler(number, on_signal)
+        try:
+            await self.serve()
+        finally:
+            for number, handler in earlier.items():
+                loop.remove_signal_handler(number)
+                signal.signal(number, handler or signal.SIG_DFL)
