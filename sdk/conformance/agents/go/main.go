@@ -1,0 +1,228 @@
+// This program lets the conformance suite drive the Go SDK. sdk/conformance/README.md describes what it must do.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"gavel"
+	"gavel/shard"
+	"gavel/worker"
+)
+
+type object = map[string]any
+
+func say(event object) { fmt.Println(string(must(json.Marshal(event)))) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	var err error
+	switch args := os.Args[1:]; args[0] {
+	case "client":
+		answerCalls(must(gavel.NewClient(gavel.Options{})))
+	case "worker":
+		w := &worker.Worker{Name: args[1], Slots: 16}
+		worker.Handle(w, args[2], work)
+		err = w.Run(ctx)
+	case "shard":
+		disk := must(shard.OpenDisk(filepath.Join(args[2], "data")))
+		server := shard.Server{Name: args[1], Shard: counter{}, Backend: disk}
+		server.AcceptDataLoss = slices.Contains(args, "accept-data-loss")
+		err = server.Run(ctx)
+	}
+	why := fmt.Sprint(err)
+	for name, known := range map[string]error{
+		"shutdown": nil, "replaced": gavel.ErrReplaced, "quarantined": gavel.ErrQuarantined, "refused": gavel.ErrRefused,
+	} {
+		if errors.Is(err, known) {
+			why = name
+		}
+	}
+	say(object{"exit": why})
+}
+
+type millis int64
+
+func (ms millis) duration() time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// An order is a call to make, a job to submit, or the payload of one.
+type order struct {
+	ID                               int
+	Do, Key, Wait, Queue, Gate, Text string
+	Payload                          any
+	Parts                            []gavel.Part
+	Jobs                             []order
+	Priority                         int32
+	Deadline                         millis `json:"deadline_ms"`
+	VoteTimeout                      millis `json:"vote_timeout_ms"`
+	Delay                            millis `json:"delay_ms"`
+	Timeout                          millis `json:"timeout_ms"`
+	Backoff                          millis `json:"backoff_ms"`
+	MaxAttempts                      uint32 `json:"max_attempts"`
+	AtMostOnce                       bool   `json:"at_most_once"`
+}
+
+func (o order) job() gavel.JobSpec {
+	return gavel.JobSpec{
+		Key: o.Key, Queue: o.Queue, Payload: o.Payload, Priority: o.Priority, Delay: o.Delay.duration(),
+		Timeout: o.Timeout.duration(), MaxAttempts: o.MaxAttempts, Backoff: o.Backoff.duration(), AtMostOnce: o.AtMostOnce,
+	}
+}
+
+func (o order) transaction() gavel.TransactionSpec {
+	spec := gavel.TransactionSpec{Key: o.Key, Parts: o.Parts, VoteTimeout: o.VoteTimeout.duration()}
+	for _, job := range o.Jobs {
+		spec.Jobs = append(spec.Jobs, job.job())
+	}
+	return spec
+}
+
+func answerCalls(client *gavel.Client) {
+	for input := json.NewDecoder(os.Stdin); ; {
+		var call order
+		if input.Decode(&call) != nil {
+			return
+		}
+		go func() {
+			answer := makeCall(client, call)
+			answer["id"] = call.ID
+			say(answer)
+		}()
+	}
+}
+
+func makeCall(client *gavel.Client, call order) object {
+	ctx, cancel := context.WithTimeout(context.Background(), call.Deadline.duration())
+	defer cancel()
+	transactionWait := map[string]gavel.TransactionWait{
+		"saved": gavel.TransactionSaved, "decided": gavel.TransactionDecided, "applied": gavel.TransactionApplied,
+	}[call.Wait]
+	jobWait := map[string]gavel.JobWait{
+		"saved": gavel.JobSaved, "started": gavel.JobStarted, "finished": gavel.JobFinished,
+	}[call.Wait]
+	switch call.Do {
+	case "transact":
+		return transaction(client.SubmitTransaction(ctx, call.transaction(), transactionWait))
+	case "get_transaction":
+		return transaction(client.WaitForTransaction(ctx, call.Key, transactionWait))
+	case "enqueue":
+		return job(client.SubmitJob(ctx, call.job(), jobWait))
+	case "get_job":
+		return job(client.WaitForJob(ctx, call.Key, jobWait))
+	}
+	return job(client.CancelJob(ctx, call.Key))
+}
+
+func transaction(t *gavel.Transaction, err error) object {
+	if err != nil {
+		return failure(err)
+	}
+	return object{
+		"key": t.Key, "state": t.State, "duplicate": t.Duplicate, "applied": t.Applied, "jobs": t.Jobs, "reason": t.Reason(),
+	}
+}
+
+func job(j *gavel.Job, err error) object {
+	if err != nil {
+		return failure(err)
+	}
+	return object{
+		"key": j.Key, "state": j.State, "duplicate": j.Duplicate, "attempts": j.Attempts, "result": string(j.Result),
+		"error": j.Error,
+	}
+}
+
+func failure(err error) object {
+	kind := "other"
+	if errors.Is(err, gavel.ErrRefused) {
+		kind = "refused"
+	} else if errors.Is(err, gavel.OutcomeUnknown) {
+		kind = "unknown"
+	}
+	failed, _ := errors.AsType[*gavel.Error](err)
+	return object{"key": failed.Key, "code": failed.Code, "kind": kind}
+}
+
+func exists(file string) error {
+	_, err := os.Stat(file)
+	return err
+}
+
+func work(ctx context.Context, attempt *worker.Attempt, o order) (string, error) {
+	say(object{"started": attempt.Key, "attempt": attempt.Number, "token": attempt.Token, "epoch": attempt.Epoch})
+	for o.Gate != "" && exists(o.Gate) != nil {
+		select {
+		case <-time.After(10 * time.Millisecond):
+		case <-ctx.Done():
+			say(object{"stopped": attempt.Key})
+			return "", ctx.Err()
+		}
+	}
+	switch o.Do {
+	case "fail":
+		return "", errors.New(o.Text)
+	case "give_up":
+		return "", worker.Permanent(errors.New(o.Text))
+	case "crash":
+		panic(o.Text)
+	case "finish":
+		return "", attempt.Finish(ctx, o.Text, o.transaction())
+	}
+	return o.Text, nil
+}
+
+type counter struct{}
+
+type change struct {
+	Add           int
+	Refuse, Needs string
+}
+
+// add adds the part's amount, times each factor, to the total and to what is held. It returns what they were.
+func add(store *shard.Store, method string, part shard.Part, toTotal, toHeld int) (c change, before []byte, err error) {
+	say(object{method: part.TransactionKey})
+	if before = store.Get("count"); before == nil {
+		before = []byte("[0,0]")
+	}
+	var count [2]int
+	err = errors.Join(json.Unmarshal(part.Payload, &c), json.Unmarshal(before, &count))
+	store.Put("count", fmt.Appendf(nil, "[%d,%d]", count[0]+toTotal*c.Add, count[1]+toHeld*c.Add))
+	return c, before, err
+}
+
+func (counter) Prepare(store *shard.Store, part shard.Part) (shard.Vote, error) {
+	c, before, err := add(store, "prepare", part, 0, 1)
+	if c.Refuse != "" {
+		return shard.No(c.Refuse), err
+	}
+	return shard.Yes(before), err
+}
+
+func (counter) Commit(store *shard.Store, part shard.Part) error {
+	c, _, err := add(store, "commit", part, 1, -1)
+	if c.Needs != "" {
+		return exists(c.Needs)
+	}
+	return err
+}
+
+func (counter) Abort(store *shard.Store, part shard.Part) error {
+	_, _, err := add(store, "abort", part, 0, -1)
+	return err
+}

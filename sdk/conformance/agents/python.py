@@ -1,0 +1,123 @@
+"""Lets the conformance suite drive the Python SDK, blocking or with asyncio. ../README.md describes what it must do."""
+
+import asyncio
+import dataclasses
+import json
+import signal
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import gavel
+
+Json = dict[str, Any]
+
+_output = threading.Lock()
+
+
+def say(**event: object) -> None:
+    with _output:
+        print(json.dumps(event), flush=True)
+
+
+def in_seconds(order: Json) -> Json:
+    return {name.removesuffix("_ms"): value / 1000 if name.endswith("_ms") else value for name, value in order.items()}
+
+
+def parts(order: Json) -> list[gavel.Part]:
+    return [gavel.Part(**part) for part in order.pop("parts", [])]
+
+
+async def answer(client: gavel.Client | gavel.AsyncClient, call: Json) -> None:
+    number, method, arguments = call.pop("id"), getattr(client, call.pop("do")), parts(call)
+    if "jobs" in call:
+        call["jobs"] = [gavel.JobSpec(**in_seconds(job)) for job in call["jobs"]]
+    try:
+        if isinstance(client, gavel.AsyncClient):
+            outcome = await method(*arguments, **in_seconds(call))
+        else:
+            outcome = await asyncio.to_thread(method, *arguments, **in_seconds(call))
+    except gavel.Error as error:
+        kinds = {"refused": gavel.Refused, "unknown": gavel.OutcomeUnknown, "other": gavel.Error}
+        say(id=number, key=error.key, code=error.code, kind=next(k for k in kinds if isinstance(error, kinds[k])))
+    else:
+        if isinstance(outcome, gavel.Job):
+            say(id=number, **dataclasses.asdict(outcome) | {"result": outcome.result.decode()})
+        else:
+            say(id=number, **dataclasses.asdict(outcome) | {"votes": None, "reason": outcome.reason or ""})
+
+
+async def answer_calls(client: gavel.Client | gavel.AsyncClient) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(256))
+    calls = []
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        calls.append(asyncio.create_task(answer(client, json.loads(line))))
+
+
+def begin(attempt: gavel.Attempt) -> Path:
+    say(started=attempt.key, attempt=attempt.number, token=attempt.token, epoch=attempt.epoch)
+    return Path(attempt.json().get("gate", "/"))
+
+
+def end(order: Json) -> object:
+    match order.get("do"):
+        case "fail":
+            raise ValueError(order["text"])
+        case "give_up":
+            raise gavel.PermanentFailure(order["text"])
+        case "crash":
+            sys.exit(order["text"])
+        case "finish":
+            return gavel.Finish(*parts(order), result=order["text"])
+    return order["text"]
+
+
+def blocking_handler(attempt: gavel.Attempt) -> object:
+    gate = begin(attempt)
+    while not gate.exists():
+        if attempt.cancelled.wait(0.01):
+            say(stopped=attempt.key)
+            return None
+    return end(attempt.json())
+
+
+async def asyncio_handler(attempt: gavel.Attempt) -> object:
+    gate = begin(attempt)
+    try:
+        while not gate.exists():
+            await asyncio.sleep(0.01)
+    except asyncio.CancelledError:
+        say(stopped=attempt.key)
+        raise
+    return end(attempt.json())
+
+
+async def serve(worker: gavel.Worker) -> None:
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, worker.shutdown)
+    await worker.serve()
+
+
+def work(style: str, name: str, queue: str) -> None:
+    worker = gavel.Worker(name=name, slots=16)
+    try:
+        if style == "asyncio":
+            worker.handler(queue)(asyncio_handler)
+            asyncio.run(serve(worker))
+        else:
+            worker.handler(queue)(blocking_handler)
+            worker.run()
+        say(exit="shutdown")
+    except gavel.Replaced:
+        say(exit="replaced")
+    except gavel.Refused:
+        say(exit="refused")
+
+
+if __name__ == "__main__":
+    match sys.argv[1:]:
+        case [style, "client"]:
+            asyncio.run(answer_calls(gavel.AsyncClient() if style == "asyncio" else gavel.Client()))
+        case [style, "worker", name, queue]:
+            work(style, name, queue)

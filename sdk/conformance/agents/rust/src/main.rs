@@ -1,0 +1,197 @@
+//! Lets the conformance suite drive the Rust SDK. `sdk/conformance/README.md` describes what it must do.
+
+use std::{
+    env, io,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use gavel_sdk::{
+    Client, Code, Connection, Error, Job, JobSpec, JobWait, Options, Transaction, TransactionSpec, TransactionWait,
+    Vote,
+    participant::Stopped,
+    shard::{self, Disk, Durability, Ledger, Part, Shard, Store},
+    worker::{Attempt, Failure, Worker},
+};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    signal::unix::{SignalKind, signal},
+};
+
+#[tokio::main(worker_threads = 2)]
+async fn main() {
+    let endpoints = env::var("GAVEL_ENDPOINTS").unwrap();
+    let options = Options { cluster: env::var("GAVEL_CLUSTER").ok(), ..Options::new(endpoints.split(',')) };
+    let connection = Connection::with_options(options).unwrap();
+    let arguments: Vec<_> = env::args().skip(1).collect();
+    let stopped = match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        ["client"] => return answer_calls(Client::new(connection)).await,
+        ["worker", name, queue] => work(connection, name, queue).await.err(),
+        ["shard", name, directory, ref flags @ ..] => {
+            let ledger = Ledger::open(name, Counter, Disk::open(directory, Durability::Synced).unwrap()).unwrap();
+            let ledger = if flags == ["accept-data-loss"] { ledger.accept_data_loss() } else { ledger };
+            Some(shard::serve(&connection, Arc::new(Mutex::new(ledger))).await)
+        }
+        _ => panic!("unknown arguments"),
+    };
+    let why = match stopped {
+        None => "shutdown",
+        Some(Stopped::Replaced(_)) => "replaced",
+        Some(Stopped::Quarantined(_)) => "quarantined",
+        Some(Stopped::Refused(_)) => "refused",
+        Some(other) => &other.to_string(),
+    };
+    println!("{}", json!({"exit": why}));
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap_or_default().into()
+}
+
+fn list(value: &Value) -> impl Iterator<Item = &Value> {
+    value.as_array().into_iter().flatten()
+}
+
+fn job_spec(job: &Value) -> JobSpec {
+    JobSpec {
+        priority: job["priority"].as_i64().unwrap_or(0) as i32,
+        delay_ms: job["delay_ms"].as_u64().unwrap_or(0),
+        timeout_ms: job["timeout_ms"].as_u64(),
+        max_attempts: job["max_attempts"].as_u64().map(|attempts| attempts as u32),
+        backoff_ms: job["backoff_ms"].as_u64(),
+        at_most_once: job["at_most_once"] == true,
+        ..JobSpec::new(text(&job["queue"]), job["payload"].to_string()).key(text(&job["key"]))
+    }
+}
+
+fn transaction_spec(call: &Value) -> TransactionSpec {
+    let spec = TransactionSpec {
+        key: text(&call["key"]),
+        jobs: list(&call["jobs"]).map(job_spec).collect(),
+        vote_timeout_ms: call["vote_timeout_ms"].as_u64(),
+        ..TransactionSpec::default()
+    };
+    list(&call["parts"]).fold(spec, |spec, part| spec.part(text(&part["shard"]), part["payload"].to_string()))
+}
+
+async fn answer_calls(client: Client) {
+    let mut lines = BufReader::new(tokio::io::stdin()).lines();
+    while let Some(line) = lines.next_line().await.unwrap() {
+        let call: Value = serde_json::from_str(&line).unwrap();
+        let client = client.clone().deadline(Duration::from_millis(call["deadline_ms"].as_u64().unwrap()));
+        tokio::spawn(async move {
+            let mut answer = make_call(client, &call).await.unwrap_or_else(|error| {
+                let kind = match error.code() {
+                    _ if error.is_outcome_unknown() => "unknown",
+                    Code::KeyExpired | Code::NotFound => "other",
+                    _ => "refused",
+                };
+                json!({"key": error.key, "code": error.code().name(), "kind": kind})
+            });
+            answer["id"] = call["id"].clone();
+            println!("{answer}");
+        });
+    }
+}
+
+async fn make_call(client: Client, call: &Value) -> Result<Value, Error> {
+    let (key, wait) = (text(&call["key"]), text(&call["wait"]).to_uppercase());
+    let transaction_wait = TransactionWait::from_str_name(&format!("TRANSACTION_WAIT_{wait}")).unwrap_or_default();
+    let job_wait = JobWait::from_str_name(&format!("JOB_WAIT_{wait}")).unwrap_or_default();
+    let transaction = |t: Transaction| {
+        json!({"key": t.key, "state": t.state().name(), "duplicate": t.duplicate, "applied": t.applied,
+               "jobs": t.jobs, "reason": t.reason().unwrap_or_default()})
+    };
+    let job = |j: Job| {
+        json!({"key": j.key, "state": j.state().name(), "duplicate": j.duplicate, "attempts": j.attempts,
+               "result": String::from_utf8_lossy(&j.result), "error": j.error})
+    };
+    match call["do"].as_str().unwrap() {
+        "transact" => client.submit_transaction(transaction_spec(call), transaction_wait).await.map(transaction),
+        "get_transaction" => client.wait_for_transaction(&key, transaction_wait).await.map(transaction),
+        "enqueue" => client.submit_job(job_spec(call), job_wait).await.map(job),
+        "get_job" => client.wait_for_job(&key, job_wait).await.map(job),
+        "cancel_job" => client.cancel_job(&key).await.map(job),
+        other => panic!("unknown call {other}"),
+    }
+}
+
+/// Says so if the handler is dropped while it waits at its gate.
+struct Waiting<'a>(&'a Attempt);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        println!("{}", json!({"stopped": self.0.key}));
+    }
+}
+
+async fn work(connection: Connection, name: &str, queue: &str) -> Result<(), Stopped> {
+    let mut terminate = signal(SignalKind::terminate()).unwrap();
+    let worker = Worker::new(&connection, [queue]).name(name).slots(16);
+    let handler = |attempt: Attempt| {
+        let client = Client::new(connection.clone());
+        async move {
+            let Attempt { key, number, token, epoch, .. } = &attempt;
+            println!("{}", json!({"started": key, "attempt": number, "token": token, "epoch": epoch}));
+            let order: Value = serde_json::from_slice(&attempt.payload)?;
+            if let Some(gate) = order["gate"].as_str() {
+                let waiting = Waiting(&attempt);
+                while !Path::new(gate).exists() {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+                std::mem::forget(waiting);
+            }
+            let result = order["text"].to_string();
+            match order["do"].as_str() {
+                Some("fail") => Err(text(&order["text"]).into()),
+                Some("give_up") => Err(Failure::permanent(text(&order["text"]))),
+                Some("crash") => panic!("{}", text(&order["text"])),
+                Some("finish") => {
+                    let outcome =
+                        client.transact(transaction_spec(&order).completes(attempt.completion(result))).await?;
+                    match outcome.state().name().as_str() {
+                        "committed" => Ok("".into()),
+                        _ => Err(outcome.reason().unwrap_or_default().into()),
+                    }
+                }
+                _ => Ok(result.into()),
+            }
+        }
+    };
+    worker.run_until(async { _ = terminate.recv().await }, handler).await
+}
+
+struct Counter;
+
+impl Counter {
+    /// Adds the part's amount, times each factor, to the total and to what is held. Returns what they were.
+    fn add(store: &mut Store, method: &str, part: &Part, to_total: i64, to_held: i64) -> io::Result<(Value, String)> {
+        println!("{}", json!({method: part.transaction_key}));
+        let payload: Value = serde_json::from_slice(&part.payload)?;
+        let [total, held]: [i64; 2] = store.get("count")?.map_or(Ok([0, 0]), |bytes| serde_json::from_slice(&bytes))?;
+        let add = payload["add"].as_i64().unwrap_or(0);
+        store.put("count", json!([total + to_total * add, held + to_held * add]).to_string());
+        Ok((payload, json!([total, held]).to_string()))
+    }
+}
+
+impl Shard for Counter {
+    fn prepare(&mut self, store: &mut Store, part: &Part) -> io::Result<Vote> {
+        let (payload, before) = Self::add(store, "prepare", part, 0, 1)?;
+        Ok(payload["refuse"].as_str().map_or(Vote::yes(before), Vote::no))
+    }
+
+    fn commit(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {
+        let (payload, _) = Self::add(store, "commit", part, 1, -1)?;
+        match payload["needs"].as_str() {
+            Some(file) => std::fs::metadata(file).map(drop),
+            None => Ok(()),
+        }
+    }
+
+    fn abort(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {
+        Self::add(store, "abort", part, 0, -1).map(drop)
+    }
+}

@@ -1,0 +1,45 @@
+"""The cluster, the proxy and the SDK that each test is given."""
+
+import secrets
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import gavel
+from rig import AGENTS, BUILT, PATIENCE, Cluster, Proxy, Sdk
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    cluster = Cluster(BUILT / "gavel", tmp_path_factory.mktemp("cluster"))
+    yield cluster
+    cluster.close()
+
+
+@pytest.fixture
+def name() -> str:
+    """Unique to the test: its queue, its shard, its item of stock, and the start of its keys."""
+    return f"t{secrets.token_hex(6)}"
+
+
+@pytest.fixture
+def control(cluster: Cluster) -> Iterator[gavel.Client]:
+    """The test's own client, with which nothing meddles."""
+    with gavel.Client(cluster.endpoints, deadline=PATIENCE) as client:
+        yield client
+
+
+@pytest.fixture
+def proxy(cluster: Cluster) -> Iterator[Proxy]:
+    proxy = Proxy(cluster.endpoints)
+    yield proxy
+    proxy.close()
+
+
+@pytest.fixture(params=AGENTS)
+def sdk(request: pytest.FixtureRequest, proxy: Proxy, name: str, tmp_path: Path) -> Iterator[Sdk]:
+    sdk = Sdk(request.param, proxy, name, tmp_path)
+    yield sdk
+    for agent in sdk.agents:
+        agent.kill()

@@ -1,0 +1,63 @@
+"""A process that uses one SDK on the suite's orders."""
+
+import itertools
+import json
+import os
+import subprocess
+import threading
+from typing import Any
+
+from .waiting import PATIENCE, until
+
+Json = dict[str, Any]
+
+
+class Agent:
+    def __init__(self, argv: list[str], endpoints: list[str], cluster: str | None) -> None:
+        env = {name: value for name, value in os.environ.items() if not name.startswith("GAVEL_")}
+        env |= {"GAVEL_ENDPOINTS": ",".join(endpoints)} | ({"GAVEL_CLUSTER": cluster} if cluster else {})
+        # The agent dies with the suite, however that ends.
+        argv = ["setpriv", "--pdeathsig", "KILL", *argv]
+        self.process = subprocess.Popen(argv, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.events: list[Json] = []
+        self._answers: dict[int, Json] = {}
+        self._ids = itertools.count(1)
+        self._reader = threading.Thread(target=self._read)
+        self._reader.start()
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+        self._reader.join()
+
+    def send(self, do: str, **call: object) -> int:
+        """Starts a call, and returns its number."""
+        number = next(self._ids)
+        line = json.dumps({"id": number, "do": do, "deadline_ms": int(PATIENCE * 1000)} | call)
+        print(line, file=self.process.stdin, flush=True)
+        return number
+
+    def answer(self, number: int) -> Json:
+        return until(f"call {number} is answered", lambda: self._answers.get(number))
+
+    def call(self, do: str, **call: object) -> Json:
+        return self.answer(self.send(do, **call))
+
+    def said(self, kind: str) -> list[Any]:
+        return [event[kind] for event in self.events if kind in event]
+
+    def until_said(self, kind: str, value: str) -> Json:
+        return until(f"the agent says {kind} {value}", lambda: [e for e in self.events if e.get(kind) == value])[0]
+
+    def exit(self) -> str:
+        """Waits for the process to end, and returns the reason that it gave."""
+        assert self.process.wait(PATIENCE) == 0
+        self._reader.join()
+        return str(self.said("exit")[0])
+
+    def _read(self) -> None:
+        for event in map(json.loads, self.process.stdout or ()):
+            if "id" in event:
+                self._answers[event["id"]] = event
+            else:
+                self.events.append(event)

@@ -1,0 +1,109 @@
+"""A `gavel dev` cluster, and ways to look at it and to break it."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from .waiting import until
+
+LEASE = 2.0
+
+_http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class Cluster:
+    """Three replicas, and the stock shards shard-0 and shard-1."""
+
+    def __init__(self, program: Path, directory: Path) -> None:
+        self._log = (directory / "dev.log").open("w")
+        self._processes: list[subprocess.Popen[bytes]] = []
+        self._claim, port = _claim_ports()
+        options = f"--port {port} --replicas 3 --shards 2 --workers 0 -- --worker-lease {LEASE:.0f}s"
+        dev = self._start([str(program), "dev", "--dir", str(directory / "dev"), *options.split()])
+        log = Path(self._log.name)
+        until("gavel dev is up", lambda: "Ctrl-C" in log.read_text() or dev.poll() is not None)
+        assert dev.poll() is None, log.read_text()
+        nodes = json.loads((directory / "dev/cluster.json").read_text())["nodes"]
+        self._replicas = {node["http"].removeprefix("http://"): node for node in nodes if node["kind"] == "replica"}
+        self._shards = {node["name"]: node for node in nodes if node["kind"] == "shard"}
+        self.endpoints: list[str] = list(self._replicas)
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.terminate()
+            process.wait()
+        self._claim.close()
+        self._log.close()
+
+    def stock(self, shard: str, item: str) -> tuple[int, int]:
+        """An item's count, and how much of it is reserved."""
+        level = _get(f"{self._shards[shard]['http']}/stock/{item}")
+        return level["count"], level["reserved"]
+
+    def leader(self) -> str:
+        return until("there is a leader", lambda: [e for e in self.endpoints if _status(e).get("role") == "leader"])[0]
+
+    @contextlib.contextmanager
+    def paused(self, *endpoints: str) -> Iterator[None]:
+        for endpoint in endpoints:
+            os.kill(self._replicas[endpoint]["pid"], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for endpoint in endpoints:
+                os.kill(self._replicas[endpoint]["pid"], signal.SIGCONT)
+            self._until_whole()
+
+    @contextlib.contextmanager
+    def killed(self, endpoint: str) -> Iterator[None]:
+        replica = self._replicas[endpoint]
+        os.kill(replica["pid"], signal.SIGKILL)
+        try:
+            yield
+        finally:
+            replica["pid"] = self._start(replica["argv"]).pid
+            self._until_whole()
+
+    def _until_whole(self) -> None:
+        def agree() -> bool:
+            statuses = [_status(endpoint) for endpoint in self.endpoints]
+            serving = all(status and not status.get("unavailable") for status in statuses)
+            return serving and len({(status["epoch"], status["leader"]) for status in statuses}) == 1
+
+        until("every replica serves", agree)
+
+    def _start(self, argv: list[str]) -> subprocess.Popen[bytes]:
+        env = {name: value for name, value in os.environ.items() if not name.startswith("GAVEL_")}
+        env["GAVEL_DIE_WITH_PARENT"] = str(os.getpid())
+        self._processes.append(subprocess.Popen(argv, env=env, stdout=self._log, stderr=self._log))
+        return self._processes[-1]
+
+
+def _get(url: str) -> Any:
+    with _http.open(url, timeout=2) as response:
+        return json.load(response)
+
+
+def _status(endpoint: str) -> Any:
+    try:
+        return _get(f"http://{endpoint}/v1/status")
+    except OSError:
+        return {}
+
+
+def _claim_ports() -> tuple[socket.socket, int]:
+    """As in the Rust tests, holding the last port of a block of 100 claims the block."""
+    while True:
+        first = random.randrange(110, 190) * 100
+        with contextlib.suppress(OSError):
+            for port in range(first, first + 20):
+                socket.create_server(("127.0.0.1", port)).close()
+            return socket.create_server(("127.0.0.1", first + 99)), first

@@ -1,0 +1,44 @@
+"""The SDKs under test. sdk/test builds their agents."""
+
+import os
+import sys
+from pathlib import Path
+
+from .agent import Agent
+from .proxy import Proxy
+
+ROOT = Path(__file__).parents[3]
+BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
+
+AGENTS = {
+    "rust": [str(BUILT / "conformance-agent")],
+    "go": [str(ROOT / "target/sdk-tools/go-agent")],
+    "python-blocking": [sys.executable, str(ROOT / "sdk/conformance/agents/python.py"), "blocking"],
+    "python-asyncio": [sys.executable, str(ROOT / "sdk/conformance/agents/python.py"), "asyncio"],
+}
+WITH_SHARDS = ["rust", "go"]
+
+
+class Sdk:
+    """Starts the agents of one test. They go through the proxy, unless they are given endpoints."""
+
+    def __init__(self, language: str, proxy: Proxy, name: str, directory: Path) -> None:
+        self.language, self._proxy, self._name, self._directory = language, proxy, name, directory
+        self.agents: list[Agent] = []
+
+    def client(self, endpoints: list[str] | None = None, cluster: str | None = None) -> Agent:
+        return self._start([*AGENTS[self.language], "client"], endpoints, cluster)
+
+    def worker(self, name: str = "worker", endpoints: list[str] | None = None, cluster: str | None = None) -> Agent:
+        """It serves the queue that has the test's name."""
+        return self._start([*AGENTS[self.language], "worker", f"{self._name}-{name}", self._name], endpoints, cluster)
+
+    def shard(self, *flags: str, disk: str = "disk", endpoints: list[str] | None = None) -> Agent:
+        """It has the test's name. An SDK that has no shard library borrows that of Go."""
+        (self._directory / disk).mkdir(exist_ok=True)
+        agent = AGENTS[self.language if self.language in WITH_SHARDS else "go"]
+        return self._start([*agent, "shard", self._name, str(self._directory / disk), *flags], endpoints, None)
+
+    def _start(self, argv: list[str], endpoints: list[str] | None, cluster: str | None) -> Agent:
+        self.agents.append(Agent(argv, endpoints or self._proxy.endpoints, cluster))
+        return self.agents[-1]

@@ -1,0 +1,196 @@
+"""Workers: each dispatch starts once, each ending arrives, and a lost attempt stops."""
+
+import copy
+import signal
+import time
+from pathlib import Path
+
+import gavel
+from gavel.v1 import exchange_pb2 as pb
+from rig import LEASE, Cluster, Json, Proxy, Sdk, Stream, until
+
+
+def run(control: gavel.Client, queue: str, order: Json) -> gavel.Job:
+    return control.enqueue(queue, order, max_attempts=2, backoff=0, wait="finished")
+
+
+def finish(item: str, add: int) -> Json:
+    return {"do": "finish", "text": "shipped", "parts": [{"shard": "shard-0", "payload": {"item": item, "add": add}}]}
+
+
+def test_each_way_for_a_handler_to_end(sdk: Sdk, control: gavel.Client, name: str) -> None:
+    worker = sdk.worker()
+    done = run(control, name, {"text": "done"})
+    assert (done.state, done.attempts, done.json()) == ("succeeded", 1, "done")
+    for do, attempts in ("fail", 2), ("crash", 2), ("give_up", 1):
+        job = run(control, name, {"do": do, "text": "no label"})
+        assert (job.state, job.attempts) == ("failed", attempts) and "no label" in job.error
+
+    # Neither of these fits the protocol as it is, and neither may stop the worker.
+    for padding in "", "x", "xx":
+        assert "€€" in run(control, name, {"do": "give_up", "text": padding + "€" * 2000}).error
+    huge = run(control, name, {"text": "x" * 70_000})
+    assert (huge.state, huge.attempts) == ("failed", 1) and "65536" in huge.error
+
+    tokens = worker.said("token")
+    assert tokens == sorted(set(tokens)) and worker.said("attempt")[:3] == [1, 1, 2]
+
+
+def test_a_repeated_dispatch_starts_nothing(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
+) -> None:
+    proxy.on_reply = lambda stream, reply: [reply] * (2 if reply.HasField("assignments") else 1)
+    worker = sdk.worker()
+    ended = run(control, name, {"text": ""}).key
+    held = control.enqueue(name, {"text": "", "gate": str(tmp_path / "gate")}).key
+    worker.until_said("started", held)
+
+    # A new stream repeats what is running. The proxy repeats all the rest.
+    old = proxy.until_stream_with("assignments")
+    old.cut()
+    proxy.until_stream_with("assignments", other_than=old).inject(*proxy.received("assignments"))
+    last = run(control, name, {"text": ""}).key
+    (tmp_path / "gate").touch()
+    assert control.get_job(held, wait="finished").attempts == 1
+    assert worker.said("started") == [ended, held, last]
+
+
+def test_a_stale_epoch_is_rejected_on_the_current_stream_and_on_an_abandoned_one(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    def after_a_forgery(reply: pb.Reply) -> list[pb.Reply]:
+        if not reply.assignments.dispatches:
+            return [reply]
+        forged = copy.deepcopy(reply)
+        forged.assignments.epoch -= 1
+        forged.assignments.dispatches[0].job_key = "forged"
+        return [forged, reply]
+
+    proxy.on_reply = lambda stream, reply: after_a_forgery(reply)
+    worker = sdk.worker()
+    first = run(control, name, {"text": ""})
+
+    old = proxy.until_stream_with("session_opened")
+    old.inject(pb.Reply(leave=pb.Leave()))
+    proxy.until_stream_with("session_opened", other_than=old)
+
+    def divert(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+        if not reply.assignments.dispatches:
+            return [reply]
+        old.inject(*after_a_forgery(reply))
+        return []
+
+    proxy.on_reply = divert
+    second = run(control, name, {"text": ""})
+    assert worker.said("started") == [first.key, second.key]
+
+
+def test_a_dropped_dispatch_is_fetched_and_a_dropped_ending_is_sent_again(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    worker = sdk.worker()
+    stream = proxy.until_stream_with("session_opened")
+    proxy.on_reply = lambda stream, reply: [] if reply.assignments.dispatches else [reply]
+    dropped = control.enqueue(name, {"text": "first"}).key
+    until("the dispatch is dropped", lambda: any(reply.assignments.dispatches for reply in stream.replies))
+
+    proxy.on_reply = lambda stream, reply: [reply]
+    proxy.on_request = lambda stream, request: not request.worker_report.endings
+    next_one = control.enqueue(name, {"text": "second"}).key
+    until("both endings are dropped", lambda: sum(len(report.endings) for report in proxy.sent("worker_report")) >= 2)
+
+    proxy.on_request = lambda stream, request: True
+    proxy.until_stream_with("session_opened").cut()
+    jobs = [control.get_job(key, wait="finished") for key in (dropped, next_one)]
+    assert [(job.attempts, job.json()) for job in jobs] == [(1, "first"), (1, "second")]
+    assert sorted(worker.said("started")) == sorted([dropped, next_one])
+
+
+def test_cancelling_a_job_stops_its_handler_even_if_the_word_is_lost(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    worker = sdk.worker()
+    told, untold = (control.enqueue(name, {"gate": "/never"}).key for _ in range(2))
+    for key in told, untold:
+        worker.until_said("started", key)
+    control.cancel_job(told)
+    worker.until_said("stopped", told)
+    assert worker.said("stopped") == [told]
+
+    proxy.on_reply = lambda stream, reply: [] if reply.assignments.revoked else [reply]
+    control.cancel_job(untold)
+    proxy.until_stream_with("session_opened").cut()
+    worker.until_said("stopped", untold)
+
+
+def test_a_transaction_finishes_a_job_only_if_it_commits(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    sdk.worker()
+    shipped, short = run(control, name, finish(name, 1)), run(control, name, finish(name, -2))
+    assert (shipped.state, shipped.json()) == ("succeeded", "shipped")
+    assert (short.state, short.attempts) == ("failed", 2) and "shard-0" in short.error
+    control.transact(gavel.Part("shard-0", {"item": name, "add": 0}), wait="applied")
+    assert cluster.stock("shard-0", name) == (1, 0)
+
+
+def test_a_worker_that_has_lost_its_lease_has_no_effect_and_starts_afresh(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
+) -> None:
+    gate, later_gate = tmp_path / "gate", tmp_path / "later"
+    worker = sdk.worker()
+    shipment = control.enqueue(name, finish(name, 1) | {"gate": str(gate)}, backoff=0).key
+    endless = control.enqueue(name, {"gate": "/never"}, at_most_once=True).key
+    for key in shipment, endless:
+        worker.until_said("started", key)
+
+    # The cluster hears no heartbeat, and the worker does not hear what comes of that.
+    proxy.on_request = lambda stream, request: not request.HasField("worker_report")
+    proxy.on_reply = lambda stream, reply: [] if reply.HasField("session_refused") else [reply]
+    assert control.get_job(endless, wait="finished").state == "lost"
+    gate.touch()
+    stale = until("the old attempt tries to finish", lambda: proxy.received("transaction"))[0].transaction
+    assert control.get_transaction(stale.key).abort_cause == "stale_attempt"
+
+    proxy.on_request, proxy.on_reply = lambda stream, request: True, lambda stream, reply: [reply]
+    fresh = control.enqueue(name, {"text": "fresh", "gate": str(later_gate)}).key
+    proxy.until_stream_with("session_opened").cut()
+    worker.until_said("stopped", endless)
+    job = control.get_job(shipment, wait="finished")
+    assert (job.state, job.attempts) == ("succeeded", 2)
+
+    # The new session's numbers are those of the old, whose endings must not be taken for its own.
+    later_gate.touch()
+    job = control.get_job(fresh, wait="finished")
+    assert (job.attempts, job.json()) == (1, "fresh")
+    control.transact(gavel.Part("shard-0", {"item": name, "add": 0}), wait="applied")
+    assert cluster.stock("shard-0", name) == (1, 0)
+
+
+def test_shutting_down_takes_no_new_job_and_keeps_the_lease_until_the_last_is_done(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
+) -> None:
+    worker = sdk.worker()
+    slow = control.enqueue(name, {"text": "slow", "gate": str(tmp_path / "gate")}).key
+    worker.until_said("started", slow)
+    worker.process.send_signal(signal.SIGTERM)
+    until("it has asked for no more", lambda: len(proxy.received("session_opened")) > 1)
+    unwanted = control.enqueue(name, {"text": ""}).key
+    time.sleep(1.25 * LEASE)
+    (tmp_path / "gate").touch()
+
+    assert worker.exit() == "shutdown"
+    job = control.get_job(slow)
+    assert (job.attempts, job.json()) == (1, "slow")
+    assert control.get_job(unwanted).attempts == 0
+    assert proxy.sent("worker_report")[-1].goodbye
+
+
+def test_it_stops_if_its_name_is_taken_or_the_cluster_is_another(sdk: Sdk, control: gavel.Client, name: str) -> None:
+    first = sdk.worker()
+    key = control.enqueue(name, {"gate": "/never"}, backoff=0).key
+    first.until_said("started", key)
+    second, stranger = sdk.worker(), sdk.worker(cluster="another")
+    assert first.exit() == "replaced" and first.said("stopped") == [key]
+    assert second.until_said("started", key)["attempt"] == 2
+    assert stranger.exit() == "refused"
