@@ -23,6 +23,7 @@ class Stream:
         self.replica = replica
         self.requests: list[pb.Request] = []
         self.replies: list[pb.Reply] = []
+        self.is_cut = False
         self.flowing = threading.Event()
         """While it is clear, the replica's frames pile up and the SDK hears nothing of them."""
         self.flowing.set()
@@ -32,6 +33,7 @@ class Stream:
         self.frames.put(pb.Replies(items=replies))
 
     def cut(self) -> None:
+        self.is_cut = True
         self.frames.put(None)
         self.flowing.set()
 

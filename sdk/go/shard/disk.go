@@ -27,6 +27,7 @@ func OpenDisk(path string) (*Disk, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("gavel: opening %s: %w", path, err)
 	}
+	// This also syncs whatever a killed process had written and not yet synced, before any answer can rest on it.
 	err = db.Update(func(tx *bbolt.Tx) error {
 		_, err := tx.CreateBucketIfNotExists(bucket)
 		return err

@@ -84,7 +84,7 @@ func (d *driver) stopSearching() {
 // find returns a welcomed stream, or nil once the link is closed.
 func (d *driver) find(ctx context.Context) *stream {
 	heard := map[string]*pb.Problem{}
-	for ctx.Err() == nil {
+	for refusals := 0; ctx.Err() == nil; refusals++ {
 		d.startSearching()
 		select {
 		case found := <-d.search.found:
@@ -95,6 +95,8 @@ func (d *driver) find(ctx context.Context) *stream {
 			d.switchTo(nil, trouble)
 			if !trouble.IsRetryable() {
 				d.tell(ctx, Event{Reply: &pb.Reply{Body: &pb.Reply_Problem{Problem: trouble}}})
+			} else if d.events != nil && refusals == len(d.options.Endpoints) {
+				d.options.Logger.Warn("gavel: still looking for a replica", "why", trouble.Detail)
 			}
 		case <-ctx.Done():
 		}

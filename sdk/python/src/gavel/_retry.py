@@ -1,10 +1,11 @@
 """Sends a request again, with the same key, until there is a definite answer."""
 
 import asyncio
+import weakref
 from collections import deque
 from typing import Literal
 
-from . import _wire
+from . import _thread, _wire
 from ._link import LARGEST_REQUEST, Link, Options, jitter
 from .errors import Error, Invalid, OutcomeUnknown
 from .v1 import exchange_pb2 as pb
@@ -20,6 +21,8 @@ class Caller:
     def __init__(self, options: Options) -> None:
         self._link = Link(options)
         self._budget = Budget()
+        # The link's own tasks keep it alive, so a client that is dropped unclosed would leak its connection.
+        weakref.finalize(self, _thread.tidy, self._link.close).atexit = False
 
     async def close(self) -> None:
         self._link.close()

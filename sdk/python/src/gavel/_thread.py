@@ -6,12 +6,12 @@ So blocking and asyncio programs share one implementation, and a handler that bl
 import asyncio
 import os
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 
-_lock = threading.Lock()
+_lock = threading.RLock()  # A signal handler may need it while its own thread has it.
 _loop: asyncio.AbstractEventLoop | None = None
 _pid = 0
 _tasks: set[asyncio.Task[None]] = set()
@@ -43,6 +43,12 @@ def block_on(work: Coroutine[Any, Any, T]) -> T:
         return future.result()
     finally:
         future.cancel()
+
+
+def tidy(action: Callable[[], None]) -> None:
+    """Runs an action on the thread, unless that has never been needed."""
+    if _loop and _pid == os.getpid():
+        _loop.call_soon_threadsafe(action)
 
 
 def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

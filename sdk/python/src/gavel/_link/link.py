@@ -11,7 +11,7 @@ from ..errors import Error, Invalid, OutcomeUnknown, Unavailable
 from ..v1 import exchange_pb2 as pb
 from .options import Options
 from .patience import Patience
-from .search import Search
+from .search import Search, jitter
 from .stream import Stream, unreachable
 
 _PARTICIPANT_ID = 1
@@ -20,6 +20,7 @@ _MOVE_WITHIN = 0.3
 """How long a move that is not urgent waits for a moment with no call in flight."""
 _BENEFIT_OF_DOUBT = 0.5
 """How long a silent stream stays in use while no other can be had."""
+_REDIAL_AFTER = 0.02
 _LINGER_FOR = 30.0
 
 _log = logging.getLogger("gavel")
@@ -60,6 +61,7 @@ class Link:
         self._trouble: Error = Unavailable("no_quorum", "no replica has answered yet; check the endpoints")
         self._changed = asyncio.Event()
         self._search: Search | None = None
+        self._refusals = itertools.count()
         self._silence: asyncio.TimerHandle | None = None
         self._lingering: dict[str, Stream] = {}
         self._is_asked_to_move = False
@@ -119,7 +121,7 @@ class Link:
     def _adopt(self, stream: Stream) -> None:
         after = self._endpoints.index(stream.endpoint) + 1
         self._endpoints = self._endpoints[after:] + self._endpoints[:after]
-        self._cluster = stream.cluster
+        self._cluster, self._refusals = stream.cluster, itertools.count()
         self._patience.grant(stream.patience_ms)
         self._stop_searching()
         self._switch_to(stream)
@@ -188,13 +190,19 @@ class Link:
             self._set_trouble(why)
             # A client dials again with its next call, so an idle one keeps out of the crowd.
             if self._participant:
-                self.connect()
+                _later(jitter(_REDIAL_AFTER), self._reconnect)
+
+    def _reconnect(self) -> None:
+        if self._stream is None:
+            self.connect()
 
     def _note_refusal(self, why: Error) -> None:
         if self._stream is None:
             self._set_trouble(why)
             if self._participant and not _wire.is_retryable(why):
                 self._participant.refused(why)
+            elif self._participant and next(self._refusals) == len(self._endpoints):
+                _log.warning("still looking for a replica: %s", why.detail)
 
     def _set_trouble(self, why: Error) -> None:
         self._trouble = why

@@ -29,7 +29,9 @@ class Crew:
         self._loop = asyncio.get_running_loop()
         # A thread cannot be stopped, so there are spares for while cancelled handlers run on.
         self._threads = ThreadPoolExecutor(2 * slots, thread_name_prefix="gavel-handler")
-        self._tasks: dict[Attempt, asyncio.Task[None]] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._wanted: dict[Attempt, asyncio.Task[None]] = {}
+        """Those that have not been stopped."""
         self._is_dismissed = False
 
     def start(self, dispatch: int, attempt: Attempt) -> None:
@@ -37,16 +39,15 @@ class Crew:
 
     def stop(self, attempt: Attempt) -> None:
         attempt.cancelled.set()
-        self._soon(lambda: attempt in self._tasks and self._tasks[attempt].cancel())
+        self._soon(lambda: self._stop(attempt))
 
     async def dismiss(self) -> None:
         """Stops every handler, and waits for the coroutines among them."""
         self._is_dismissed = True
-        for attempt in self._tasks:
-            if not attempt.cancelled.is_set():
-                self.stop(attempt)
-        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
-        self._threads.shutdown(wait=False, cancel_futures=True)
+        for attempt in list(self._wanted):
+            self._stop(attempt)
+        self._threads.shutdown(wait=False)
+        await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def _soon(self, action: Callable[[], object]) -> None:
         with contextlib.suppress(RuntimeError):  # The loop has closed, and its tasks with it.
@@ -54,21 +55,28 @@ class Crew:
 
     def _start(self, dispatch: int, attempt: Attempt) -> None:
         if not (attempt.cancelled.is_set() or self._is_dismissed):
-            self._tasks[attempt] = asyncio.create_task(self._run(dispatch, attempt))
-            self._tasks[attempt].add_done_callback(lambda _: self._tasks.pop(attempt))
+            task = self._wanted[attempt] = asyncio.create_task(self._run(dispatch, attempt))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+
+    def _stop(self, attempt: Attempt) -> None:
+        # Only once, or the second cancellation would interrupt the handler's cleaning up after the first.
+        if task := self._wanted.pop(attempt, None):
+            attempt.cancelled.set()
+            task.cancel()
 
     async def _run(self, dispatch: int, attempt: Attempt) -> None:
         try:
             ending = Ending(dispatch=dispatch, result=await self._result(attempt))
         except BaseException as error:  # Whatever it is, the job must not be left running for ever.
-            if attempt.cancelled.is_set():
+            if attempt not in self._wanted:
                 return
             _log.warning("attempt %d of job %r failed", attempt.number, attempt.key, exc_info=error)
             if isinstance(error, PermanentFailure):
                 ending = Ending(dispatch=dispatch, permanent_error=_describe(error))
             else:
                 ending = Ending(dispatch=dispatch, error=_describe(error))
-        if not attempt.cancelled.is_set():
+        if self._wanted.pop(attempt, None):
             self._ended(attempt, ending)
 
     async def _result(self, attempt: Attempt) -> bytes:

@@ -4,6 +4,7 @@ It all happens on the SDK's own thread.
 """
 
 import asyncio
+import math
 
 from .. import _wire
 from .._link import Link, Options
@@ -34,23 +35,20 @@ class Shift:
     async def run(self) -> None:
         """Returns after `wind_down`, once every job has been reported. However it ends, the rest are stopped."""
         now = asyncio.get_running_loop().time
-        last_busy = last_heartbeat = now()
+        last_heartbeat, leave_by = now(), math.inf
         self._link.connect()
         try:
-            while not self._is_over:
-                if self._slots or not self._docket.is_clear():
-                    last_busy = now()
-                elif now() > last_busy + _FAREWELL_WAIT:
-                    break
-                elif self._is_open and not self._has_said_goodbye:
+            while not self._is_over and now() < leave_by:
+                is_done = not self._slots and self._docket.is_clear()
+                leave_by = min(leave_by, now() + _FAREWELL_WAIT) if is_done else math.inf
+                if is_done and self._is_open and not self._has_said_goodbye:
                     # If the goodbye is lost, the lease ends the session instead.
                     self._has_said_goodbye = True
-                    self._docket.close()
                     self._send(pb.WorkerReport(goodbye=True))
                 if now() >= last_heartbeat + self._heartbeat_every:
                     last_heartbeat = now()
                     self._send(pb.WorkerReport())
-                await self._wait_for_change(last_heartbeat + self._heartbeat_every)
+                await self._wait_for_change(min(last_heartbeat + self._heartbeat_every, leave_by))
         finally:
             self._is_over = True
             self._link.close()

@@ -1,0 +1,73 @@
+//go:build cluster
+
+// These tests need a cluster at $GAVEL_ENDPOINTS, which sdk/test provides.
+
+package worker_test
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"gavel"
+	"gavel/worker"
+)
+
+// start runs a worker on a new queue. stop shuts it down, and returns what Run did.
+func start[P, R any](t *testing.T, w *worker.Worker, handle func(context.Context, *worker.Attempt, P) (R, error)) (client *gavel.Client, queue string, stop func() error) {
+	client, err := gavel.NewClient(gavel.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	queue = gavel.NewKey()
+	worker.Handle(w, queue, handle)
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan error, 1)
+	go func() { done <- w.Run(ctx) }()
+	return client, queue, func() error { cancel(); return <-done }
+}
+
+func TestNoPayloadOrHandlerLeavesAJobRunning(t *testing.T) {
+	client, queue, stop := start(t, &worker.Worker{}, func(_ context.Context, _ *worker.Attempt, how string) (any, error) {
+		switch how {
+		case "exit":
+			runtime.Goexit()
+		case "binary":
+			return nil, errors.New("not \xff text")
+		}
+		return make(chan int), nil
+	})
+	defer stop()
+	for payload, want := range map[any]string{
+		7: "not what the handler takes", "exit": "ended its goroutine", "binary": "not ? text", "channel": "cannot be sent",
+	} {
+		job, err := client.SubmitJob(t.Context(), gavel.JobSpec{Queue: queue, Payload: payload, MaxAttempts: 1}, gavel.JobFinished)
+		if err != nil || job.State != gavel.Failed || !strings.Contains(job.Error, want) {
+			t.Errorf("%v: got %+v, %v; want a failure with %q", payload, job, err, want)
+		}
+	}
+}
+
+func TestAJobThatOutlastsTheGraceIsCancelledAndNotReported(t *testing.T) {
+	started := make(chan struct{})
+	client, queue, stop := start(t, &worker.Worker{Grace: 50 * time.Millisecond}, func(ctx context.Context, _ *worker.Attempt, _ []byte) (any, error) {
+		close(started)
+		<-ctx.Done()
+		return "half done", nil
+	})
+	job, err := client.Enqueue(t.Context(), gavel.JobSpec{Queue: queue, AtMostOnce: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	<-started
+	if err := stop(); err != nil {
+		t.Fatal(err)
+	}
+	if job, err := client.WaitForJob(t.Context(), job.Key, gavel.JobFinished); err != nil || job.State != gavel.Lost {
+		t.Errorf("got %+v, %v; want it lost", job, err)
+	}
+}
