@@ -137,7 +137,7 @@ def test_a_transaction_finishes_a_job_only_if_it_commits(
 def test_a_worker_that_has_lost_its_lease_has_no_effect_and_starts_afresh(
     sdk: Sdk, cluster: Cluster, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
 ) -> None:
-    gate, later_gate = tmp_path / "gate", tmp_path / "later"
+    gate = tmp_path / "gate"
     worker = sdk.worker()
     shipment = control.enqueue(name, finish(name, 1) | {"gate": str(gate)}, backoff=0).key
     endless = control.enqueue(name, {"gate": "/never"}, at_most_once=True).key
@@ -153,18 +153,46 @@ def test_a_worker_that_has_lost_its_lease_has_no_effect_and_starts_afresh(
     assert control.get_transaction(stale.key).abort_cause == "stale_attempt"
 
     proxy.on_request, proxy.on_reply = lambda stream, request: True, lambda stream, reply: [reply]
-    fresh = control.enqueue(name, {"text": "fresh", "gate": str(later_gate)}).key
     proxy.until_stream_with("session_opened").cut()
     worker.until_said("stopped", endless)
     job = control.get_job(shipment, wait="finished")
     assert (job.state, job.attempts) == ("succeeded", 2)
-
-    # The new session's numbers are those of the old, whose endings must not be taken for its own.
-    later_gate.touch()
-    job = control.get_job(fresh, wait="finished")
-    assert (job.attempts, job.json()) == (1, "fresh")
     control.transact(gavel.Part("shard-0", {"item": name, "add": 0}), wait="applied")
     assert cluster.stock("shard-0", name) == (1, 0)
+
+
+def test_what_is_left_of_an_old_session_does_not_touch_the_new_one(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
+) -> None:
+    worker = sdk.worker()
+    stream = proxy.until_stream_with("session_opened")
+    old = control.enqueue(name, {"text": "old", "gate": str(tmp_path / "old"), "stubborn": True}, at_most_once=True).key
+    worker.until_said("started", old)
+    dispatch = copy.deepcopy(next(reply for reply in proxy.received("assignments") if reply.assignments.dispatches))
+
+    def end_the_session(stream: Stream, request: pb.Request) -> bool:
+        if request.HasField("worker_report"):
+            request.worker_report.goodbye = True
+            proxy.on_request = lambda stream, request: True
+        return True
+
+    proxy.on_request = end_the_session
+    assert control.get_job(old, wait="finished").state == "lost"
+    new = control.enqueue(name, {"text": "new", "gate": str(tmp_path / "new")}).key
+    worker.until_said("started", new)
+
+    # Both jobs have the number 1. The old handler ends, and the old session's messages arrive late.
+    (tmp_path / "old").touch()
+    dispatch.assignments.dispatches[0].number = 2
+    dispatch.assignments.revoked.append(1)
+    held = pb.Reply(id=dispatch.id, session_refused=pb.SessionRefused(reason="REASON_HELD"))
+    stream.inject(dispatch, held, *proxy.received("session_refused"))
+    assert control.get_job(new, wait="finished", deadline=0.6).state == "running"
+
+    (tmp_path / "new").touch()
+    job = control.get_job(new, wait="finished")
+    assert (job.attempts, job.json()) == (1, "new")
+    assert worker.said("started") == [old, new] and new not in worker.said("stopped")
 
 
 def test_shutting_down_takes_no_new_job_and_keeps_the_lease_until_the_last_is_done(

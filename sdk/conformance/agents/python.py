@@ -6,6 +6,7 @@ import json
 import signal
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -77,7 +78,8 @@ def end(order: Json) -> object:
 def blocking_handler(attempt: gavel.Attempt) -> object:
     gate = begin(attempt)
     while not gate.exists():
-        if attempt.cancelled.wait(0.01):
+        time.sleep(0.01)
+        if attempt.cancelled.is_set() and "stubborn" not in attempt.json():
             say(stopped=attempt.key)
             return None
     return end(attempt.json())
@@ -85,12 +87,13 @@ def blocking_handler(attempt: gavel.Attempt) -> object:
 
 async def asyncio_handler(attempt: gavel.Attempt) -> object:
     gate = begin(attempt)
-    try:
-        while not gate.exists():
+    while not gate.exists():
+        try:
             await asyncio.sleep(0.01)
-    except asyncio.CancelledError:
-        say(stopped=attempt.key)
-        raise
+        except asyncio.CancelledError:
+            if "stubborn" not in attempt.json():
+                say(stopped=attempt.key)
+                raise
     return end(attempt.json())
 
 

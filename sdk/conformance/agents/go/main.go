@@ -76,6 +76,7 @@ type order struct {
 	Backoff                          millis `json:"backoff_ms"`
 	MaxAttempts                      uint32 `json:"max_attempts"`
 	AtMostOnce                       bool   `json:"at_most_once"`
+	Stubborn                         bool
 }
 
 func (o order) job() gavel.JobSpec {
@@ -166,10 +167,14 @@ func exists(file string) error {
 
 func work(ctx context.Context, attempt *worker.Attempt, o order) (string, error) {
 	say(object{"started": attempt.Key, "attempt": attempt.Number, "token": attempt.Token, "epoch": attempt.Epoch})
+	cancelled := ctx.Done()
+	if o.Stubborn {
+		cancelled = nil
+	}
 	for o.Gate != "" && exists(o.Gate) != nil {
 		select {
 		case <-time.After(10 * time.Millisecond):
-		case <-ctx.Done():
+		case <-cancelled:
 			say(object{"stopped": attempt.Key})
 			return "", ctx.Err()
 		}
