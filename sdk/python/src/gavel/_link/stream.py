@@ -1,7 +1,6 @@
 """One Exchange call, on a connection of its own to one replica."""
 
 import asyncio
-from collections.abc import AsyncIterator
 
 import grpc
 
@@ -41,7 +40,8 @@ class Stream:
         exchange = self._channel.stream_stream(
             "/gavel.v1.Gavel/Exchange", pb.Requests.SerializeToString, pb.Replies.FromString
         )
-        self._call = exchange(self._frames())
+        self._call = exchange()
+        self._writer = _thread.spawn(self._write())
 
     async def greet(self, hello: pb.Hello) -> None:
         """Returns once the replica has welcomed the stream."""
@@ -74,10 +74,11 @@ class Stream:
 
     def close(self) -> None:
         """Cancels whoever is reading."""
+        self._writer.cancel()
         self._call.cancel()
         _thread.spawn(self._channel.close())
 
-    async def _frames(self) -> AsyncIterator[pb.Requests]:
+    async def _write(self) -> None:
         """Sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it."""
         while True:
             items = [await self._unsent.get()]
@@ -85,4 +86,7 @@ class Stream:
             while not self._unsent.empty() and size < _FRAME_TARGET_BYTES and len(items) < _wire.FRAME_ITEMS:
                 items.append(self._unsent.get_nowait())
                 size += items[-1].ByteSize()
-            yield pb.Requests(items=items)
+            try:
+                await self._call.write(pb.Requests(items=items))
+            except (grpc.aio.BaseError, asyncio.InvalidStateError):
+                return  # The call has ended, which the reader sees.
