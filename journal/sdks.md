@@ -59,4 +59,9 @@ were killed and paused. All 21,698 orders had one outcome, every count was right
 
 The oldest gRPC showed a leak: when the *replica* ends a call, it does not stop the task that feeds it requests. The SDK now does its own writing.
 
+Two things in the suite were changed after a failure. One test sent a worker away for balance in order to get an abandoned stream, on which it then put a stale dispatch and a good one.
+The Rust SDK came to close such a stream on purpose, since its replica is well. The test now sends the worker away with a problem, and asserts what it did before.
+And a test once missed an abort that the shard had acknowledged. A thread collected what agents printed, and could lag: on two busy cores, 3 lines of 3,600 were late,
+and none was missing. Agents now print to a file, which is read at the moment of each assertion. **Nobody else has checked these two changes yet.**
+
 All of this checking was done by the SDKs' author.

@@ -63,3 +63,12 @@ def test_a_waiting_call_follows_when_it_is_sent_away(
     until("the call is sent again", lambda: len(proxy.sent("get_job")) > 1)
     client.call("cancel_job", key=name)
     assert client.answer(waiting)["state"] == "cancelled"
+
+
+def test_it_goes_where_it_is_told_that_there_is_room(sdk: Sdk, cluster: Cluster, proxy: Proxy, name: str) -> None:
+    # Left to itself, it would try the replica that it has just left last of all.
+    client, stream = connect(sdk, proxy, name)
+    stream.inject(pb.Reply(leave=pb.Leave(address=proxy.endpoints[cluster.endpoints.index(stream.replica)])))
+    until("it has left", lambda: stream.is_cut)
+    client.call("get_job", key=name)
+    assert proxy.until_stream_with("job", other_than=stream).replica == stream.replica

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import gavel
 from gavel.v1 import exchange_pb2 as pb
+from gavel.v1 import types_pb2 as types
 from rig import LEASE, Cluster, Json, Proxy, Sdk, Stream, until
 
 
@@ -71,7 +72,7 @@ def test_a_stale_epoch_is_rejected_on_the_current_stream_and_on_an_abandoned_one
     first = run(control, name, {"text": ""})
 
     old = proxy.until_stream_with("session_opened")
-    old.inject(pb.Reply(leave=pb.Leave()))
+    old.inject(pb.Reply(leave=pb.Leave(problem=types.Problem(code=types.CODE_NO_QUORUM))))
     proxy.until_stream_with("session_opened", other_than=old)
 
     def divert(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:

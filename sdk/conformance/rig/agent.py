@@ -4,7 +4,7 @@ import itertools
 import json
 import os
 import subprocess
-import threading
+from pathlib import Path
 from typing import Any
 
 from .waiting import PATIENCE, until
@@ -13,22 +13,27 @@ Json = dict[str, Any]
 
 
 class Agent:
-    def __init__(self, argv: list[str], endpoints: list[str], cluster: str | None) -> None:
+    def __init__(self, argv: list[str], endpoints: list[str], cluster: str | None, output: Path) -> None:
         env = {name: value for name, value in os.environ.items() if not name.startswith("GAVEL_")}
         env |= {"GAVEL_ENDPOINTS": ",".join(endpoints)} | ({"GAVEL_CLUSTER": cluster} if cluster else {})
         # The agent dies with the suite, however that ends.
         argv = ["setpriv", "--pdeathsig", "KILL", *argv]
-        self.process = subprocess.Popen(argv, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        self.events: list[Json] = []
+        with output.open("wb") as stdout:
+            self.process = subprocess.Popen(argv, env=env, stdin=subprocess.PIPE, stdout=stdout, text=True)
+        self._output, self._read_to = output, 0
+        self._events: list[Json] = []
         self._answers: dict[int, Json] = {}
         self._ids = itertools.count(1)
-        self._reader = threading.Thread(target=self._read)
-        self._reader.start()
+
+    @property
+    def events(self) -> list[Json]:
+        """All that it has printed up to this moment, apart from answers."""
+        self._read()
+        return self._events
 
     def kill(self) -> None:
         self.process.kill()
         self.process.wait()
-        self._reader.join()
 
     def send(self, do: str, **call: object) -> int:
         """Starts a call, and returns its number."""
@@ -38,7 +43,11 @@ class Agent:
         return number
 
     def answer(self, number: int) -> Json:
-        return until(f"call {number} is answered", lambda: self._answers.get(number))
+        def answer() -> Json | None:
+            self._read()
+            return self._answers.get(number)
+
+        return until(f"call {number} is answered", answer)
 
     def call(self, do: str, **call: object) -> Json:
         return self.answer(self.send(do, **call))
@@ -52,12 +61,15 @@ class Agent:
     def exit(self) -> str:
         """Waits for the process to end, and returns the reason that it gave."""
         assert self.process.wait(PATIENCE) == 0
-        self._reader.join()
         return str(self.said("exit")[0])
 
     def _read(self) -> None:
-        for event in map(json.loads, self.process.stdout or ()):
+        with self._output.open("rb") as output:
+            output.seek(self._read_to)
+            lines = output.read().split(b"\n")[:-1]
+        self._read_to += sum(len(line) + 1 for line in lines)
+        for event in map(json.loads, lines):
             if "id" in event:
                 self._answers[event["id"]] = event
             else:
-                self.events.append(event)
+                self._events.append(event)

@@ -106,7 +106,9 @@ class Proxy:
     def _pass_replies(self, stream: Stream, frames: Iterator[pb.Replies]) -> None:
         try:
             for frame in frames:
-                stream.inject(*[each for reply in frame.items for each in self.on_reply(stream, reply)])
+                # Tests ask a stream to move for balance when they want to, and not when the cluster happens to.
+                replies = [r for r in frame.items if not r.HasField("leave") or r.leave.HasField("problem")]
+                stream.inject(*[each for reply in replies for each in self.on_reply(stream, reply)])
                 stream.replies.extend(frame.items)
         except grpc.RpcError:
             pass

@@ -40,5 +40,6 @@ class Sdk:
         return self._start([*agent, "shard", self._name, str(self._directory / disk), *flags], endpoints, None)
 
     def _start(self, argv: list[str], endpoints: list[str] | None, cluster: str | None) -> Agent:
-        self.agents.append(Agent(argv, endpoints or self._proxy.endpoints, cluster))
+        output = self._directory / f"agent-{len(self.agents)}.jsonl"
+        self.agents.append(Agent(argv, endpoints or self._proxy.endpoints, cluster, output))
         return self.agents[-1]

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -36,9 +37,16 @@ func (d *driver) run(ctx context.Context) {
 	for current := d.find(ctx); current != nil; {
 		since := time.Now()
 		d.adopt(ctx, current)
-		next, trouble := d.listen(ctx, current)
-		d.retire(ctx, current)
+		next, leave := d.listen(ctx, current)
+		if next == nil && leave.Problem == nil {
+			// The replica is well, and has only asked for the stream to go where there is room.
+			current.close()
+			d.rotate(max(slices.Index(d.options.Endpoints, leave.Address), 0))
+		} else {
+			d.retire(ctx, current)
+		}
 		if next == nil {
+			trouble := cmp.Or(leave.Problem, pb.Problemf(pb.Code_CODE_NO_QUORUM, "the connection is moving; try again"))
 			d.options.Logger.Debug("gavel: leaving a replica", "endpoint", current.endpoint, "why", trouble.Detail)
 			wasOwed := d.isOwed()
 			d.switchTo(nil, trouble)
@@ -104,37 +112,38 @@ func (d *driver) find(ctx context.Context) *stream {
 	return nil
 }
 
+// rotate makes the endpoint at this place the next to try.
+func (d *driver) rotate(place int) {
+	d.options.Endpoints = slices.Concat(d.options.Endpoints[place:], d.options.Endpoints[:place])
+}
+
 func (d *driver) adopt(ctx context.Context, s *stream) {
 	d.stopSearching()
-	after := slices.Index(d.options.Endpoints, s.endpoint) + 1
-	d.options.Endpoints = slices.Concat(d.options.Endpoints[after:], d.options.Endpoints[:after])
+	d.rotate(slices.Index(d.options.Endpoints, s.endpoint) + 1)
 	d.options.Cluster = s.cluster
 	d.patience.grant(s.patienceMs)
 	d.switchTo(s, nil)
 	d.tell(ctx, Event{Reply: &pb.Reply{Body: &pb.Reply_Welcome{Welcome: &pb.Welcome{}}}})
 }
 
-// listen serves a stream until there is a better one, or until it cannot be used. It returns the one, or why.
-func (d *driver) listen(ctx context.Context, s *stream) (*stream, *pb.Problem) {
-	moving := pb.Problemf(pb.Code_CODE_NO_QUORUM, "the connection is moving to another replica; try again")
+// listen serves a stream until there is a better one, or until it has to be left. It returns the one, or why.
+func (d *driver) listen(ctx context.Context, s *stream) (*stream, *pb.Leave) {
 	silence := time.NewTimer(d.patience.now())
+	var leave *pb.Leave
 	var leaveBy, giveUpBy <-chan time.Time
 	for {
 		select {
 		case frame, ok := <-s.frames:
 			if !ok {
-				return nil, unreachable(s.endpoint, "the stream broke")
+				return nil, &pb.Leave{Problem: unreachable(s.endpoint, "the stream broke")}
 			}
 			d.stopSearching()
 			giveUpBy = nil
-			leave := d.route(ctx, frame)
-			if leave.GetProblem() != nil {
-				return nil, leave.Problem
-			} else if leave != nil && leaveBy == nil {
-				leaveBy = time.After(moveWithin)
+			if asked := d.route(ctx, frame); asked != nil {
+				leave, leaveBy = asked, time.After(moveWithin)
 			}
-			if leaveBy != nil && !d.hasCalls() {
-				return nil, moving
+			if leave != nil && (leave.Problem != nil || !d.hasCalls()) {
+				return nil, leave
 			}
 			d.patience.grant(frame.PatienceMs)
 			silence.Reset(d.patience.now())
@@ -151,11 +160,11 @@ func (d *driver) listen(ctx context.Context, s *stream) (*stream, *pb.Problem) {
 			return next, nil
 		case <-d.search.refusals:
 		case <-giveUpBy:
-			return nil, unreachable(s.endpoint, "it does not answer")
+			return nil, &pb.Leave{Problem: unreachable(s.endpoint, "it does not answer")}
 		case <-leaveBy:
-			return nil, moving
+			return nil, leave
 		case <-ctx.Done():
-			return nil, moving
+			return nil, &pb.Leave{}
 		}
 	}
 }

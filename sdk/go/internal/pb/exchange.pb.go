@@ -735,7 +735,9 @@ func (x *Welcome) GetReplica() string {
 type Leave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why this one cannot serve. Absent if it only has more than its share, and you may take your time.
-	Problem       *Problem `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem *Problem `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The host:port of a replica that has room, if it knows one. Try that first, if it is among your endpoints.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +777,13 @@ func (x *Leave) GetProblem() *Problem {
 		return x.Problem
 	}
 	return nil
+}
+
+func (x *Leave) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // Sent on every new stream. Opening goes through the log, so the answer carries the current epoch.
@@ -1904,9 +1913,10 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\amovable\x18\x04 \x01(\bR\amovable\"=\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\tR\areplica\"4\n" +
+	"\areplica\x18\x02 \x01(\tR\areplica\"N\n" +
 	"\x05Leave\x12+\n" +
-	"\aproblem\x18\x01 \x01(\v2\x11.gavel.v1.ProblemR\aproblem\"\x95\x01\n" +
+	"\aproblem\x18\x01 \x01(\v2\x11.gavel.v1.ProblemR\aproblem\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x95\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +

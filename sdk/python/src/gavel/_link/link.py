@@ -64,7 +64,8 @@ class Link:
         self._refusals = itertools.count()
         self._silence: asyncio.TimerHandle | None = None
         self._lingering: dict[str, Stream] = {}
-        self._is_asked_to_move = False
+        self._suggestion: str | None = None
+        """Where the replica would like the stream to go, if it has asked it to move."""
         self._is_closed = False
 
     def connect(self) -> None:
@@ -85,7 +86,7 @@ class Link:
         """A participant's message is either sent or followed by a new stream, never just dropped."""
         request.id = _PARTICIPANT_ID
         if self._stream and not self._stream.send(request):
-            self._move(self._stream)
+            self._lose(self._stream, unreachable(self._stream.endpoint, "it is not reading"))
 
     async def call(self, build: Callable[[], pb.Request], deadline: float) -> pb.Reply:
         """Waits for a stream, sends one request and waits for its reply."""
@@ -118,9 +119,12 @@ class Link:
             raise _wire.error(reply.problem)
         return reply
 
+    def _rotate(self, place: int) -> None:
+        """Makes the endpoint at this place the next to try."""
+        self._endpoints = self._endpoints[place:] + self._endpoints[:place]
+
     def _adopt(self, stream: Stream) -> None:
-        after = self._endpoints.index(stream.endpoint) + 1
-        self._endpoints = self._endpoints[after:] + self._endpoints[:after]
+        self._rotate(self._endpoints.index(stream.endpoint) + 1)
         self._cluster, self._refusals = stream.cluster, itertools.count()
         self._patience.grant(stream.patience_ms)
         self._stop_searching()
@@ -157,9 +161,9 @@ class Link:
         if leave and leave.HasField("problem"):
             self._lose(stream, _wire.error(leave.problem))
         elif leave:
-            self._is_asked_to_move = True
+            self._suggestion = leave.address
             _later(_MOVE_WITHIN, self._move, stream)
-        if self._is_asked_to_move and not self._calls:
+        if self._suggestion is not None and not self._calls:
             self._move(stream)
 
     def _watch_for_silence(self) -> None:
@@ -181,7 +185,12 @@ class Link:
             self._search = None
 
     def _move(self, stream: Stream) -> None:
-        self._lose(stream, Unavailable("no_quorum", "the connection is moving to another replica; try again"))
+        """Goes where there is room. The replica is well, so there is no need to go on reading it."""
+        if stream is self._stream:
+            if self._suggestion in self._endpoints:
+                self._rotate(self._endpoints.index(self._suggestion))
+            self._lose(stream, Unavailable("no_quorum", "the connection is moving; try again"))
+            stream.close()
 
     def _lose(self, stream: Stream, why: Error) -> None:
         if stream is self._stream:
@@ -215,7 +224,7 @@ class Link:
     def _switch_to(self, stream: Stream | None) -> None:
         if self._stream:
             self._retire(self._stream)
-        self._stream, self._is_asked_to_move = stream, False
+        self._stream, self._suggestion = stream, None
         for answer in self._calls.values():
             answer.set_result(None)
         self._calls.clear()

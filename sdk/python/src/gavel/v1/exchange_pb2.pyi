@@ -92,10 +92,12 @@ class Welcome(_message.Message):
     def __init__(self, cluster: _Optional[str] = ..., replica: _Optional[str] = ...) -> None: ...
 
 class Leave(_message.Message):
-    __slots__ = ("problem",)
+    __slots__ = ("problem", "address")
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
     problem: _types_pb2.Problem
-    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ...) -> None: ...
+    address: str
+    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., address: _Optional[str] = ...) -> None: ...
 
 class Claim(_message.Message):
     __slots__ = ("name", "incarnation", "resume", "replace", "serial")
