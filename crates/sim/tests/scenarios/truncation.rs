@@ -126,10 +126,9 @@ fn a_snapshot_alone_does_not_make_a_replica_serve() {
         world.inject(Crash(b, Loss::Nothing));
         (0..600).for_each(|n| world.save(a, &format!("key-{n}")));
         world.inject(Start(b));
-        let applied = |world: &World| world.replica(b).unwrap().state().applied();
-        assert!(world.run_until(ms(1000), |world| applied(world) > Index(500)));
-        let fetched = applied(world);
-        world.run_until(ms(1000), |world| world.is_serving(b));
-        assert!(applied(world) > fetched, "it must first apply an entry");
+        let has_fetched = |world: &World| world.replica(b).unwrap().status().base > Index(100);
+        assert!(world.run_until(ms(1000), has_fetched));
+        assert!(!world.is_serving(b), "it must first apply an entry");
+        world.await_service(b);
     });
 }
