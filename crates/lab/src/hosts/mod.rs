@@ -21,7 +21,12 @@ use gavel_sdk::{
     Connection, Options,
     proto::{Reply, delivery, reply::Body},
 };
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    signal::unix::{SignalKind, signal},
+    task::JoinSet,
+};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     clock::{self, Micros},
@@ -31,6 +36,9 @@ use crate::{
 };
 
 const FLUSH_EVERY: Duration = Duration::from_millis(500);
+/// The kernel shares a machine out by process. A process of 2,000 clients would get no more than one worker, and
+/// send its load late.
+const LOAD_NICENESS: i32 = -10;
 
 #[derive(clap::Args)]
 pub struct HostArgs {
@@ -70,6 +78,10 @@ impl Host {
         if let Some(offset) = args.clock_offset_us {
             clock::set_offset(offset);
         }
+        if kind == Kind::Client {
+            // An ordinary user may not, and then the report shows how late the load was.
+            let _ = rustix::process::nice(LOAD_NICENESS);
+        }
         let workload = Workload::read(&args.workload, &[], 1.0)?;
         let (processes, replicas) = (workload.processes(kind), workload.cluster.replicas);
         ensure!(args.process < processes, "this workload has {processes} {kind} processes, numbered from 0");
@@ -96,6 +108,28 @@ impl Host {
             }
         });
         Ok(runtime)
+    }
+
+    /// Runs the participants that `start` spawns. They are told to stop on SIGTERM, and the first error ends them all.
+    fn serve(
+        &self,
+        threads: usize,
+        start: impl FnOnce(&CancellationToken) -> Result<JoinSet<Result<()>>>,
+    ) -> Result<()> {
+        let served = self.runtime(threads)?.block_on(async {
+            let (mut terminated, stop) = (signal(SignalKind::terminate())?, CancellationToken::new());
+            let mut participants = start(&stop)?;
+            tokio::spawn(async move {
+                terminated.recv().await;
+                stop.cancel();
+            });
+            while let Some(ended) = participants.join_next().await {
+                ended??;
+            }
+            Ok(())
+        });
+        self.history.flush();
+        served.map(|()| self.history.close())
     }
 
     fn options(&self) -> Options {
@@ -160,12 +194,4 @@ fn record_arrival(history: &Recorder, keys: KeyCodec, to: u32, body: &Body) {
         }
         _ => {}
     }
-}
-
-/// Starts listening at once, and completes on SIGTERM.
-fn terminated() -> Result<impl Future<Output = ()>> {
-    let mut signal = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate())?;
-    Ok(async move {
-        signal.recv().await;
-    })
 }

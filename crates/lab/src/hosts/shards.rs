@@ -20,7 +20,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Host, HostArgs, terminated};
+use super::{Host, HostArgs};
 use crate::{
     history::{Act, Record, Recorder},
     script::{INITIAL_STOCK, ITEM_PREFIX, KeyCodec},
@@ -51,8 +51,7 @@ type StockLedger = Ledger<RecordedStock, Disk>;
 pub fn run(args: Args) -> Result<()> {
     let host = Host::start(args.host, Kind::Shard)?;
     let workload = &host.script.workload;
-    let served = host.runtime(threads(&host))?.block_on(async {
-        let (terminated, stop) = (terminated()?, CancellationToken::new());
+    host.serve(threads(&host), |stop| {
         let ledgers = host.hosted.clone().map(|shard| Ok((shard, open(&host, shard, &args.data)?)));
         let ledgers = ledgers.collect::<Result<Vec<_>>>()?;
         let (connection, roster) = host.tapped_connection()?;
@@ -72,17 +71,8 @@ pub fn run(args: Args) -> Result<()> {
                 stop.clone(),
             ));
         }
-        tokio::spawn(async move {
-            terminated.await;
-            stop.cancel();
-        });
-        while let Some(ended) = shards.join_next().await {
-            ended??;
-        }
-        anyhow::Ok(())
-    });
-    host.history.flush();
-    served.map(|()| host.history.close())
+        Ok(shards)
+    })
 }
 
 fn threads(host: &Host) -> usize {

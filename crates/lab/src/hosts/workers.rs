@@ -8,9 +8,8 @@ use gavel_sdk::{
     worker::{Attempt, Failure, Worker},
 };
 use tokio::task::JoinSet;
-use tokio_util::sync::CancellationToken;
 
-use super::{Host, HostArgs, terminated};
+use super::{Host, HostArgs};
 use crate::{
     history::{Act, Record},
     script::queue_name,
@@ -21,8 +20,7 @@ use crate::{
 pub fn run(args: HostArgs) -> Result<()> {
     let host = Arc::new(Host::start(args, Kind::Worker)?);
     let workload = &host.script.workload;
-    let served = host.runtime(1)?.block_on(async {
-        let (terminated, stop) = (terminated()?, CancellationToken::new());
+    host.serve(1, |stop| {
         let (connection, roster) = host.tapped_connection()?;
         let mut workers = JoinSet::new();
         for number in host.hosted.clone() {
@@ -31,19 +29,11 @@ pub fn run(args: HostArgs) -> Result<()> {
             roster.enrol(worker.id(), number);
             let host = host.clone();
             let handler = move |attempt| start(host.clone(), number, attempt);
-            workers.spawn(worker.run_until(stop.clone().cancelled_owned(), handler));
+            let run = worker.run_until(stop.clone().cancelled_owned(), handler);
+            workers.spawn(async move { Ok(run.await?) });
         }
-        tokio::spawn(async move {
-            terminated.await;
-            stop.cancel();
-        });
-        while let Some(ended) = workers.join_next().await {
-            ended??;
-        }
-        anyhow::Ok(())
-    });
-    host.history.flush();
-    served.map(|()| host.history.close())
+        Ok(workers)
+    })
 }
 
 fn start(host: Arc<Host>, worker: u32, attempt: Attempt) -> impl Future<Output = Result<Bytes, Failure>> {
