@@ -9,6 +9,7 @@ use std::{collections::BTreeSet, time::Duration};
 use super::{
     Action, Address, Call, Front, Reply, Waiter,
     admission::{self, overloaded},
+    lobby::Lobby,
 };
 use crate::{
     Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, LookUp, Milestone, Record, Refusal, Status, Ticket,
@@ -17,9 +18,11 @@ use crate::{
 
 /// New work is refused while this much is on its way to the log, which leaves room for finishing old work.
 const NEW_WORK_BYTES: usize = 32 << 20;
+const COMMAND_BYTES: usize = 100;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
+    InLobby,
     /// The disk is being asked whether the key had finished by this entry.
     Checking(Index),
     InLog,
@@ -31,6 +34,8 @@ enum Stage {
 struct Pending {
     from: Address,
     call: Call,
+    /// Roughly what it will take in the log.
+    bytes: usize,
     stage: Stage,
     /// This call put the key on record.
     took_effect: bool,
@@ -46,6 +51,8 @@ pub(super) struct Calls {
     pub(super) look_ups: Vec<LookUp>,
     /// The payloads that are waiting for the disk.
     checking_bytes: usize,
+    pub(super) lobby: Lobby,
+    lobby_bytes: usize,
 }
 
 impl Calls {
@@ -61,11 +68,15 @@ impl Calls {
 
     fn set_stage(&mut self, ticket: Ticket, stage: Stage, now: Duration) -> &mut Pending {
         let pending = self.pending.get_mut(&ticket).expect("the call is pending");
-        if let Stage::Checking(_) = pending.stage {
-            self.checking_bytes -= payload_bytes(&pending.call.action);
+        match pending.stage {
+            Stage::InLobby => self.lobby_bytes -= pending.bytes,
+            Stage::Checking(_) => self.checking_bytes -= pending.bytes,
+            _ => {}
         }
-        if let Stage::Checking(_) = stage {
-            self.checking_bytes += payload_bytes(&pending.call.action);
+        match stage {
+            Stage::InLobby => self.lobby_bytes += pending.bytes,
+            Stage::Checking(_) => self.checking_bytes += pending.bytes,
+            _ => {}
         }
         (pending.stage, pending.stage_since) = (stage, now);
         pending
@@ -106,25 +117,39 @@ impl Front {
         self.calls.last_ticket = ticket;
         self.streams.add_call(from.stream);
         let answer_by = self.now.saturating_add(call.wait);
-        let pending = Pending { from, call, stage: Stage::InLog, took_effect: false, stage_since: self.now, answer_by };
+        let bytes = COMMAND_BYTES + payload_bytes(&call.action);
+        let pending =
+            Pending { from, call, bytes, stage: Stage::InLog, took_effect: false, stage_since: self.now, answer_by };
         self.calls.pending.insert(ticket, pending);
         self.start(ticket, state);
     }
 
     fn start(&mut self, ticket: Ticket, state: &State) {
         let Call { id, action, .. } = &self.calls.pending[&ticket].call;
-        let job_keys = match action {
-            Action::Cancel => return self.forward(ticket, &Outgoing::Cancel(*id)),
-            Action::Read => return self.forward(ticket, &Outgoing::Barrier),
-            _ if state.open(*id).is_some() => return self.forward(ticket, &Outgoing::Barrier),
-            _ if self.outbox.is_congested() || self.outbox.bytes() + self.calls.checking_bytes > NEW_WORK_BYTES => {
-                return self.answer(ticket, Reply::Refused(overloaded("work is arriving faster than it can be saved")));
+        let bytes = self.outbox.bytes() + self.calls.checking_bytes + self.calls.lobby_bytes;
+        match action {
+            Action::Cancel => self.forward(ticket, &Outgoing::Cancel(*id)),
+            Action::Read => self.forward(ticket, &Outgoing::Barrier),
+            _ if state.open(*id).is_some() => self.forward(ticket, &Outgoing::Barrier),
+            _ if self.outbox.is_congested() || self.calls.lobby.is_full() || bytes > NEW_WORK_BYTES => {
+                self.answer(ticket, Reply::Refused(overloaded("work is arriving faster than it can be saved")));
             }
-            Action::Begin(transaction) => transaction.spec.jobs.iter().map(|job| job.id).collect(),
-            Action::Enqueue(_) => Vec::new(),
-        };
-        self.calls.look_ups.push(LookUp { ticket, key: *id, job_keys });
-        self.calls.set_stage(ticket, Stage::Checking(state.applied()), self.now);
+            Action::Begin(_) | Action::Enqueue(_) => {
+                self.calls.set_stage(ticket, Stage::InLobby, self.now);
+                self.calls.lobby.enter(ticket, self.now);
+            }
+        }
+    }
+
+    /// Starts looking up the submissions that there is room for.
+    pub(super) fn admit_calls(&mut self, state: &State) {
+        while let Some(ticket) = self.calls.lobby.admit(self.outbox.bytes() + self.calls.checking_bytes, self.now) {
+            let Call { id, action, .. } =
+                &self.calls.set_stage(ticket, Stage::Checking(state.applied()), self.now).call;
+            let jobs = if let Action::Begin(transaction) = action { &transaction.spec.jobs[..] } else { &[] };
+            let look_up = LookUp { ticket, key: *id, job_keys: jobs.iter().map(|job| job.id).collect() };
+            self.calls.look_ups.push(look_up);
+        }
     }
 
     fn forward(&mut self, ticket: Ticket, command: &Outgoing) {
@@ -212,6 +237,7 @@ impl Front {
     pub(super) fn abandon_calls(&mut self, why: &Refusal, in_doubt: &HashSet<Ticket>, state: &State) {
         self.calls.watchers.clear();
         self.calls.look_ups.clear();
+        self.calls.lobby = Lobby::default();
         for ticket in self.calls.pending.keys().copied().collect::<Vec<_>>() {
             let Pending { from, call, stage, .. } = &self.calls.pending[&ticket];
             // A lasting stream's client will wait on elsewhere. Any other is better served by the state so far.

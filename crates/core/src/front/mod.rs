@@ -7,6 +7,7 @@ mod admission;
 mod api;
 mod balance;
 mod calls;
+mod lobby;
 mod outbox;
 mod participants;
 mod patience;
@@ -168,6 +169,11 @@ impl Front {
         self.outbox.next_relay()
     }
 
+    /// Whether committed entries are waiting to be applied.
+    pub(crate) fn note_backlog(&mut self, has_backlog: bool) {
+        self.calls.lobby.note_backlog(has_backlog, self.now);
+    }
+
     pub(crate) fn resend_from(&mut self, parcel: u64) {
         self.outbox.resend_from(parcel);
     }
@@ -245,6 +251,7 @@ impl Front {
             self.tidy_at = self.now + TIDY_EVERY;
             self.participants.wake_settled();
         }
+        self.admit_calls(state);
         if !self.calls.look_ups.is_empty() {
             out(Output::LookUp(std::mem::take(&mut self.calls.look_ups)));
         }

@@ -19,7 +19,7 @@ use crate::{
 /// A longer gap between two steps means that this process was not running, which says nothing about anybody else.
 const LONGEST_STEP: Duration = Duration::from_millis(50);
 /// One step applies about this much, so that catching up does not silence the replica.
-const APPLY_BYTES_PER_STEP: usize = 2 << 20;
+const APPLY_BYTES_PER_STEP: usize = 256 << 10;
 /// Applying pauses while this many records are waiting for the disk.
 const UNSTORED_KEYS: usize = 1 << 19;
 
@@ -232,6 +232,7 @@ impl Replica {
             }
         }
         self.has_more = bytes >= APPLY_BYTES_PER_STEP;
+        self.front.note_backlog(self.consensus.has_committed());
         if bytes > 0 {
             self.snapshots.note_applied(bytes);
             self.note_progress();
