@@ -19,8 +19,7 @@ database that has the position must have the work.
 What was chosen is the *set* of finished deliveries, stored as ranges by a synchronous write, the checkpoint, that follows the work and
 precedes the answer. Its size is the position. One checkpoint covers whatever finished during the last. The set also serves as every
 abort's tombstone, so the order of arrival matters only for keys, and a part's rows are deleted with its acknowledgement rather than
-when the floor passes. The floor is needed only to fill the holes that an accepted loss leaves. Until it has, the position stands still,
-and a second loss in that time could go unnoticed.
+when the floor passes. The floor is needed only to fill the holes that an accepted loss leaves. Until it has, they are counted as if done.
 
 The checkpoint costs one more sync in each direction. In return the functions can commit without waiting for the disk, which frees a hot
 row sooner; and a prepared transaction with no saved vote was never voted for, so a start can simply roll it back.
@@ -41,6 +40,32 @@ Every connection shares an advisory lock and then checks a token. A takeover, in
 
 Found on the way: a takeover first locked the shard's row, which a paused adapter could be holding; a reserve vote that was read back
 could exceed the limit on a result; and "serving" was logged before an accepted loss was saved, so that the next start was quarantined again.
+
+## An attack on it
+
+A reader who had not written the shard tried to break it. Each of these was first seen as a failing test,
+except the last, which had been a stated limit.
+
+| attack | what happened | now |
+| --- | --- | --- |
+| `pg_cancel_backend` during `PREPARE TRANSACTION`, with statements logged | the server prepared it and then reported an error. The shard voted no, and left the transaction prepared | after a cancellation it rolls back what may be prepared, and looks for a try that committed |
+| a function runs `SET LOCAL ROLE`, as for row security | the transaction belonged to that role, so the commit could never be applied | the role is reset before preparing |
+| a second restore soon after `--accept-data-loss` | it was trusted, because the position stood still until the floor moved | what was forgotten is added to the position, so new work raises it |
+| a function ends its own connection | every tenure ran it again, until a vote timeout that the client chooses | the third loss makes it a no vote |
+| a confirm does the same | a slower part never got its vote | the confirm waits ever longer between tries |
+| a result that is not UTF-8 | the adapter panicked | the result is empty |
+| a result of megabytes | it was cut when sent, but held and saved whole | it is cut first |
+| a transaction with two parts here, when `max_prepared_transactions` is used up | its second part waited for a place held by later transactions, which can be waiting for it elsewhere, although all declared their keys | an eighth of the places, up to 64, is kept for the oldest parts |
+| a function never returns | it kept a connection and its keys, even after the abort | `--statement-timeout` |
+
+NULs, bad UTF-8, lone surrogates, JSON 400,000 deep and a megabyte of quotes in a payload did no harm. Reading found no way to apply a
+part twice, to pass SQL in a name, to act after a takeover, or to end another program's prepared transaction.
+
+- **Deleting records at the acknowledgement is sound.** The danger in deleting early is a late prepare that finds no tombstone. Here the
+  write that deletes a part's rows also adds it to the set, which is never trimmed and which closes into one range as the floor rises.
+- **A second loss is not always seen, even now.** The cluster says how many deliveries were forgotten, and not which. One that comes again
+  is counted twice, so the position is capped at the highest number done. Work that finishes out of order can then leave it unchanged,
+  until there is a moment with nothing unfinished. Closing that needs the cluster to say which deliveries have answers.
 
 ## Speed
 

@@ -34,6 +34,10 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
     lock_timeout: Duration,
 
+    /// How long a function may run before its part is refused, or its decision is tried again
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    statement_timeout: Duration,
+
     /// End a quarantine by carrying on without what the database has forgotten. Pass it for one start only
     #[arg(long)]
     accept_data_loss: bool,
@@ -43,10 +47,20 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { name, url, schema, mode, connections, lock_timeout, accept_data_loss, endpoints } = args;
+    let Args { name, url, schema, mode, connections, lock_timeout, statement_timeout, accept_data_loss, endpoints } =
+        args;
     let server = url.parse().context("--url must look like postgres://user:password@host/database")?;
     let connections = connections.into();
-    let settings = Settings { name: name.clone(), server, schema, mode, connections, lock_timeout, accept_data_loss };
+    let settings = Settings {
+        name: name.clone(),
+        server,
+        schema,
+        mode,
+        connections,
+        lock_timeout,
+        statement_timeout,
+        accept_data_loss,
+    };
     let mut signals = StopSignals::catch()?;
     let connection = super::join(&endpoints)?;
     // Whatever the shard has answered is already saved, so it can stop at any moment.

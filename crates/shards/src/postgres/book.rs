@@ -75,7 +75,8 @@ pub struct Book {
     accept_data_loss: bool,
     /// The numbers of the deliveries that need nothing more. It is every abort's tombstone.
     done: RangeSet<u64>,
-    least_position: u64,
+    /// How many deliveries were done, are missing from `done` after an accepted loss, and still count for the position.
+    forgotten: u64,
     parts: BTreeMap<u64, Part>,
     turns: Turns,
     to_prepare: BTreeSet<u64>,
@@ -88,19 +89,9 @@ pub struct Book {
 impl Book {
     pub fn new(mode: Mode, accept_data_loss: bool, done: RangeSet<u64>, position: u64, votes: Vec<Voted>) -> Self {
         let (parts, turns, to_prepare, to_settle, prepared, unsaved) = Default::default();
-        let least_position = position;
-        let mut book = Self {
-            mode,
-            accept_data_loss,
-            done,
-            least_position,
-            parts,
-            turns,
-            to_prepare,
-            to_settle,
-            prepared,
-            unsaved,
-        };
+        let forgotten = position.saturating_sub(size(&done));
+        let mut book =
+            Self { mode, accept_data_loss, done, forgotten, parts, turns, to_prepare, to_settle, prepared, unsaved };
         for Voted { part, vote, hold } in votes {
             if let Some(Hold { call, mode: Mode::Prepared }) = &hold {
                 book.turns.join(part, &call.keys);
@@ -119,17 +110,23 @@ impl Book {
                 return Err(Error::Setup("the database is behind what was reported for it; start again".into()));
             }
             tracing::warn!(lost = reported - self.position(), "carrying on without forgotten deliveries");
-            self.least_position = reported;
+            self.forgotten = reported - size(&self.done);
         }
         Ok(())
     }
 
     fn position(&self) -> u64 {
-        self.done.iter().map(|run| run.end - run.start).sum::<u64>().max(self.least_position)
+        size(&self.done) + self.forgotten
     }
 
     fn mark_done(&mut self, delivery: u64) {
+        let position = (self.forgotten > 0).then(|| self.position());
         self.done.insert(delivery..delivery + 1);
+        // It may be a forgotten one, come again. The position must not pass the number of deliveries that were made.
+        if let Some(position) = position {
+            let known = self.done.last().map_or(0, |run| run.end - 1).max(position);
+            self.forgotten = self.forgotten.min(known - size(&self.done));
+        }
     }
 
     pub fn receive(&mut self, Deliveries { floor, items, .. }: Deliveries) -> Result<(), Error> {
@@ -151,7 +148,9 @@ impl Book {
     /// This changes nothing, unless data was lost: the cluster finishes only with what this shard has answered.
     fn raise_floor(&mut self, floor: u64) {
         if floor > 1 {
+            let position = self.position();
             self.done.insert(1..floor);
+            self.forgotten = position.saturating_sub(size(&self.done));
         }
         let undecided = self.parts.range(..floor).filter(|(_, part)| part.decision.is_none());
         for number in Vec::from_iter(undecided.map(|(&number, _)| number)) {
@@ -245,10 +244,13 @@ impl Book {
         Some(Task::Settle { part, hold: hold.clone(), commit: decision.commit })
     }
 
-    /// `most_prepared` is how many prepared transactions the server can hold.
+    /// `most_prepared` is how many prepared transactions the server can hold. Some are kept for the oldest parts:
+    /// otherwise later transactions could hold them all, while they wait on another shard for the oldest to end.
     pub fn next_to_prepare(&mut self, most_prepared: usize) -> Option<Task> {
         let needs_slot = self.mode == Mode::Prepared;
-        if needs_slot && self.prepared.len() >= most_prepared {
+        let kept = (most_prepared / 8).min(limits::PARTS);
+        let is_among_oldest = self.to_prepare.first()? - self.parts.first_key_value()?.0 < kept as u64;
+        if needs_slot && self.prepared.len() >= most_prepared - if is_among_oldest { 0 } else { kept } {
             return None;
         }
         let number = self.to_prepare.pop_first()?;
@@ -258,7 +260,11 @@ impl Book {
         Some(Task::Prepare { part: number, hold: part.hold.clone().expect("only a call is queued") })
     }
 
-    pub fn voted(&mut self, number: u64, vote: Vote) {
+    pub fn voted(&mut self, number: u64, mut vote: Vote) {
+        // A copy, so that the rest of a long one is freed.
+        if vote.detail.len() > limits::DETAIL_BYTES {
+            vote.detail = vote.detail[..limits::DETAIL_BYTES].to_vec().into();
+        }
         let part = self.parts.get_mut(&number).expect("a part stays while it runs");
         part.stage = Stage::Voted(vote.clone());
         let asked = part.hold.take();
@@ -279,8 +285,7 @@ impl Book {
         }
     }
 
-    fn owe_vote(&mut self, part: u64, mut vote: Vote) {
-        vote.detail.truncate(limits::DETAIL_BYTES);
+    fn owe_vote(&mut self, part: u64, vote: Vote) {
         self.mark_done(part);
         self.unsaved.votes_owed.push(PartVote { part, vote: Some(vote) });
     }
@@ -325,6 +330,10 @@ impl Book {
     pub fn checkpoint(&mut self) -> Checkpoint {
         Checkpoint { done: self.done.clone(), position: self.position(), ..mem::take(&mut self.unsaved) }
     }
+}
+
+fn size(set: &RangeSet<u64>) -> u64 {
+    set.iter().map(|run| run.end - run.start).sum()
 }
 
 #[cfg(test)]

@@ -7,13 +7,15 @@
 //!
 //! `call` reads payloads. `book` decides what runs next and what is owed, with `turns` for declared keys; neither does
 //! I/O. `database` holds the shard's own tables and its fence, which `schema.sql` defines, and `runner` is a connection
-//! that runs the user's functions. `tenure` joins them for as long as no connection fails.
+//! that runs the user's functions. `tenure` joins them for as long as no connection fails, and `suspects` keeps one
+//! part from ending every tenure.
 
 mod book;
 mod call;
 mod database;
 mod error;
 mod runner;
+mod suspects;
 mod tenure;
 mod turns;
 
@@ -24,6 +26,7 @@ use tokio::time::{Instant, sleep};
 
 use database::Database;
 pub use error::Error;
+use suspects::Suspects;
 use tenure::Tenure;
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
@@ -61,14 +64,22 @@ pub struct Settings {
     /// How many functions and decisions may run at once: at least 2.
     pub connections: usize,
     pub lock_timeout: Duration,
+    pub statement_timeout: Duration,
     /// Carry on without what the database has forgotten. Only a person should decide this.
     pub accept_data_loss: bool,
 }
 
 /// Serves the shard until it cannot go on or the future is dropped. It waits for a server that is down.
 pub async fn serve(connection: &Connection, settings: Settings) -> Error {
-    let mut adapter =
-        Adapter { connection, settings, token: fastrand::i64(..), is_holder: false, feed: None, position: 0 };
+    let mut adapter = Adapter {
+        connection,
+        settings,
+        token: fastrand::i64(..),
+        is_holder: false,
+        feed: None,
+        position: 0,
+        suspects: Suspects::default(),
+    };
     let mut quiet_until = Instant::now();
     loop {
         let Err(error) = adapter.hold_database().await;
@@ -94,6 +105,7 @@ struct Adapter<'a> {
     feed: Option<Feed>,
     /// The latest that this process has seen in the database.
     position: u64,
+    suspects: Suspects,
 }
 
 impl Adapter<'_> {
@@ -109,7 +121,7 @@ impl Adapter<'_> {
             Some(feed) => feed.rewind(self.connection),
             None => Feed::new(self.connection, &self.settings.name, saved.fence.clone()),
         };
-        let mut tenure = Tenure::new(&self.settings, database, runners, saved);
+        let mut tenure = Tenure::new(&self.settings, database, runners, saved, &mut self.suspects);
         let ended = tenure.run(self.feed.insert(feed)).await;
         self.position = tenure.position;
         self.settings.accept_data_loss &= !tenure.is_serving;

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use gavel_sdk::Vote;
+use gavel_sdk::{Vote, proto::limits::DETAIL_BYTES};
 use postgres_protocol::escape::escape_literal;
 use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
 
@@ -55,7 +55,8 @@ impl Action {
             Self::Try => format!(
                 "WITH call AS MATERIALIZED ({call}), record AS (
                     INSERT INTO gavel.votes
-                    SELECT $1, true, convert_to(coalesce(result, ''), 'UTF8'), convert_to($2, 'UTF8'), true FROM call
+                    SELECT $1, true, substr(convert_to(coalesce(result, ''), 'UTF8'), 1, {DETAIL_BYTES}),
+                        convert_to($2, 'UTF8'), true FROM call
                 ) SELECT result FROM call"
             ),
             Self::Confirm | Self::Cancel => format!(
@@ -77,8 +78,10 @@ pub struct Runner {
 impl Runner {
     pub async fn new(client: Client, settings: &Settings, gid_prefix: String) -> Result<Self, Error> {
         // The checkpoint waits for the disk and the standbys, so a row need not stay locked for that.
-        let lock_timeout = settings.lock_timeout.as_millis().max(1);
-        client.batch_execute(&format!("SET synchronous_commit = off; SET lock_timeout = {lock_timeout}")).await?;
+        let [lock, statement] = [settings.lock_timeout, settings.statement_timeout].map(|time| time.as_millis().max(1));
+        let session =
+            format!("SET synchronous_commit = off; SET lock_timeout = {lock}; SET statement_timeout = {statement}");
+        client.batch_execute(&session).await?;
         Ok(Self { client, schema: settings.schema.clone(), gid_prefix, statements: HashMap::new() })
     }
 
@@ -87,7 +90,14 @@ impl Runner {
         Ok(match task {
             Task::Prepare { part, hold } => match self.prepare(part, &hold).await {
                 Ok(result) => Outcome::Voted(part, Vote::yes(result)),
-                Err(error) => Outcome::Voted(part, Vote::no(self.recover(error).await?)),
+                Err(error) => {
+                    let was_cancelled = error.code() == Some(&SqlState::QUERY_CANCELED);
+                    let why = self.recover(error).await?;
+                    if was_cancelled && let Some(vote) = self.vote_if_done(part).await? {
+                        return Ok(Outcome::Voted(part, vote));
+                    }
+                    Outcome::Voted(part, Vote::no(why))
+                }
             },
             Task::Settle { part, hold, commit } => match self.settle(part, &hold, commit).await {
                 Ok(as_decided) => Outcome::Settled { part, as_decided },
@@ -100,7 +110,7 @@ impl Runner {
         })
     }
 
-    /// Returns what to say of an error. That the connection still answers proves that the work was undone.
+    /// Returns what to say of an error. If the connection still answers, the work was undone, unless it was cancelled.
     async fn recover(&mut self, error: tokio_postgres::Error) -> Result<String, Error> {
         // A failure of another class may mean that the function has changed since it was looked up.
         let is_routine = error.code().is_some_and(|code| ["P0", "23", "40", "55"].contains(&&code.code()[..2]));
@@ -116,10 +126,22 @@ impl Runner {
         })
     }
 
+    /// A cancellation can be noticed after the transaction has ended well. A reservation then stands, with the vote that
+    /// it saved. A prepared transaction is rolled back, since its result is gone.
+    async fn vote_if_done(&self, part: u64) -> Attempt<Option<Vote>> {
+        match self.client.batch_execute(&format!("ROLLBACK PREPARED '{}{part}'", self.gid_prefix)).await {
+            Err(error) if error.code() == Some(&SqlState::UNDEFINED_OBJECT) => {}
+            ended => ended?,
+        }
+        let saved = self.client.query_opt("SELECT detail FROM gavel.votes WHERE part = $1", &[&(part as i64)]).await?;
+        Ok(saved.map(|row| Vote::yes(row.get::<_, Vec<u8>>(0))))
+    }
+
     async fn prepare(&mut self, part: u64, Hold { call, mode }: &Hold) -> Attempt<String> {
         match mode {
             Mode::Prepared => {
-                let end = format!("PREPARE TRANSACTION '{}{part}'", self.gid_prefix);
+                // Only the role that prepares a transaction may end it, and the function may have taken another.
+                let end = format!("RESET ROLE; PREPARE TRANSACTION '{}{part}'", self.gid_prefix);
                 self.transact(Action::Prepare, part, call, &end).await
             }
             Mode::Reserve => {
@@ -154,7 +176,8 @@ impl Runner {
         let sql = format!("BEGIN; EXECUTE call_{statement}({part}, {payload}); {end}");
         let answer = self.client.simple_query(&sql).await?;
         let result = answer.iter().find_map(|message| match message {
-            SimpleQueryMessage::Row(row) => row.get(0),
+            // A function can make the server send what is not UTF-8.
+            SimpleQueryMessage::Row(row) => row.try_get(0).unwrap_or_default(),
             _ => None,
         });
         Ok(result.unwrap_or_default().into())

@@ -5,6 +5,7 @@
 use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
 use gavel_sdk::{
+    Vote,
     proto::{ShardReport, limits},
     shard::{Arrival, Feed},
 };
@@ -15,6 +16,7 @@ use super::{
     book::{Book, Checkpoint, Task},
     database::{Database, Saved},
     runner::{Outcome, Runner},
+    suspects::Suspects,
 };
 
 const SETTLE_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -23,11 +25,12 @@ const ACKNOWLEDGEMENTS_PER_REPORT: usize = limits::FRAME_TARGET_BYTES / size_of:
 
 enum Finished {
     Task(Runner, Outcome),
+    Disconnected { part: u64, error: Error },
     Checkpoint { saved: Checkpoint, then_claim: bool, was_open: bool },
     Backoff(u64),
 }
 
-pub struct Tenure {
+pub struct Tenure<'a> {
     /// That of the last checkpoint.
     pub position: u64,
     /// It has a session, and has saved what it learned from that.
@@ -36,6 +39,7 @@ pub struct Tenure {
     accept_data_loss: bool,
     database: Arc<Database>,
     book: Book,
+    suspects: &'a mut Suspects,
     idle: Vec<Runner>,
     /// How many more prepares may start. Some runners are kept for decisions, which free the locks that prepares await.
     spare_prepares: usize,
@@ -45,8 +49,14 @@ pub struct Tenure {
     must_claim: bool,
 }
 
-impl Tenure {
-    pub fn new(settings: &Settings, database: Database, runners: Vec<Runner>, saved: Saved) -> Self {
+impl<'a> Tenure<'a> {
+    pub fn new(
+        settings: &Settings,
+        database: Database,
+        runners: Vec<Runner>,
+        saved: Saved,
+        suspects: &'a mut Suspects,
+    ) -> Self {
         Self {
             position: saved.position,
             is_serving: false,
@@ -54,6 +64,7 @@ impl Tenure {
             accept_data_loss: settings.accept_data_loss,
             database: Arc::new(database),
             book: Book::new(settings.mode, settings.accept_data_loss, saved.done, saved.position, saved.votes),
+            suspects,
             spare_prepares: runners.len() * 3 / 4,
             idle: runners,
             running: JoinSet::new(),
@@ -100,9 +111,25 @@ impl Tenure {
             && let Some(task) = self.next_task()
         {
             let mut runner = self.idle.pop().expect("one is idle");
+            let (Task::Prepare { part, .. } | Task::Settle { part, .. }) = task;
+            let sentence = self.suspects.sentence(part);
             self.running.spawn(async move {
-                let outcome = runner.run(task).await?;
-                Ok(Finished::Task(runner, outcome))
+                match (&task, sentence) {
+                    (_, None) => {}
+                    (Task::Prepare { .. }, Some(_)) => {
+                        let vote =
+                            Vote::no("the shard lost its connection each time it ran this; see PostgreSQL's log");
+                        return Ok(Finished::Task(runner, Outcome::Voted(part, vote)));
+                    }
+                    (Task::Settle { .. }, Some(delay)) => {
+                        tracing::error!(part, "a decision keeps ending its connection; see PostgreSQL's log");
+                        sleep(delay).await;
+                    }
+                }
+                Ok(match runner.run(task).await {
+                    Ok(outcome) => Finished::Task(runner, outcome),
+                    Err(error) => Finished::Disconnected { part, error },
+                })
             });
         }
     }
@@ -135,9 +162,14 @@ impl Tenure {
                 self.idle.push(runner);
                 self.note(outcome)?;
             }
+            Finished::Disconnected { part, error } => {
+                self.suspects.blame(part);
+                return Err(error);
+            }
             Finished::Backoff(part) => self.book.settle_again(part),
             Finished::Checkpoint { saved, then_claim, was_open } => {
                 (self.is_saving, self.position) = (false, saved.position);
+                self.suspects.forget(&saved.acknowledgements_owed);
                 report(feed, saved);
                 if was_open && !mem::replace(&mut self.is_serving, true) {
                     tracing::info!("serving from position {}", self.position);

@@ -3,6 +3,7 @@
 mod calls;
 mod faults;
 mod guide;
+mod hostile;
 mod recovery;
 
 use std::process::Command;

@@ -163,3 +163,28 @@ async fn a_prepared_transaction_that_was_ended_by_hand_is_never_passed_off_as_co
     cluster.commit(meddled).await;
     bank.assert_holds_nothing().await;
 }
+
+#[tokio::test]
+async fn a_second_loss_just_after_an_accepted_one_is_noticed() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let mut adapter = bank.adapter(&cluster, "").await;
+    // It keeps the floor from passing what is lost.
+    cluster.kill("shard-0").await;
+    begin_undecided(&cluster, "stuck", add(0, 1)).await;
+    bank.until_voted(1).await;
+    for forgotten in [3, 1] {
+        bank.server.crash();
+        bank.server.back_up().unwrap();
+        bank.server.start().await.unwrap();
+        for _ in 0..forgotten {
+            cluster.commit(alone(&gavel_sdk::new_key(), add(1, 10))).await;
+        }
+        drop(adapter);
+        bank.server.crash();
+        bank.server.restore().unwrap();
+        bank.server.start().await.unwrap();
+        run(bank.command(&cluster, "")).await.complains(1, &["quarantined"]);
+        adapter = bank.adapter(&cluster, "--accept-data-loss").await;
+    }
+}

@@ -83,3 +83,38 @@ fn a_commit_of_an_unknown_part_is_never_acknowledged() {
     assert!(matches!(book.receive(commit), Err(Error::Lost(_))));
     assert!(!book.has_unsaved());
 }
+
+#[test]
+fn after_an_accepted_loss_the_position_grows_but_never_passes_the_deliveries_made() {
+    // Part 1 is stuck. Deliveries 2 to 5 were done and forgotten, and the answer to 5 never reached the log.
+    let mut book = Book::new(Mode::Prepared, true, RangeSet::new(), 0, Vec::new());
+    book.open(4).unwrap();
+    deliver(&mut book, [prepare(1, &[]), decision(5, 4, false)]);
+    assert!((4..=5).contains(&book.position()));
+    for part in [6, 7] {
+        let before = book.position();
+        deliver(&mut book, [prepare(part, &[])]);
+        book.voted(part, Vote::yes(""));
+        assert!((before + 1..=part).contains(&book.position()));
+    }
+    book.voted(1, Vote::no(""));
+    deliver(&mut book, [decision(8, 1, false)]);
+    book.receive(Deliveries { floor: 6, ..Deliveries::default() }).unwrap();
+    assert_eq!((book.position(), book.forgotten), (8, 0));
+}
+
+#[test]
+fn later_transactions_cannot_take_every_place_that_an_earlier_one_needs() {
+    let mut book = book(Mode::Prepared);
+    let start = |book: &mut Book| std::iter::from_fn(|| book.next_to_prepare(16)).count();
+    // Parts 2 and 3 are one transaction, for which all the later ones may be waiting on another shard.
+    let mut items = vec![prepare(1, &["a", "b"]), prepare(2, &["a"]), prepare(3, &["b"])];
+    items[2].transaction_key = items[1].transaction_key.clone();
+    items.extend((4..40).map(|part| prepare(part, &[])));
+    book.receive(Deliveries { items, ..Deliveries::default() }).unwrap();
+    start(&mut book);
+    book.voted(1, Vote::no(""));
+    book.receive(Deliveries { items: vec![decision(40, 1, false)], ..Deliveries::default() }).unwrap();
+    start(&mut book);
+    assert!(book.prepared.contains(&2) && book.prepared.contains(&3));
+}
