@@ -15,6 +15,7 @@ mod http;
 mod jobs;
 mod keys;
 mod postgres;
+mod readme;
 mod shards;
 mod transactions;
 mod workers;

@@ -1,0 +1,11 @@
+-- Neither table has a unique key, so anything that happened twice would show.
+CREATE TABLE orders (id int NOT NULL, item text NOT NULL, quantity int NOT NULL CHECK (quantity > 0));
+CREATE TABLE shipments (order_id int NOT NULL, attempt int NOT NULL);
+
+CREATE SCHEMA api;
+
+CREATE FUNCTION api.record_order(id int, item text, quantity int) RETURNS void LANGUAGE sql AS
+    'INSERT INTO orders VALUES (id, item, quantity)';
+
+CREATE FUNCTION api.record_shipment(order_id int, attempt int) RETURNS void LANGUAGE sql AS
+    'INSERT INTO shipments VALUES (order_id, attempt)';
