@@ -112,6 +112,11 @@ impl Replica {
         self.health.gossip.get(&leader).is_none_or(|gossip| gossip.time.since(self.state.time()) > LAG)
     }
 
+    /// As after a pause, during which its own timers stood still.
+    fn is_far_behind(&self) -> bool {
+        self.health.gossip.values().any(|gossip| gossip.time.since(self.state.time()) > LAG + HOLD)
+    }
+
     fn trouble(&mut self) -> Option<Trouble> {
         let health = &mut self.health;
         // Sending its streams away costs the others dearly, so a front that may only be congested is slow to do it.
@@ -131,7 +136,7 @@ impl Replica {
             Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent().count() },
             _ if is_outnumbered => Trouble::NoMajority,
             _ if is_cut_off && others_move_on => Trouble::CutOffFromLeader,
-            _ if !is_fresh && self.is_behind() => Trouble::Behind,
+            _ if self.is_far_behind() || (!is_fresh && self.is_behind()) => Trouble::Behind,
             _ if !is_fresh => Trouble::NoLeader,
             _ if self.front.look_up_delay() > SLOW_LOOK_UP => Trouble::SlowDisk,
             _ => return None,

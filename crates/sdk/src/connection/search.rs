@@ -1,9 +1,10 @@
 //! Looks for a replica that will take a stream.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, pin::pin, time::Duration};
 
 use gavel_proto::{Hello, Problem, Welcome};
 use tokio::{
+    sync::{Semaphore, SemaphorePermit},
     task::JoinSet,
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -17,6 +18,11 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const DIAL_WITHIN: Duration = Duration::from_secs(4);
 const LONGEST_HEAD_START: Duration = Duration::from_secs(1);
 const MOST_EXCUSES: u32 = 4;
+
+/// A process with thousands of connections starts their searches a few at a time. Started together, they would share
+/// its processor, and all finish last.
+static TURNS: Semaphore = Semaphore::const_new(32);
+const LONGEST_TURN: Duration = Duration::from_millis(50);
 
 type Dialled = Result<(Stream, Welcome), Problem>;
 
@@ -43,7 +49,7 @@ pub(super) struct Search {
 
 impl Search {
     pub(super) fn new(endpoints: Vec<Endpoint>, hello: Hello, head_start: Duration) -> Self {
-        let mut search = Self {
+        Self {
             due: (0..endpoints.len()).map(|place| (place, Duration::ZERO)).collect(),
             problems: vec![None; endpoints.len()],
             dials: JoinSet::new(),
@@ -52,14 +58,16 @@ impl Search {
             endpoints,
             hello,
             head_start,
-        };
-        search.dial_next();
-        search
+        }
     }
 
     /// Waits for a dial to end. An error is the best account so far, and the search goes on.
     /// Nothing is lost if the future is dropped.
     pub(super) async fn next(&mut self) -> Result<Found, Problem> {
+        if self.dials.is_empty() {
+            let turn = TURNS.acquire().await.expect("it is never closed");
+            self.dial_next(Some(turn));
+        }
         loop {
             let Ok(joined) = timeout_at(self.dial_at, self.dials.join_next()).await else {
                 self.note_slow_dial();
@@ -70,7 +78,7 @@ impl Search {
                 Ok((place, pause, Err(problem))) => {
                     self.problems[place] = Some(problem);
                     self.due.push_back((place, (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)));
-                    self.dial_next();
+                    self.dial_next(None);
                     return Err(self.most_telling());
                 }
                 Err(crash) if crash.is_panic() => std::panic::resume_unwind(crash.into_panic()),
@@ -86,15 +94,20 @@ impl Search {
             self.dial_at = Instant::now() + self.head_start;
         } else {
             self.head_start = (self.head_start * 2).min(LONGEST_HEAD_START);
-            self.dial_next();
+            self.dial_next(None);
         }
     }
 
-    fn dial_next(&mut self) {
+    fn dial_next(&mut self, turn: Option<SemaphorePermit<'static>>) {
         (self.dial_at, self.excuses) = (Instant::now() + self.head_start, 0);
         if let Some((place, pause)) = self.due.pop_front() {
             let (endpoint, hello) = (self.endpoints[place].clone(), self.hello.clone());
-            self.dials.spawn(async move { (place, pause, dial_after(pause, &endpoint, hello).await) });
+            self.dials.spawn(async move {
+                let mut dial = pin!(dial_after(pause, &endpoint, hello));
+                let within_turn = timeout(LONGEST_TURN, &mut dial).await;
+                drop(turn);
+                (place, pause, if let Ok(dialled) = within_turn { dialled } else { dial.await })
+            });
         }
     }
 
