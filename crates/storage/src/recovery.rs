@@ -67,7 +67,7 @@ pub fn recover<D: Disk, W: Witness>(
         snapshot.map(|snapshot| (snapshot.term, snapshot.image.position())).unwrap_or_default();
     let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
         Some(mut replay) => {
-            let standing = judge(replay.hard().standing, replay.testimony, replay.last().index == Index(0), trust_disk);
+            let standing = judge(replay.hard().standing, replay.testimony, replay.last(), trust_disk);
             let (hard, entries) = (HardState { standing, ..replay.hard() }, replay.entries.take());
             (replay.resume(disk, witness, limits)?, hard, entries)
         }
@@ -84,12 +84,12 @@ pub fn recover<D: Disk, W: Witness>(
 
 /// A run that was not confirmed may have started on an old or empty disk, and written again a frame from long ago.
 /// Every copy taken since then passes through that mark, so only a confirmed run's mark vouches for a disk.
-fn judge(recorded: Standing, testimony: Testimony, is_new: bool, trust_disk: bool) -> Standing {
+fn judge(recorded: Standing, testimony: Testimony, last: Position, trust_disk: bool) -> Standing {
     match (recorded, testimony) {
         (Standing::Stale, _) | (_, Testimony::Missed) => Standing::Stale,
         (Standing::Confirmed, Testimony::Reached(Standing::Confirmed)) => Standing::Confirmed,
         // A disk that has never held an entry is merely new, whatever the operator believes of it.
-        _ if is_new => Standing::Unvouched,
+        _ if last.index == Index(0) => Standing::Unvouched,
         (_, Testimony::Reached(Standing::Stale)) => Standing::Stale,
         _ if trust_disk => Standing::Confirmed,
         _ => Standing::Unvouched,
