@@ -17,5 +17,6 @@ mod keys;
 mod postgres;
 mod readme;
 mod shards;
+mod shortcut;
 mod transactions;
 mod workers;

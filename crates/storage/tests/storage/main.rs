@@ -3,5 +3,6 @@
 mod directory;
 mod fuzz;
 mod machine;
+mod recent_keys;
 mod samples;
 mod standing;
