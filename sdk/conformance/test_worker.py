@@ -215,6 +215,45 @@ def test_shutting_down_takes_no_new_job_and_keeps_the_lease_until_the_last_is_do
     assert proxy.sent("worker_report")[-1].goodbye
 
 
+def test_shutting_down_does_not_take_an_earlier_grant_for_its_last(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    proxy.on_reply = lambda stream, reply: [reply] if reply.HasField("welcome") else []
+    worker = sdk.worker()
+    stream = proxy.until_stream_with("session_opened")
+    key = control.enqueue(name, {"text": "done"}, at_most_once=True, wait="started").key
+    worker.process.send_signal(signal.SIGTERM)
+    until("it has asked for no more", lambda: len(proxy.sent("open_worker")) > 1)
+
+    # The first grant says that nothing is running, which is no longer so.
+    stream.inject(proxy.received("session_opened")[0])
+    time.sleep(0.2)
+    proxy.on_reply = lambda stream, reply: [reply]
+    stream.cut()
+    assert control.get_job(key, wait="finished").state == "succeeded"
+    assert worker.exit() == "shutdown"
+
+
+def test_a_move_for_balance_neither_stops_a_job_nor_starts_it_again(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
+) -> None:
+    worker = sdk.worker()
+    held = control.enqueue(name, {"text": "held", "gate": str(tmp_path / "gate")}).key
+    worker.until_said("started", held)
+
+    # The stream is closed with a dispatch still on its way.
+    old = proxy.until_stream_with("session_opened")
+    proxy.on_reply = lambda stream, reply: [] if stream is old else [reply]
+    unseen = control.enqueue(name, {"text": "unseen"}, wait="started").key
+    old.inject(pb.Reply(leave=pb.Leave()))
+    until("it has left", lambda: old.is_cut)
+    worker.until_said("started", unseen)
+    (tmp_path / "gate").touch()
+    jobs = [control.get_job(key, wait="finished") for key in (held, unseen)]
+    assert [(job.attempts, job.json()) for job in jobs] == [(1, "held"), (1, "unseen")]
+    assert worker.said("started") == [held, unseen] and not worker.said("stopped")
+
+
 def test_it_stops_if_its_name_is_taken_or_the_cluster_is_another(sdk: Sdk, control: gavel.Client, name: str) -> None:
     first = sdk.worker()
     key = control.enqueue(name, {"gate": "/never"}, backoff=0).key

@@ -37,8 +37,10 @@ type shift struct {
 	docket   docket
 	slots    uint32
 	// Whether the latest claim has been granted.
-	isOpen    bool
-	heartbeat *time.Ticker
+	isOpen bool
+	// The next grant may be for a claim from before the wind-down, and so be followed by more jobs.
+	awaitsOldGrant bool
+	heartbeat      *time.Ticker
 	// The parent of the handlers' contexts.
 	jobs     context.Context
 	running  int
@@ -88,7 +90,7 @@ func (s *shift) windDown() error {
 		grace, cancel = context.WithTimeout(grace, s.Grace)
 		defer cancel()
 	}
-	s.slots = 0
+	s.slots, s.awaitsOldGrant = 0, !s.isOpen
 	s.claim()
 	for lastBusy := time.Now(); grace.Err() == nil; {
 		if s.running > 0 || !s.docket.isClear() {
@@ -158,6 +160,10 @@ func (s *shift) take(event link.Event) error {
 		s.isOpen = true
 		s.heartbeat.Reset(time.Duration(max(opened.LeaseMs/heartbeatsPerLease, 1)) * time.Millisecond)
 		s.report(s.docket.unsettled()...)
+		if s.awaitsOldGrant {
+			s.awaitsOldGrant = false
+			s.claim()
+		}
 	case *pb.Reply_SessionRefused:
 		again, err := s.claimant.Refused(body.SessionRefused)
 		if again {

@@ -33,6 +33,8 @@ pub struct Desk {
     slots: u32,
     /// Whether the latest claim has been granted.
     is_open: bool,
+    /// The next grant may be for a claim from before the wind-down, and so be followed by more jobs.
+    awaits_old_grant: bool,
     heartbeat_every: Duration,
 }
 
@@ -46,6 +48,7 @@ impl Desk {
             queues,
             slots,
             is_open: false,
+            awaits_old_grant: false,
             heartbeat_every: Duration::from_secs(1),
         }
     }
@@ -74,6 +77,9 @@ impl Desk {
                 orders.send = reports(self.docket.unsettled().collect());
                 self.claimant.opened(&opened);
                 self.is_open = true;
+                if std::mem::take(&mut self.awaits_old_grant) {
+                    orders.send.push(self.claim());
+                }
                 self.heartbeat_every = Duration::from_millis(opened.lease_ms) / HEARTBEATS_PER_LEASE;
             }
             Event::Message(reply::Body::SessionRefused(refused)) => {
@@ -104,7 +110,7 @@ impl Desk {
 
     /// Asks for no more jobs. Returns what to send.
     pub fn wind_down(&mut self) -> request::Body {
-        self.slots = 0;
+        (self.slots, self.awaits_old_grant) = (0, !self.is_open);
         self.claim()
     }
 

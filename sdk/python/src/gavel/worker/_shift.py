@@ -27,6 +27,8 @@ class Shift:
         self._heartbeat_every = 1.0
         self._is_open = False
         """Whether the latest claim has been granted."""
+        self._awaits_old_grant = False
+        """The next grant may be for a claim from before the wind-down, and so be followed by more jobs."""
         self._has_said_goodbye = False
         self._is_over = False
         self._error: Error | None = None
@@ -59,7 +61,7 @@ class Shift:
     def wind_down(self) -> None:
         """Asks for no more jobs."""
         if self._slots:
-            self._slots = 0
+            self._slots, self._awaits_old_grant = 0, not self._is_open
             self._claim()
             self._changed.set()
 
@@ -100,6 +102,9 @@ class Shift:
         self._is_open = True
         self._heartbeat_every = opened.lease_ms / 1000 / _HEARTBEATS_PER_LEASE
         self._report(list(self._docket.unsettled.values()))
+        if self._awaits_old_grant:
+            self._awaits_old_grant = False
+            self._claim()
 
     def _take_refusal(self, refusal: pb.SessionRefused) -> None:
         try:
