@@ -72,3 +72,18 @@ def test_it_goes_where_it_is_told_that_there_is_room(sdk: Sdk, cluster: Cluster,
     until("it has left", lambda: stream.is_cut)
     client.call("get_job", key=name)
     assert proxy.until_stream_with("job", other_than=stream).replica == stream.replica
+
+
+def test_it_stops_offering_to_move_if_it_never_gets_where_it_is_sent(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    client, stream = connect(sdk, proxy, name)
+
+    def is_movable_after(leave: pb.Leave) -> bool:
+        nonlocal stream
+        stream.inject(pb.Reply(leave=leave))
+        until("it has left", lambda: stream.is_cut)
+        client.call("get_job", key=name)
+        stream = proxy.until_stream_with("job", other_than=stream)
+        return stream.requests[0].hello.movable
+
+    assert [is_movable_after(pb.Leave(address="unknown:1")) for _ in range(3)] == [True, True, False]
+    assert is_movable_after(pb.Leave(problem=types.Problem(code=types.CODE_NO_QUORUM)))

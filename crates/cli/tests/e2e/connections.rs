@@ -1,8 +1,17 @@
 //! Clients that are far away, idle or stuck, and what they may not cost the others.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
+};
 
-use gavel_sdk::{Client, Connection, JobSpec, JobWait, TransactionWait};
+use gavel_sdk::{
+    Client, Connection, JobSpec, JobWait, Options, TransactionWait,
+    proto::{Leave, Reply, reply::Body},
+};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -29,6 +38,30 @@ async fn idle_streams_give_back_their_share_of_large_answers() {
         }
         idle.push(client);
     }
+}
+
+#[tokio::test]
+async fn streams_that_know_only_some_replicas_are_not_passed_to_and_fro_for_ever() {
+    let cluster = Cluster::start("--replicas 5 --shards 0 --workers 0").await;
+    let (_, followers) = cluster.roles().await;
+    let moves = Arc::new(AtomicUsize::new(0));
+    let connect = |_| {
+        let moves = moves.clone();
+        let count = move |reply: &Reply| {
+            let is_move = matches!(reply.body, Some(Body::Leave(Leave { problem: None, .. })));
+            moves.fetch_add(is_move.into(), Ordering::Relaxed);
+        };
+        let options = Options::new(followers[..2].iter().map(|name| cluster.http(name).0));
+        Connection::with_options(Options { tap: Some(Arc::new(count)), ..options }).unwrap()
+    };
+    let _connections: Vec<_> = (0..40).map(connect).collect();
+    until("some have been asked to move", async || moves.load(Ordering::Relaxed) > 0).await;
+    until("they have come to rest", async || {
+        let before = moves.load(Ordering::Relaxed);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        moves.load(Ordering::Relaxed) == before
+    })
+    .await;
 }
 
 /// A proxy that adds `delay` each way.

@@ -23,6 +23,8 @@ const GRACE: Duration = Duration::from_millis(5);
 /// How long a silent stream stays in use while no other can be had.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(30);
+/// Connections that do not know the replica with room would otherwise be passed to and fro among the rest for ever.
+const MOST_BLIND_MOVES: u32 = 3;
 
 pub(super) struct Driver {
     options: Options,
@@ -30,6 +32,8 @@ pub(super) struct Driver {
     endpoints: VecDeque<Endpoint>,
     board: Arc<Switchboard>,
     patience: Patience,
+    /// How many times running it has been sent to an address that is not among its endpoints.
+    blind_moves: u32,
 }
 
 /// Why a stream was left, and how far the search for the next had got by then.
@@ -65,7 +69,8 @@ impl Driver {
         }
         // Each process has its own order, so a failed replica's streams spread over all the others.
         fastrand::shuffle(&mut endpoints);
-        Ok(Self { patience: Patience::new(options.patience), options, endpoints: endpoints.into(), board })
+        let patience = Patience::new(options.patience);
+        Ok(Self { options, endpoints: endpoints.into(), board, patience, blind_moves: 0 })
     }
 
     pub(super) async fn run(mut self) {
@@ -95,9 +100,12 @@ impl Driver {
         self.endpoints.back().expect("there is an endpoint")
     }
 
-    fn put_first(&mut self, address: &str) {
+    /// Returns whether there is such an endpoint.
+    fn put_first(&mut self, address: &str) -> bool {
         let is_there = |endpoint: &Endpoint| endpoint.uri().authority().is_some_and(|own| own == address);
-        self.endpoints.rotate_left(self.endpoints.iter().position(is_there).unwrap_or_default());
+        let place = self.endpoints.iter().position(is_there);
+        self.endpoints.rotate_left(place.unwrap_or_default());
+        place.is_some()
     }
 
     /// A replica that was given up may only have been slow, and what it sends is committed work. If it has been
@@ -119,15 +127,14 @@ impl Driver {
             protocol_version: PROTOCOL_VERSION,
             cluster: self.options.cluster.clone().unwrap_or_default(),
             leader_only: self.options.leader_only,
-            movable: self.endpoints.len() > 1 && !self.options.leader_only,
+            movable: self.endpoints.len() > 1 && !self.options.leader_only && self.blind_moves < MOST_BLIND_MOVES,
         };
         Search::new(self.endpoints.iter().cloned().collect(), hello, self.patience.starting_at(Instant::now()) / 2)
     }
 
     async fn connect(&mut self, next: Next) -> Stream {
-        if let Next::Suggested(address) = &next {
-            self.put_first(address);
-        }
+        let is_blind = matches!(&next, Next::Suggested(address) if !self.put_first(address));
+        self.blind_moves = if is_blind { self.blind_moves + 1 } else { 0 };
         let Found { place, stream, welcome } = match next {
             Next::Suggested(_) | Next::Unsought => self.finish(self.search()).await,
             Next::Sought(search) => self.finish(search).await,

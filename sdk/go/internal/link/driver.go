@@ -17,6 +17,8 @@ const (
 	// How long a link that nobody is waiting for lets the others redial first, on average.
 	idleRedialAfter = 1500 * time.Millisecond
 	lingerFor       = 30 * time.Second
+	// Links that do not know the replica with room would otherwise be passed to and fro among the rest for ever.
+	mostBlindMoves = 3
 )
 
 // A driver is the goroutine that finds a live replica, listens to it, and moves on when it fails.
@@ -27,6 +29,8 @@ type driver struct {
 	// The zero search, whose channels never deliver, unless one is under way.
 	search    search
 	lingering map[string]*stream
+	// How many times running it has been sent to an address that is not among its endpoints.
+	blindMoves int
 }
 
 func newDriver(l *Link, options Options) *driver {
@@ -41,8 +45,9 @@ func (d *driver) run(ctx context.Context) {
 		if next == nil && leave.Problem == nil {
 			// The replica is well, and has only asked for the stream to go where there is room.
 			current.close()
-			d.rotate(max(slices.Index(d.options.Endpoints, leave.Address), 0))
+			d.aimFor(leave.Address)
 		} else {
+			d.blindMoves = 0
 			d.retire(ctx, current)
 		}
 		if next == nil {
@@ -77,7 +82,8 @@ func (d *driver) waitUntilWanted(ctx context.Context) {
 
 func (d *driver) startSearching() {
 	if d.search.cancel == nil {
-		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Movable: len(d.options.Endpoints) > 1}
+		movable := len(d.options.Endpoints) > 1 && d.blindMoves < mostBlindMoves
+		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Movable: movable}
 		d.search = newSearch(d.options.Endpoints, hello, d.patience.now()/2)
 	}
 }
@@ -115,6 +121,15 @@ func (d *driver) find(ctx context.Context) *stream {
 // rotate makes the endpoint at this place the next to try.
 func (d *driver) rotate(place int) {
 	d.options.Endpoints = slices.Concat(d.options.Endpoints[place:], d.options.Endpoints[:place])
+}
+
+func (d *driver) aimFor(address string) {
+	if place := slices.Index(d.options.Endpoints, address); place >= 0 {
+		d.rotate(place)
+		d.blindMoves = 0
+	} else {
+		d.blindMoves++
+	}
 }
 
 func (d *driver) adopt(ctx context.Context, s *stream) {

@@ -22,6 +22,8 @@ _BENEFIT_OF_DOUBT = 0.5
 """How long a silent stream stays in use while no other can be had."""
 _REDIAL_AFTER = 0.02
 _LINGER_FOR = 30.0
+_MOST_BLIND_MOVES = 3
+"""Links that do not know the replica with room would otherwise be passed to and fro among the rest for ever."""
 
 _log = logging.getLogger("gavel")
 
@@ -66,12 +68,15 @@ class Link:
         self._lingering: dict[str, Stream] = {}
         self._suggestion: str | None = None
         """Where the replica would like the stream to go, if it has asked it to move."""
+        self._blind_moves = 0
+        """How many times running it has been sent to an address that is not among its endpoints."""
         self._is_closed = False
 
     def connect(self) -> None:
         """Looks for a new stream. The current one, if any, stays in use until there is another."""
         if self._search is None and not self._is_closed:
-            hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self._cluster, movable=len(self._endpoints) > 1)
+            movable = len(self._endpoints) > 1 and self._blind_moves < _MOST_BLIND_MOVES
+            hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self._cluster, movable=movable)
             self._search = Search(self._endpoints, hello, self._patience.now() / 2, self._adopt, self._note_refusal)
 
     def close(self) -> None:
@@ -187,9 +192,12 @@ class Link:
     def _move(self, stream: Stream) -> None:
         """Goes where there is room. The replica is well, so there is no need to go on reading it."""
         if stream is self._stream:
-            if self._suggestion in self._endpoints:
-                self._rotate(self._endpoints.index(self._suggestion))
+            address, blind_moves = self._suggestion, self._blind_moves
             self._lose(stream, Unavailable("no_quorum", "the connection is moving; try again"))
+            if address in self._endpoints:
+                self._rotate(self._endpoints.index(address))
+            else:
+                self._blind_moves = blind_moves + 1
             stream.close()
 
     def _lose(self, stream: Stream, why: Error) -> None:
@@ -224,6 +232,7 @@ class Link:
     def _switch_to(self, stream: Stream | None) -> None:
         if self._stream:
             self._retire(self._stream)
+            self._blind_moves = 0
         self._stream, self._suggestion = stream, None
         for answer in self._calls.values():
             answer.set_result(None)
