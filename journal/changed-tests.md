@@ -35,6 +35,33 @@ assertion is untouched.
   always lost. Random runs still restore older disks that are not empty, but no scripted story does.
 - **An entry on a minority.** It had never reached the log, behind two entries of reconnections. Those now settle for 500 ms first. Stricter: the story also asserts that the entry is there.
 
+## Slow reads of the log, and seed 443
+
+A new scenario needed reading a segment to be slow. For one commit the random campaign's reads and trims were eight times as slow too. Seed 443 then failed its closing check,
+and the campaign's timing was put back. Undoing a delay after a failure is what the rule forbids, so the failure was reproduced and explained.
+
+With that delay, 7 of seeds 400 to 1,199 fail, on the later code as well, in two ways. Neither loses a key.
+
+| seeds | what happens | evidence |
+| --- | --- | --- |
+| 443 at the time; 697, 850, 901, 1000 | The closing check takes a replica that serves to have caught up. One that came within 500 ms of the leader serves for 1.2 s more, while it gains a few entries with each slow read. | Traced for the last four. All five pass every closing check when it comes 2 s later. |
+| 455, 1109, 1172 | Service does not resume in 5 s, because one read that began under faults lasts 5.2 to 7.8 s past healing. Healing ends every other delay on a disk, but not this one. | With it ended too, these pass, and of seeds 0 to 2,999 only 850 fails. |
+
+**Verdict.** The campaign's timing, faults, limits and assertions are what they were before. Scenarios have slower reads than before, and the same assertions. Two things did change:
+
+- A new random setting moves every seed's story, so 443 and the other kept seeds no longer tell theirs.
+- Shortcuts count as snapshots fetched, which **weakened** the demand that enough are. The campaign now demands enough of each kind of fetch.
+
+Both false alarms remain possible at the present timing, if rarer, and no random run has reads that are slow throughout.
+
+## The SDKs' conformance suite
+
+| what changed | verdict |
+| --- | --- |
+| The stale-epoch test abandons its stream by a `Leave` with a problem. | As strict: the good dispatch still comes only on the old stream, behind the forged one. But it had been the only test to move a worker for balance. A new one does, with a job running and a dispatch on its way. |
+| Agents print to a file. | Stricter. An assertion that something was not said now sees all that was. |
+| The proxy drops the cluster's own requests to move for balance. | No assertion changed, and it removes only a disturbance that no test could count on. Tests that inject such a request cover clients and workers, but not shards. |
+
 ## The simulator, read as an adversary
 
 | what was weak | now |

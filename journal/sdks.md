@@ -62,6 +62,6 @@ The oldest gRPC showed a leak: when the *replica* ends a call, it does not stop 
 Two things in the suite were changed after a failure. One test sent a worker away for balance in order to get an abandoned stream, on which it then put a stale dispatch and a good one.
 The Rust SDK came to close such a stream on purpose, since its replica is well. The test now sends the worker away with a problem, and asserts what it did before.
 And a test once missed an abort that the shard had acknowledged. A thread collected what agents printed, and could lag: on two busy cores, 3 lines of 3,600 were late,
-and none was missing. Agents now print to a file, which is read at the moment of each assertion. **Nobody else has checked these two changes yet.**
+and none was missing. Agents now print to a file, which is read at the moment of each assertion. Both changes have [been checked](changed-tests.md).
 
-All of this checking was done by the SDKs' author.
+All of the checking above was done by the SDKs' author. A [second reader](review-of-catching-up.md) then found two bugs that all three SDKs shared.
