@@ -94,9 +94,9 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "reading without confirming leadership",
         file: "core/src/front/calls.rs",
-        sound: "Action::Read => return self.forward(",
-        broken: "Action::Read if PLANTED => return self.take_call_verdict(ticket, Verdict::Done, state),
-            Action::Read => return self.forward(",
+        sound: "Action::Read => self.forward(",
+        broken: "Action::Read if PLANTED => self.take_call_verdict(ticket, Verdict::Done, state),
+            Action::Read => self.forward(",
         caught_by: "seeds",
     },
     Bug {
@@ -194,7 +194,7 @@ fn plant_all() -> PathBuf {
     let sources = Path::new(env!("CARGO_TARGET_TMPDIR")).join("planted/sources");
     let _ = fs::remove_dir_all(&sources);
     fs::create_dir_all(&sources).unwrap();
-    for name in ["Cargo.toml", "Cargo.lock", "crates", "proto"] {
+    for name in ["Cargo.toml", "Cargo.lock", "crates", "proto", "sdk/conformance/agents/rust"] {
         copy(&original.join(name), &sources.join(name));
     }
     for bug in BUGS {
