@@ -24,6 +24,5 @@ of stopping would need the grant to name its claim.
 
 ## Left as it is
 
-- Balancing has no hysteresis. While five replicas' streams hover around 1,280, the leader is emptied and filled by turns.
 - A slow transfer can pin 96 buffers of keys, which are bounded by number and not by size.
 - Go and Python ignore a request to move that comes in the same frame as the welcome.

@@ -17,7 +17,7 @@ use std::io;
 
 pub use directory::{DataDirectory, Opened, Owner};
 pub use disk::{Disk, DiskFile, Folder};
-pub use keys::{Attention, Buffer, KeyStore, Page, Watch};
+pub use keys::{Attention, Batch, KeyStore, Page, Watch};
 pub use recovery::{Recovered, format, recover};
 pub use witness::{Witness, WitnessFile};
 

@@ -22,6 +22,7 @@ pub(crate) struct Neighbour<'a> {
 
 #[derive(Default)]
 pub(super) struct Balance {
+    is_crowded: bool,
     share: Option<usize>,
     /// The address of the front with the most room.
     pub(super) roomiest: Name,
@@ -32,7 +33,9 @@ pub(super) struct Balance {
 impl Balance {
     pub(super) fn survey(&mut self, own: usize, leads: bool, neighbours: &[Neighbour]) {
         let all = own + neighbours.iter().map(|front| front.streams).sum::<usize>();
-        let is_crowded = all > CROWD * (neighbours.len() + 1);
+        // Once crowded it stays so for longer, or a number that hovers would empty and fill the leader by turns.
+        self.is_crowded = all > CROWD * (neighbours.len() + 1) / if self.is_crowded { 2 } else { 1 };
+        let is_crowded = self.is_crowded;
         let hosts = || neighbours.iter().filter(|front| !(is_crowded && front.leads));
         let Some(roomiest) = hosts().min_by_key(|front| front.streams) else { return self.share = None };
         self.roomiest.clone_from(roomiest.address);

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use gavel_core::{Index, KeyId, Record, Snapshot};
-use gavel_storage::{Buffer, Watch, snapshot};
+use gavel_storage::{Batch, Watch, snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::link::Link;
@@ -80,7 +80,7 @@ struct Sender<'a> {
     link: Link,
     since: Index,
     core: &'a Handle,
-    written: Receiver<Arc<Buffer>>,
+    written: Receiver<Arc<Batch>>,
     records: Vec<(KeyId, Record)>,
     sent_at: Instant,
 }
@@ -105,7 +105,7 @@ impl Sender<'_> {
     fn offer_newly_written(&mut self) -> io::Result<()> {
         loop {
             match self.written.try_recv() {
-                Ok(buffer) => buffer.records().try_for_each(|entry| self.offer(entry))?,
+                Ok(batch) => batch.records().try_for_each(|entry| self.offer(entry))?,
                 Err(TryRecvError::Empty) => return Ok(()),
                 Err(TryRecvError::Disconnected) => {
                     return Err(io::Error::other("keys finish faster than they can be sent"));

@@ -5,11 +5,10 @@ use std::ops::Range;
 use foldhash::HashMap;
 use gavel_core::{Index, KeyId, Record};
 
-use super::{attention, decode};
-use crate::Result;
+use super::attention;
 
 #[derive(Default)]
-pub struct Buffer {
+pub(super) struct Buffer {
     encoded: Vec<u8>,
     places: HashMap<KeyId, Range<usize>>,
     pub(super) attention: Vec<Vec<u8>>,
@@ -17,12 +16,9 @@ pub struct Buffer {
 }
 
 impl Buffer {
-    /// Empty, with room for a little more than `like` holds.
-    pub(super) fn emptied_for(mut self, like: &Self) -> Self {
+    pub(super) fn emptied(mut self) -> Self {
         self.encoded.clear();
-        self.encoded.reserve_exact(like.encoded.len() * 9 / 8);
         self.places.clear();
-        self.places.reserve(like.places.len() * 9 / 8);
         self.attention.clear();
         Self { latest_finish: Index(0), ..self }
     }
@@ -47,9 +43,5 @@ impl Buffer {
         let mut entries: Vec<_> = self.places.iter().map(|(&id, place)| (id, &self.encoded[place.clone()])).collect();
         entries.sort_unstable_by_key(|&(id, _)| u128::from_be_bytes(id.0));
         entries
-    }
-
-    pub fn records(&self) -> impl Iterator<Item = Result<(KeyId, Record)>> {
-        self.places.iter().map(|(&id, place)| Ok((id, decode(&self.encoded[place.clone()])?)))
     }
 }

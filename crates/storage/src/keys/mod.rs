@@ -21,9 +21,9 @@ use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
 use gavel_tables::{View, ingest};
 
 pub use attention::{Attention, Page};
-pub use buffer::Buffer;
+use buffer::Buffer;
 use recent::Recent;
-pub use recent::Watch;
+pub use recent::{Batch, Watch};
 
 use crate::{Error, Result, damaged};
 
@@ -51,6 +51,8 @@ struct Layers {
     filling: Buffer,
     writing: Arc<Buffer>,
     written: View,
+    /// The next to be filled. Growing a new one would hold up look-ups.
+    spare: Buffer,
 }
 
 impl From<fjall::Error> for Error {
@@ -103,7 +105,12 @@ impl KeyStore {
         // Digests do not compress.
         let options = || gavel_tables::options().data_block_compression_policy(CompressionPolicy::disabled());
         let (records, attention) = (database.keyspace("records", options)?, database.keyspace("attention", options)?);
-        let layers = Layers { filling: Buffer::default(), writing: Arc::default(), written: View::of(&records) };
+        let layers = Layers {
+            filling: Buffer::default(),
+            writing: Arc::default(),
+            written: View::of(&records),
+            spare: Buffer::default(),
+        };
         Ok(Self {
             database,
             records,
@@ -136,11 +143,11 @@ impl KeyStore {
     fn write(&self, mark: Option<[u8; 8]>) -> Result<()> {
         let mut recent = self.recent.lock().expect(POISONED);
         let buffer = {
-            let Layers { filling, writing, .. } = &mut *self.layers.write().expect(POISONED);
+            let Layers { filling, writing, spare, .. } = &mut *self.layers.write().expect(POISONED);
             if writing.bytes() > 0 {
                 return Err(std::io::Error::other("an earlier write of finished keys failed").into());
             }
-            *writing = Arc::new(mem::replace(filling, mem::take(&mut recent.spare)));
+            *writing = Arc::new(mem::replace(filling, mem::take(spare)));
             writing.clone()
         };
         let mut attention: Vec<_> = buffer.attention.iter().map(|key| (&key[..], Some(&[][..]))).collect();
@@ -156,7 +163,9 @@ impl KeyStore {
         )?;
 
         self.show_written();
-        recent.add(buffer);
+        recent.add(Arc::new(Batch::new(&sorted, buffer.latest_finish)));
+        let spare = Arc::into_inner(buffer).expect("look-ups only borrow it").emptied();
+        self.layers.write().expect(POISONED).spare = spare;
         Ok(())
     }
 
@@ -176,7 +185,7 @@ impl KeyStore {
     }
 
     pub fn get(&self, id: KeyId) -> Result<Option<Record>> {
-        let Layers { filling, writing, written } = &*self.layers.read().expect(POISONED);
+        let Layers { filling, writing, written, .. } = &*self.layers.read().expect(POISONED);
         match filling.get(id).or_else(|| writing.get(id)) {
             Some(bytes) => decode(bytes).map(Some),
             None => written.get(&id.0)?.map(|bytes| decode(&bytes)).transpose(),

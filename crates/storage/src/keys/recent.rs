@@ -1,4 +1,4 @@
-//! The buffers that were written last, for replicas that have been away only briefly.
+//! The records that were written last, for replicas that have been away only briefly.
 
 use std::{
     collections::VecDeque,
@@ -8,53 +8,73 @@ use std::{
     },
 };
 
-use gavel_core::Index;
+use gavel_core::{Index, KeyId, Record};
 
-use super::Buffer;
+use crate::{Error, Result};
 
-const KEPT_BYTES: usize = 320 << 20;
-const KEPT_BUFFERS: usize = 64;
-const UNREAD_BUFFERS: usize = 32;
+const KEPT_BYTES: usize = 256 << 20;
+const KEPT_BATCHES: usize = 64;
+const UNREAD_BATCHES: usize = 32;
+
+/// The records of one write.
+pub struct Batch {
+    encoded: Vec<u8>,
+    latest_finish: Index,
+}
+
+impl Batch {
+    pub(super) fn new(records: &[(KeyId, &[u8])], latest_finish: Index) -> Self {
+        let pieces: Vec<_> = records.iter().flat_map(|(id, record)| [&id.0[..], record]).collect();
+        Self { encoded: pieces.concat(), latest_finish }
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Result<(KeyId, Record)>> {
+        let mut rest = &self.encoded[..];
+        std::iter::from_fn(move || {
+            let bytes = Some(std::mem::take(&mut rest)).filter(|bytes| !bytes.is_empty())?;
+            let taken = postcard::take_from_bytes(bytes).inspect(|&(_, after)| rest = after);
+            Some(
+                taken.map(|(entry, _)| entry).map_err(|_| Error::Damaged("a recent key's record is unreadable".into())),
+            )
+        })
+    }
+}
 
 pub struct Watch {
-    /// Whether the buffers will bring every record that is wanted. If not, the rest are in the tables.
+    /// Whether the batches will bring every record that is wanted. If not, the rest are in the tables.
     pub is_complete: bool,
-    /// Each buffer that is written from now on too. It is disconnected if it falls behind.
-    pub written: Receiver<Arc<Buffer>>,
+    /// Each batch that is written from now on too. It is disconnected if it falls behind.
+    pub written: Receiver<Arc<Batch>>,
 }
 
 pub(super) struct Recent {
-    kept: VecDeque<Arc<Buffer>>,
-    /// Every record that finished after this entry, and by the latest checkpoint, is in a buffer that is kept.
+    kept: VecDeque<Arc<Batch>>,
+    /// Every record that finished after this entry, and by the latest checkpoint, is in a batch that is kept.
     complete_after: Index,
-    watchers: Vec<SyncSender<Arc<Buffer>>>,
-    /// The next to be filled. Growing it then would hold up look-ups.
-    pub(super) spare: Buffer,
+    watchers: Vec<SyncSender<Arc<Batch>>>,
 }
 
 impl Recent {
     /// The tables may be ahead of `snapshot`, but whatever finished after it will be stored again.
     pub(super) fn new(snapshot: Index) -> Self {
-        Self { kept: VecDeque::new(), complete_after: snapshot, watchers: Vec::new(), spare: Buffer::default() }
+        Self { kept: VecDeque::new(), complete_after: snapshot, watchers: Vec::new() }
     }
 
-    pub(super) fn add(&mut self, written: Arc<Buffer>) {
+    pub(super) fn add(&mut self, written: Arc<Batch>) {
         self.watchers.retain(|watcher| watcher.try_send(written.clone()).is_ok());
-        self.kept.push_back(written.clone());
-        let mut reusable = None;
-        while self.kept.len() > KEPT_BUFFERS || self.kept.iter().map(|it| it.bytes()).sum::<usize>() > KEPT_BYTES {
+        self.kept.push_back(written);
+        while self.kept.len() > KEPT_BATCHES || self.kept.iter().map(|it| it.encoded.len()).sum::<usize>() > KEPT_BYTES
+        {
             let oldest = self.kept.pop_front().expect("there are too many");
             self.complete_after = self.complete_after.max(oldest.latest_finish);
-            reusable = Arc::into_inner(oldest);
         }
-        self.spare = reusable.unwrap_or_default().emptied_for(&written);
     }
 
     pub(super) fn watch(&mut self, since: Index) -> Watch {
-        let (watcher, written) = mpsc::sync_channel(KEPT_BUFFERS + UNREAD_BUFFERS);
+        let (watcher, written) = mpsc::sync_channel(KEPT_BATCHES + UNREAD_BATCHES);
         let is_complete = since >= self.complete_after;
-        for buffer in self.kept.iter().filter(|buffer| is_complete && buffer.latest_finish > since) {
-            watcher.try_send(buffer.clone()).expect("there is room for all that are kept");
+        for batch in self.kept.iter().filter(|batch| is_complete && batch.latest_finish > since) {
+            watcher.try_send(batch.clone()).expect("there is room for all that are kept");
         }
         self.watchers.push(watcher);
         Watch { is_complete, written }

@@ -25,7 +25,7 @@ fn finish(store: &KeyStore, entries: RangeInclusive<u64>) {
 
 /// The entries whose keys have been offered so far.
 fn offered(watch: &Watch) -> BTreeSet<u64> {
-    let entries = |buffer: &gavel_storage::Buffer| -> Vec<_> {
+    let entries = |buffer: &gavel_storage::Batch| -> Vec<_> {
         buffer.records().map(|entry| entry.unwrap().1.finished_at.0).collect()
     };
     watch.written.try_iter().flat_map(|buffer| entries(&buffer)).collect()
