@@ -27,6 +27,6 @@ pub(super) fn key_for(id: KeyId, record: &Record) -> Option<Vec<u8>> {
     Some(key(kind, (record.finished_at, id)))
 }
 
-pub(super) fn after(kind: Attention, page: Option<Page>) -> (Bound<Vec<u8>>, Vec<u8>) {
-    (Bound::Excluded(page.map_or(vec![kind as u8], |page| key(kind, page))), vec![kind as u8 + 1])
+pub(super) fn after(kind: Attention, page: Option<Page>) -> (Bound<Vec<u8>>, Bound<Vec<u8>>) {
+    (Bound::Excluded(page.map_or(vec![kind as u8], |page| key(kind, page))), Bound::Excluded(vec![kind as u8 + 1]))
 }

@@ -4,53 +4,70 @@
 //! and copying another replica's records into it needs no atomic switch. It must only never be behind.
 //!
 //! The replicated log is its journal. Records gather in memory and are written, a whole sorted table at a time,
-//! before each snapshot; the engine's own journal is never used.
+//! before each snapshot; the engine's own journal and memtables are never used.
 
 mod attention;
 mod buffer;
-mod engine;
 mod recent;
 
 use std::{
     mem,
-    ops::Bound,
     path::Path,
     sync::{Arc, Mutex, RwLock},
 };
 
+use fjall::{Database, Keyspace, config::CompressionPolicy};
 use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
+use gavel_tables::{View, ingest};
 
 pub use attention::{Attention, Page};
 use buffer::Buffer;
-use engine::{Family, Scan};
 use recent::Recent;
 pub use recent::{Batch, Watch};
 
-use crate::{Result, damaged};
+use crate::{Error, Result, damaged};
 
-/// The entry by which every key is known to be here. It is written after those keys, so it cannot outlast them in a
-/// crash, and it sorts after every id.
+/// The entry by which every key is known to be here. It is written in the same table as those keys, so the two cannot
+/// be lost separately, and it sorts after every id.
 const COMPLETE_THROUGH: [u8; 1] = [0xff];
 /// If snapshots do not keep up, whoever fills the buffer this far writes it.
 const BUFFER_BYTES: usize = 128 << 20;
+const OPEN_FILES: usize = 256;
 const POISONED: &str = "nothing panics under this lock";
 
 /// A handle that any number of threads may share.
 #[derive(Clone)]
 pub struct KeyStore {
-    records: Family,
-    attention: Family,
+    database: Database,
+    records: Keyspace,
+    attention: Keyspace,
     layers: Arc<RwLock<Layers>>,
     /// Locked while a buffer is being written.
     recent: Arc<Mutex<Recent>>,
 }
 
-/// Every record is in one of these, or in the engine. The lock on them is never held through a write.
+/// Every record is in one of these. The lock on them is never held through a write.
 struct Layers {
     filling: Buffer,
     writing: Arc<Buffer>,
+    written: View,
     /// The next to be filled. Growing a new one would hold up look-ups.
     spare: Buffer,
+}
+
+impl From<fjall::Error> for Error {
+    fn from(error: fjall::Error) -> Self {
+        use std::io::ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof};
+        match error {
+            fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
+                if !matches!(error.kind(), AlreadyExists | InvalidData | InvalidInput | NotFound | UnexpectedEof) =>
+            {
+                Self::Io(error)
+            }
+            fjall::Error::Poisoned | fjall::Error::Locked => Self::Io(std::io::Error::other(error)),
+            error => Self::Damaged(format!("the key store: {error}")),
+        }
+    }
 }
 
 fn decode(bytes: &[u8]) -> Result<Record> {
@@ -61,9 +78,9 @@ fn id_at_end(key: &[u8]) -> Result<KeyId> {
     key.last_chunk().map_or_else(|| damaged("a finished key is cut short"), |id| Ok(KeyId(*id)))
 }
 
-fn entries(iter: Scan) -> impl Iterator<Item = Result<(KeyId, Record)>> {
+fn entries(iter: fjall::Iter) -> impl Iterator<Item = Result<(KeyId, Record)>> {
     iter.map(|entry| {
-        let (key, value) = entry?;
+        let (key, value) = entry.into_inner()?;
         Ok((id_at_end(&key)?, decode(&value)?))
     })
 }
@@ -71,15 +88,31 @@ fn entries(iter: Scan) -> impl Iterator<Item = Result<(KeyId, Record)>> {
 impl KeyStore {
     /// Opens the store, which must hold every key that finished by `snapshot`.
     pub fn open(path: &Path, snapshot: Index) -> Result<Self> {
-        let [records, attention] = Family::open(path, ["records", "attention"])?;
-        for family in [&records, &attention] {
-            let mark = family.get(&COMPLETE_THROUGH)?;
+        gavel_tables::prepare(path, |aside| Self::start(aside, snapshot, 0).map(drop))?;
+        let store = Self::start(path, snapshot, 2)?;
+        for keyspace in [&store.records, &store.attention] {
+            let mark = keyspace.get(COMPLETE_THROUGH)?;
             if mark.and_then(|mark| mark.first_chunk().copied()).map_or(0, u64::from_be_bytes) < snapshot.0 {
                 return damaged("the key store is older than the snapshot");
             }
         }
-        let layers = Layers { filling: Buffer::default(), writing: Arc::default(), spare: Buffer::default() };
+        Ok(store)
+    }
+
+    fn start(path: &Path, snapshot: Index, compactors: usize) -> fjall::Result<Self> {
+        let builder = Database::builder(path).cache_size(256 << 20).max_cached_files(Some(OPEN_FILES));
+        let database = builder.worker_threads_unchecked(compactors).open()?;
+        // Digests do not compress.
+        let options = || gavel_tables::options().data_block_compression_policy(CompressionPolicy::disabled());
+        let (records, attention) = (database.keyspace("records", options)?, database.keyspace("attention", options)?);
+        let layers = Layers {
+            filling: Buffer::default(),
+            writing: Arc::default(),
+            written: View::of(&records),
+            spare: Buffer::default(),
+        };
         Ok(Self {
+            database,
             records,
             attention,
             layers: Arc::new(RwLock::new(layers)),
@@ -110,7 +143,7 @@ impl KeyStore {
     fn write(&self, mark: Option<[u8; 8]>) -> Result<()> {
         let mut recent = self.recent.lock().expect(POISONED);
         let buffer = {
-            let Layers { filling, writing, spare } = &mut *self.layers.write().expect(POISONED);
+            let Layers { filling, writing, spare, .. } = &mut *self.layers.write().expect(POISONED);
             if writing.bytes() > 0 {
                 return Err(std::io::Error::other("an earlier write of finished keys failed").into());
             }
@@ -121,15 +154,29 @@ impl KeyStore {
         attention.sort_unstable();
         attention.dedup();
         let mark = mark.as_ref().map(|mark| (&COMPLETE_THROUGH[..], Some(&mark[..])));
-        self.attention.write(attention.into_iter().chain(mark))?;
+        ingest(&self.database, &self.attention, attention.into_iter().chain(mark))?;
         let sorted = buffer.sorted();
-        self.records.write(sorted.iter().map(|(id, record)| (&id.0[..], Some(*record))).chain(mark))?;
+        ingest(
+            &self.database,
+            &self.records,
+            sorted.iter().map(|(id, record)| (&id.0[..], Some(*record))).chain(mark),
+        )?;
 
-        self.layers.write().expect(POISONED).writing = Arc::default();
+        self.show_written();
         recent.add(Arc::new(Batch::new(&sorted, buffer.latest_finish)));
         let spare = Arc::into_inner(buffer).expect("look-ups only borrow it").emptied();
         self.layers.write().expect(POISONED).spare = spare;
         Ok(())
+    }
+
+    /// The caller must hold `recent`, so that no buffer is half written.
+    fn show_written(&self) {
+        let mut view = View::of(&self.records);
+        let mut layers = self.layers.write().expect(POISONED);
+        mem::swap(&mut layers.written, &mut view);
+        layers.writing = Arc::default();
+        // Dropping the old view may delete files.
+        drop(layers);
     }
 
     /// For a replica that has every key that finished by `since`.
@@ -138,10 +185,10 @@ impl KeyStore {
     }
 
     pub fn get(&self, id: KeyId) -> Result<Option<Record>> {
-        let Layers { filling, writing, .. } = &*self.layers.read().expect(POISONED);
+        let Layers { filling, writing, written, .. } = &*self.layers.read().expect(POISONED);
         match filling.get(id).or_else(|| writing.get(id)) {
             Some(bytes) => decode(bytes).map(Some),
-            None => self.records.get(&id.0)?.map(|bytes| decode(&bytes)).transpose(),
+            None => written.get(&id.0)?.map(|bytes| decode(&bytes)).transpose(),
         }
     }
 
@@ -155,7 +202,7 @@ impl KeyStore {
 
     /// Every record that has been written, in the order of their ids.
     pub fn records(&self) -> impl Iterator<Item = Result<(KeyId, Record)>> + use<> {
-        entries(self.records.range(Bound::Unbounded, COMPLETE_THROUGH.into()))
+        entries(self.records.range(..COMPLETE_THROUGH))
     }
 
     /// Failed or lost jobs, oldest first, from after `page`.
@@ -171,9 +218,8 @@ impl KeyStore {
         if !is_all_written {
             self.flush()?;
         }
-        let (start, end) = attention::after(kind, page);
-        Ok(self.attention.range(start, end).filter_map(|entry| {
-            let id = entry.and_then(|(key, _)| id_at_end(&key));
+        Ok(self.attention.range(attention::after(kind, page)).filter_map(|entry| {
+            let id = entry.key().map_err(Error::from).and_then(|key| id_at_end(&key));
             id.and_then(|id| Ok(self.get(id)?.map(|record| (id, record)))).transpose()
         }))
     }
@@ -181,8 +227,7 @@ impl KeyStore {
     /// Deletes the written records that have expired. Returns how many there were.
     pub fn sweep(&self, horizon: UnixMillis) -> Result<usize> {
         const KEYS_PER_TABLE: usize = 1 << 20;
-        let oldest = Bound::Included(KeyId::first_at(UnixMillis(0)).0.into());
-        let old = entries(self.records.range(oldest, KeyId::first_at(horizon).0.into()));
+        let old = entries(self.records.range(KeyId::first_at(UnixMillis(0)).0..KeyId::first_at(horizon).0));
         let mut expired = old.filter(|entry| !matches!(entry, Ok((_, record)) if !record.has_expired(horizon)));
         let mut swept = 0;
         loop {
@@ -193,10 +238,11 @@ impl KeyStore {
                 attention.extend(attention::key_for(id, &record));
             }
             attention.sort_unstable();
-            self.attention.write(attention.iter().map(|key| (&key[..], None)))?;
-            self.records.write(ids.iter().map(|id| (&id.0[..], None)))?;
+            ingest(&self.database, &self.attention, attention.iter().map(|key| (&key[..], None)))?;
+            ingest(&self.database, &self.records, ids.iter().map(|id| (&id.0[..], None)))?;
             swept += ids.len();
             if ids.len() < KEYS_PER_TABLE {
+                // Look-ups see the deletions from the next write on.
                 return Ok(swept);
             }
         }
@@ -208,7 +254,6 @@ mod tests {
     use gavel_core::{Fingerprint, JobState, JobStatus, Kind, Status};
 
     use super::*;
-    use crate::Error;
 
     fn finished(key: &str, finish_ms: u64) -> (KeyId, Record) {
         let id = KeyId::new(Kind::Job, key);

@@ -156,23 +156,36 @@ fn a_missing_key_store_is_damage() {
 }
 
 #[test]
-fn a_key_store_without_its_list_of_tables_is_damage() {
-    assert_rebuilt_after(|_, data| fs::remove_file(data.join("keys/CURRENT")).unwrap());
-}
-
-fn tables_of_keys(data: &Path) -> impl Iterator<Item = std::path::PathBuf> {
-    let files = fs::read_dir(data.join("keys")).unwrap().map(|file| file.unwrap().path());
-    files.filter(|path| path.extension().is_some_and(|it| it == "sst"))
+fn a_key_store_without_its_empty_journal_is_damage() {
+    assert_rebuilt_after(|_, data| fs::remove_file(data.join("keys/0.jnl")).unwrap());
 }
 
 #[test]
-fn a_missing_table_of_keys_is_damage() {
-    assert_rebuilt_after(|_, data| fs::remove_file(tables_of_keys(data).min().unwrap()).unwrap());
+fn a_missing_index_of_failed_jobs_is_damage() {
+    assert_rebuilt_after(|_, data| fs::remove_dir_all(data.join("keys/keyspaces/2")).unwrap());
 }
 
 #[test]
 fn an_emptied_table_of_keys_is_damage() {
-    assert_rebuilt_after(|_, data| fs::write(tables_of_keys(data).max().unwrap(), []).unwrap());
+    assert_rebuilt_after(|_, data| {
+        let table = fs::read_dir(data.join("keys/keyspaces/1/tables")).unwrap().next().unwrap();
+        fs::write(table.unwrap().path(), []).unwrap();
+    });
+}
+
+#[test]
+fn any_rot_in_the_key_stores_list_of_tables_is_damage() {
+    let machine = Machine::used();
+    machine.save_snapshot(2);
+    let tree = machine.data().join("keys/keyspaces/1");
+    let version = u64::from_le_bytes(*fs::read(tree.join("current")).unwrap().first_chunk().unwrap());
+    let manifest = tree.join(format!("v{version}"));
+    for place in 0..fs::read(&manifest).unwrap().len() {
+        edit(&manifest, |bytes| bytes[place] ^= 1);
+        assert!(matches!(machine.open(), Err(Error::Damaged(_))), "byte {place}");
+        edit(&manifest, |bytes| bytes[place] ^= 1);
+    }
+    assert!(machine.open().is_ok());
 }
 
 #[test]
