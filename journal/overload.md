@@ -15,7 +15,7 @@ ended. With 22,600 connections on a full machine it also elected leaders that it
 Afterwards, on an idle 32-core machine, one run each: 150,000 a second was carried with a p99 of 699 ms, and 300,000 offered gave 115,000 carried, with
 refusals and no election.
 
-**That was not the end of it.** With 22,600 connections [on real machines](real-machines.md), redials still fed an overload after a failover. It is not fixed.
+**That was not the end of it.** With 22,600 connections [on real machines](real-machines.md), redials still fed an overload after a failover. See [how that was ended](surviving-a-failover.md).
 
 ## Detecting failures
 

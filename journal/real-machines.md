@@ -3,7 +3,7 @@
 At commit `6016183`, Gavel carried the whole peak on separate machines with every shard syncing, but at a p99 of 117 ms
 against a goal of 25. **The failover workload collapsed, and broke two promises.**
 
-Each workload ran once, so there is no median, and each figure is also the worst. The load was on ten machines, not the hundred
+[The collapse has since been fixed.](surviving-a-failover.md) Each workload ran once, so there is no median, and each figure is also the worst. The load was on ten machines, not the hundred
 that the goal asks for: more could not be had, and these only for six minutes.
 
 ## The machines and the commands
@@ -54,7 +54,7 @@ waiting, at each of twelve hops and three syncs, and less computing would win li
 
 ## The collapse
 
-![Answers a second and waits, through the five faults](../docs/img/failover.svg)
+![Answers a second and waits, through the five faults](../docs/img/collapse.svg)
 
 | the leader's fault | kill | pause | isolate | split | deafen |
 | --- | --- | --- | --- | --- | --- |

@@ -1,0 +1,75 @@
+# Carrying the peak through a failover
+
+**The problem.** On separate machines, `tallowbrook-failover` [collapsed](real-machines.md): waits of over a minute, and healthy workers losing their leases.
+We blamed clients that redial too eagerly. That was one cause of five, and not the largest.
+
+Each step below was run once, on the same 22 machines: five replicas with 8 cores, sixteen parts with 6, and the merge. The figure is the worst
+`p99_next_5s`. Each second we also read the replicas' packet counters and their links' TCP state, and timed each stage of a request inside the server.
+
+| step | kill | pause | isolate | split | deafen | needless reruns |
+| --- | --: | --: | --: | --: | --: | --: |
+| before (16 machines) | 36,642 | 83,404 | 75,548 | 65,449 | 51,689 | 24,519 |
+| 1. patience, and look-ups that do not wait | 357 | 1,371 | 41,009 | 39,714 | 26,213 | 2,472 |
+| 2. no BBR (three faults only) | | 456 | 1,146 | 1,021 | | 0 |
+| 3. streams go back where they came from | 418 | 2,074 | 5,824 | 1,157 | 1,205 | 0 |
+| 4. the leader keeps no streams | 395 | 6,355 | 510 | 23,018 | 23,517 | 619 |
+| 5. shortcuts, fewer packets, slower to close | 186 | 641 | 463 | 479 | 513 | 0 |
+
+Steps 3 and 4 look like setbacks. They began with a kill, which step 2 left out, and the restarted replica was slow to catch up, so the next fault found
+the cluster already one short. The changes within a step were not measured apart.
+
+## 1. Failure detection fed on delay
+
+A front told every waiting stream "still here" each 80 ms. When nothing is slow, almost nobody waits that long. When everything is, 20,000 streams make
+250,000 packets a second, and as many acknowledgements. A client that heard nothing for 250 ms dropped its stream, dialled up to five others, and sent everything again.
+
+- Every frame now says how long the front may be silent. Signs of life and new streams have a budget, and a front that exceeds it asks for more patience, up to 1 s.
+- A client that has been told once to wait is told again after 500 ms, not 80.
+- A silent stream stays in use while another is sought. If it speaks first, nothing is sent again.
+
+A standby connection to a second front, which could say "yours is dead", would need no signs of life at all. We did not build it: it doubles the connections, in every SDK.
+
+**The first stall, which had no explanation,** was probably the key store. fjall holds the lock that reads need through several syncs whenever it adds or merges
+tables, and look-ups waited up to 214 ms. They now read a view of the tables that is taken after each write, and the worst in the same run was 18 ms.
+
+## 2. The kernel's congestion control
+
+After step 1, a parcel took 500 ms to commit while the core thread was idle and the disk synced in 3 ms. These machines default to BBR, which sizes its window from the
+quickest round trip that it has seen. Once queues made round trips thirty times longer, the log could not get through, and so they stayed long. Replicas now ask for Reno.
+It made no difference with nothing failing (p99 185 ms), so a test without faults would never have shown it.
+
+## 3 and 4. The leader keeps no streams
+
+A replica's network here saturates at about 70,000 packets a second each way, and the leader also sends 110 MB/s of log. A failed leader's 4,500 streams landed on
+its successor, among others, at the very moment that the backlog did.
+
+| | with nothing failing | when the leader fails | when a follower fails |
+| --- | --- | --- | --- |
+| Five equal fronts | 37,000 packets a second each | an election, and a fifth of the streams move | a fifth move |
+| Four fronts, and a leader with none | 46,000 each, and 3,000 on the leader | an election, and **nothing moves** | a quarter move |
+
+We chose the second, for crowded clusters of five with every replica up. With few streams the leader keeps its share, since its path is shorter. The price is a steady
+load that is a quarter higher on each follower, and a follower's failure that costs more than the leader's.
+
+A successor keeps its streams until the old leader is back, and then sends them there. At first a stream that was asked to move chose any other replica, and three in
+four landed on a full one. "Go back to where you came from" (step 3) cannot work for a successor's own streams, so the request now names an address.
+
+## 5. The rest
+
+- **Catching up took longer than the gap between faults.** See [shortcuts](catching-up.md).
+- **Two fronts sent 11,000 streams away for nothing.** In an election, they had given up on the leader 150 ms before the others, and took that for being cut off from it.
+  A front now also needs to see the others' logs move on without it, and waits longer when it is under strain.
+- **A lost packet between replicas cost 200 ms,** which is the failure timeout. Their links now resend after 50, on kernels that allow it.
+- **Fewer packets.** A busy worker is given up to four jobs in a row. Where there are hundreds of workers, each gets signs of life half as often. A decision waits up to
+  40 ms for its shard's next prepare, not 20. Together: 46,000 a second became 39,000. The first two delay a job whose front fails, and the last delays `applied`.
+
+Half of what is left is four packets for each client's request: the request, the answer, and an acknowledgement of each. The kernel delays an acknowledgement for 40 ms at
+most, and answers here take longer.
+
+## Afterwards, on one machine
+
+- A replica that woke from a long pause believed itself fresh for another 1.2 s, because its timers had stood still. It was empty, so the leader sent it streams, which then
+  waited 1.5 s. It now stops serving as soon as it hears how far behind it is.
+- 20,000 clients that dial at once share their processes' time and all finish last, so nothing was answered for 800 ms. A process now starts 32 searches at a time.
+- The load generator ran up to 370 ms late, which we had recorded as a regression of the server. A process of 1,300 clients was getting the same share of a crowded machine
+  as one worker. It now asks for a higher priority, and is 4 ms late. Lowering the participants' instead, or pinning them to half of the cores, starved them when anything else ran.
