@@ -72,4 +72,4 @@ most, and answers here take longer.
   waited 1.5 s. It now stops serving as soon as it hears how far behind it is.
 - 20,000 clients that dial at once share their processes' time and all finish last, so nothing was answered for 800 ms. A process now starts 32 searches at a time.
 - The load generator ran up to 370 ms late, which we had recorded as a regression of the server. A process of 1,300 clients was getting the same share of a crowded machine
-  as one worker. It now asks for a higher priority, and is 4 ms late. Lowering the participants' instead, or pinning them to half of the cores, starved them when anything else ran.
+  as one worker. It now asks for a higher priority, and is 4 ms late. Lowering the participants' instead did not help, and pinning them to half of the cores starved them when a compiler ran.
