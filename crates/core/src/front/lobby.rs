@@ -18,7 +18,7 @@ pub(super) struct Lobby {
     waiting: VecDeque<(Ticket, Duration)>,
     has_backlog: bool,
     wary_until: Duration,
-    /// It is judged when somebody is let in, so a wait in which nobody is, such as an election, does not count.
+    /// It is judged only while work is moving, so that an election turns nobody away.
     is_full: bool,
 }
 
@@ -27,7 +27,12 @@ impl Lobby {
         self.has_backlog = has_backlog;
         if has_backlog {
             self.wary_until = now + WARY_FOR;
+            self.judge(now);
         }
+    }
+
+    fn judge(&mut self, now: Duration) {
+        self.is_full = self.waiting.front().is_some_and(|&(_, since)| now > since + LONGEST_WAIT);
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -44,7 +49,37 @@ impl Lobby {
             return None;
         }
         let (ticket, _) = self.waiting.pop_front()?;
-        self.is_full = self.waiting.front().is_some_and(|&(_, since)| now > since + LONGEST_WAIT);
+        self.judge(now);
         Some(ticket)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn ms(millis: u64) -> Duration {
+        Duration::from_millis(millis)
+    }
+
+    #[test]
+    fn a_backlog_holds_new_work_and_in_the_end_refuses_it() {
+        let mut lobby = Lobby::default();
+        lobby.enter(Ticket(1), ms(0));
+        lobby.note_backlog(true, ms(0));
+        assert_eq!((lobby.admit(0, ms(0)), lobby.is_full()), (None, false));
+        lobby.note_backlog(true, ms(300));
+        assert!(lobby.is_full());
+
+        lobby.note_backlog(false, ms(310));
+        assert_eq!(lobby.admit(2 * WINDOW_BYTES, ms(310)), None);
+        assert_eq!((lobby.admit(0, ms(310)), lobby.is_full()), (Some(Ticket(1)), false));
+    }
+
+    #[test]
+    fn a_slow_network_alone_holds_nobody() {
+        let mut lobby = Lobby::default();
+        lobby.enter(Ticket(1), ms(0));
+        assert_eq!(lobby.admit(100 * WINDOW_BYTES, ms(0)), Some(Ticket(1)));
     }
 }
