@@ -1,6 +1,6 @@
 # Against the baseline
 
-Commit `4e35c28` against [the baseline](baseline.md), `a1ec60c`. It is much quicker at 2.5 times the peak, but **at the peak its p99 is twice as long**.
+[Later figures](benchmarks.md) replace these. Commit `4e35c28` against [the baseline](baseline.md), `a1ec60c`. It is much quicker at 2.5 times the peak, but **at the peak its p99 is twice as long**.
 `retry-storm` fails at full size, and failover was not compared. No run had a p99 under 50 ms.
 
 ## The machine and the commands

@@ -82,7 +82,7 @@ flight, and keeps no record of its decisions; Gavel has 512, and waits for `appl
 | | prepared | 1,804 1,637 1,668 | 1,668 | 52% | 234 to 281 | 723 to 759 |
 | | reserve | 9,934 5,807 10,365 | 9,934 | 312% | 33 to 63 | 233 to 360 |
 
-The aim was 70% on uncontended rows. Prepared mode meets it narrowly: round by round it was between 65% and 83%. With a single-threaded adapter,
+The aim was 70% on uncontended rows. In these runs prepared mode met it narrowly (but see below): round by round it was between 65% and 83%. With a single-threaded adapter,
 which used a whole core, it was 62% to 68% with the machine otherwise idle. On a hot row it must lose, since the lock is held through consensus.
 
 - **A later run missed the aim,** with other work on nearly half of the cores. Direct gave 6,908, 9,666 and 11,772; prepared 3,024, 6,022 and 7,724,
@@ -92,3 +92,11 @@ which used a whole core, it was 62% to 68% with the machine otherwise idle. On a
   tells a transaction that this shard committed from one that was rolled back by hand or left out of a dump.
 - **Unexplained:** with 1,024 in flight and the single-threaded adapter, reserve mode ran at about 2,700 a second in three trials of nine,
   and prepared mode at 4,000 to 6,700 just before each. It never happened while being watched.
+
+**Measured again,** in a release build on an idle machine at `4783ed1`, after the attack's fixes. Three rounds of `gavel-lab versus postgres`, in transactions a second; no row was wrong.
+**Prepared mode misses the 70%.**
+
+| | direct | prepared | reserve |
+| --- | --- | --- | --- |
+| uncontended | 17,428 17,288 14,315 | 11,618 10,320 11,076: 64% | 14,523 14,093 12,465: 82% |
+| Zipf 0.99 | 3,160 3,382 3,157 | 1,749 1,953 1,472: 55% | 12,679 12,628 11,772: 400% |

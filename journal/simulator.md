@@ -30,3 +30,4 @@ Seeds 0 to 199,999, as `gavel-lab sim --seeds 200000` runs them, except that all
 | 4e35c28 | 11 failures before it was stopped, at about 115,000. |
 | 6016183 | All run. One failure, 197172. |
 | 9d99b3c | **All 200,000 passed**, in under 8 minutes on 32 cores. |
+| 4783ed1 | **All 200,000 passed,** with shortcuts, the lobby and the new rules for serving. |

@@ -73,3 +73,15 @@ most, and answers here take longer.
 - 20,000 clients that dial at once share their processes' time and all finish last, so nothing was answered for 800 ms. A process now starts 32 searches at a time.
 - The load generator ran up to 370 ms late, which we had recorded as a regression of the server. A process of 1,300 clients was getting the same share of a crowded machine
   as one worker. It now asks for a higher priority, and is 4 ms late. Lowering the participants' instead did not help, and pinning them to half of the cores starved them when a compiler ran.
+
+## It is not enough
+
+Step 5's one good run flattered us. At `4783ed1`, on 22 other machines, three runs gave worst figures of 852, 8,410 and 30,406 ms, and the last reran 111 jobs needlessly.
+[docs/performance.md](../docs/performance.md) has them. On one machine, three runs gave 276 to 292.
+
+Both overloads began during a laggard's return, when the leader still has a quarter of the streams and also feeds the laggard. Next, in this order:
+
+1. Send a laggard no log while it takes a shortcut. That is 70 MB/s from the busiest machine, and it is thrown away.
+2. Have a successor pass some of its streams to the three followers, without waiting for the fourth.
+3. Move streams more slowly when commits are slow. Dials at 1,500 a second are a third more packets for their target.
+4. Lengthen workers' leases while any front is under strain, so that an overload costs only time.
