@@ -57,3 +57,6 @@ other than five. Network faults were judged only by the lab's own checker. Nobod
 The code's author ran the same scripts, unchanged, at 9d99b3c. The three lab workloads passed. The separate recorder made 217,782 calls on 52,199 keys, and its only alarm was
 the one about a woken worker: 9 programs logged their start up to 4 ms after one of a higher epoch, all about 80 ms after the worker woke. 108 were as much out of order
 within one epoch, so that record still cannot settle it.
+
+The author ran them again at 4783ed1, after the work on failover. The three lab workloads passed, and the separate recorder's 221,745 calls on 53,361 keys raised no alarm.
+These scripts do not cover the PostgreSQL shard, or the Python and Go SDKs.
