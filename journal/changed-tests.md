@@ -12,7 +12,7 @@ This is that check. A star marks a change made before the test's first commit, w
 | lab, two leaders in an epoch | Allowed for 500 ms, to get round a misleading status. | Was weaker. The status was fixed, and the check is strict again. |
 | `tallowbrook-*` | Nothing. | Byte for byte as the customer gave them. |
 | `leader-stall`, `orphan-suffix` | 64 clients and 20 participants' connections, instead of 2,000 and 2,600, which swamped the leader that they all use. | Rates and expectations are the same, and one replica was never meant to carry that many packets. But it is **a lighter load**, and the first shape has not been run since the fixes for overload. |
-| `retry-storm` | Participants shared connections here too. | Weaker, with no such reason, since they use every replica. **Restored.** It fails at full size in this shape. |
+| `retry-storm` | Participants shared connections here too. | Weaker, with no such reason, since they use every replica. **Restored.** It failed at full size in this shape, until [the failover work](surviving-a-failover.md). |
 | `retry-storm` | The leader is paused instead of killed, and the storm comes 30 ms later, because too few clients were left waiting. | Harsher, with the same limits. |
 | storage, a rotten witness * | The flip is aimed at the record. | Justified. Every byte of the record is now tried. |
 | storage, setting aside | Looks for the segment's contents instead of a folder's name. | Stricter. |

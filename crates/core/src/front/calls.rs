@@ -49,7 +49,7 @@ pub(super) struct Calls {
     watchers: HashMap<KeyId, BTreeSet<Ticket>>,
     last_ticket: Ticket,
     pub(super) look_ups: Vec<LookUp>,
-    /// The payloads that are waiting for the disk.
+    /// The submissions that are waiting for the disk.
     checking_bytes: usize,
     pub(super) lobby: Lobby,
     lobby_bytes: usize,

@@ -112,9 +112,9 @@ impl Replica {
         self.health.gossip.get(&leader).is_none_or(|gossip| gossip.time.since(self.state.time()) > LAG)
     }
 
-    /// As after a pause, during which its own timers stood still.
-    fn is_far_behind(&self) -> bool {
-        self.health.gossip.values().any(|gossip| gossip.time.since(self.state.time()) > LAG + HOLD)
+    /// Whether any other replica's state is newer than this one's by more than `span`.
+    fn trails_by(&self, span: Duration) -> bool {
+        self.health.gossip.values().any(|gossip| gossip.time.since(self.state.time()) > span)
     }
 
     fn trouble(&mut self) -> Option<Trouble> {
@@ -128,15 +128,16 @@ impl Replica {
         let is_outnumbered = has_lasted(&mut health.outnumbered_since, !self.consensus.has_majority(), grace);
         // In an ordinary failover the others give up on the leader a moment after we do, and apply nothing meanwhile.
         let moment = self.settings.failure_timeout / 2;
-        let others_move_on = health.gossip.values().any(|gossip| gossip.time.since(self.state.time()) > moment);
         let is_cut_off = has_lasted(&mut health.cut_off_since, self.consensus.is_cut_off_from_leader(), moment + grace);
         let is_fresh = health.fresh_at.is_some_and(|at| self.uptime < at + HOLD);
         Some(match self.consensus.durable_standing() {
             Standing::Stale => Trouble::StaleDisk,
             Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent().count() },
             _ if is_outnumbered => Trouble::NoMajority,
-            _ if is_cut_off && others_move_on => Trouble::CutOffFromLeader,
-            _ if self.is_far_behind() || (!is_fresh && self.is_behind()) => Trouble::Behind,
+            _ if is_cut_off && self.trails_by(moment) => Trouble::CutOffFromLeader,
+            // After a pause it still seems fresh, because its own timers stood still.
+            _ if self.trails_by(LAG + HOLD) => Trouble::Behind,
+            _ if !is_fresh && self.is_behind() => Trouble::Behind,
             _ if !is_fresh => Trouble::NoLeader,
             _ if self.front.look_up_delay() > SLOW_LOOK_UP => Trouble::SlowDisk,
             _ => return None,
