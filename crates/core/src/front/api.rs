@@ -1,11 +1,11 @@
 //! What a front is asked, and what it answers. Requests have been validated before they get here.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use crate::{
     Epoch, Fingerprint, JobSpec, Key, KeyId, Keyed, Milestone, Name, Refusal, Sequence, SessionId, Status,
     TransactionSpec,
-    state::{Delivery, Dismissal, Dispatch, OpenShard, OpenWorker, ShardReport, WorkerReport},
+    state::{Delivery, Dismissal, Dispatch, OpenShard, OpenWorker, Order, ShardReport, WorkerReport},
 };
 
 #[derive(Clone, Debug)]
@@ -20,6 +20,7 @@ pub enum Request {
     ShardReport(ShardReport),
     OpenWorker(OpenWorker),
     WorkerReport(WorkerReport),
+    Order(Order),
 }
 
 /// A client's request: do something about a key, then wait until it has got far enough.
@@ -54,7 +55,10 @@ impl Action {
 
 #[derive(Clone, Debug)]
 pub enum Reply {
-    Welcome,
+    /// With the addresses of the replicas. It is repeated when they change.
+    Welcome(Arc<[Name]>),
+    /// An order is in the log, and was not refused.
+    Obeyed,
     /// Go to another replica at once.
     Leave(Refusal),
     /// Go, when it suits you, to the replica at this address.

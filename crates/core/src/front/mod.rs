@@ -20,8 +20,8 @@ pub(crate) use balance::Neighbour;
 pub use patience::Patience;
 
 use crate::{
-    BootId, Code, Output, Refusal, Relay, Settings, StreamId, Ticket,
-    state::{Applied, Outgoing, State},
+    BootId, Code, Name, Output, Refusal, Relay, Settings, StreamId, Ticket,
+    state::{Applied, Outgoing, State, Verdict},
 };
 use streams::Wishes;
 
@@ -45,6 +45,7 @@ enum Waiter {
     Nobody,
     Call(Ticket),
     Claim(Address),
+    Order(Address),
 }
 
 pub(crate) struct Front {
@@ -59,6 +60,8 @@ pub(crate) struct Front {
     streams: streams::Streams,
     calls: calls::Calls,
     participants: participants::Participants,
+    /// Those who wait for an order to be applied.
+    orders: Vec<Address>,
     outbox: outbox::Outbox,
     balance: balance::Balance,
     sweep_at: Duration,
@@ -86,6 +89,7 @@ impl Front {
             streams: Default::default(),
             calls: Default::default(),
             participants: Default::default(),
+            orders: Vec::new(),
             outbox: outbox::Outbox::new(boot),
             balance: Default::default(),
             sweep_at: Duration::ZERO,
@@ -105,7 +109,7 @@ impl Front {
         for (id, request) in requests {
             let from = Address { stream, id };
             match (request, self.why_closed()) {
-                (Request::Call(_), Some(why)) => self.streams.send(from, Reply::Refused(why)),
+                (Request::Call(_) | Request::Order(_), Some(why)) => self.streams.send(from, Reply::Refused(why)),
                 (_, Some(why)) => self.streams.send(from, Reply::Leave(why)),
                 (Request::Hello { .. }, None) if self.leaving.is_some() => {
                     self.streams.send(from, Reply::Leave(stopping()))
@@ -121,6 +125,10 @@ impl Front {
                 (Request::OpenWorker(open), None) => self.take_claim(from, &Outgoing::OpenWorker(open)),
                 (Request::ShardReport(report), None) => self.take_shard_report(from, report),
                 (Request::WorkerReport(report), None) => self.take_worker_report(from, report),
+                (Request::Order(order), None) => {
+                    self.orders.push(from);
+                    self.outbox.push(&Outgoing::Order(order), Waiter::Order(from))
+                }
             }
         }
     }
@@ -155,9 +163,15 @@ impl Front {
                     Waiter::Nobody => {}
                     Waiter::Call(ticket) => self.take_call_verdict(ticket, verdict, state),
                     Waiter::Claim(from) => self.take_claim_verdict(from, verdict, state),
+                    Waiter::Order(from) => self.answer_order(from, verdict),
                 }
             }
         }
+    }
+
+    fn answer_order(&mut self, from: Address, verdict: Verdict) {
+        self.orders.retain(|&waiting| waiting != from);
+        self.streams.send(from, if let Verdict::Refused(why) = verdict { Reply::Refused(why) } else { Reply::Obeyed });
     }
 
     /// The next thing to send to the leader of the epoch that was last applied.
@@ -189,6 +203,10 @@ impl Front {
         self.balance.survey(self.streams.staying(), leads, neighbours);
     }
 
+    pub(crate) fn announce(&mut self, addresses: &[Name]) {
+        self.streams.announce(addresses);
+    }
+
     pub(crate) fn is_open(&self) -> bool {
         self.closed.is_none()
     }
@@ -214,6 +232,10 @@ impl Front {
         let ticket = |waiter| if let Waiter::Call(ticket) = waiter { Some(ticket) } else { None };
         let in_doubt = self.outbox.abandon().into_iter().filter_map(ticket).collect();
         self.abandon_calls(&why, &in_doubt, state);
+        for from in std::mem::take(&mut self.orders) {
+            let detail = format!("it may yet take effect, and is safe to repeat ({})", why.detail);
+            self.streams.send(from, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
+        }
         self.participants = Default::default();
         self.oldest_look_up = None;
         self.wind_down(why);

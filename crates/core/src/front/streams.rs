@@ -1,6 +1,6 @@
 //! The front's connections: what each is owed, and which should move elsewhere.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::{Address, Patience, Reply, patience::Strain};
 use crate::{HashMap, HashSet, Name, Output, Refusal, StreamId};
@@ -37,6 +37,8 @@ pub(super) struct Streams {
     with_replies: Vec<StreamId>,
     lasting: usize,
     asked_to_move: HashSet<StreamId>,
+    /// Where clients reach the replicas.
+    addresses: Arc<[Name]>,
     strain: Strain,
     /// As of the last sweep.
     lone_workers: usize,
@@ -81,7 +83,17 @@ impl Streams {
         if let Some(stream) = self.open.get_mut(&to.stream) {
             self.lasting += usize::from(stream.lasting.replace(wishes).is_none());
             self.strain.note_newcomer();
-            self.send(to, Reply::Welcome);
+            self.send(to, Reply::Welcome(self.addresses.clone()));
+        }
+    }
+
+    pub(super) fn announce(&mut self, addresses: &[Name]) {
+        if *self.addresses != *addresses {
+            self.addresses = addresses.into();
+            let lasting = self.open.iter().filter(|(_, stream)| stream.lasting.is_some()).map(|(&id, _)| id);
+            for stream in lasting.collect::<Vec<_>>() {
+                self.send(Address { stream, id: 0 }, Reply::Welcome(self.addresses.clone()));
+            }
         }
     }
 

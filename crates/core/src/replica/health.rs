@@ -152,6 +152,11 @@ impl Replica {
         });
         // During an election, nobody knows who will want to be spared.
         self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
+
+        let others = self.health.gossip.values().map(|gossip| &gossip.address);
+        let mut addresses: Vec<_> = others.chain([&self.settings.address]).cloned().collect();
+        addresses.sort();
+        self.front.announce(&addresses);
     }
 
     pub(super) fn check_health(&mut self) {

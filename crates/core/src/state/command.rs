@@ -90,6 +90,14 @@ pub enum CommandOf<T, J> {
     WorkerReport(SessionId, WorkerReport),
     /// The stream on which the worker made the claim with this serial has closed, so it gets no more jobs for now.
     DetachWorker(SessionId, u64),
+    Order(Order),
+}
+
+/// What an operator asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// No replica is to accept the credential with this id.
+    Revoke(Name),
 }
 
 /// A front's word on what its disk held, which spares every replica from reading its own while it applies.

@@ -12,6 +12,7 @@ mod image;
 mod jobs;
 mod keys;
 mod numbered;
+mod orders;
 mod queues;
 mod session;
 mod shards;
@@ -52,6 +53,7 @@ struct Head {
     /// No deadline counts from before this. Each is put back when it comes up, so restarting them all costs nothing.
     deadlines_restarted: LogTime,
     admitted: BTreeMap<ReplicaId, BootId>,
+    orders: orders::Orders,
     counters: Counters,
 }
 
@@ -138,6 +140,7 @@ impl State {
             Command::Enqueue(job, check) => return self.enqueue(job, check),
             Command::OpenShard(open) => return self.open_shard(open),
             Command::OpenWorker(open) => return self.open_worker(open),
+            Command::Order(order) => return self.take_order(order),
             Command::Cancel(job) => self.cancel(job),
             Command::Barrier => {}
             Command::ShardReport(shard, session, report) => self.take_shard_report(shard, session, report),

@@ -6,6 +6,7 @@ use gavel_core::{
     Index, Input, JobState, KeyId, Record, Replica, Role, Status,
     consensus::Standing,
     front::{Reply, Request},
+    state::Order,
 };
 use gavel_proto::{
     self as proto, Code, Problem, limits, list_queues_response::Queue, list_shards_response::Shard, reply,
@@ -47,6 +48,12 @@ impl Service {
             Some((_, reply)) => Ok(reply),
             None => Err(Problem::new(Code::OutcomeUnknown, "this replica has stopped; try another with the same key")),
         }
+    }
+
+    /// Returns once this replica has applied the order.
+    #[expect(dead_code)]
+    pub(super) async fn order(&self, order: Order) -> Result<()> {
+        self.ask(Request::Order(order), 0).await.map(drop)
     }
 
     async fn call(&self, body: Body) -> Result<Reply> {

@@ -19,7 +19,12 @@ impl Sender {
     pub fn reply(&self, reply: Reply) -> Body {
         let cluster = || self.cluster.clone();
         match reply {
-            Reply::Welcome => Body::Welcome(proto::Welcome { cluster: cluster(), replica: self.replica.clone() }),
+            Reply::Welcome(addresses) => Body::Welcome(proto::Welcome {
+                cluster: cluster(),
+                replica: self.replica.clone(),
+                addresses: addresses.iter().map(ToString::to_string).collect(),
+            }),
+            Reply::Obeyed => unreachable!("the public protocol has no orders on its streams"),
             Reply::Leave(why) => Body::Leave(proto::Leave { problem: Some(problem(why)), address: String::new() }),
             Reply::Move(address) => Body::Leave(proto::Leave { problem: None, address: address.into() }),
             Reply::Refused(why) => Body::Problem(problem(why)),

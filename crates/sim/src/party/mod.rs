@@ -189,6 +189,7 @@ impl Party {
             match (body.expect("replies have bodies"), &mut self.role) {
                 (late, _) if is_lingering => heard.extend(Heard::late(late)),
                 _ if !is_current => {}
+                (reply::Body::Welcome(_), _) if self.link.is_ready() => {}
                 (reply::Body::Welcome(_), _) => {
                     self.link.stream.as_mut().expect("it is current").is_ready = true;
                     heard.push(Heard::Connected);

@@ -679,10 +679,13 @@ func (x *Hello) GetMovable() bool {
 	return false
 }
 
+// Sent again, with id 0, whenever the addresses change.
 type Welcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Replica       string                 `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Replica string                 `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The host:port of each of the cluster's replicas, as far as this one knows them.
+	Addresses     []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +732,13 @@ func (x *Welcome) GetReplica() string {
 		return x.Replica
 	}
 	return ""
+}
+
+func (x *Welcome) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
 }
 
 // Go to another replica.
@@ -1910,10 +1920,11 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1f\n" +
 	"\vleader_only\x18\x03 \x01(\bR\n" +
 	"leaderOnly\x12\x18\n" +
-	"\amovable\x18\x04 \x01(\bR\amovable\"=\n" +
+	"\amovable\x18\x04 \x01(\bR\amovable\"[\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\tR\areplica\"N\n" +
+	"\areplica\x18\x02 \x01(\tR\areplica\x12\x1c\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\"N\n" +
 	"\x05Leave\x12+\n" +
 	"\aproblem\x18\x01 \x01(\v2\x11.gavel.v1.ProblemR\aproblem\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x95\x01\n" +

@@ -84,12 +84,14 @@ class Hello(_message.Message):
     def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., movable: bool = ...) -> None: ...
 
 class Welcome(_message.Message):
-    __slots__ = ("cluster", "replica")
+    __slots__ = ("cluster", "replica", "addresses")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     REPLICA_FIELD_NUMBER: _ClassVar[int]
+    ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     replica: str
-    def __init__(self, cluster: _Optional[str] = ..., replica: _Optional[str] = ...) -> None: ...
+    addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, cluster: _Optional[str] = ..., replica: _Optional[str] = ..., addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Leave(_message.Message):
     __slots__ = ("problem", "address")
