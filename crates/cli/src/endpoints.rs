@@ -5,7 +5,7 @@ use gavel_sdk::{Connection, Options, Problem};
 /// Where `gavel dev` puts its replicas unless told otherwise.
 pub const DEV_ENDPOINTS: &str = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405";
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Reaching the cluster")]
 pub struct Endpoints {
     /// The replicas' addresses, separated by commas [default: those of `gavel dev`]

@@ -30,8 +30,10 @@ number! {
     Epoch;
     /// An entry's place in the log, from 1.
     Index;
-    /// A member of the group, from 1.
+    /// A member of the group. It is never 0.
     ReplicaId;
+    /// One history of a cluster, begun by founding it or by restoring a backup.
+    Lineage;
     /// One run of one replica's process, drawn at random.
     BootId;
     /// Counts one run's writes to its log.

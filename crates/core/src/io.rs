@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Epoch, Index, KeyId, LogTime, Name, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis,
     WriteNumber,
-    consensus::{Entry, Header, Pulse, RaftMessage, Write},
+    consensus::{Entry, Header, Pulse, RaftMessage, Roster, Write},
     front::{Patience, Reply, Request},
     state::{Image, Parcel},
 };
@@ -51,6 +51,8 @@ pub enum Input {
 pub enum Output {
     /// Best sent in one packet. Each may be lost, delayed or repeated.
     Send(ReplicaId, Vec<Envelope>),
+    /// The log has a new roster, which says where its members are.
+    Adopt(Roster),
     Reply(StreamId, Patience, Vec<(u64, Reply)>),
     Write(WriteNumber, Write),
     /// Read back a run of committed entries of one epoch. Any number from one up will do.
@@ -112,6 +114,8 @@ pub enum Message {
     ToLeader(Epoch, Relay),
     /// From the leader of an epoch to a front: your parcels from this number on have not arrived.
     Resend(Epoch, u64),
+    /// Your removal from the group is committed.
+    Removed,
 }
 
 /// What fronts tell each other.

@@ -2,9 +2,9 @@
 //!
 //! [`Replica`] is the way in. It joins four parts, each of which knows only those listed before it:
 //!
-//! - [`consensus`] keeps the log the same everywhere, and knows nothing of what is in it;
+//! - [`consensus`] keeps the log the same everywhere, and knows nothing of what is in it but the rosters;
 //! - [`state`] turns the log into transactions, jobs and sessions, identically on every replica;
-//! - `sequencer` runs on the leader, and packs what the fronts send into log entries;
+//! - `sequencer` runs on the leader, and packs what the fronts send into log entries, and any roster that `steward` chooses;
 //! - [`front`] talks to clients, shards and workers.
 
 pub mod consensus;
@@ -18,6 +18,7 @@ mod replica;
 mod sequencer;
 mod settings;
 pub mod state;
+mod steward;
 
 pub use detail::Detail;
 pub use ids::*;

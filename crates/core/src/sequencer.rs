@@ -8,6 +8,7 @@ use crate::{
     BootId, Epoch, HashMap, LogTime, Now, Relay, ReplicaId, SessionId, Settings, UnixMillis,
     consensus::Consensus,
     state::{Batch, Directive, Parcel, State},
+    steward,
 };
 
 /// While this many entries await their commit, parcels gather. So entries grow with the load, and never wait without it.
@@ -111,6 +112,11 @@ impl Sequencer {
             self.admit_replicas(consensus);
         }
 
+        if let Some(roster) = steward::next_roster(consensus, state) {
+            // It waits until all before it has been applied, and everything else waits for it.
+            let is_due = consensus.can_propose() && state.applied() == consensus.last().index;
+            return is_due.then(|| consensus.propose_roster(roster)).is_some();
+        }
         let has_work = !self.parcels.is_empty()
             || !self.directives.is_empty()
             || state.next_timer().is_some_and(|due| self.last_entry < due && due <= time)

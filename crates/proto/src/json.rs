@@ -9,8 +9,8 @@ use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::value::RawValue;
 
 use crate::{
-    AbortCause, AuditResponse, Code, Job, JobSpec, JobState, ListJobsResponse, PartStatus, Problem, Role, Status,
-    Transaction, TransactionState, list_queues_response::Queue, list_shards_response::Shard,
+    AbortCause, AuditResponse, Code, Job, JobSpec, JobState, ListJobsResponse, Member, Membership, PartStatus, Problem,
+    Role, Status, Transaction, TransactionState, list_queues_response::Queue, list_shards_response::Shard,
 };
 
 const MAX_DEPTH: usize = 64;
@@ -93,6 +93,13 @@ impl Role {
     /// Such as `leader`.
     pub fn name(self) -> String {
         short_name(self.as_str_name(), "ROLE_")
+    }
+}
+
+impl Membership {
+    /// Such as `joining`.
+    pub fn name(self) -> String {
+        short_name(self.as_str_name(), "MEMBERSHIP_")
     }
 }
 
@@ -194,6 +201,13 @@ object!(AuditResponse, |audit| {
     "keys": audit.keys,
 });
 
+object!(Member, |member| {
+    "name": member.name,
+    "peer_address": member.peer_address,
+    "address": non_empty(&member.address),
+    "membership": member.membership().name(),
+});
+
 object!(Status, |status| {
     "cluster": status.cluster,
     "name": status.name,
@@ -202,6 +216,7 @@ object!(Status, |status| {
     "leader": non_empty(&status.leader),
     "unavailable": status.unavailable,
     "replicas": status.replicas,
+    "members": status.members,
     "first_index": status.first_index,
     "last_index": status.last_index,
     "commit_index": status.commit_index,

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use gavel_proto::{
-    AuditRequest, AuditResponse, GetStatusRequest, Job, ListJobsRequest, ListJobsResponse, ListQueuesRequest,
-    ListShardsRequest, Problem, RetryJobRequest, Status, TrustDiskRequest, gavel_client::GavelClient,
-    list_queues_response::Queue, list_shards_response::Shard,
+    AddReplicaRequest, AuditRequest, AuditResponse, GetStatusRequest, Job, ListJobsRequest, ListJobsResponse,
+    ListQueuesRequest, ListShardsRequest, MoveLeadershipRequest, Problem, RemoveReplicaRequest, RetryJobRequest,
+    Status, TrustDiskRequest, gavel_client::GavelClient, list_queues_response::Queue, list_shards_response::Shard,
 };
 use tonic::transport::Channel;
 
@@ -46,6 +46,21 @@ impl Admin {
     pub async fn retry_job(&self, key: &str, new_key: Option<&str>) -> Result<Job, Problem> {
         let request = RetryJobRequest { key: key.into(), new_key: new_key.unwrap_or_default().into() };
         Ok(self.0.clone().retry_job(request).await?.into_inner())
+    }
+
+    /// Asks for a replica to be added. [`Status::members`] shows when it votes.
+    pub async fn add_replica(&self, request: AddReplicaRequest) -> Result<Status, Problem> {
+        Ok(self.0.clone().add_replica(request).await?.into_inner())
+    }
+
+    /// Asks for a replica to be removed for good. It is refused if the rest would have no majority.
+    pub async fn remove_replica(&self, name: &str) -> Result<Status, Problem> {
+        Ok(self.0.clone().remove_replica(RemoveReplicaRequest { name: name.into() }).await?.into_inner())
+    }
+
+    /// Asks the leader to try, once, to hand over to a replica.
+    pub async fn move_leadership(&self, name: &str) -> Result<Status, Problem> {
+        Ok(self.0.clone().move_leadership(MoveLeadershipRequest { name: name.into() }).await?.into_inner())
     }
 
     /// Digests of everything the replica holds, to compare with another's. Reads every key.

@@ -4,8 +4,10 @@ use std::{net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
 
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
-use gavel_core::{ReplicaId, Settings};
+use gavel_core::Settings;
 use gavel_storage::log::Limits;
+
+use crate::group::{self, Group};
 
 const MIB: u64 = 1 << 20;
 
@@ -32,9 +34,10 @@ pub struct Config {
     #[arg(long, env = "GAVEL_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
 
-    /// Every replica, this one included, with the address at which the others reach it
+    /// The replicas, this one included, with the addresses at which they reach each other. It says who is in the group
+    /// only when a cluster is founded; from then on, `gavel cluster` does
     #[arg(long, env = "GAVEL_PEERS", value_name = "NAME=HOST:PORT", value_delimiter = ',', required = true)]
-    pub peers: Vec<Member>,
+    pub peers: Vec<Peer>,
 
     /// Where to listen for the other replicas, if not at this replica's address in --peers
     #[arg(long, env = "GAVEL_PEER_LISTEN", value_name = "IP:PORT")]
@@ -102,67 +105,52 @@ pub(crate) fn check_name(name: &str) -> Result<String, String> {
     (is_plain && fits).then(|| name.to_owned()).ok_or_else(|| "must be 1 to 64 letters, digits, '-', '_' or '.'".into())
 }
 
+/// A replica, as an operator writes it.
 #[derive(Clone, Debug)]
-pub struct Member {
+pub struct Peer {
     pub name: String,
     /// `host:port`. The host is looked up at each connection.
     pub address: String,
 }
 
-impl FromStr for Member {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let has_port = |address: &str| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        let (name, address) =
-            text.split_once('=').filter(|(_, address)| has_port(address)).ok_or("write it as NAME=HOST:PORT")?;
+impl Peer {
+    pub(crate) fn new(name: &str, address: &str) -> Result<Self, String> {
+        let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if !has_port || address.len() > 260 {
+            return Err("write the address as HOST:PORT".into());
+        }
         Ok(Self { name: check_name(name).map_err(|why| format!("the name {why}"))?, address: address.into() })
     }
 }
 
-/// The cluster, and this replica's place in it.
-#[derive(Debug)]
-pub(crate) struct Group {
-    pub(crate) cluster: String,
-    pub(crate) own: ReplicaId,
-    /// In order of name, which gives each its id.
-    members: Vec<Member>,
-}
+impl FromStr for Peer {
+    type Err = String;
 
-impl Group {
-    pub(crate) fn ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        (1..=self.members.len() as u64).map(ReplicaId)
-    }
-
-    pub(crate) fn member(&self, id: ReplicaId) -> &Member {
-        &self.members[id.0 as usize - 1]
-    }
-
-    pub(crate) fn names(&self) -> Vec<String> {
-        self.members.iter().map(|member| member.name.clone()).collect()
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.split_once('=')
+            .ok_or_else(|| "write it as NAME=HOST:PORT".into())
+            .and_then(|(name, at)| Self::new(name, at))
     }
 }
 
 impl Config {
     pub(crate) fn group(&self) -> anyhow::Result<Group> {
-        let mut members = self.peers.clone();
-        members.sort_by(|a, b| a.name.cmp(&b.name));
-        ensure!(matches!(members.len(), 1 | 3 | 5 | 7), "--peers lists {} replicas; list 1, 3, 5 or 7", members.len());
-        for (at, member) in members.iter().enumerate() {
-            let is_twin = |other: &Member| other.name == member.name || other.address == member.address;
-            ensure!(!members[..at].iter().any(is_twin), "--peers lists the name or address of {} twice", member.name);
+        for (at, peer) in self.peers.iter().enumerate() {
+            let is_twin = |other: &Peer| other.name == peer.name || other.address == peer.address;
+            ensure!(!self.peers[..at].iter().any(is_twin), "--peers lists the name or address of {} twice", peer.name);
         }
-        let own = members.iter().position(|member| member.name == self.name);
+        let listed = group::founders(self.peers.iter().map(|peer| group::member(&peer.name, &peer.address)).collect());
+        let own = listed.member(group::id_of(&self.name)).cloned();
         let own = own.with_context(|| format!("--peers does not list this replica; add {}=HOST:PORT", self.name))?;
         ensure!(
             !std::path::absolute(self.witness())?.starts_with(std::path::absolute(&self.data)?),
             "--witness is inside --data, where it would be restored along with it; put it elsewhere, such as /dev/shm"
         );
-        Ok(Group { cluster: self.cluster.clone(), own: ReplicaId(own as u64 + 1), members })
+        Ok(Group::new(self.cluster.clone(), own, listed))
     }
 
     pub(crate) fn settings(&self, group: &Group) -> Settings {
-        let address = match (&self.advertise, group.member(group.own).address.rsplit_once(':')) {
+        let address = match (&self.advertise, group.own.address.rsplit_once(':')) {
             (Some(address), _) => address.clone(),
             (None, Some((host, _))) if self.listen.ip().is_unspecified() => format!("{host}:{}", self.listen.port()),
             (None, _) => self.listen.to_string(),

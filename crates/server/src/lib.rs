@@ -7,6 +7,7 @@
 
 mod api;
 mod config;
+mod group;
 mod host;
 mod peers;
 mod tcp;
@@ -14,11 +15,15 @@ pub mod wire;
 
 use std::{path::Path, sync::Arc};
 
-use anyhow::{Context, anyhow};
-use gavel_core::{Input, consensus::Standing};
+use anyhow::{Context, anyhow, ensure};
+use gavel_core::{
+    Input,
+    consensus::{Entry, Roster, Standing},
+};
 use gavel_storage::{DataDirectory, Error, Opened, Owner};
 
-pub use config::{Config, Member, Tuning};
+pub use config::{Config, Peer, Tuning};
+use group::Group;
 
 /// An id that no other cluster has, so that its data and its participants cannot be mistaken for another's.
 pub fn new_cluster_id() -> String {
@@ -44,16 +49,17 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     let group = Arc::new(config.group()?);
     let owner = Owner { cluster: config.cluster.clone(), replica: config.name.clone() };
     let directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
-    directory.check_members(&group.names()).with_context(|| cannot_use(&config.data))?;
     let api_listener = api::bind(config.listen)?;
     let peer_listener = peers::bind(config.peer_listen, &group)?;
     let opened = open(&directory, &config).with_context(|| cannot_use(&config.data))?;
+    settle_group(&group, &directory, &opened).with_context(|| cannot_use(&config.data))?;
     tracing::info!(name = config.name, cluster = config.cluster, disk = ?opened.recovered.contents.hard.standing, "starting");
 
     if opened.recovered.contents.hard.standing == Standing::Stale {
         tracing::warn!(
             witness = %config.witness().display(),
-            "the data directory is empty, or behind its witness, so this replica waits to be rebuilt from the others; \
+            "the data directory is empty, or behind its witness, so this replica waits to be rebuilt from the others, \
+             or added with `gavel cluster add`; \
              a new cluster needs `gavel cluster init`, and a new id"
         );
     }
@@ -78,6 +84,25 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     outcome.context("the replica has stopped, because its disk cannot be relied on; mend that, and start it again")?;
     // The last answers are still on their way out.
     tokio::time::timeout(std::time::Duration::from_millis(50), serve).await.unwrap_or(Ok(()))
+}
+
+/// The log says who is in the group. Only a founder whose log does not yet goes by `--peers`.
+fn settle_group(group: &Group, directory: &DataDirectory, opened: &Opened) -> anyhow::Result<()> {
+    let names = |roster: &Roster| Vec::from_iter(roster.members.iter().map(|member| member.name.to_string()));
+    let (log, listed) = (&opened.recovered.contents, names(&group.listed));
+    let in_snapshot = || opened.snapshot.as_ref()?.image.roster().cloned();
+    if let Some(roster) = log.entries.iter().rev().find_map(Entry::roster).or_else(in_snapshot) {
+        if names(&roster) != listed {
+            let replicas = names(&roster).join(",");
+            tracing::info!(replicas, "the group is not as --peers lists it; only `gavel cluster` can change it");
+        }
+        group.adopt(roster);
+    } else if log.hard.standing != Standing::Stale {
+        ensure!(matches!(listed.len(), 1 | 3 | 5 | 7), "--peers lists {} replicas; list 1, 3, 5 or 7", listed.len());
+        directory.check_founders(&listed)?;
+        group.adopt(group.listed.clone());
+    }
+    Ok(())
 }
 
 fn open(directory: &DataDirectory, config: &Config) -> gavel_storage::Result<Opened> {

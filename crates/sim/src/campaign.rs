@@ -20,6 +20,9 @@ use crate::{
     profile::Profile,
 };
 
+/// From this seed on, an operator also changes the group.
+pub const REGROUPING_SEEDS: u64 = 1_000_000_000;
+
 const FAULTS_FOR: Duration = ms(8000);
 const RESUME_WITHIN: Duration = ms(5000);
 const FINISH_WITHIN: Duration = ms(60_000);
@@ -55,7 +58,10 @@ impl Tally {
 
 pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
     let mut random = fastrand::Rng::with_seed(seed);
-    let profile = Profile::draw(&mut random);
+    let mut profile = Profile::draw(&mut random);
+    if seed >= REGROUPING_SEEDS {
+        profile.add_regrouping(&mut random);
+    }
     tracing::info!(?profile);
     catch_unwind(AssertUnwindSafe(|| World::new(random, profile).campaign())).map_err(|panic| {
         let message =
@@ -95,7 +101,7 @@ pub fn run_seeds(seeds: Range<u64>, on_seed: impl Fn() + Sync) -> Result<Tally, 
 impl World {
     fn campaign(mut self) -> Tally {
         // A cluster is born with every replica present and every clock right.
-        self.run_until(RESUME_WITHIN, |world| world.env.referee.log.model.applied().0 > 1);
+        self.run_until(RESUME_WITHIN, |world| world.env.referee.log.model.applied().0 > 2);
         while self.env.now < FAULTS_FOR {
             if let Some(&kind) = self.env.random.choice(&self.env.profile.faults) {
                 for (after, fault) in self.draw_faults(kind) {
@@ -109,7 +115,11 @@ impl World {
         let slowest_resumption = self.demand_progress();
         self.finish();
 
+        let (voters, founders) = (self.voters(), self.env.profile.replicas);
+        let removed = self.env.referee.log.roster().removed.len();
         let mut counts = self.env.referee.counts;
+        counts.insert("replicas added", voters.iter().filter(|&&voter| voter >= founders).count() as u64);
+        counts.insert("replicas removed", removed as u64);
         counts.insert("epochs", self.env.referee.log.epochs() as u64);
         counts.insert("entries", self.env.referee.log.model.applied().0);
         self.trace.write(&self.env.referee.log.model.image().digest());
@@ -137,10 +147,12 @@ impl World {
         self.heal();
         // One that is stopping, or that has yet to find its damage, is no more dependable than one that is down.
         let is_sound = |&machine: &usize| self.is_confirmed(machine) && self.machines[machine].is_dependable();
-        let mut chosen: Vec<_> = (0..self.machines.len()).filter(is_sound).collect();
+        let voters = self.voters();
+        let mut chosen: Vec<_> = voters.iter().copied().filter(is_sound).collect();
         self.env.random.shuffle(&mut chosen);
-        chosen.truncate(self.env.profile.minority() + 1);
-        if chosen.len() > self.env.profile.minority() {
+        chosen.truncate(voters.len() / 2 + 1);
+        // While the group is changing, this may not stay a majority.
+        if chosen.len() > voters.len() / 2 && self.is_settled() {
             self.env.referee.count("bare majorities healed");
             self.inject(Fault::Partition(chosen));
         }
@@ -182,7 +194,8 @@ impl World {
     fn is_idle(&self) -> bool {
         let model = &self.env.referee.log.model;
         model.open_transactions() + model.open_jobs() == 0
-            && (0..self.machines.len()).all(|machine| self.is_serving(machine))
+            && self.is_settled()
+            && self.voters().into_iter().all(|machine| self.is_serving(machine))
             && self.parties.iter().all(|party| party.is_done())
             && !self.env.is_a_link_held_up()
     }

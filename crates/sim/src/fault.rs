@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{World, env::ms};
+use crate::{Change, World, env::ms};
 
 /// What a crash takes with it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -32,6 +32,8 @@ pub enum Fault {
     StallKeys(usize, Duration),
     SetClockError(usize, i64),
     TrustDisk(usize),
+    /// An operator asks this replica for a change, once.
+    Order(usize, Change),
     /// These replicas cannot exchange messages with the others. It replaces every earlier cut.
     Partition(Vec<usize>),
     /// Messages from the first to the second are lost.
@@ -53,9 +55,10 @@ pub enum Fault {
 macro_rules! kinds {
     ($($kind:ident)*) => {
         #[derive(Clone, Copy, Debug, PartialEq)]
-        pub(crate) enum Kind { $($kind),* }
+        pub(crate) enum Kind { $($kind,)* Regroup }
 
         impl Kind {
+            /// Those that any seed may draw.
             pub(crate) const ALL: [Self; [$(Self::$kind),*].len()] = [$(Self::$kind),*];
         }
     };
@@ -75,7 +78,7 @@ impl World {
     pub(crate) fn draw_faults(&mut self, kind: Kind) -> Script {
         let leader = self.leader();
         let env = &mut self.env;
-        let (replicas, shards) = (env.profile.replicas, env.profile.shards);
+        let (replicas, shards) = (env.profile.machines(), env.profile.shards);
         let any = env.random.usize(..replicas);
         let target = leader.filter(|_| env.random.bool()).unwrap_or(any);
         let longest = [ms(50), ms(500), ms(2500)][env.random.usize(..3)];
@@ -135,6 +138,7 @@ impl World {
                     .collect()
             }
             Kind::ShardDisk => vec![(NOW, Fault::GiveShardOldDisk(party % shards))],
+            Kind::Regroup => self.draw_change(target).into_iter().map(|fault| (NOW, fault)).collect(),
         }
     }
 
@@ -153,7 +157,9 @@ impl World {
     fn draw_amnesia_across_partition(&mut self, leader: usize) -> Script {
         let mut others: Vec<_> = (0..self.machines.len()).filter(|&machine| machine != leader).collect();
         self.env.random.shuffle(&mut others);
-        let mut unaware = others.split_off(self.env.profile.minority());
+        let voters = self.voters();
+        others.sort_by_key(|machine| !voters.contains(machine));
+        let mut unaware = others.split_off((voters.len() / 2).max(1));
         // Sometimes it is the old leader that is left behind, to wake up to the amnesiac later.
         if self.env.random.bool() {
             unaware[0] = leader;

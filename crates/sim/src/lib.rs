@@ -14,11 +14,13 @@ mod machine;
 mod party;
 mod profile;
 mod referee;
+mod regroup;
 mod work;
 mod world;
 
-pub use campaign::{Failure, Tally, run_seed, run_seeds};
+pub use campaign::{Failure, REGROUPING_SEEDS, Tally, run_seed, run_seeds};
 pub use env::ms;
 pub use fault::{Fault, Loss};
+pub use regroup::Change;
 pub use work::Order;
 pub use world::World;

@@ -10,6 +10,9 @@ use crate::{env::ms, fault::Kind};
 #[derive(Clone, Debug)]
 pub(crate) struct Profile {
     pub(crate) replicas: usize,
+    /// Machines with empty disks, which can be added.
+    pub(crate) spares: usize,
+    pub(crate) fewest_voters: usize,
     pub(crate) shards: usize,
     pub(crate) workers: usize,
     pub(crate) clients: usize,
@@ -38,6 +41,8 @@ impl Profile {
     pub(crate) fn calm(replicas: usize) -> Self {
         Self {
             replicas,
+            spares: 0,
+            fewest_voters: replicas,
             shards: 2,
             workers: 1,
             clients: 0,
@@ -79,8 +84,11 @@ impl Profile {
                 faults.extend(std::iter::repeat_n(kind, random.usize(1..=4)));
             }
         }
+        let replicas = pick(random, &[3, 5]);
         Self {
-            replicas: pick(random, &[3, 5]),
+            replicas,
+            spares: 0,
+            fewest_voters: replicas,
             shards: random.usize(1..=3),
             workers: random.usize(1..=3),
             clients: random.usize(2..=4),
@@ -99,9 +107,19 @@ impl Profile {
         }
     }
 
+    pub(crate) fn add_regrouping(&mut self, random: &mut fastrand::Rng) {
+        self.spares = 3;
+        self.fewest_voters -= [0, 0, 1, 2][random.usize(..4)];
+        self.faults.extend(vec![Kind::Regroup; 1 + self.faults.len() / random.usize(1..=4)]);
+    }
+
+    pub(crate) fn machines(&self) -> usize {
+        self.replicas + self.spares
+    }
+
     /// How many replicas may be lost.
     pub(crate) fn minority(&self) -> usize {
-        self.replicas / 2
+        (self.fewest_voters - 1) / 2
     }
 
     pub(crate) fn calm_down(&mut self) {

@@ -1,11 +1,12 @@
 //! The machines and the parties, and the loop that runs whichever is due next.
 
 use std::{
+    collections::BTreeSet,
     hash::{DefaultHasher, Hash, Hasher},
     time::Duration,
 };
 
-use gavel_core::{Index, Input, Replica, ReplicaId, consensus::Standing};
+use gavel_core::{Index, Input, Replica, consensus::Standing, front::Request};
 use gavel_proto::reply;
 use gavel_storage::snapshot;
 
@@ -16,6 +17,7 @@ use crate::{
     machine::Machine,
     party::{Client, Party, Role, ShardHost, WorkerHost},
     profile::Profile,
+    regroup::id,
     work::Order,
 };
 
@@ -23,18 +25,22 @@ pub struct World {
     pub(crate) env: Env,
     pub(crate) machines: Vec<Machine>,
     pub(crate) parties: Vec<Party>,
+    /// The machines that an operator has asked to add, and to remove, whether or not the order got through.
+    pub(crate) invited: BTreeSet<usize>,
+    pub(crate) doomed: BTreeSet<usize>,
     /// A hash of who did something when.
     pub(crate) trace: DefaultHasher,
-}
-
-fn id(machine: usize) -> ReplicaId {
-    ReplicaId(machine as u64 + 1)
 }
 
 impl World {
     /// A cluster that is serving, with shards 0 and 1 and worker 2, where nothing happens unless it is asked for.
     pub fn calm(replicas: usize, seed: u64) -> Self {
-        let mut world = Self::new(fastrand::Rng::with_seed(seed), Profile::calm(replicas));
+        Self::calm_with_spares(replicas, 0, seed)
+    }
+
+    /// The spare machines come after the founders, and are not started.
+    pub fn calm_with_spares(replicas: usize, spares: usize, seed: u64) -> Self {
+        let mut world = Self::new(fastrand::Rng::with_seed(seed), Profile { spares, ..Profile::calm(replicas) });
         world.run(ms(1000));
         world
     }
@@ -48,10 +54,10 @@ impl World {
             (0..profile.workers).map(|n| Role::Worker(Box::new(WorkerHost::new(format!("worker-{n}"), &mut env)))),
         );
         roles.extend((0..profile.clients).map(|_| Role::Client(Box::new(Client::busy()))));
-        let mut machines: Vec<_> = (0..profile.replicas).map(Machine::new).collect();
-        machines.iter_mut().for_each(|machine| machine.start(&mut env));
+        let mut machines: Vec<_> = (0..profile.machines()).map(|at| Machine::new(at, at < profile.replicas)).collect();
+        machines[..profile.replicas].iter_mut().for_each(|machine| machine.start(&mut env));
         let parties = roles.into_iter().enumerate().map(|(index, role)| Party::new(index, role, None)).collect();
-        Self { env, machines, parties, trace: DefaultHasher::new() }
+        Self { env, machines, parties, invited: BTreeSet::new(), doomed: BTreeSet::new(), trace: DefaultHasher::new() }
     }
 
     pub fn run(&mut self, span: Duration) {
@@ -167,6 +173,11 @@ impl World {
                 self.post(machine, Input::Stop);
             }
             Fault::TrustDisk(machine) => self.post(machine, Input::TrustDisk),
+            Fault::Order(machine, change) => {
+                let stream = env.new_stream();
+                self.post(machine, Input::Requests(stream, vec![(0, Request::Order(change.into()))]));
+                self.post(machine, Input::StreamClosed(stream));
+            }
             Fault::Pause(machine, span) => self.machines[machine].paused_until = now + span,
             Fault::BackUp(machine) => self.machines[machine].back_up(),
             Fault::CrashAtDiskOperation(machine, after) => self.machines[machine].fuse.set(Some((after, Blow::Crash))),

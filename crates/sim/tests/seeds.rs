@@ -1,6 +1,6 @@
 //! Random faults, from many seeds.
 
-use gavel_sim::{run_seed, run_seeds};
+use gavel_sim::{REGROUPING_SEEDS, run_seed, run_seeds};
 
 #[test]
 fn random_faults_break_no_promise() {
@@ -26,6 +26,17 @@ fn random_faults_break_no_promise() {
         "transfers broken",
         "votes timed out",
     ] {
+        assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
+    }
+}
+
+#[test]
+fn changing_the_group_meanwhile_breaks_none() {
+    let tally =
+        run_seeds(REGROUPING_SEEDS..REGROUPING_SEEDS + 1000, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    for what in
+        ["bare majorities healed", "replicas added", "replicas removed", "snapshots fetched", "stale disks repaired"]
+    {
         assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
     }
 }

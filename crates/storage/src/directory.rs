@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! identity    the format, the cluster and the replica, as text
-//! members     the names of the replicas, as of the first start
+//! founders    the names of the replicas, as of a founder's first start
 //! log/        segments
 //! snapshot    open work as of one entry
 //! keys/       finished keys
@@ -22,7 +22,7 @@ use crate::{
 };
 
 const IDENTITY: &str = "identity";
-const MEMBERS: &str = "members";
+const FOUNDERS: &str = "founders";
 const LOG: &str = "log";
 const KEYS: &str = "keys";
 const SET_ASIDE: &str = "damaged";
@@ -81,9 +81,9 @@ impl DataDirectory {
         Ok(Folder(self.path.join("..")).sync()?)
     }
 
-    /// Ties the directory to a group. Under any other list of replicas, its majorities need not overlap the old ones.
-    pub fn check_members(&self, names: &[String]) -> Result<()> {
-        let Some(other) = self.settle(MEMBERS, &with_checksum(&format!("{}\n", names.join(","))), true)? else {
+    /// Ties the directory to a group until its log has a roster. Under another list, majorities need not overlap.
+    pub fn check_founders(&self, names: &[String]) -> Result<()> {
+        let Some(other) = self.settle(FOUNDERS, &with_checksum(&format!("{}\n", names.join(","))), true)? else {
             return Ok(());
         };
         let recorded = other.lines().next().unwrap_or_default();
@@ -109,6 +109,9 @@ impl DataDirectory {
         match (field("format").and_then(|format| format.parse::<u32>().ok()), field("cluster"), field("replica")) {
             (Some(format), ..) if format > FORMAT => {
                 format!("it is in format {format}, which is newer than this version's {FORMAT}; upgrade gavel")
+            }
+            (Some(format), ..) if format < FORMAT => {
+                format!("it is in format {format}, from before the first release; use the gavel that wrote it")
             }
             (_, Some(its_cluster), Some(its_replica)) if (its_cluster, its_replica) != (cluster, replica) => format!(
                 "it belongs to replica {its_replica:?} of cluster {its_cluster:?}, not to {replica:?} of {cluster:?}; \

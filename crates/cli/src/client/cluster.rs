@@ -41,6 +41,8 @@ pub enum Command {
     Status(Common),
     /// List the shards that have joined
     Shards(Common),
+    #[command(flatten)]
+    Members(super::members::Command),
     /// Tell a recovering replica that its disk is current. If it is not, acknowledged work can be lost
     ///
     /// A replica whose machine has restarted waits to hear from a leader, or from all the others, because it cannot
@@ -62,6 +64,7 @@ impl Command {
             Self::Init { data, name, cluster, format } => init(&data, &name, cluster, format),
             Self::Status(common) => common.conclude(status(&common).await),
             Self::Shards(common) => common.conclude(shards(&common).await),
+            Self::Members(command) => command.run().await,
             Self::TrustDisk { replica, accept_data_loss, common } => {
                 common.conclude(trust_disk(&replica, accept_data_loss, &common).await)
             }

@@ -2,6 +2,7 @@
 
 pub mod cluster;
 pub mod job;
+mod members;
 mod payload;
 pub mod queue;
 mod survey;

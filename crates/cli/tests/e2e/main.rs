@@ -14,6 +14,7 @@ mod harness;
 mod http;
 mod jobs;
 mod keys;
+mod members;
 mod postgres;
 mod readme;
 mod shards;

@@ -20,6 +20,8 @@ pub(super) struct Timers {
     /// Since a leader was last known. Each makes the next wait longer, so that slow disks can finish an election.
     campaigns: u32,
     handover_until: Duration,
+    /// It hands over whenever it leads.
+    making_way: bool,
     retiring: bool,
 }
 
@@ -34,6 +36,7 @@ impl Timers {
             pulse_at: Duration::ZERO,
             campaigns: 0,
             handover_until: Duration::ZERO,
+            making_way: false,
             retiring: false,
         }
     }
@@ -71,6 +74,7 @@ impl Consensus {
             self.timers.pulse_at = self.now + self.timers.failure_timeout / PULSES_PER_TIMEOUT;
             self.node.ping();
             self.free_read_back();
+            self.forget_strangers();
         }
         pulse_due
     }
@@ -102,7 +106,8 @@ impl Consensus {
     pub(super) fn forget_leader(&mut self) {
         let Some(leader) = self.leader() else { return };
         let place = |id: ReplicaId| id.0.wrapping_sub(leader.0);
-        let ahead = self.peers().filter(|&id| id != leader && self.hears(id) && place(id) < place(self.id)).count();
+        let ahead =
+            self.roster().voters().filter(|&id| id != leader && self.hears(id) && place(id) < place(self.id)).count();
         let turn = self.timers.failure_timeout / TURNS_PER_TIMEOUT;
         self.timers.campaign_at = self.now + turn / 3 + turn * ahead as u32;
         self.node.raft.become_follower(self.term().0, raft::INVALID_ID);
@@ -117,35 +122,50 @@ impl Consensus {
 
     fn check_fitness(&mut self) {
         let disk_stalled = self.is_disk_stalled();
-        if !self.has_majority() || (disk_stalled && !self.peers.is_empty()) {
+        if !self.has_majority() || (disk_stalled && !self.is_alone()) {
             tracing::warn!(epoch = self.term().0, disk_stalled, "stepping down");
             self.forget_leader();
             self.timers.wait_for_election(self.now);
-        } else if self.timers.retiring && self.now >= self.timers.handover_until {
-            self.timers.handover_until = self.now + self.timers.failure_timeout;
+        } else if self.now >= self.timers.handover_until {
             self.node.raft.abort_leader_transfer();
-            if let Some(successor) = self.successor() {
-                self.node.transfer_leader(successor.0);
+            if let Some(successor) = self.timers.making_way.then(|| self.successor()).flatten() {
+                self.hand_over(successor);
             }
         }
     }
 
+    fn is_alone(&self) -> bool {
+        self.roster().voters().eq([self.id])
+    }
+
+    /// Nothing is appended meanwhile, so it is tried only for a moment.
+    pub(crate) fn hand_over(&mut self, successor: ReplicaId) {
+        self.timers.handover_until = self.now + self.timers.failure_timeout;
+        self.node.transfer_leader(successor.0);
+    }
+
     fn successor(&mut self) -> Option<ReplicaId> {
-        let fit = |&id: &ReplicaId| self.is_in_touch(id) && self.peers[&id].pulse.is_some_and(|pulse| pulse.confirmed);
-        let mut candidates: Vec<_> = self.peers().filter(fit).collect();
+        let fit = |&id: &ReplicaId| self.is_in_touch(id) && self.is_confirmed(id);
+        let mut candidates: Vec<_> = self.roster().voters().filter(fit).collect();
         // Among equals, a different one each time, in case the last choice is retiring too.
         self.timers.random.shuffle(&mut candidates);
         candidates.into_iter().max_by_key(|&id| self.matched(id))
     }
 
-    /// Hands over the leadership, if this replica has it, and never seeks it again.
+    /// Hands over the leadership whenever it has it. It still campaigns, since it may have the best log.
+    pub(crate) fn make_way(&mut self) {
+        self.timers.making_way = true;
+    }
+
+    /// Makes way, and never seeks the leadership again.
     pub(crate) fn retire(&mut self) {
+        self.make_way();
         self.timers.retiring = true;
     }
 
     /// Whether a retiring replica can go without leaving the others to an election.
     pub(crate) fn has_retired(&self) -> bool {
-        self.peers.is_empty()
+        self.is_alone()
             || self.standing != Standing::Confirmed
             || !self.has_majority()
             || (!self.is_leader() && self.leader().is_some())

@@ -42,10 +42,6 @@ impl Log {
         self.base
     }
 
-    pub(super) fn members(&self) -> &eraftpb::ConfState {
-        &self.initial.conf_state
-    }
-
     fn epoch_at(&self, index: Index) -> Epoch {
         let opened = self.epochs.partition_point(|opening| opening.index <= index);
         opened.checked_sub(1).map_or(Epoch(0), |at| self.epochs[at].epoch)

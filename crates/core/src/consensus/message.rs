@@ -25,11 +25,15 @@ pub struct Header {
 }
 
 /// Sent by every replica to every other, many times a second. It is also the answer to a roll call.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pulse {
     pub term: Epoch,
     /// A log that is worse than this may lack a committed entry.
     pub last: Position,
+    /// Who must answer a roll call in which that log is the best. Empty if the log has no roster.
+    pub roll: Vec<ReplicaId>,
+    /// The latest removal that the sender knows to be committed.
+    pub removed: Option<ReplicaId>,
     /// The leader that the sender is following, which may be itself.
     pub leader: Option<ReplicaId>,
     pub confirmed: bool,

@@ -4,6 +4,7 @@
 //!
 //! - `election` keeps all the time. The library is never ticked, so its own random timeouts never fire;
 //! - `rejoin` keeps a replica whose disk may be old out of every quorum;
+//! - `membership` changes the group, by rosters in the log;
 //! - `peers` knows who is alive, and which run of each process it is talking to;
 //! - `log` serves entries from memory, or has them read back from the disk.
 //!
@@ -13,9 +14,11 @@
 mod durable;
 mod election;
 mod log;
+mod membership;
 mod message;
 mod peers;
 mod rejoin;
+mod roster;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -27,9 +30,11 @@ use raft::{RaftState, RawNode, SnapshotStatus, StateRole, eraftpb};
 
 pub use durable::{Entry, HardState, RecoveredLog, Standing, Write};
 pub use message::{Ballot, Header, Pulse, RaftBody, RaftMessage};
+pub use roster::{Member, Roster};
 
 use crate::{BootId, Epoch, Index, Position, ReplicaId, Settings, WriteNumber};
 use log::Log;
+use membership::Rosters;
 use peers::Peer;
 
 /// Together these limit what a laggard's catching up can put in the network's queues, ahead of everybody else.
@@ -46,8 +51,17 @@ const HELD_REPLIES: usize = 1024;
 pub struct Identity {
     pub id: ReplicaId,
     pub boot: BootId,
-    /// Every member, this one included.
-    pub members: Vec<ReplicaId>,
+    /// The group, until the log says what it is.
+    pub founders: Roster,
+}
+
+/// What consensus needs to know of a snapshot.
+#[derive(Clone, Copy)]
+pub(crate) struct Outline<'a> {
+    pub(crate) last: Position,
+    /// The entries that opened the latest epochs, ending with the one that `last` is in.
+    pub(crate) epochs: &'a [Position],
+    pub(crate) roster: Option<&'a Roster>,
 }
 
 #[derive(Debug)]
@@ -59,6 +73,8 @@ pub(crate) enum Action {
     FetchSnapshot(ReplicaId),
     /// These entries were never committed, and are gone.
     Cut(Vec<Entry>),
+    /// The log has a new roster. It comes before any message to a new member.
+    Adopt(Roster),
 }
 
 /// A write in progress, and what waits for it.
@@ -76,6 +92,9 @@ pub(crate) struct Consensus {
     node: RawNode<Log>,
     id: ReplicaId,
     boot: BootId,
+    rosters: Rosters,
+    roster_is_news: bool,
+    /// The other members, and any replica that has spoken lately: its roster may be newer than ours.
     peers: BTreeMap<ReplicaId, Peer>,
     standing: Standing,
     /// What a restart would find.
@@ -97,24 +116,23 @@ pub(crate) struct Consensus {
     applied_at: Duration,
 }
 
+/// What the library is started with. [`Consensus::adopt_roster`] follows at once.
+fn alone(id: ReplicaId) -> eraftpb::ConfState {
+    ([id.0], []).into()
+}
+
 impl Consensus {
-    /// `epochs` are the snapshot's, and end with the one that `snapshot` is in.
-    pub(crate) fn new(
-        identity: &Identity,
-        settings: &Settings,
-        recovered: RecoveredLog,
-        snapshot: Index,
-        epochs: &[Position],
-    ) -> Self {
-        let RecoveredLog { hard, base, entries } = recovered;
+    pub(crate) fn new(identity: &Identity, settings: &Settings, recovered: RecoveredLog, outline: Outline) -> Self {
+        let (RecoveredLog { hard, base, entries }, snapshot) = (recovered, outline.last.index);
         let hard_state = eraftpb::HardState {
             term: hard.term.0,
             vote: hard.vote.map_or(raft::INVALID_ID, |vote| vote.0),
             commit: hard.commit.0.clamp(snapshot.0, snapshot.0 + entries.len() as u64),
             ..Default::default()
         };
-        let voters = identity.members.iter().map(|member| member.0);
-        let mut log = Log::new(RaftState::new(hard_state, (voters, []).into()), base, snapshot, epochs);
+        let rosters = entries.iter().filter_map(|entry| Some((entry.position, entry.roster()?)));
+        let rosters = outline.roster.map(|roster| (outline.last, roster.clone())).into_iter().chain(rosters).collect();
+        let mut log = Log::new(RaftState::new(hard_state, alone(identity.id)), base, snapshot, outline.epochs);
         for entry in entries {
             log.append(entry, &mut Vec::new());
         }
@@ -132,12 +150,13 @@ impl Consensus {
             ..Default::default()
         };
         let node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
-        let others = identity.members.iter().filter(|&&member| member != identity.id);
-        Self {
+        let mut consensus = Self {
             node: node.expect("the configuration is valid"),
             id: identity.id,
             boot: identity.boot,
-            peers: others.map(|&member| (member, Peer::default())).collect(),
+            rosters: Rosters::new(identity.founders.clone(), rosters),
+            roster_is_news: false,
+            peers: BTreeMap::new(),
             standing: hard.standing,
             durable_standing: hard.standing,
             minimum: None,
@@ -152,7 +171,9 @@ impl Consensus {
             committed: VecDeque::new(),
             committed_bytes: 0,
             applied_at: Duration::ZERO,
-        }
+        };
+        consensus.adopt_roster();
+        consensus
     }
 
     /// Takes a message whose header [`Consensus::hear`] has accepted.
@@ -182,7 +203,12 @@ impl Consensus {
             _ => {}
         }
         let before = (self.term(), self.node.raft.vote, self.leader());
-        self.node.step(message.into_library(header.from, self.id)).expect("peers can only send what may be stepped");
+        let (settled, offered) = (self.commit(), membership::rosters_in(&message));
+        match self.node.step(message.into_library(header.from, self.id)) {
+            Ok(()) => self.track_rosters(settled, offered),
+            Err(raft::Error::StepPeerNotFound) => {}
+            Err(error) => unreachable!("peers can only send what may be stepped: {error}"),
+        }
         if before != (self.term(), self.node.raft.vote, self.leader()) {
             self.note_election_progress();
         }
@@ -230,7 +256,7 @@ impl Consensus {
 
     fn followers_reading_back(&self) -> Vec<ReplicaId> {
         let in_memory = self.node.store().first_in_memory();
-        self.peers.keys().copied().filter(|&peer| self.next_for(peer) < in_memory).collect()
+        self.followers().filter(|&peer| self.next_for(peer) < in_memory).collect()
     }
 
     fn next_for(&self, follower: ReplicaId) -> Index {
@@ -249,7 +275,7 @@ impl Consensus {
 
     /// Continues from a snapshot that is on this replica's disk, and was taken by a replica in `term`.
     /// Returns false if the log already reaches it.
-    pub(crate) fn install(&mut self, snapshot: Position, epochs: &[Position], term: Epoch) -> bool {
+    pub(crate) fn install(&mut self, Outline { last: snapshot, epochs, roster }: Outline, term: Epoch) -> bool {
         if snapshot.index <= self.commit() || (self.is_leader() && term <= self.term()) {
             return false;
         }
@@ -260,10 +286,12 @@ impl Consensus {
         let mut restart = eraftpb::Snapshot::default();
         let metadata = restart.mut_metadata();
         (metadata.term, metadata.index) = (snapshot.epoch.0, snapshot.index.0);
-        metadata.set_conf_state(self.node.store().members().clone());
+        metadata.set_conf_state(alone(self.id));
         if !self.node.raft.restore(restart) {
             return false;
         }
+        self.rosters.restart(snapshot, roster);
+        self.adopt_roster();
         let mut cut = Vec::new();
         self.node.mut_store().restart(snapshot.index, epochs, &mut cut);
         self.actions.extend((!cut.is_empty()).then_some(Action::Cut(cut)));
@@ -286,6 +314,9 @@ impl Consensus {
     }
 
     pub(crate) fn take_actions(&mut self) -> Vec<Action> {
+        if std::mem::take(&mut self.roster_is_news) {
+            self.actions.extend(self.logged_roster().cloned().map(Action::Adopt));
+        }
         while self.node.has_ready() || self.standing != self.written_hard.standing {
             self.take_ready();
         }
@@ -306,8 +337,7 @@ impl Consensus {
             return;
         }
         let entry = Position { epoch: Epoch(term), index: Index(index) };
-        let uninformed = self.peers.iter().filter(|(_, peer)| peer.told_commit < entry.index);
-        for to in uninformed.map(|(&id, _)| id).collect::<Vec<_>>() {
+        for to in self.followers().filter(|id| self.peers[id].told_commit < entry.index).collect::<Vec<_>>() {
             self.note_told(to, entry.index);
             let message = RaftMessage { term: entry.epoch, body: RaftBody::Committed { entry } };
             self.actions.push(Action::Send(to, self.header(to), message));
@@ -315,7 +345,7 @@ impl Consensus {
     }
 
     fn note_told(&mut self, follower: ReplicaId, commit: Index) {
-        self.peers.get_mut(&follower).expect("it is a member").told_commit = commit;
+        self.peers.entry(follower).or_default().told_commit = commit;
     }
 
     fn take_ready(&mut self) {
@@ -431,8 +461,12 @@ impl Consensus {
 
     /// On a leader, how far the slowest follower that is alive is known to have got.
     pub(crate) fn slowest_follower(&self) -> Option<Index> {
-        let alive = self.peers.keys().filter(|&&peer| self.is_leader() && self.is_in_touch(peer));
-        alive.map(|&peer| self.matched(peer)).min()
+        let alive = self.followers().filter(|&peer| self.is_leader() && self.is_in_touch(peer));
+        alive.map(|peer| self.matched(peer)).min()
+    }
+
+    fn followers(&self) -> impl Iterator<Item = ReplicaId> {
+        self.roster().ids().filter(|&id| id != self.id)
     }
 
     fn matched(&self, follower: ReplicaId) -> Index {

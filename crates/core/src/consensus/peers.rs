@@ -10,6 +10,7 @@ const LONGEST_HICCUP: Duration = Duration::from_secs(1);
 const LONGEST_ALLOWANCE: Duration = Duration::from_millis(1400);
 /// The allowance wears off at one part in this many of the time that passes.
 const WEAR: u32 = 25;
+const FORGET_STRANGER_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct Peer {
@@ -32,7 +33,7 @@ impl Consensus {
         Header {
             from: self.id,
             from_boot: self.boot,
-            to_boot: self.peers[&to].boot,
+            to_boot: self.peers.get(&to).and_then(|peer| peer.boot),
             counts: self.counts(),
             written_at: self.now,
         }
@@ -40,8 +41,7 @@ impl Consensus {
 
     /// Notes a sign of life. Returns whether the message is for this run of this replica.
     pub(crate) fn hear(&mut self, header: Header) -> bool {
-        let Some(peer) = self.peers.get(&header.from) else { return false };
-        if peer.boot != Some(header.from_boot) {
+        if self.peers.get(&header.from).is_none_or(|peer| peer.boot != Some(header.from_boot)) {
             self.meet(header.from, header.from_boot);
         }
         let peer = self.peers.get_mut(&header.from).expect("it was just found");
@@ -60,8 +60,9 @@ impl Consensus {
         self.peers.insert(id, Peer { boot: Some(boot), ..Peer::default() });
         self.node.raft.msgs.retain(|message| message.to != id.0);
         let next = self.last().index.0;
-        let progress = self.node.raft.mut_prs().get_mut(id.0).expect("every peer is a member");
-        *progress = raft::Progress::new(next.max(1), super::APPENDS_IN_FLIGHT);
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(id.0) {
+            *progress = raft::Progress::new(next.max(1), super::APPENDS_IN_FLIGHT);
+        }
         self.lose(id);
         self.timers.pulse_now();
     }
@@ -73,13 +74,22 @@ impl Consensus {
         }
     }
 
+    pub(super) fn forget_strangers(&mut self) {
+        let is_gone = |peer: &Peer| peer.heard_at.is_none_or(|at| self.now > at + FORGET_STRANGER_AFTER);
+        let gone = self.peers().filter(|id| self.roster().member(*id).is_none() && is_gone(&self.peers[id]));
+        for id in gone.collect::<Vec<_>>() {
+            self.peers.remove(&id);
+        }
+    }
+
     pub(crate) fn take_pulse(&mut self, Header { from, written_at, counts, .. }: Header, pulse: Pulse) {
         let peer = self.peers.get_mut(&from).expect("it has been heard");
         if written_at < peer.pulse_written_at {
             return;
         }
+        let (term, leader) = (pulse.term, pulse.leader);
         (peer.pulse, peer.pulse_written_at, peer.counts) = (Some(pulse), written_at, counts);
-        if self.leader() == Some(from) && pulse.term >= self.term() && pulse.leader != Some(from) {
+        if self.leader() == Some(from) && term >= self.term() && leader != Some(from) {
             self.forget_leader();
         }
         self.call_the_roll();
@@ -89,6 +99,8 @@ impl Consensus {
         Pulse {
             term: self.term(),
             last: self.last_for_roll(),
+            roll: self.roll(),
+            removed: self.last_removed(),
             leader: self.leader(),
             confirmed: self.standing == Standing::Confirmed,
             hears_you: self.hears(to),
@@ -100,25 +112,37 @@ impl Consensus {
     }
 
     pub(super) fn hears(&self, id: ReplicaId) -> bool {
-        let Peer { heard_at, allowance, .. } = self.peers[&id];
+        let Some(&Peer { heard_at, allowance, .. }) = self.peers.get(&id) else { return false };
         heard_at.is_some_and(|at| self.now < at + self.timers.failure_timeout.max(allowance))
     }
 
     /// Whether messages have lately got through in both directions.
     pub(crate) fn is_in_touch(&self, id: ReplicaId) -> bool {
-        id == self.id || (self.hears(id) && self.peers[&id].pulse.is_some_and(|pulse| pulse.hears_you))
+        id == self.id || (self.hears(id) && self.pulse_of(id).is_some_and(|pulse| pulse.hears_you))
+    }
+
+    pub(super) fn pulse_of(&self, id: ReplicaId) -> Option<&Pulse> {
+        self.peers.get(&id)?.pulse.as_ref()
+    }
+
+    pub(super) fn is_confirmed(&self, id: ReplicaId) -> bool {
+        self.pulse_of(id).is_some_and(|pulse| pulse.confirmed)
+    }
+
+    /// Whether it could take part in a quorum with this replica.
+    pub(crate) fn is_present(&self, id: ReplicaId) -> bool {
+        if id == self.id { self.counts() } else { self.is_in_touch(id) && self.peers[&id].counts }
     }
 
     /// Whether this replica, and those that it is in touch with, could make a quorum.
     pub(crate) fn has_majority(&self) -> bool {
-        let others = self.peers.iter().filter(|&(&id, peer)| peer.counts && self.is_in_touch(id)).count();
-        2 * (others + usize::from(self.counts())) > self.peers.len() + 1
+        self.roster().has_majority(|voter| self.is_present(voter))
     }
 
     /// Whether others follow a leader that this replica cannot reach.
     pub(crate) fn is_cut_off_from_leader(&self) -> bool {
-        let heard = self.peers.iter().filter(|&(&id, _)| self.hears(id)).filter_map(|(_, peer)| peer.pulse);
+        let heard = self.peers().filter(|&id| self.hears(id)).filter_map(|id| self.pulse_of(id));
         let mut leaders = heard.filter(|pulse| pulse.term >= self.term()).filter_map(|pulse| pulse.leader);
-        leaders.any(|leader| self.peers.contains_key(&leader) && !self.is_in_touch(leader))
+        leaders.any(|leader| !self.is_in_touch(leader))
     }
 }

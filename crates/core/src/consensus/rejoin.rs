@@ -8,7 +8,7 @@
 //!    stored it without their help.
 //! 3. Its disk is merely unvouched, and *every* other replica answers this run. Between them they know each term it
 //!    can have voted in and each entry it can have acknowledged. It then counts, within those limits, but is not
-//!    confirmed until the second way admits it.
+//!    confirmed until the second way admits it. Its own roster may be as old as its disk, so "every" is by the best log.
 
 use super::{Consensus, Header, RaftBody, RaftMessage, Standing};
 use crate::{BootId, Epoch, Index, Position, ReplicaId};
@@ -23,8 +23,12 @@ impl Consensus {
         self.standing == Standing::Confirmed || self.minimum.is_some()
     }
 
+    fn is_voter(&self) -> bool {
+        self.roster().has_voter(self.id)
+    }
+
     pub(super) fn may_campaign(&self) -> bool {
-        self.counts() && self.minimum.is_none_or(|minimum| self.last() >= minimum)
+        self.is_voter() && self.counts() && self.minimum.is_none_or(|minimum| self.last() >= minimum)
     }
 
     /// Takes out of a message whatever an amnesiac, at either end, could get wrong. Returns whether any is left.
@@ -41,10 +45,11 @@ impl Consensus {
     }
 
     /// A stale replica cannot campaign, so if it alone held the best log, nobody could ever be elected. It is among
-    /// the lost disks that the roll allows for, and asks only that what it knows to be committed is kept.
+    /// the lost disks that the roll allows for, and asks only that what it knows to be committed is kept. Nor can one
+    /// that does not vote, and no entry rests on its word.
     pub(super) fn last_for_roll(&self) -> Position {
         let (index, term) = self.node.raft.raft_log.commit_info();
-        if self.standing == Standing::Stale {
+        if self.standing == Standing::Stale || !self.is_voter() {
             Position { epoch: Epoch(term), index: Index(index) }
         } else {
             self.last()
@@ -52,10 +57,10 @@ impl Consensus {
     }
 
     pub(super) fn call_the_roll(&mut self) {
-        if self.standing != Standing::Unvouched {
+        if self.standing != Standing::Unvouched || self.absent() > 0 {
             return;
         }
-        let Some(answers) = self.peers.values().map(|peer| peer.pulse).collect::<Option<Vec<_>>>() else { return };
+        let answers: Vec<_> = self.peers().filter_map(|id| self.pulse_of(id)).collect();
         let best = answers.iter().map(|answer| answer.last).max().unwrap_or_default();
         if self.minimum.is_none() {
             let highest = answers.iter().map(|answer| answer.term).max().unwrap_or_default();
@@ -94,13 +99,19 @@ impl Consensus {
 
     /// The runs, this one included, that are waiting to be admitted.
     pub(crate) fn unconfirmed(&self) -> impl Iterator<Item = (ReplicaId, BootId)> {
-        let waiting = self.peers.iter().filter(|(_, peer)| peer.pulse.is_some_and(|pulse| !pulse.confirmed));
+        let waiting = self.followers().filter(|&id| self.pulse_of(id).is_some_and(|pulse| !pulse.confirmed));
         let own = (self.standing != Standing::Confirmed).then_some((self.id, self.boot));
-        waiting.filter_map(|(&id, peer)| Some((id, peer.boot?))).chain(own)
+        waiting.filter_map(|id| Some((id, self.peers[&id].boot?))).chain(own)
     }
 
-    /// The replicas that have not answered this run.
-    pub(crate) fn absent(&self) -> impl Iterator<Item = ReplicaId> {
-        self.peers.iter().filter(|(_, peer)| peer.pulse.is_none()).map(|(&id, _)| id)
+    /// How many on the roll have not answered this run.
+    pub(crate) fn absent(&self) -> usize {
+        let own = self.pulse(self.id);
+        let answers = || self.peers().filter_map(|id| self.pulse_of(id)).chain([&own]);
+        let best = answers().filter(|answer| !answer.roll.is_empty()).max_by_key(|answer| answer.last);
+        let roll = best.map_or_else(|| self.roster().ids().collect(), |best| best.roll.clone());
+        // The best log need not be the one that knows the most to be committed.
+        let is_excused = |id| id == self.id || answers().any(|answer| answer.removed == Some(id));
+        roll.into_iter().filter(|&id| !is_excused(id) && self.pulse_of(id).is_none()).count()
     }
 }

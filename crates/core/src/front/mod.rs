@@ -221,6 +221,10 @@ impl Front {
         self.leaving.get_or_insert(self.streams().div_ceil(SWEEPS_TO_LEAVE));
     }
 
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.leaving.is_some()
+    }
+
     /// Refuses new requests and sends every stream away, but sees through the calls that it has.
     pub(crate) fn wind_down(&mut self, why: Refusal) {
         self.streams.send_away(&why, |_| true);

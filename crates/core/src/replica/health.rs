@@ -132,7 +132,7 @@ impl Replica {
         let is_fresh = health.fresh_at.is_some_and(|at| self.uptime < at + HOLD);
         Some(match self.consensus.durable_standing() {
             Standing::Stale => Trouble::StaleDisk,
-            Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent().count() },
+            Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent() },
             _ if is_outnumbered => Trouble::NoMajority,
             _ if is_cut_off && self.trails_by(moment) => Trouble::CutOffFromLeader,
             // After a pause it still seems fresh, because its own timers stood still.
@@ -152,11 +152,6 @@ impl Replica {
         });
         // During an election, nobody knows who will want to be spared.
         self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
-
-        let others = self.health.gossip.values().map(|gossip| &gossip.address);
-        let mut addresses: Vec<_> = others.chain([&self.settings.address]).cloned().collect();
-        addresses.sort();
-        self.front.announce(&addresses);
     }
 
     pub(super) fn check_health(&mut self) {
@@ -201,7 +196,7 @@ impl Replica {
 
     /// Whether a replica that was told to stop has finished what it could.
     pub fn has_stopped(&self) -> bool {
-        let has_retired = |since| self.consensus.has_retired() || self.uptime >= since + STOP_WITHIN;
+        let has_retired = |since| self.is_removed || self.consensus.has_retired() || self.uptime >= since + STOP_WITHIN;
         !self.front.is_open() && self.front.calls() == 0 && self.health.stopping_since.is_some_and(has_retired)
     }
 

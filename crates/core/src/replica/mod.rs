@@ -1,5 +1,6 @@
 //! One replica: consensus, the state, the front and, while it leads, the sequencer.
 
+mod group;
 mod health;
 mod snapshots;
 
@@ -46,6 +47,7 @@ pub struct Replica {
     unstored_keys: usize,
     truncated_operations: u64,
     has_more: bool,
+    is_removed: bool,
 }
 
 impl Replica {
@@ -57,16 +59,16 @@ impl Replica {
         now: Now,
     ) -> Self {
         let image = snapshot.map(|snapshot| snapshot.image).unwrap_or_default();
-        let consensus = Consensus::new(identity, &settings, log, image.position().index, image.epochs());
+        let consensus = Consensus::new(identity, &settings, log, image.outline());
         let state = State::restore(image);
         Self {
             id: identity.id,
             boot: identity.boot,
+            snapshots: snapshots::Snapshots::new(state.applied(), identity.id, consensus.roster(), &settings),
             consensus,
             front: Front::new(identity.boot, settings.clone()),
             sequencer: None,
             health: health::Health::default(),
-            snapshots: snapshots::Snapshots::new(state.applied(), identity, &settings),
             now,
             uptime: Duration::ZERO,
             log_time: (state.time(), now.monotonic),
@@ -75,6 +77,7 @@ impl Replica {
             unstored_keys: 0,
             truncated_operations: 0,
             has_more: false,
+            is_removed: false,
             state,
             settings,
         }
@@ -117,7 +120,9 @@ impl Replica {
     }
 
     fn take_envelope(&mut self, Envelope { header, message }: Envelope) {
-        if !self.consensus.hear(header) {
+        if self.has_removed(header.from) && matches!(message, Message::Pulse(..)) {
+            return self.turn_away(header);
+        } else if self.has_removed(header.from) || !self.consensus.hear(header) {
             return;
         }
         match message {
@@ -135,6 +140,7 @@ impl Replica {
             }
             Message::Resend(epoch, from) if epoch == self.state.epoch() => self.front.resend_from(from),
             Message::Resend(..) => {}
+            Message::Removed => self.take_removal(),
         }
     }
 
@@ -147,6 +153,8 @@ impl Replica {
                 shortcut_below: self.snapshots.shortcut_below,
                 streams: self.front.refusal().is_none().then(|| self.front.streams()),
             };
+            self.health.gossip.retain(|&id, _| self.consensus.peers().any(|peer| peer == id));
+            self.announce_addresses();
             self.survey_fronts();
             self.take_any_shortcut(out);
             for peer in self.consensus.peers().collect::<Vec<_>>() {
@@ -196,6 +204,7 @@ impl Replica {
                     self.outgoing.entry(to).or_default().push(Envelope { header, message: Message::Raft(message) })
                 }
                 Action::Write(number, write) => out(Output::Write(number, write)),
+                Action::Adopt(roster) => out(Output::Adopt(roster)),
                 Action::ReadLog(from, through) => out(Output::ReadLog { from, through }),
                 Action::FetchSnapshot(from) => self.fetch_snapshot(from, Need::LogIsGone, out),
                 Action::Cut(entries) => {
@@ -249,5 +258,6 @@ impl Replica {
         if self.state.admitted(self.id) == Some(self.boot) && self.consensus.confirm() {
             tracing::info!("this replica has caught up and been admitted");
         }
+        self.follow_orders();
     }
 }

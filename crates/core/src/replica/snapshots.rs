@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Replica;
-use crate::{Code, Index, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Identity, state::State};
+use crate::{Code, Index, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Roster, state::State};
 
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const SHORTCUT_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -32,13 +32,13 @@ pub(super) struct Snapshots {
 }
 
 impl Snapshots {
-    pub(super) fn new(saved: Index, identity: &Identity, settings: &Settings) -> Self {
+    pub(super) fn new(saved: Index, own: ReplicaId, roster: &Roster, settings: &Settings) -> Self {
         // Replicas take theirs in turn, so a majority is never slowed at once, and somebody's is always fresh.
-        let turn = identity.members.iter().filter(|&&member| member < identity.id).count();
+        let turn = roster.ids().filter(|&member| member < own).count();
         Self {
             saved,
             shortcut_below: 0,
-            applied_bytes: settings.snapshot_every_bytes / identity.members.len() * turn,
+            applied_bytes: settings.snapshot_every_bytes / roster.members.len() * turn,
             saving: None,
             trim_due: false,
             sources: Vec::new(),
@@ -106,7 +106,7 @@ impl Replica {
         self.snapshots.fetch_at = self.uptime + FETCH_AGAIN_AFTER;
         self.snapshots.shortcut_at = self.uptime + SHORTCUT_AGAIN_AFTER;
         let Some(Snapshot { term, image }) = snapshot.map(|snapshot| *snapshot) else { return };
-        if !self.consensus.install(image.position(), image.epochs(), term) {
+        if !self.consensus.install(image.outline(), term) {
             return;
         }
         tracing::info!(index = image.position().index.0, "continuing from a fetched snapshot");

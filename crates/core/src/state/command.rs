@@ -6,10 +6,13 @@ use smol_str::SmolStr;
 
 use crate::{
     BootId, Few, Index, JobSpec, KeyId, Keyed, LogTime, Name, ReplicaId, Sequence, SessionId, TransactionSpec,
-    UnixMillis, Vote,
+    UnixMillis, Vote, consensus::Member,
 };
 
-/// One log entry. The exception is the entry that opens an epoch, which is empty.
+/// Tells a batch from the entries that consensus writes for itself.
+const MARK: u8 = b'B';
+
+/// What a log entry holds, unless it opens an epoch or is a roster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub time: LogTime,
@@ -24,11 +27,11 @@ pub struct Batch {
 impl Batch {
     pub fn encode(&self) -> Bytes {
         let size = 64 + self.parcels.iter().map(|parcel| parcel.commands.len() + 32).sum::<usize>();
-        postcard::to_extend(self, Vec::with_capacity(size)).expect("batches always encode").into()
+        postcard::to_extend(&(MARK, self), Vec::with_capacity(size)).expect("batches always encode").into()
     }
 
     pub fn decode(data: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(data)
+        postcard::from_bytes(data.strip_prefix(&[MARK]).ok_or(postcard::Error::DeserializeBadEncoding)?)
     }
 
     /// How many transactions and jobs an entry submits.
@@ -98,6 +101,13 @@ pub enum CommandOf<T, J> {
 pub enum Order {
     /// No replica is to accept the credential with this id.
     Revoke(Name),
+    Add {
+        newcomer: Member,
+        replaces: Option<ReplicaId>,
+    },
+    Remove(ReplicaId),
+    /// The leader is to try, once, to hand over to this replica.
+    Lead(ReplicaId),
 }
 
 /// A front's word on what its disk held, which spares every replica from reading its own while it applies.

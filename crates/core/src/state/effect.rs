@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::ShardId;
-use crate::{Key, KeyId, Name, Record, Refusal, Sequence, SessionId, Token};
+use crate::{Key, KeyId, Name, Record, Refusal, ReplicaId, Sequence, SessionId, Token};
 
 /// The caller drains these lists, and hands them in again with the next entry.
 #[derive(Debug, Default)]
@@ -13,6 +13,8 @@ pub struct Applied {
     pub finished: Vec<(KeyId, Record)>,
     /// For each of this replica's own parcels: its number, and a verdict on each command.
     pub verdicts: Vec<(u64, Vec<Verdict>)>,
+    /// The replica that an operator wants to lead.
+    pub successor: Option<ReplicaId>,
 }
 
 #[derive(Debug, PartialEq)]

@@ -13,7 +13,10 @@ use super::{
     transactions::Transaction,
     workers::Worker,
 };
-use crate::{Name, Position, Token, UnixMillis};
+use crate::{
+    Name, Position, Token, UnixMillis,
+    consensus::{Outline, Roster},
+};
 
 /// Cheap to take, and unaffected by later entries, so another thread can save it at leisure.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,9 +36,12 @@ impl Image {
         self.head.applied
     }
 
-    /// The entries that opened the latest epochs, oldest first.
-    pub fn epochs(&self) -> &[Position] {
-        &self.head.epochs
+    pub fn roster(&self) -> Option<&Roster> {
+        self.head.roster.as_ref()
+    }
+
+    pub(crate) fn outline(&self) -> Outline<'_> {
+        Outline { last: self.position(), epochs: &self.head.epochs, roster: self.roster() }
     }
 
     pub fn horizon(&self) -> UnixMillis {
@@ -48,7 +54,8 @@ impl Image {
         transactions.sort_by_key(|transaction| transaction.serial);
         let mut jobs: Vec<_> = self.jobs.iter().map(|(_, row)| row).collect();
         jobs.sort_by_key(|job| job.serial);
-        let work = (&self.head.counters, &self.shards, &self.workers, &self.queues, transactions, jobs);
+        let Head { counters, roster, orders, .. } = &self.head;
+        let work = (counters, roster, orders, &self.shards, &self.workers, &self.queues, transactions, jobs);
         postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
     }
 }

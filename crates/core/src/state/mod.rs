@@ -30,12 +30,14 @@ use serde::{Deserialize, Serialize};
 pub use command::*;
 pub use effect::*;
 pub use image::Image;
+pub use orders::Wish;
 pub use queues::QueueSummary;
 pub use shards::ShardSummary;
 
 use crate::{
     BootId, Epoch, Fingerprint, Index, KeyId, Kind, LogTime, Milestone, Position, Record, ReplicaId, SessionId, Status,
-    Token, UnixMillis, consensus::Entry,
+    Token, UnixMillis,
+    consensus::{Entry, Roster},
 };
 
 /// How many epochs' openings are remembered. The log cannot be sent to a follower from before the oldest.
@@ -53,6 +55,7 @@ struct Head {
     /// No deadline counts from before this. Each is put back when it comes up, so restarting them all costs nothing.
     deadlines_restarted: LogTime,
     admitted: BTreeMap<ReplicaId, BootId>,
+    roster: Option<Roster>,
     orders: orders::Orders,
     counters: Counters,
 }
@@ -97,6 +100,8 @@ impl State {
             }
             self.head.epochs.push(entry.position);
             self.out.effects.push(Effect::EpochOpened);
+        } else if let Some(roster) = entry.roster() {
+            self.take_roster(roster);
         } else {
             self.apply_batch(Batch::decode(&entry.data).expect("a committed entry is readable"), listener);
         }

@@ -54,6 +54,18 @@ impl Gavel for Grpc {
         answer(self.0.list_jobs(request.into_inner()).await)
     }
 
+    async fn add_replica(&self, request: Request<AddReplicaRequest>) -> Answer<Status> {
+        answer(self.0.add_replica(request.into_inner()).await)
+    }
+
+    async fn remove_replica(&self, request: Request<RemoveReplicaRequest>) -> Answer<Status> {
+        answer(self.0.remove_replica(&request.get_ref().name).await)
+    }
+
+    async fn move_leadership(&self, request: Request<MoveLeadershipRequest>) -> Answer<Status> {
+        answer(self.0.move_leadership(&request.get_ref().name).await)
+    }
+
     async fn get_status(&self, _: Request<GetStatusRequest>) -> Answer<Status> {
         answer(self.0.status().await)
     }

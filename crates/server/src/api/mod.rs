@@ -4,6 +4,7 @@ mod exchange;
 mod gate;
 mod grpc;
 mod http;
+mod members;
 mod metrics;
 mod service;
 
@@ -16,7 +17,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tonic::{service::Routes, transport::Server};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::{config::Group, host::Handle, tcp};
+use crate::{group::Group, host::Handle, tcp};
 use service::Service;
 
 /// When a replica fails, thousands of its clients arrive here at once.

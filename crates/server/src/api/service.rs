@@ -15,7 +15,7 @@ use gavel_proto::{
 use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
 
-use crate::{config::Group, host::Handle, wire};
+use crate::{group::Group, host::Handle, wire};
 
 const DEFAULT_PAGE: u32 = 100;
 const LARGEST_PAGE: u32 = 1000;
@@ -35,7 +35,7 @@ fn stopped() -> Problem {
 
 impl Service {
     pub(super) fn new(core: Handle, keys: KeyStore, group: Arc<Group>) -> Self {
-        let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.member(group.own).name.clone() };
+        let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.own.name.to_string() };
         Self { core, sender, keys, group }
     }
 
@@ -51,7 +51,6 @@ impl Service {
     }
 
     /// Returns once this replica has applied the order.
-    #[expect(dead_code)]
     pub(super) async fn order(&self, order: Order) -> Result<()> {
         self.ask(Request::Order(order), 0).await.map(drop)
     }
@@ -143,7 +142,10 @@ impl Service {
         }
     }
 
-    async fn inspect<T: Send + 'static>(&self, look: impl FnOnce(&Replica) -> T + Send + 'static) -> Result<T> {
+    pub(super) async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Replica) -> T + Send + 'static,
+    ) -> Result<T> {
         self.core.inspect(look).await.ok_or_else(stopped)
     }
 
@@ -238,14 +240,16 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
         Role::Candidate => proto::Role::Candidate,
         Role::Recovering => proto::Role::Recovering,
     };
+    let members = super::members::describe(replica);
     proto::Status {
         cluster: group.cluster.clone(),
-        name: group.member(group.own).name.clone(),
+        name: group.own.name.to_string(),
         role: role.into(),
         epoch: state.epoch().0,
-        leader: status.leader.map(|leader| group.member(leader).name.clone()).unwrap_or_default(),
+        leader: status.leader.map(|leader| group.name(leader).into()).unwrap_or_default(),
         unavailable: replica.refusal().map(wire::problem),
-        replicas: group.names(),
+        replicas: members.iter().map(|member| member.name.clone()).collect(),
+        members,
         first_index: status.base.next().0,
         last_index: status.last.0,
         commit_index: status.commit.0,

@@ -26,7 +26,7 @@ pub(crate) use keys::KeyKeeper;
 pub(crate) use replies::Replies;
 
 use crate::{
-    config::Group,
+    group::Group,
     peers::{Peers, Wanted},
 };
 
@@ -73,7 +73,7 @@ pub(crate) fn start(
     peer_listener: TcpListener,
 ) -> anyhow::Result<(Handle, oneshot::Receiver<Result<()>>)> {
     let (handle, events) = Handle::new();
-    let identity = Identity { id: group.own, boot: BootId(random()), members: group.ids().collect() };
+    let identity = Identity { id: group.own.id, boot: BootId(random()), founders: group.listed.clone() };
     let keys = KeyKeeper::start(store, directory.root(), snapshot.as_ref(), &handle);
     let outputs = Outputs {
         replies: replies::Dispatcher::start(handle.clone()),
@@ -118,6 +118,9 @@ impl Host {
             self.replica.drain(&mut |output| self.outputs.perform(output));
             self.outputs.replies.flush();
         }
+        if self.replica.is_removed() {
+            tracing::warn!("this replica has been removed from the cluster; its data directory can be deleted");
+        }
         Ok(())
     }
 }
@@ -126,6 +129,7 @@ impl Outputs {
     fn perform(&mut self, output: Output) {
         match output {
             Output::Send(to, envelopes) => self.peers.send(to, envelopes),
+            Output::Adopt(roster) => self.peers.adopt(roster),
             Output::Reply(stream, patience, replies) => self.replies.send(stream, patience, replies),
             Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),

@@ -6,16 +6,19 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::ReplicaId;
+use gavel_core::{Lineage, ReplicaId};
 use gavel_storage::frame;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use super::Wanted;
-use crate::{config::Group, tcp};
+use crate::{
+    group::{self, Group},
+    tcp,
+};
 
 /// Raised whenever the encoding of anything that replicas exchange changes.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const FRAME_BYTES: usize = 32 << 20;
 const CONNECT_WITHIN: Duration = Duration::from_millis(300);
 const GREET_WITHIN: Duration = Duration::from_secs(1);
@@ -32,8 +35,10 @@ pub(super) enum Purpose {
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     cluster: String,
-    members: Vec<String>,
-    from: ReplicaId,
+    lineage: Option<Lineage>,
+    name: String,
+    /// Where the dialler listens.
+    address: String,
     to: ReplicaId,
     purpose: Purpose,
 }
@@ -53,7 +58,8 @@ impl Link {
 
     /// Fails with [`io::ErrorKind::InvalidInput`] if the two replicas are not set up to work together.
     pub(super) fn dial(group: &Group, to: ReplicaId, source: IpAddr, purpose: Purpose) -> io::Result<Self> {
-        let addresses: Vec<_> = group.member(to).address.to_socket_addrs()?.collect();
+        let member = group.member(to).ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let addresses: Vec<_> = member.address.to_socket_addrs()?.collect();
         let same_family = addresses.iter().find(|address| address.is_ipv4() == source.is_ipv4());
         let address = *same_family.or(addresses.first()).ok_or(io::ErrorKind::AddrNotAvailable)?;
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
@@ -70,7 +76,8 @@ impl Link {
 
         let mut link = Self::new(socket.into())?;
         link.queue(&VERSION);
-        link.send(&Greeting { cluster: group.cluster.clone(), members: group.names(), from: group.own, to, purpose })?;
+        let (name, address) = (group.own.name.to_string(), group.own.address.to_string());
+        link.send(&Greeting { cluster: group.cluster.clone(), lineage: group.lineage(), name, address, to, purpose })?;
         link.receive::<Result<(), String>>()?.map_err(|why| io::Error::new(io::ErrorKind::InvalidInput, why))?;
         link.socket().set_read_timeout(Some(TRANSFER_STALL))?;
         Ok(link)
@@ -86,8 +93,9 @@ impl Link {
         };
         link.send(&greeting.as_ref().map(drop))?;
         link.socket().set_write_timeout(Some(TRANSFER_STALL))?;
-        let Greeting { from, purpose, .. } = greeting.map_err(io::Error::other)?;
-        Ok((link, from, purpose))
+        let Greeting { name, address, purpose, .. } = greeting.map_err(io::Error::other)?;
+        group.note_caller(group::member(&name, &address));
+        Ok((link, group::id_of(&name), purpose))
     }
 
     pub(super) fn socket(&self) -> &TcpStream {
@@ -130,10 +138,12 @@ impl Greeting {
     fn check(self, group: &Group) -> Result<Self, String> {
         if self.cluster != group.cluster {
             Err(format!("it is in cluster {:?}, not {:?}; check --cluster and --peers", group.cluster, self.cluster))
-        } else if self.members != group.names() {
-            Err(format!("it lists the replicas as {:?}; give every replica the same names in --peers", group.names()))
-        } else if self.to != group.own || self.from == group.own || !group.ids().any(|id| id == self.from) {
-            Err(format!("that address is {}'s; check --peers", group.member(group.own).name))
+        } else if self.lineage.zip(group.lineage()).is_some_and(|(theirs, ours)| theirs != ours) {
+            Err("it was founded with other names in --peers, or only one of the two is from a restored backup; \
+                 a replica that joins a running cluster needs an empty directory, and no `gavel cluster init`"
+                .into())
+        } else if self.to != group.own.id || self.name == group.own.name {
+            Err(format!("that address is {}'s; check --peers", group.own.name))
         } else {
             Ok(self)
         }

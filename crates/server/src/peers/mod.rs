@@ -9,15 +9,15 @@ use std::{
     net::{IpAddr, Shutdown, SocketAddr, TcpListener, TcpStream},
     sync::{Arc, Mutex},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
-use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{Envelope, Input, ReplicaId};
+use crossbeam_channel::{Receiver, Sender, TrySendError};
+use gavel_core::{Envelope, Input, ReplicaId, consensus::Roster};
 
 use crate::{
-    config::Group,
+    group::Group,
     host::{Handle, KeyKeeper, hurry, spawn},
     tcp,
 };
@@ -28,12 +28,14 @@ pub(crate) use transfer::Wanted;
 const QUEUED_BATCHES: usize = 4096;
 const WRITE_BYTES: usize = 256 << 10;
 const RECONNECT_AFTER: Duration = Duration::from_millis(25);
+/// A peer is sent many pulses a second, so one that is sent nothing for this long is no longer a peer.
+const IDLE_FOR: Duration = Duration::from_secs(10);
 const AFTER_REFUSAL: Duration = Duration::from_secs(2);
 /// Enough for each peer's messages and a transfer, with room for connections that have not yet timed out.
 const MAX_CONNECTIONS: usize = 64;
 
 pub(crate) fn bind(address: Option<SocketAddr>, group: &Group) -> anyhow::Result<TcpListener> {
-    let address = address.map_or_else(|| group.member(group.own).address.clone(), |address| address.to_string());
+    let address = address.map_or_else(|| group.own.address.to_string(), |address| address.to_string());
     TcpListener::bind(&address)
         .inspect(|listener| tcp::send_bursts_at_once(listener.into()))
         .with_context(|| format!("cannot listen for replicas on {address}; free that port, or set --peer-listen"))
@@ -58,20 +60,24 @@ impl Peers {
     pub(crate) fn start(listener: TcpListener, group: Arc<Group>, core: Handle, keys: KeyKeeper) -> io::Result<Self> {
         let shared =
             Arc::new(Shared { source: listener.local_addr()?.ip(), group, core, keys, inbound: Mutex::default() });
-        let mut queues = BTreeMap::new();
-        for peer in shared.group.ids().filter(|&id| id != shared.group.own) {
-            let (queue, queued) = crossbeam_channel::bounded(QUEUED_BATCHES);
-            queues.insert(peer, queue);
-            let shared = shared.clone();
-            spawn("peer-out", move || shared.keep_sending(peer, &queued));
-        }
         let acceptor = shared.clone();
         spawn("peer-accept", move || acceptor.accept(&listener));
-        Ok(Self { shared, queues })
+        Ok(Self { shared, queues: BTreeMap::new() })
     }
 
-    pub(crate) fn send(&self, to: ReplicaId, envelopes: Vec<Envelope>) {
-        let _ = self.queues[&to].try_send(envelopes);
+    pub(crate) fn adopt(&self, roster: Roster) {
+        self.shared.group.adopt(roster);
+    }
+
+    pub(crate) fn send(&mut self, to: ReplicaId, envelopes: Vec<Envelope>) {
+        let queue = self.queues.entry(to).or_insert_with(|| {
+            let (shared, (queue, queued)) = (self.shared.clone(), crossbeam_channel::bounded(QUEUED_BATCHES));
+            spawn("peer-out", move || shared.keep_sending(to, &queued));
+            queue
+        });
+        if let Err(TrySendError::Disconnected(_)) = queue.try_send(envelopes) {
+            self.queues.remove(&to);
+        }
     }
 
     pub(crate) fn fetch_snapshot(&self, from: ReplicaId, wanted: Wanted) {
@@ -82,7 +88,7 @@ impl Peers {
             match link.and_then(|link| transfer::receive(link, keys, core)) {
                 Ok(snapshot) => keys.save(snapshot, Some(from)),
                 Err(error) => {
-                    tracing::warn!(from = group.member(from).name, %error, "could not fetch a snapshot");
+                    tracing::warn!(from = %group.name(from), %error, "could not fetch a snapshot");
                     core.send(Input::SnapshotFetched(from, None));
                 }
             }
@@ -93,14 +99,19 @@ impl Peers {
 impl Shared {
     fn keep_sending(&self, peer: ReplicaId, queued: &Receiver<Vec<Envelope>>) {
         hurry();
-        let name = &self.group.member(peer).name;
-        loop {
-            let pause = match Link::dial(&self.group, peer, self.source, Purpose::Messages) {
+        let name = &*self.group.name(peer);
+        let mut wanted_at = Instant::now();
+        while wanted_at.elapsed() < IDLE_FOR {
+            let dialled = Link::dial(&self.group, peer, self.source, Purpose::Messages);
+            // What waited for a connection is out of date.
+            if queued.try_iter().take(queued.len()).count() > 0 {
+                wanted_at = Instant::now();
+            }
+            let pause = match dialled {
                 Ok(link) => {
-                    // What waited for this connection is out of date.
-                    queued.try_iter().take(queued.len()).for_each(drop);
                     let Err(error) = send_all(link, queued) else { return };
                     tracing::info!(peer = name, %error, "lost the connection to a replica");
+                    wanted_at = Instant::now();
                     Duration::ZERO
                 }
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
@@ -163,7 +174,7 @@ impl Shared {
 }
 
 fn send_all(mut link: Link, queued: &Receiver<Vec<Envelope>>) -> io::Result<()> {
-    for first in queued {
+    while let Ok(first) = queued.recv_timeout(IDLE_FOR) {
         first.iter().for_each(|envelope| link.queue(envelope));
         while link.queued_bytes() < WRITE_BYTES
             && let Ok(next) = queued.try_recv()

@@ -6,7 +6,7 @@ mod storage;
 use std::time::Duration;
 
 use gavel_core::{
-    BootId, Now, Replica, ReplicaId, UnixMillis,
+    BootId, Now, Replica, UnixMillis,
     consensus::{Identity, Standing},
 };
 use gavel_storage::{Error, Result, recover, snapshot};
@@ -18,6 +18,7 @@ use crate::{
     disk::{Fuse, SimWitness},
     env::{Env, Event, ms},
     fault::{Fault, Loss},
+    regroup,
 };
 
 /// What every right clock reads when a run begins.
@@ -43,10 +44,12 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
-    pub(crate) fn new(index: usize) -> Self {
+    pub(crate) fn new(index: usize, is_founder: bool) -> Self {
         let fuse = Fuse::default();
         let storage = Storage::empty(&fuse);
-        gavel_storage::format(storage.log.clone()).expect("no fuse is set");
+        if is_founder {
+            gavel_storage::format(storage.log.clone()).expect("no fuse is set");
+        }
         Self {
             index,
             backup: storage.copy(),
@@ -58,7 +61,7 @@ impl Machine {
             paused_until: Duration::ZERO,
             wall_error_ms: 0,
             has_amnesia: false,
-            may_be_damaged: false,
+            may_be_damaged: !is_founder,
             has_rot: false,
             is_stopping: false,
         }
@@ -120,8 +123,8 @@ impl Machine {
         tracing::info!(replica = self.index, ?standing, "starting");
         assert!(standing != Standing::Stale || self.may_be_damaged, "a sound disk was taken for stale");
 
-        let members = (1..=env.profile.replicas as u64).map(ReplicaId).collect();
-        let identity = Identity { id: ReplicaId(self.index as u64 + 1), boot: BootId(env.random.u64(..)), members };
+        let founders = regroup::founders(env.profile.replicas);
+        let identity = Identity { id: regroup::id(self.index), boot: BootId(env.random.u64(..)), founders };
         let entries = recovered.contents.entries.clone();
         // Recovery syncs whatever it finds.
         entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));
@@ -181,7 +184,7 @@ impl Machine {
         for (stream, (party, mut clear_at)) in process.streams {
             env.send_on_stream(self.index, &mut clear_at, Event::Down { party, stream, replies: None });
         }
-        for to in (0..env.profile.replicas).filter(|&to| to != self.index) {
+        for to in (0..env.profile.machines()).filter(|&to| to != self.index) {
             if !env.cut.contains(&(self.index, to)) {
                 let at = env.now + env.latency(env.profile.network);
                 env.schedule(at, Event::PeerLost { to, lost: self.index });

@@ -68,7 +68,7 @@ impl Link {
     }
 
     fn dial(&mut self, env: &mut Env) {
-        self.next_machine = (self.next_machine + 1) % env.profile.replicas;
+        self.next_machine = (self.next_machine + 1) % env.profile.machines();
         let machine = self.pinned.unwrap_or(self.next_machine);
         let (id, is_ready) = (env.new_stream(), self.pinned.is_some());
         let mut stream = Stream { id, machine, run: env.runs[machine], clear_at: env.now, is_ready, heard_at: env.now };
@@ -127,7 +127,7 @@ impl Party {
 
     pub(crate) fn move_to(&mut self, machine: usize, env: &mut Env) {
         self.give_up(env);
-        self.link.next_machine = machine + env.profile.replicas - 1;
+        self.link.next_machine = machine + env.profile.machines() - 1;
     }
 
     pub(crate) fn receive(&mut self, stream: StreamId, replies: Option<Vec<Reply>>, env: &Env) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use gavel_core::{AbortCause, Decision, JobState, KeyId, Kind, Status, TransactionStatus};
 
 use super::{Deed, Referee};
-use crate::{machine::Machine, work::REFUSE};
+use crate::{machine::Machine, regroup, work::REFUSE};
 
 impl Referee {
     /// `diaries` has the last thing that the shards did about each part, by its payload.
@@ -37,7 +37,8 @@ impl Referee {
 
     fn check_replicas(&mut self, machines: &[Machine]) {
         let horizon = self.log.model.horizon();
-        for (index, machine) in machines.iter().enumerate() {
+        for index in Vec::from_iter(self.log.roster().ids().map(regroup::machine)) {
+            let machine = &machines[index];
             let replica = machine.replica().expect("every replica is running");
             self.log.inspect(index, replica, true);
             let applied = replica.state().applied();

@@ -4,14 +4,16 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gavel_core::{
     BootId, Epoch, Index, KeyId, Kind, Position, Record, Replica,
-    consensus::Entry,
+    consensus::{Entry, Roster},
     state::{Applied, State},
 };
 use gavel_proto::reply::Body;
 
+use crate::regroup;
+
 #[derive(Default)]
 pub(crate) struct LogReferee {
-    majority: u32,
+    founders: Roster,
     leaders: BTreeMap<Epoch, usize>,
     /// When each epoch's opening entry was first applied.
     pub(super) opened_at: BTreeMap<Epoch, Duration>,
@@ -26,7 +28,11 @@ pub(crate) struct LogReferee {
 
 impl LogReferee {
     pub(super) fn new(replicas: usize) -> Self {
-        Self { majority: replicas as u32 / 2 + 1, ..Self::default() }
+        Self { founders: regroup::founders(replicas), ..Self::default() }
+    }
+
+    pub(crate) fn roster(&self) -> &Roster {
+        self.model.roster().unwrap_or(&self.founders)
     }
 
     pub(crate) fn epochs(&self) -> usize {
@@ -44,10 +50,14 @@ impl LogReferee {
             let positions = (first.position, entry.position);
             return assert!(first == entry, "one entry must be committed at each index, not {positions:?}");
         }
-        let copies = self.synced.get(&entry.position).map_or(0, |machines| machines.count_ones());
+        let copies = self.synced.get(&entry.position).copied().unwrap_or_default();
         assert!(
-            copies >= self.majority,
-            "saved must mean durable on a majority, and {:?} has {copies}",
+            entry
+                .roster()
+                .as_ref()
+                .unwrap_or(self.roster())
+                .has_majority(|voter| copies >> regroup::machine(voter) & 1 == 1),
+            "saved must mean durable on a majority, and {:?} is on {copies:b}",
             entry.position
         );
         let mut applied = Applied::default();

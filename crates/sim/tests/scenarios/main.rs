@@ -2,6 +2,7 @@
 
 mod disks;
 mod leadership;
+mod membership;
 mod participants;
 mod truncation;
 

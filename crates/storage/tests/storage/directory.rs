@@ -40,7 +40,7 @@ fn another_replica_or_cluster_is_refused_and_changes_nothing() {
 fn the_list_of_replicas_cannot_change() {
     let machine = Machine::used();
     let check =
-        |names: &[&str]| machine.lock()?.check_members(&names.iter().map(|&name| name.into()).collect::<Vec<_>>());
+        |names: &[&str]| machine.lock()?.check_founders(&names.iter().map(|&name| name.into()).collect::<Vec<_>>());
     check(&["a", "b", "c"]).unwrap();
     for other in [&["a"][..], &["a", "b", "d"]] {
         assert_unusable(check(other), "replicas are a,b,c");

@@ -1,0 +1,135 @@
+//! The commands of `gavel cluster` that change the group.
+
+use std::time::Duration;
+
+use gavel_sdk::{
+    Code, Problem,
+    proto::{AddReplicaRequest, Membership, Status},
+};
+use gavel_server::Peer;
+use tokio::time::{Instant, sleep};
+
+use super::Common;
+use crate::{exit::Exit, output};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// A leader tries once to hand over, and only to a replica that is level with it.
+const ASK_TO_LEAD_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a replica, and wait until it has caught up and votes
+    ///
+    /// Start it with `gavel server` on an empty directory, before or after this, and without `gavel cluster init`.
+    Add {
+        /// A name that this cluster has never used, and the address at which the other replicas reach it
+        #[arg(value_name = "NAME=HOST:PORT")]
+        newcomer: Peer,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Remove a replica for good. It passes on its clients, and then exits
+    ///
+    /// This also calls off the adding of one.
+    Remove {
+        /// The replica's name
+        replica: String,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Add a replica, and once it votes, remove another, which may be dead
+    Replace {
+        /// The name of the replica to remove
+        replica: String,
+        /// As for `gavel cluster add`
+        #[arg(value_name = "NAME=HOST:PORT")]
+        newcomer: Peer,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Make a replica the leader
+    Lead {
+        /// The replica's name
+        replica: String,
+        #[command(flatten)]
+        common: Common,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<Exit> {
+        match self {
+            Self::Add { newcomer, common } => common.conclude(add(newcomer, String::new(), &common).await),
+            Self::Replace { replica, newcomer, common } => common.conclude(add(newcomer, replica, &common).await),
+            Self::Remove { replica, common } => common.conclude(remove(&replica, &common).await),
+            Self::Lead { replica, common } => common.conclude(lead(&replica, &common).await),
+        }
+    }
+}
+
+fn membership(status: &Status, name: &str) -> Option<Membership> {
+    status.members.iter().find(|member| member.name == name).map(|member| member.membership())
+}
+
+async fn add(Peer { name, address }: Peer, replaces: String, common: &Common) -> anyhow::Result<Exit> {
+    let request = AddReplicaRequest { name: name.clone(), peer_address: address.clone(), replaces: replaces.clone() };
+    let ordered = common.admin().await?.add_replica(request).await?;
+    output::warn(format_args!("waiting for {name} to catch up; it must be running, and listening at {address}"));
+    let is_done = |status: &Status| {
+        membership(status, &name) == Some(Membership::Voting) && membership(status, &replaces).is_none()
+    };
+    see_through(ordered, is_done, common).await
+}
+
+async fn remove(name: &str, common: &Common) -> anyhow::Result<Exit> {
+    let ordered = common.admin().await?.remove_replica(name).await?;
+    see_through(ordered, |status| membership(status, name).is_none(), common).await
+}
+
+async fn see_through(ordered: Status, is_done: impl Fn(&Status) -> bool, common: &Common) -> anyhow::Result<Exit> {
+    let Some(status) = watch(ordered, is_done, common.timeout, common).await else {
+        let detail =
+            "the change is saved and has not finished yet; it goes on by itself, and `gavel cluster status` shows it";
+        return Err(Problem::new(Code::OutcomeUnknown, detail).into());
+    };
+    common.format.print(&status, |status| format!("the replicas are now {}", status.replicas.join(", ")));
+    Ok(Exit::Success)
+}
+
+async fn lead(name: &str, common: &Common) -> anyhow::Result<Exit> {
+    let give_up_at = Instant::now() + common.timeout;
+    while Instant::now() < give_up_at {
+        let ordered = common.admin().await?.move_leadership(name).await?;
+        if let Some(status) = watch(ordered, |status| status.leader == name, ASK_TO_LEAD_EVERY, common).await {
+            common.format.print(&status, |_| format!("{name} leads"));
+            return Ok(Exit::Success);
+        }
+    }
+    let detail = format!("{name} has not taken over; check in `gavel cluster status` that it is running and level");
+    Err(Problem::new(Code::Recovering, detail).into())
+}
+
+/// Asks whichever replica answers, since the change may stop any of them.
+async fn watch(
+    mut status: Status,
+    is_done: impl Fn(&Status) -> bool,
+    within: Duration,
+    common: &Common,
+) -> Option<Status> {
+    let give_up_at = Instant::now() + within;
+    let mut endpoints = common.endpoints.clone();
+    while !is_done(&status) {
+        if Instant::now() > give_up_at {
+            return None;
+        }
+        sleep(ASK_EVERY).await;
+        let told = status.members.iter().map(|member| &member.address);
+        let new: Vec<_> =
+            told.filter(|told| !told.is_empty() && !endpoints.addresses.contains(told)).cloned().collect();
+        endpoints.addresses.extend(new);
+        let answers = super::survey::survey(&endpoints, |_| false).await.unwrap_or_default();
+        let answers = answers.into_iter().filter_map(|seen| seen.status).filter(|seen| seen.cluster == status.cluster);
+        status = answers.chain([status.clone()]).max_by_key(|status| status.applied_index)?;
+    }
+    Some(status)
+}

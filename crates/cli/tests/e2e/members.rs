@@ -1,0 +1,79 @@
+//! Adding, removing and replacing replicas.
+
+use gavel_sdk::{Admin, proto::Role};
+
+use crate::harness::*;
+
+/// Starts a replica on an empty directory. It is told of nobody else. Returns it, its `NAME=HOST:PORT` and its API.
+async fn start_newcomer(cluster: &Cluster, name: &str, port: u16) -> (Process, String, Admin) {
+    let (site, id) = (&cluster.site, cluster.until_serving("replica-1").await.cluster);
+    let (data, witness) = (site.arg(name), site.arg(&format!("{name}.witness")));
+    let (listen, peer) = (site.address(port), format!("{name}={}", site.address(port + 1)));
+    let line = format!(
+        "server --name {name} --cluster {id} --data {data} --witness {witness} --listen {listen} --peers {peer}"
+    );
+    let process = Process::start(gavel(line.split_whitespace()), site.path(&format!("{name}.log")));
+    (process, peer, Admin::new(&listen, PATIENCE).unwrap())
+}
+
+#[tokio::test]
+async fn a_dead_replica_is_replaced_and_is_turned_away_if_it_returns() {
+    let mut cluster = Cluster::start(&format!("--replicas 3 --shards 1 --workers 0 -- {SMALL_LOG}")).await;
+    cluster.commit(movement("before", &[(0, 5)])).await;
+    cluster.compact_past(10, &["replica-1", "replica-2"]).await;
+    cluster.kill("replica-3").await;
+    let (_process, peer, newcomer) = start_newcomer(&cluster, "new", 50).await;
+    let replaced = cluster.cli(&format!("cluster replace replica-3 {peer}")).await.exits(0);
+    assert_mentions(&replaced.stdout, &["new, replica-1, replica-2\n"]);
+
+    // The majority now needs the newcomer, and --peers is out of date.
+    cluster.kill("replica-2").await;
+    cluster.kill("replica-1").await;
+    cluster.restart("replica-1");
+    cluster.commit(movement("after", &[(0, 2)])).await;
+    until("the newcomer has every key", async || {
+        newcomer.audit().await.ok().is_some_and(|audit| audit.keys > 2)
+            && newcomer.audit().await.ok() == cluster.admin("replica-1").audit().await.ok()
+    })
+    .await;
+
+    let returned = run(cluster.argv("replica-3", &[])).await.exits(0);
+    assert_mentions(&returned.stderr, &["has been removed"]);
+    let again = format!("cluster add replica-3={}", cluster.site.address(60));
+    cluster.cli(&again).await.complains(2, &["used only once"]);
+}
+
+#[tokio::test]
+async fn the_leadership_moves_and_a_leader_can_be_removed() {
+    let cluster = Cluster::start("--replicas 3 --shards 1 --workers 0").await;
+    let (_, followers) = cluster.roles().await;
+    let chosen = &followers[0];
+    cluster.cli(&format!("cluster lead {chosen}")).await.exits(0);
+    cluster.until_status(chosen, "leads", |status| status.role() == Role::Leader).await;
+
+    cluster.cli(&format!("cluster remove {chosen}")).await.exits(0);
+    cluster.until_gone(chosen).await;
+    cluster.commit(movement("t", &[(0, 1)])).await;
+    assert_eq!(cluster.until_serving(&followers[1]).await.replicas.len(), 2);
+}
+
+#[tokio::test]
+async fn a_change_that_would_lose_the_majority_is_refused_and_a_stuck_one_can_be_called_off() {
+    let cluster = Cluster::start("--replicas 3 --shards 1 --workers 0").await;
+    cluster.cli("cluster remove nobody").await.complains(2, &["no such replica"]);
+    cluster.cli("cluster lead nobody").await.complains(2, &["votes"]);
+
+    let absent = format!("cluster add absent={} --timeout 1s", cluster.site.address(60));
+    assert_mentions(&cluster.cli(&absent).await.stderr, &["has not finished"]);
+    cluster.kill("replica-3").await;
+    // Were the absent one a voter, two of four could not do this.
+    cluster.commit(movement("t", &[(0, 1)])).await;
+    cluster.cli("cluster remove absent").await.exits(0);
+
+    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    cluster.cli("cluster remove replica-2").await.complains(2, &["replica-3", "no majority"]);
+    cluster.cli("cluster remove replica-3").await.exits(0);
+    cluster.cli("cluster remove replica-2").await.exits(0);
+    cluster.cli("cluster remove replica-1").await.complains(2, &["add another first"]);
+    cluster.commit(movement("alone", &[(0, 1)])).await;
+}

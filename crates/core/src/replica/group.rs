@@ -1,0 +1,82 @@
+//! This replica's place in the group, which may be changing.
+
+use super::Replica;
+use crate::{
+    Code, Envelope, Message, Name, Refusal, ReplicaId,
+    consensus::{Header, Member, Roster},
+    front::stopping,
+};
+
+impl Replica {
+    /// Acts on what the state says of the group.
+    pub(super) fn follow_orders(&mut self) {
+        if let Some(successor) = self.applied.successor.take()
+            && self.settled_leader() == Some(self.id)
+            && self.consensus.is_ready(successor)
+        {
+            self.consensus.hand_over(successor);
+        }
+        if self.state.is_leaving(self.id) && !self.front.is_leaving() {
+            tracing::info!("this replica is to be removed; passing on its streams");
+            self.front.start_leaving();
+            self.consensus.make_way();
+        }
+        if self.has_removed(self.id) {
+            self.take_removal();
+        }
+    }
+
+    pub(super) fn has_removed(&self, id: ReplicaId) -> bool {
+        self.state.roster().is_some_and(|roster| roster.removed.contains(&id))
+    }
+
+    /// A replica is not sent the entry that removes it, so it is told when it next speaks.
+    pub(super) fn turn_away(&mut self, from: Header) {
+        let header = Header { to_boot: Some(from.from_boot), ..self.consensus.header(from.from) };
+        self.outgoing.entry(from.from).or_default().push(Envelope { header, message: Message::Removed });
+    }
+
+    pub(super) fn take_removal(&mut self) {
+        if !std::mem::replace(&mut self.is_removed, true) {
+            self.stop();
+            self.close_front(stopping());
+        }
+    }
+
+    /// Whether it is stopping, or has stopped, because it is no longer in the group.
+    pub fn is_removed(&self) -> bool {
+        self.is_removed
+    }
+
+    /// The roster that binds this replica, which may not be committed yet.
+    pub fn roster(&self) -> &Roster {
+        self.consensus.roster()
+    }
+
+    /// Where clients reach a replica, if it has been heard from.
+    pub fn address_of(&self, id: ReplicaId) -> Option<&Name> {
+        if id == self.id { Some(&self.settings.address) } else { Some(&self.health.gossip.get(&id)?.address) }
+    }
+
+    pub(super) fn announce_addresses(&mut self) {
+        let staying = self.state.members().filter(|member| !self.state.is_leaving(member.id));
+        let addresses: Vec<_> = staying.filter_map(|member| self.address_of(member.id)).cloned().collect();
+        self.front.announce(&addresses);
+    }
+
+    /// Refuses a removal that would have to wait for replicas to come back.
+    pub fn check_removal(&self, id: ReplicaId) -> Result<(), Refusal> {
+        let goes = |other| other == id || self.state.is_leaving(other);
+        let left: Vec<_> = self.roster().members.iter().filter(|member| member.votes && !goes(member.id)).collect();
+        let is_down = |member: &&&Member| !self.consensus.is_present(member.id);
+        let down: Vec<_> = left.iter().filter(is_down).map(|member| member.name.as_str()).collect();
+        if down.is_empty() || 2 * down.len() < left.len() || !self.roster().has_voter(id) {
+            return Ok(());
+        }
+        let (left, down) = (left.len(), down.join(" and "));
+        let detail = format!(
+            "without {down}, the {left} replicas that would be left have no majority; bring back or remove those first"
+        );
+        Err(Refusal::new(Code::Invalid, detail))
+    }
+}

@@ -1,0 +1,31 @@
+//! The leader's choice of the next step towards the group that operators have asked for.
+
+use std::time::Duration;
+
+use crate::{
+    ReplicaId,
+    consensus::{Consensus, Member, Roster},
+    state::{State, Wish},
+};
+
+/// How long a replica that is leaving has to pass on its streams and answer its calls.
+const NOTICE: Duration = Duration::from_secs(2);
+
+/// A step that would leave no majority among the replicas that are up is put off until it would not.
+pub(crate) fn next_roster(consensus: &Consensus, state: &State) -> Option<Roster> {
+    let Some(roster) = consensus.logged_roster() else { return Some(consensus.roster().clone()) };
+    if state.roster() != Some(roster) {
+        return None;
+    }
+    let step = |(&id, wish): (&ReplicaId, &Wish)| match wish {
+        Wish::Join { newcomer, .. } if roster.member(id).is_none() => Some(roster.with(newcomer.clone())),
+        Wish::Join { newcomer, .. } => {
+            consensus.is_ready(id).then(|| roster.with(Member { votes: true, ..newcomer.clone() }))
+        }
+        Wish::Leave { since } => {
+            let has_had_notice = !consensus.is_in_touch(id) || state.time().since(*since) > NOTICE;
+            (has_had_notice && consensus.leader() != Some(id)).then(|| roster.without(id))
+        }
+    };
+    state.wishes().iter().filter_map(step).find(|next| next.has_majority(|voter| consensus.is_present(voter)))
+}

@@ -1,0 +1,57 @@
+//! Operators' changes to the group.
+
+use gavel_core::{
+    Replica,
+    state::{Order, Wish},
+};
+use gavel_proto::{self as proto, Code, Membership, Problem};
+
+use super::service::{Result, Service};
+use crate::{
+    config::Peer,
+    group::{id_of, member},
+    wire,
+};
+
+impl Service {
+    pub(super) async fn add_replica(&self, add: proto::AddReplicaRequest) -> Result<proto::Status> {
+        let Peer { name, address } =
+            Peer::new(&add.name, &add.peer_address).map_err(|why| Problem::new(Code::Invalid, why))?;
+        let replaces = (!add.replaces.is_empty()).then(|| id_of(&add.replaces));
+        self.order(Order::Add { newcomer: member(&name, &address), replaces }).await?;
+        self.status().await
+    }
+
+    pub(super) async fn remove_replica(&self, name: &str) -> Result<proto::Status> {
+        let id = id_of(name);
+        self.check_ready().await?;
+        self.inspect(move |replica| replica.check_removal(id)).await?.map_err(wire::problem)?;
+        self.order(Order::Remove(id)).await?;
+        self.status().await
+    }
+
+    pub(super) async fn move_leadership(&self, name: &str) -> Result<proto::Status> {
+        self.order(Order::Lead(id_of(name))).await?;
+        self.status().await
+    }
+}
+
+/// As committed or, until anything is, as this replica was started with.
+pub(super) fn describe(replica: &Replica) -> Vec<proto::Member> {
+    let state = replica.state();
+    let presumed = replica.roster().members.iter().filter(|_| state.roster().is_none());
+    let members = state.members().chain(presumed).map(|member| {
+        let membership = match state.wishes().get(&member.id) {
+            Some(Wish::Join { .. }) => Membership::Joining,
+            Some(Wish::Leave { .. }) => Membership::Leaving,
+            None => Membership::Voting,
+        };
+        proto::Member {
+            name: member.name.to_string(),
+            peer_address: member.address.to_string(),
+            address: replica.address_of(member.id).map(ToString::to_string).unwrap_or_default(),
+            membership: membership.into(),
+        }
+    });
+    members.collect()
+}

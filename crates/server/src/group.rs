@@ -1,0 +1,92 @@
+//! The cluster, this replica's place in it, and where the others are.
+
+use std::{
+    collections::BTreeMap,
+    sync::{RwLock, RwLockReadGuard, RwLockWriteGuard},
+};
+
+use gavel_core::{
+    Lineage, Name, ReplicaId,
+    consensus::{Member, Roster},
+};
+
+/// Far more than a group has members. It bounds what strangers can make us remember.
+const MOST_CALLERS: usize = 256;
+
+/// An id follows from the name, so a replica that has lost its disk still knows its own.
+pub(crate) fn id_of(name: &str) -> ReplicaId {
+    ReplicaId(digest(name).max(1))
+}
+
+fn digest(text: &str) -> u64 {
+    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
+}
+
+pub(crate) fn member(name: &str, address: &str) -> Member {
+    Member { id: id_of(name), name: name.into(), address: address.into(), votes: true }
+}
+
+/// The group that these replicas would found.
+pub(crate) fn founders(mut members: Vec<Member>) -> Roster {
+    members.sort_by(|a, b| a.name.cmp(&b.name));
+    let names: Vec<_> = members.iter().map(|member| member.name.as_str()).collect();
+    Roster { lineage: Lineage(digest(&names.join(","))), members, removed: Vec::new() }
+}
+
+#[derive(Debug)]
+pub(crate) struct Group {
+    pub(crate) cluster: String,
+    pub(crate) own: Member,
+    /// What `--peers` says. Its addresses come first, so that a replica can be moved.
+    pub(crate) listed: Roster,
+    learned: RwLock<Learned>,
+}
+
+#[derive(Debug, Default)]
+struct Learned {
+    lineage: Option<Lineage>,
+    members: Vec<Member>,
+    /// Replicas that have dialled this one. A laggard's leader may be in no roster that it has.
+    callers: BTreeMap<ReplicaId, Member>,
+}
+
+impl Group {
+    pub(crate) fn new(cluster: String, own: Member, listed: Roster) -> Self {
+        Self { cluster, own, listed, learned: RwLock::default() }
+    }
+
+    fn read(&self) -> RwLockReadGuard<'_, Learned> {
+        self.learned.read().expect("nothing panics under this lock")
+    }
+
+    fn write(&self) -> RwLockWriteGuard<'_, Learned> {
+        self.learned.write().expect("nothing panics under this lock")
+    }
+
+    pub(crate) fn adopt(&self, roster: Roster) {
+        let mut learned = self.write();
+        (learned.lineage, learned.members) = (Some(roster.lineage), roster.members);
+    }
+
+    pub(crate) fn note_caller(&self, caller: Member) {
+        let callers = &mut self.write().callers;
+        if callers.len() >= MOST_CALLERS {
+            callers.pop_first();
+        }
+        callers.insert(caller.id, caller);
+    }
+
+    /// Unknown to a replica whose disk is empty.
+    pub(crate) fn lineage(&self) -> Option<Lineage> {
+        self.read().lineage
+    }
+
+    pub(crate) fn member(&self, id: ReplicaId) -> Option<Member> {
+        let Learned { members, callers, .. } = &*self.read();
+        self.listed.members.iter().chain(members).chain(callers.get(&id)).find(|member| member.id == id).cloned()
+    }
+
+    pub(crate) fn name(&self, id: ReplicaId) -> Name {
+        self.member(id).map_or_else(|| id.to_string().into(), |member| member.name)
+    }
+}

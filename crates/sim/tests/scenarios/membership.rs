@@ -1,0 +1,117 @@
+//! Changes to the group, across partitions and beside old disks. Machines 5 to 7 are spare.
+
+use gavel_sim::{Change::*, Fault::*, Loss, World, ms};
+
+use crate::Script;
+
+fn story(replicas: usize, tell: impl Fn(&mut World, &[usize])) {
+    for seed in 0..10 {
+        let mut world = World::calm_with_spares(replicas, 8 - replicas, seed);
+        let leader = world.leader().expect("a calm cluster has a leader");
+        tell(&mut world, &Vec::from_iter((0..replicas).map(|place| (leader + place) % replicas)));
+        world.finish();
+    }
+}
+
+fn replace(world: &mut World, asked: usize, old: usize, new: usize) {
+    world.all([Start(new), Order(asked, Replace { old, new })]);
+    let is_done = |world: &World| world.voters().contains(&new) && !world.voters().contains(&old);
+    assert!(world.run_until(ms(5000), is_done), "a replacement must finish: {:?}", world.voters());
+}
+
+#[test]
+fn every_founder_can_be_replaced_the_leader_first() {
+    story(3, |world, founders| {
+        world.save(founders[0], "x");
+        replace(world, founders[1], founders[0], 5);
+        world.await_service(5);
+        replace(world, 5, founders[1], 6);
+        replace(world, 5, founders[2], 7);
+        assert!(world.job(7, "x").is_ok());
+    });
+}
+
+#[test]
+fn a_newcomer_does_not_vote_before_it_has_caught_up() {
+    story(3, |world, founders| {
+        world.all([Partition(vec![5]), Start(5), Order(founders[0], Add(5))]);
+        world.run(ms(2000));
+        assert_eq!(world.voters(), [0, 1, 2], "it must not vote while it is cut off");
+        world.inject(Crash(founders[1], Loss::Nothing));
+        world.save(founders[0], "x");
+    });
+}
+
+#[test]
+fn a_removal_waits_while_it_would_lose_the_majority() {
+    story(5, |world, founders| {
+        let &[a, b, _, d, e] = founders else { unreachable!() };
+        world.inject(Partition(vec![d, e]));
+        world.run(ms(500));
+        world.inject(Order(a, Remove(b)));
+        world.run(ms(3000));
+        assert_eq!(world.voters().len(), 5, "the removal must wait");
+        let answer = world.ask(a, gavel_sim::Order::job("x"));
+        assert!(matches!(answer, gavel_proto::reply::Body::Job(_)), "the cluster must still serve: {answer:?}");
+    });
+}
+
+#[test]
+fn replicas_that_were_removed_behind_a_partition_cannot_serve_with_a_laggard() {
+    story(5, |world, founders| {
+        let &[a, _, c, d, e] = founders else { unreachable!() };
+        world.inject(Partition(vec![d, e]));
+        replace(world, a, d, 5);
+        world.inject(Partition(vec![c, d, e]));
+        replace(world, a, e, 6);
+        world.save(a, "x");
+        // These three were a majority of the founders.
+        world.expect_no_service(&[c, e]);
+    });
+}
+
+#[test]
+fn an_old_disk_calls_the_roll_of_the_newest_group() {
+    story(3, |world, founders| {
+        let &[a, b, c] = founders else { unreachable!() };
+        // B and C are removed without being told, and A then forgets that they ever were.
+        world.all([BackUp(a), Partition(vec![c])]);
+        replace(world, a, c, 5);
+        world.inject(Partition(vec![b, c]));
+        world.all([Pause(b, ms(3000)), Pause(c, ms(3000))]);
+        replace(world, a, b, 6);
+        world.save(a, "x");
+        world.all([Crash(a, Loss::Power), Crash(a, Loss::SinceBackup), Partition(vec![a, b, c]), Start(a)]);
+        world.run(ms(3000));
+        // B knows of one newcomer, so A must hear from it before it can help C, or B, to a majority.
+        world.all([Cut(a, b), Cut(b, c), Cut(c, b)]);
+        world.expect_no_service(&[a, c]);
+    });
+}
+
+#[test]
+fn a_roster_that_is_cut_from_the_log_no_longer_binds() {
+    story(5, |world, founders| {
+        let &[a, b, c, d, e] = founders else { unreachable!() };
+        world.inject(Crash(e, Loss::Nothing));
+        world.run(ms(500));
+        world.inject(Order(a, Remove(e)));
+        let has_appended = |world: &World| world.replica(a).is_some_and(|replica| replica.roster().members.len() == 4);
+        assert!(world.run_until(ms(1000), has_appended));
+        world.all([b, c, d].map(|other| Crash(other, Loss::Nothing)));
+        world.all([Partition(vec![a]), Start(b), Start(c), Start(d)]);
+        world.await_service(b);
+        world.all([Start(e), Heal]);
+        world.await_service(a);
+        let rosters_agree = |world: &World| world.replica(a).unwrap().roster() == world.replica(b).unwrap().roster();
+        assert!(world.run_until(ms(1000), rosters_agree), "it must take up its leader's roster");
+    });
+}
+
+#[test]
+fn the_leadership_moves_where_it_is_asked_to() {
+    story(5, |world, founders| {
+        world.inject(Order(founders[1], Lead(founders[3])));
+        assert!(world.run_until(ms(100), |world| world.leader() == Some(founders[3])), "it must take over at once");
+    });
+}
