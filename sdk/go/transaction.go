@@ -51,6 +51,8 @@ const (
 	ShardTimedOut AbortCause = "timed_out"
 	// StaleAttempt means that the attempt that the transaction would complete was no longer the current one.
 	StaleAttempt AbortCause = "stale_attempt"
+	// Restored means that it was in doubt after the cluster was restored from a backup.
+	Restored AbortCause = "restored"
 )
 
 // A Transaction is what the cluster has on record under a key.

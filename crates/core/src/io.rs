@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Epoch, Index, KeyId, LogTime, Name, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis,
     WriteNumber,
-    consensus::{Entry, Header, Pulse, RaftMessage, Roster, Write},
+    consensus::{Entry, Header, Member, Pulse, RaftMessage, Roster, Write},
     front::{Patience, Reply, Request},
     state::{Image, Parcel},
 };
@@ -53,6 +53,8 @@ pub enum Output {
     Send(ReplicaId, Vec<Envelope>),
     /// The log has a new roster, which says where its members are.
     Adopt(Roster),
+    /// Where to find a replica that is in no roster of this one's.
+    Introduce(Member),
     Reply(StreamId, Patience, Vec<(u64, Reply)>),
     Write(WriteNumber, Write),
     /// Read back a run of committed entries of one epoch. Any number from one up will do.

@@ -87,6 +87,7 @@ pub enum AbortCause {
     Refused,
     TimedOut,
     StaleAttempt,
+    Restored,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -180,8 +181,8 @@ impl Refusal {
 
     pub(crate) fn key_expired(key: &str) -> Self {
         let detail = format!(
-            "key {key:?} is older than the retention period; it may have run once, and was not run now. \
-             Look for its effect before using a new key"
+            "key {key:?} is older than the retention period, or than a restore from a backup; it may have run once, \
+             and was not run now. Look for its effect before using a new key"
         );
         Self::new(Code::KeyExpired, detail)
     }

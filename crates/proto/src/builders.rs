@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{Completion, JobSpec, Part, TransactionSpec, Vote};
+use crate::{Completion, Inventory, JobSpec, Part, TransactionSpec, Vote, inventory::Held, limits};
 
 fn millis(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
@@ -36,6 +36,15 @@ impl TransactionSpec {
     /// Aborts unless every shard has voted within `timeout`.
     pub fn vote_timeout(self, timeout: Duration) -> Self {
         Self { vote_timeout_ms: Some(millis(timeout)), ..self }
+    }
+}
+
+impl Inventory {
+    /// Splits a shard's list into messages that fit in frames. There is always at least one.
+    pub fn in_messages(highest: u64, held: &[Held]) -> Vec<Self> {
+        let pieces = held.chunks(limits::FRAME_TARGET_BYTES / limits::KEY_BYTES);
+        let pieces = pieces.map(|piece| Self { highest, held: piece.into(), more: true });
+        pieces.chain([Self { highest, held: Vec::new(), more: false }]).collect()
     }
 }
 

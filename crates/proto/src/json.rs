@@ -9,8 +9,9 @@ use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::value::RawValue;
 
 use crate::{
-    AbortCause, AuditResponse, Code, Job, JobSpec, JobState, ListJobsResponse, Member, Membership, PartStatus, Problem,
-    Role, Status, Transaction, TransactionState, list_queues_response::Queue, list_shards_response::Shard,
+    AbortCause, AuditResponse, Code, Evidence, Job, JobSpec, JobState, ListDoubtsResponse, ListJobsResponse, Member,
+    Membership, PartStatus, Problem, Role, Status, Transaction, TransactionState, list_doubts_response,
+    list_queues_response::Queue, list_shards_response::Shard,
 };
 
 const MAX_DEPTH: usize = 64;
@@ -103,6 +104,13 @@ impl Membership {
     }
 }
 
+impl Evidence {
+    /// Such as `held`.
+    pub fn name(self) -> String {
+        short_name(self.as_str_name(), "EVIDENCE_")
+    }
+}
+
 impl Transaction {
     /// Why it was aborted, in a sentence.
     pub fn reason(&self) -> Option<String> {
@@ -118,6 +126,7 @@ impl Transaction {
                 Some(format!("{} did not vote in time", names.join(", ")))
             }
             AbortCause::StaleAttempt => Some("the attempt that it would complete is not the job's current one".into()),
+            AbortCause::Restored => Some("it was in doubt after the cluster was restored from a backup".into()),
         }
     }
 }
@@ -200,6 +209,20 @@ object!(AuditResponse, |audit| {
     "keys_digest": audit.keys_digest,
     "keys": audit.keys,
 });
+
+object!(ListDoubtsResponse, |list| {
+    "backup_time_ms": list.backup_time_ms,
+    "restore_time_ms": list.restore_time_ms,
+    "lost_jobs": list.lost_jobs,
+    "lost_deliveries": list.lost_deliveries,
+    "silent_shards": list.silent_shards,
+    "total": list.total,
+    "doubts": list.doubts,
+});
+
+object!(list_doubts_response::Doubt, |doubt| { "key": doubt.key, "in_backup": doubt.in_backup, "parts": doubt.parts });
+
+object!(list_doubts_response::Part, |part| { "shard": part.shard, "evidence": part.evidence().name() });
 
 object!(Member, |member| {
     "name": member.name,

@@ -2,18 +2,30 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use gavel_proto::{
-    AddReplicaRequest, AuditRequest, AuditResponse, GetStatusRequest, Job, ListJobsRequest, ListJobsResponse,
-    ListQueuesRequest, ListShardsRequest, MoveLeadershipRequest, Problem, RemoveReplicaRequest, RetryJobRequest,
-    Status, TrustDiskRequest, gavel_client::GavelClient, list_queues_response::Queue, list_shards_response::Shard,
+    AddReplicaRequest, AuditRequest, AuditResponse, BackupChunk, BackupRequest, GetStatusRequest, Job,
+    ListDoubtsRequest, ListDoubtsResponse, ListJobsRequest, ListJobsResponse, ListQueuesRequest, ListShardsRequest,
+    MoveLeadershipRequest, Problem, RemoveReplicaRequest, RetryJobRequest, SettleRequest, Status, TrustDiskRequest,
+    gavel_client::GavelClient, list_queues_response::Queue, list_shards_response::Shard,
 };
-use tonic::transport::Channel;
+use tonic::{Streaming, transport::Channel};
 
 use crate::connection::endpoint;
 
 /// Talks to one replica, and does not retry.
 #[derive(Clone, Debug)]
 pub struct Admin(GavelClient<Channel>);
+
+/// The bytes of a backup, as they arrive. Only `gavel cluster verify` can tell whether they are all there.
+#[derive(Debug)]
+pub struct Backup(Streaming<BackupChunk>);
+
+impl Backup {
+    pub async fn next(&mut self) -> Result<Option<Bytes>, Problem> {
+        Ok(self.0.message().await?.map(|chunk| chunk.bytes))
+    }
+}
 
 impl Admin {
     /// Connects when first used. Each call takes at most `timeout`. Must be called within a Tokio runtime.
@@ -61,6 +73,21 @@ impl Admin {
     /// Asks the leader to try, once, to hand over to a replica.
     pub async fn move_leadership(&self, name: &str) -> Result<Status, Problem> {
         Ok(self.0.clone().move_leadership(MoveLeadershipRequest { name: name.into() }).await?.into_inner())
+    }
+
+    /// Starts a backup. A replica without a majority refuses, unless `even_if_behind`.
+    pub async fn backup(&self, even_if_behind: bool) -> Result<Backup, Problem> {
+        Ok(Backup(self.0.clone().backup(BackupRequest { even_if_behind }).await?.into_inner()))
+    }
+
+    /// What a restore has lost, and what it has left for a person to settle.
+    pub async fn doubts(&self) -> Result<ListDoubtsResponse, Problem> {
+        Ok(self.0.clone().list_doubts(ListDoubtsRequest {}).await?.into_inner())
+    }
+
+    /// Decides a transaction that is in doubt.
+    pub async fn settle(&self, key: &str, commit: bool) -> Result<(), Problem> {
+        Ok(self.0.clone().settle(SettleRequest { key: key.into(), commit }).await.map(drop)?)
     }
 
     /// Digests of everything the replica holds, to compare with another's. Reads every key.

@@ -28,7 +28,7 @@ pub mod participant;
 pub mod shard;
 pub mod worker;
 
-pub use admin::Admin;
+pub use admin::{Admin, Backup};
 pub use bytes::Bytes;
 pub use client::{Client, Error, new_key};
 pub use connection::{Connection, Options, Tap};

@@ -4,7 +4,10 @@ use std::{net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
 
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
-use gavel_core::Settings;
+use gavel_core::{
+    Settings,
+    consensus::{Member, Roster},
+};
 use gavel_storage::log::Limits;
 
 use crate::group::{self, Group};
@@ -133,15 +136,25 @@ impl FromStr for Peer {
     }
 }
 
+/// The replica called `name`, and the group that it is listed in.
+pub(crate) fn listed_group(name: &str, peers: &[Peer]) -> anyhow::Result<(Member, Roster)> {
+    for (at, peer) in peers.iter().enumerate() {
+        let is_twin = |other: &Peer| other.name == peer.name || other.address == peer.address;
+        ensure!(!peers[..at].iter().any(is_twin), "--peers lists the name or address of {} twice", peer.name);
+    }
+    let listed = group::founders(peers.iter().map(|peer| group::member(&peer.name, &peer.address)).collect());
+    let own = listed.member(group::id_of(name)).cloned();
+    let own = own.with_context(|| format!("--peers does not list this replica; add {name}=HOST:PORT"))?;
+    Ok((own, listed))
+}
+
+pub(crate) fn default_witness(cluster: &str, name: &str) -> PathBuf {
+    format!("/dev/shm/{cluster}.{name}.witness").into()
+}
+
 impl Config {
     pub(crate) fn group(&self) -> anyhow::Result<Group> {
-        for (at, peer) in self.peers.iter().enumerate() {
-            let is_twin = |other: &Peer| other.name == peer.name || other.address == peer.address;
-            ensure!(!self.peers[..at].iter().any(is_twin), "--peers lists the name or address of {} twice", peer.name);
-        }
-        let listed = group::founders(self.peers.iter().map(|peer| group::member(&peer.name, &peer.address)).collect());
-        let own = listed.member(group::id_of(&self.name)).cloned();
-        let own = own.with_context(|| format!("--peers does not list this replica; add {}=HOST:PORT", self.name))?;
+        let (own, listed) = listed_group(&self.name, &self.peers)?;
         ensure!(
             !std::path::absolute(self.witness())?.starts_with(std::path::absolute(&self.data)?),
             "--witness is inside --data, where it would be restored along with it; put it elsewhere, such as /dev/shm"
@@ -159,7 +172,7 @@ impl Config {
     }
 
     pub(crate) fn witness(&self) -> PathBuf {
-        self.witness.clone().unwrap_or_else(|| format!("/dev/shm/{}.{}.witness", self.cluster, self.name).into())
+        self.witness.clone().unwrap_or_else(|| default_witness(&self.cluster, &self.name))
     }
 }
 

@@ -10,8 +10,8 @@ use gavel_core::{
     consensus::{Member, Roster},
 };
 
-/// Far more than a group has members. It bounds what strangers can make us remember.
-const MOST_CALLERS: usize = 256;
+/// Far more than a group has members.
+const MOST_STRANGERS: usize = 256;
 
 /// An id follows from the name, so a replica that has lost its disk still knows its own.
 pub(crate) fn id_of(name: &str) -> ReplicaId {
@@ -46,8 +46,8 @@ pub(crate) struct Group {
 struct Learned {
     lineage: Option<Lineage>,
     members: Vec<Member>,
-    /// Replicas that have dialled this one. A laggard's leader may be in no roster that it has.
-    callers: BTreeMap<ReplicaId, Member>,
+    /// Those that have dialled this replica, or that it has been told of. A laggard's leader may be in no roster that it has.
+    strangers: BTreeMap<ReplicaId, Member>,
 }
 
 impl Group {
@@ -68,12 +68,12 @@ impl Group {
         (learned.lineage, learned.members) = (Some(roster.lineage), roster.members);
     }
 
-    pub(crate) fn note_caller(&self, caller: Member) {
-        let callers = &mut self.write().callers;
-        if callers.len() >= MOST_CALLERS {
-            callers.pop_first();
+    pub(crate) fn note_stranger(&self, stranger: Member) {
+        let strangers = &mut self.write().strangers;
+        if strangers.len() >= MOST_STRANGERS {
+            strangers.pop_first();
         }
-        callers.insert(caller.id, caller);
+        strangers.insert(stranger.id, stranger);
     }
 
     /// Unknown to a replica whose disk is empty.
@@ -82,8 +82,8 @@ impl Group {
     }
 
     pub(crate) fn member(&self, id: ReplicaId) -> Option<Member> {
-        let Learned { members, callers, .. } = &*self.read();
-        self.listed.members.iter().chain(members).chain(callers.get(&id)).find(|member| member.id == id).cloned()
+        let Learned { members, strangers, .. } = &*self.read();
+        self.listed.members.iter().chain(members).chain(strangers.get(&id)).find(|member| member.id == id).cloned()
     }
 
     pub(crate) fn name(&self, id: ReplicaId) -> Name {

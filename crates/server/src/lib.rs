@@ -10,6 +10,7 @@ mod config;
 mod group;
 mod host;
 mod peers;
+mod restore;
 mod tcp;
 pub mod wire;
 
@@ -24,6 +25,7 @@ use gavel_storage::{DataDirectory, Error, Opened, Owner};
 
 pub use config::{Config, Peer, Tuning};
 use group::Group;
+pub use restore::{Contents, Restore, verify_backup};
 
 /// An id that no other cluster has, so that its data and its participants cannot be mistaken for another's.
 pub fn new_cluster_id() -> String {

@@ -46,7 +46,15 @@ fn sender() -> impl Strategy<Value = (String, u64)> {
 }
 
 fn opened(session: u64, epoch: u64, position: u64, running: Vec<u64>) -> Event {
-    let opened = SessionOpened { cluster: CLUSTER.into(), epoch, session, position, running, lease_ms: 4000 };
+    let opened = SessionOpened {
+        cluster: CLUSTER.into(),
+        epoch,
+        session,
+        position,
+        running,
+        lease_ms: 4000,
+        wants_inventory: false,
+    };
     Event::Message(Body::SessionOpened(opened))
 }
 

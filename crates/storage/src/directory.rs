@@ -15,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gavel_core::Snapshot;
+use gavel_core::{Index, Snapshot};
 
 use crate::{
     Disk, Error, FORMAT, Folder, KeyStore, Recovered, Result, WitnessFile, disk, log::Limits, recover, snapshot,
@@ -144,6 +144,18 @@ impl DataDirectory {
     pub fn format(&self) -> Result<()> {
         self.create_log_folder()?;
         crate::format(self.log())
+    }
+
+    /// The first step of a restore.
+    pub fn create_keys(&self) -> Result<KeyStore> {
+        KeyStore::open(&self.path.join(KEYS), Index(0))
+    }
+
+    /// The last. The log comes after everything else, since without one a replica knows that it is stale.
+    pub fn format_from(&self, snapshot: &Snapshot, keys: &KeyStore) -> Result<()> {
+        keys.checkpoint(snapshot.image.position().index)?;
+        snapshot::save(&self.root(), snapshot)?;
+        self.format()
     }
 
     /// Reads everything back. After [`Error::Damaged`], call [`DataDirectory::set_aside`] and try again.

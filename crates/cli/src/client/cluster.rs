@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use gavel_sdk::{
-    Admin, Code, Problem,
+    Problem,
     proto::{Status, list_shards_response::Shard},
 };
 use serde::Serialize;
@@ -43,6 +43,8 @@ pub enum Command {
     Shards(Common),
     #[command(flatten)]
     Members(super::members::Command),
+    #[command(flatten)]
+    Disaster(super::disaster::Command),
     /// Tell a recovering replica that its disk is current. If it is not, acknowledged work can be lost
     ///
     /// A replica whose machine has restarted waits to hear from a leader, or from all the others, because it cannot
@@ -64,6 +66,7 @@ impl Command {
             Self::Init { data, name, cluster, format } => init(&data, &name, cluster, format),
             Self::Status(common) => common.conclude(status(&common).await),
             Self::Shards(common) => common.conclude(shards(&common).await),
+            Self::Disaster(command) => command.run().await,
             Self::Members(command) => command.run().await,
             Self::TrustDisk { replica, accept_data_loss, common } => {
                 common.conclude(trust_disk(&replica, accept_data_loss, &common).await)
@@ -148,13 +151,7 @@ async fn shards(common: &Common) -> anyhow::Result<Exit> {
 }
 
 async fn trust_disk(replica: &str, accept_data_loss: bool, common: &Common) -> anyhow::Result<Exit> {
-    let sightings = survey(&common.endpoints, |_| false).await?;
-    let named = sightings.iter().find(|seen| seen.status.as_ref().is_some_and(|status| status.name == replica));
-    let named = named.ok_or_else(|| {
-        let detail = format!("no replica called {replica:?} answers; see `gavel cluster status`, and --endpoints");
-        Problem::new(Code::NotFound, detail)
-    })?;
-    let status = Admin::new(&named.address, common.timeout)?.trust_disk(accept_data_loss).await?;
+    let status = common.admin_of(replica).await?.trust_disk(accept_data_loss).await?;
     common.format.print(&status, |status| format!("{} now trusts its disk", status.name));
     Ok(Exit::Success)
 }

@@ -1,6 +1,7 @@
 //! The commands that ask a cluster something, print the answer and exit.
 
 pub mod cluster;
+mod disaster;
 pub mod job;
 mod members;
 mod payload;
@@ -46,6 +47,16 @@ impl Common {
     async fn admin(&self) -> Result<Admin, Problem> {
         let address = survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout)).await?;
         Admin::new(&address, self.timeout)
+    }
+
+    async fn admin_of(&self, replica: &str) -> Result<Admin, Problem> {
+        let sightings = survey::survey(&self.endpoints, |_| false).await?;
+        let named = sightings.iter().find(|seen| seen.status.as_ref().is_some_and(|status| status.name == replica));
+        let named = named.ok_or_else(|| {
+            let detail = format!("no replica called {replica:?} answers; see `gavel cluster status`, and --endpoints");
+            Problem::new(Code::NotFound, detail)
+        })?;
+        Admin::new(&named.address, self.timeout)
     }
 
     /// Reports a refusal with its code, so that `--json` prints JSON whatever the cluster says.

@@ -7,6 +7,7 @@ mod bad_setup;
 mod cli;
 mod connections;
 mod dev;
+mod disaster;
 mod disks;
 mod failover;
 mod grpc;

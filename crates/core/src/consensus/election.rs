@@ -74,7 +74,7 @@ impl Consensus {
             self.timers.pulse_at = self.now + self.timers.failure_timeout / PULSES_PER_TIMEOUT;
             self.node.ping();
             self.free_read_back();
-            self.forget_strangers();
+            self.tend_strangers();
         }
         pulse_due
     }

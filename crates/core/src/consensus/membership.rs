@@ -12,7 +12,7 @@
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
-use super::{Consensus, RaftBody, RaftMessage, Roster};
+use super::{Consensus, Member, RaftBody, RaftMessage, Roster};
 use crate::{Index, Position, ReplicaId};
 
 /// A newcomer that is within this many entries of the leader holds nobody up.
@@ -60,11 +60,11 @@ impl Consensus {
     }
 
     /// Everybody who can have been counted for an entry that this replica does not know to be committed, if it knows.
-    pub(super) fn roll(&self) -> Vec<ReplicaId> {
+    pub(super) fn roll(&self) -> Vec<Member> {
         let rosters = self.rosters.since_committed(self.commit());
-        let mut roll: Vec<_> = rosters.iter().flat_map(|(_, roster)| roster.ids()).collect();
-        roll.sort();
-        roll.dedup();
+        let mut roll: Vec<_> = rosters.iter().flat_map(|(_, roster)| roster.members.iter().cloned()).collect();
+        roll.sort_by_key(|member| member.id);
+        roll.dedup_by_key(|member| member.id);
         roll
     }
 

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::Member;
 use crate::{BootId, Epoch, Index, Position, ReplicaId};
 
 /// Who a message is from and for, down to the run of each process.
@@ -30,8 +31,9 @@ pub struct Pulse {
     pub term: Epoch,
     /// A log that is worse than this may lack a committed entry.
     pub last: Position,
-    /// Who must answer a roll call in which that log is the best. Empty if the log has no roster.
-    pub roll: Vec<ReplicaId>,
+    /// Who must answer a roll call in which that log is the best. Empty if the log has no roster, or the receiver
+    /// is confirmed.
+    pub roll: Vec<Member>,
     /// The latest removal that the sender knows to be committed.
     pub removed: Option<ReplicaId>,
     /// The leader that the sender is following, which may be itself.

@@ -75,6 +75,7 @@ pub(crate) enum Action {
     Cut(Vec<Entry>),
     /// The log has a new roster. It comes before any message to a new member.
     Adopt(Roster),
+    Introduce(Member),
 }
 
 /// A write in progress, and what waits for it.

@@ -1,8 +1,8 @@
 //! Who is alive, and which run of each process is at the other end.
 
-use std::time::Duration;
+use std::{collections::btree_map::Entry, time::Duration};
 
-use super::{Consensus, Header, Pulse, Standing};
+use super::{Action, Consensus, Header, Pulse, Standing};
 use crate::{BootId, Index, ReplicaId};
 
 /// A peer that comes back from a silence shorter than this was only slow, and is given longer next time.
@@ -74,11 +74,19 @@ impl Consensus {
         }
     }
 
-    pub(super) fn forget_strangers(&mut self) {
+    /// Forgets strangers that have fallen silent, and calls on those that a roll needs: they may not know this replica.
+    pub(super) fn tend_strangers(&mut self) {
+        let wanted = if self.standing == Standing::Unvouched { self.absent() } else { Vec::new() };
         let is_gone = |peer: &Peer| peer.heard_at.is_none_or(|at| self.now > at + FORGET_STRANGER_AFTER);
         let gone = self.peers().filter(|id| self.roster().member(*id).is_none() && is_gone(&self.peers[id]));
-        for id in gone.collect::<Vec<_>>() {
+        for id in gone.filter(|&id| wanted.iter().all(|member| member.id != id)).collect::<Vec<_>>() {
             self.peers.remove(&id);
+        }
+        for member in wanted {
+            if let Entry::Vacant(vacant) = self.peers.entry(member.id) {
+                vacant.insert(Peer::default());
+                self.actions.push(Action::Introduce(member));
+            }
         }
     }
 
@@ -99,7 +107,7 @@ impl Consensus {
         Pulse {
             term: self.term(),
             last: self.last_for_roll(),
-            roll: self.roll(),
+            roll: if self.is_confirmed(to) { Vec::new() } else { self.roll() },
             removed: self.last_removed(),
             leader: self.leader(),
             confirmed: self.standing == Standing::Confirmed,

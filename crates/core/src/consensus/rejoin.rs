@@ -10,7 +10,7 @@
 //!    can have voted in and each entry it can have acknowledged. It then counts, within those limits, but is not
 //!    confirmed until the second way admits it. Its own roster may be as old as its disk, so "every" is by the best log.
 
-use super::{Consensus, Header, RaftBody, RaftMessage, Standing};
+use super::{Consensus, Header, Member, RaftBody, RaftMessage, Standing};
 use crate::{BootId, Epoch, Index, Position, ReplicaId};
 
 impl Consensus {
@@ -57,7 +57,7 @@ impl Consensus {
     }
 
     pub(super) fn call_the_roll(&mut self) {
-        if self.standing != Standing::Unvouched || self.absent() > 0 {
+        if self.standing != Standing::Unvouched || !self.absent().is_empty() {
             return;
         }
         let answers: Vec<_> = self.peers().filter_map(|id| self.pulse_of(id)).collect();
@@ -104,14 +104,14 @@ impl Consensus {
         waiting.filter_map(|id| Some((id, self.peers[&id].boot?))).chain(own)
     }
 
-    /// How many on the roll have not answered this run.
-    pub(crate) fn absent(&self) -> usize {
+    /// Those on the roll that have not answered this run.
+    pub(crate) fn absent(&self) -> Vec<Member> {
         let own = self.pulse(self.id);
         let answers = || self.peers().filter_map(|id| self.pulse_of(id)).chain([&own]);
         let best = answers().filter(|answer| !answer.roll.is_empty()).max_by_key(|answer| answer.last);
-        let roll = best.map_or_else(|| self.roster().ids().collect(), |best| best.roll.clone());
+        let roll = best.map_or(&self.roster().members, |best| &best.roll);
         // The best log need not be the one that knows the most to be committed.
         let is_excused = |id| id == self.id || answers().any(|answer| answer.removed == Some(id));
-        roll.into_iter().filter(|&id| !is_excused(id) && self.pulse_of(id).is_none()).count()
+        roll.iter().filter(|member| !is_excused(member.id) && self.pulse_of(member.id).is_none()).cloned().collect()
     }
 }

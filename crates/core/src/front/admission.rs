@@ -13,6 +13,11 @@ pub(super) fn overloaded(what: &str) -> Refusal {
 pub(super) fn check(action: &Action, state: &State, settings: &Settings) -> Result<(), Refusal> {
     let transaction = match action {
         Action::Read | Action::Cancel => return Ok(()),
+        _ if state.is_regrowing() => {
+            let detail =
+                "the cluster has been restored, and waits for its other replicas; start them on empty directories";
+            return Err(Refusal::new(Code::Recovering, detail));
+        }
         Action::Enqueue(job) => return check_job(job, state, settings),
         Action::Begin(transaction) => &transaction.spec,
     };

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use crate::{
     Epoch, Fingerprint, JobSpec, Key, KeyId, Keyed, Milestone, Name, Refusal, Sequence, SessionId, Status,
     TransactionSpec,
-    state::{Delivery, Dismissal, Dispatch, OpenShard, OpenWorker, Order, ShardReport, WorkerReport},
+    state::{Delivery, Dismissal, Dispatch, Inventory, OpenShard, OpenWorker, Order, ShardReport, WorkerReport},
 };
 
 #[derive(Clone, Debug)]
@@ -18,6 +18,7 @@ pub enum Request {
     Call(Call),
     OpenShard(OpenShard),
     ShardReport(ShardReport),
+    Inventory(Inventory),
     OpenWorker(OpenWorker),
     WorkerReport(WorkerReport),
     Order(Order),
@@ -75,6 +76,7 @@ pub enum Reply {
         position: Sequence,
         running: Vec<Sequence>,
         lease: Duration,
+        wants_inventory: bool,
     },
     Dismissed(Dismissal),
     Deliveries {

@@ -163,7 +163,7 @@ impl Front {
             return self.answer_with(ticket, record.fingerprint, record.status);
         }
         let Stage::Checking(through) = *stage else {
-            let refusal = if call.id.time().is_some_and(|made| made < state.horizon()) {
+            let refusal = if state.is_beyond_recall(call.id) {
                 Refusal::key_expired(&call.key)
             } else {
                 Refusal::new(Code::NotFound, format!("nothing has been saved under key {:?} so far", call.key))

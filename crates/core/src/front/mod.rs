@@ -124,6 +124,7 @@ impl Front {
                 (Request::OpenShard(open), None) => self.take_claim(from, &Outgoing::OpenShard(open)),
                 (Request::OpenWorker(open), None) => self.take_claim(from, &Outgoing::OpenWorker(open)),
                 (Request::ShardReport(report), None) => self.take_shard_report(from, report),
+                (Request::Inventory(inventory), None) => self.take_inventory(from, inventory),
                 (Request::WorkerReport(report), None) => self.take_worker_report(from, report),
                 (Request::Order(order), None) => {
                     self.orders.push(from);

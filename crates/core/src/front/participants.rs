@@ -9,8 +9,8 @@ use super::{Address, Assignments, Front, Reply, Waiter, streams::Presence};
 use crate::{
     HashMap, HashSet, Sequence, SessionId,
     state::{
-        Claim, Delivery, Dismissal, Dispatch, Effect, Grant, Intent, Notice, OpenWorker, Outgoing, Participant,
-        ShardId, ShardReport, State, Step, Verdict, WorkerReport,
+        Claim, Delivery, Dismissal, Dispatch, Effect, Grant, Intent, Inventory, Notice, OpenWorker, Outgoing,
+        Participant, ShardId, ShardReport, State, Step, Verdict, WorkerReport,
     },
 };
 
@@ -135,6 +135,12 @@ impl Front {
         }
     }
 
+    pub(super) fn take_inventory(&mut self, from: Address, inventory: Inventory) {
+        if let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from) {
+            self.outbox.push(&Outgoing::Inventory(shard, session, inventory), Waiter::Nobody);
+        }
+    }
+
     /// Likewise for a worker, which repeats its unsettled endings once it is attached.
     pub(super) fn take_worker_report(&mut self, from: Address, report: WorkerReport) {
         self.participants.alive.extend(self.participants.resuming.get(&from));
@@ -178,7 +184,9 @@ impl Front {
         };
         let running = dispatches.iter().map(|dispatch| dispatch.number).collect();
         let lease = self.settings.worker_lease;
-        self.streams.send(address, Reply::Opened { epoch: state.epoch(), session, position, running, lease });
+        let wants_inventory = matches!(participant, Participant::Shard(shard) if state.owes_inventory(shard));
+        self.streams
+            .send(address, Reply::Opened { epoch: state.epoch(), session, position, running, lease, wants_inventory });
 
         let has_work = !deliveries.is_empty() || !dispatches.is_empty();
         let line = Line {

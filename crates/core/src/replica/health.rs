@@ -132,7 +132,7 @@ impl Replica {
         let is_fresh = health.fresh_at.is_some_and(|at| self.uptime < at + HOLD);
         Some(match self.consensus.durable_standing() {
             Standing::Stale => Trouble::StaleDisk,
-            Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent() },
+            Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent().len() },
             _ if is_outnumbered => Trouble::NoMajority,
             _ if is_cut_off && self.trails_by(moment) => Trouble::CutOffFromLeader,
             // After a pause it still seems fresh, because its own timers stood still.

@@ -205,6 +205,7 @@ impl Replica {
                 }
                 Action::Write(number, write) => out(Output::Write(number, write)),
                 Action::Adopt(roster) => out(Output::Adopt(roster)),
+                Action::Introduce(member) => out(Output::Introduce(member)),
                 Action::ReadLog(from, through) => out(Output::ReadLog { from, through }),
                 Action::FetchSnapshot(from) => self.fetch_snapshot(from, Need::LogIsGone, out),
                 Action::Cut(entries) => {

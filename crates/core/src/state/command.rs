@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{
-    BootId, Few, Index, JobSpec, KeyId, Keyed, LogTime, Name, ReplicaId, Sequence, SessionId, TransactionSpec,
+    BootId, Few, Index, JobSpec, Key, KeyId, Keyed, LogTime, Name, ReplicaId, Sequence, SessionId, TransactionSpec,
     UnixMillis, Vote, consensus::Member,
 };
 
@@ -94,6 +94,7 @@ pub enum CommandOf<T, J> {
     /// The stream on which the worker made the claim with this serial has closed, so it gets no more jobs for now.
     DetachWorker(SessionId, u64),
     Order(Order),
+    Inventory(ShardId, SessionId, Inventory),
 }
 
 /// What an operator asks for.
@@ -108,6 +109,11 @@ pub enum Order {
     Remove(ReplicaId),
     /// The leader is to try, once, to hand over to this replica.
     Lead(ReplicaId),
+    /// Decides a transaction that a restore has left in doubt.
+    Settle {
+        key: Key,
+        commit: bool,
+    },
 }
 
 /// A front's word on what its disk held, which spares every replica from reading its own while it applies.
@@ -152,6 +158,24 @@ pub struct ShardReport {
     pub position: Sequence,
     pub votes: Few<(Sequence, Vote)>,
     pub applied: Few<Sequence>,
+}
+
+/// What a shard tells a restored cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    /// It has seen no delivery with a higher number.
+    pub highest: Sequence,
+    pub held: Vec<Held>,
+    /// The list goes on in another message.
+    pub more: bool,
+}
+
+/// A part that awaits its decision.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    pub part: Sequence,
+    pub key: Key,
+    pub voted_yes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -54,8 +54,9 @@ impl Image {
         transactions.sort_by_key(|transaction| transaction.serial);
         let mut jobs: Vec<_> = self.jobs.iter().map(|(_, row)| row).collect();
         jobs.sort_by_key(|job| job.serial);
-        let Head { counters, roster, orders, .. } = &self.head;
-        let work = (counters, roster, orders, &self.shards, &self.workers, &self.queues, transactions, jobs);
+        let Head { counters, roster, orders, restoration, .. } = &self.head;
+        let work =
+            (counters, roster, orders, restoration, &self.shards, &self.workers, &self.queues, transactions, jobs);
         postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
     }
 }

@@ -154,11 +154,38 @@ impl State {
         Verdict::Accepted
     }
 
-    pub(super) fn add_job(&mut self, submission: Keyed<JobSpec>) {
+    pub(super) fn add_job(&mut self, submission: Keyed<JobSpec>) -> Slot {
         let phase = self.waiting(submission.spec.delay);
         let job = Job { serial: self.next_operation(), submission, attempts: 0, error: None, phase };
         let slot = self.jobs.rows.insert(job);
         self.index_job(slot);
+        slot
+    }
+
+    pub(super) fn add_lost_job(&mut self, submission: Keyed<JobSpec>) {
+        let slot = self.add_job(submission);
+        self.lose_job(slot);
+    }
+
+    fn lose_job(&mut self, slot: Slot) {
+        let job = &mut self.jobs.rows[slot];
+        job.error = Some(SmolStr::new_static("the cluster was restored from a backup, and this may have run since"));
+        let submission = Box::new(job.submission.clone());
+        self.finish_job(slot, JobState::Lost(submission));
+    }
+
+    /// After a restore, any job may have run, unless its delay lasts beyond `safe_after`.
+    pub(super) fn lose_open_jobs(&mut self, rerun: bool, safe_after: LogTime) {
+        for slot in self.jobs.rows.slots_by(|job| job.serial) {
+            let job = &self.jobs.rows[slot];
+            let may_rerun = rerun && job.backoff(&Ending::WorkerLost).is_some();
+            match job.phase {
+                Phase::Delayed { until } if until > safe_after => {}
+                Phase::Delayed { .. } | Phase::Ready if may_rerun => {}
+                Phase::Running(Attempt { pin: None, .. }) if may_rerun => self.set_phase(slot, Phase::Ready),
+                _ => self.lose_job(slot),
+            }
+        }
     }
 
     fn waiting(&self, delay: Duration) -> Phase {

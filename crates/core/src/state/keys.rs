@@ -59,6 +59,10 @@ impl Keys {
         *horizon = wanted.clamp(*horizon, *horizon + elapsed + elapsed / 8);
     }
 
+    pub(super) fn raise_horizon(&mut self, to: UnixMillis) {
+        self.rows.horizon = self.rows.horizon.map(|horizon| horizon.max(Duration::from_millis(to.0)));
+    }
+
     pub(super) fn keep_recent(&mut self, count: usize) {
         self.rows.capacity = count;
     }
@@ -89,7 +93,7 @@ impl State {
             Err(NotFree::Unchecked)
         } else if self.transactions.reserves(id) {
             Err(NotFree::Reserved)
-        } else if id.time().is_some_and(|made| made < self.horizon()) {
+        } else if self.is_beyond_recall(id) {
             Err(NotFree::Expired)
         } else {
             Ok(())

@@ -14,6 +14,7 @@ mod keys;
 mod numbered;
 mod orders;
 mod queues;
+mod restoration;
 mod session;
 mod shards;
 mod table;
@@ -23,7 +24,7 @@ mod workers;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +33,9 @@ pub use effect::*;
 pub use image::Image;
 pub use orders::Wish;
 pub use queues::QueueSummary;
+pub use restoration::{Restoration, RestorePlan};
 pub use shards::ShardSummary;
+pub use transactions::{Doubt, Evidence};
 
 use crate::{
     BootId, Epoch, Fingerprint, Index, KeyId, Kind, LogTime, Milestone, Position, Record, ReplicaId, SessionId, Status,
@@ -57,6 +60,7 @@ struct Head {
     admitted: BTreeMap<ReplicaId, BootId>,
     roster: Option<Roster>,
     orders: orders::Orders,
+    restoration: Option<Arc<Restoration>>,
     counters: Counters,
 }
 
@@ -149,6 +153,7 @@ impl State {
             Command::Cancel(job) => self.cancel(job),
             Command::Barrier => {}
             Command::ShardReport(shard, session, report) => self.take_shard_report(shard, session, report),
+            Command::Inventory(shard, session, inventory) => self.take_inventory(shard, session, inventory),
             Command::WorkerReport(session, report) => self.take_worker_report(session, report),
             Command::DetachWorker(session, serial) => self.detach_worker(session, serial),
         }
@@ -179,6 +184,11 @@ impl State {
 
     pub fn time(&self) -> LogTime {
         self.head.time
+    }
+
+    /// By the clock of the leader that made the last entry.
+    pub fn wall(&self) -> UnixMillis {
+        self.head.wall
     }
 
     pub fn operations(&self) -> u64 {

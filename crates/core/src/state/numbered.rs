@@ -45,6 +45,10 @@ impl<T: Copy> Numbered<T> {
         self.0.len()
     }
 
+    pub(super) fn numbered(&self) -> impl Iterator<Item = (Sequence, T)> {
+        self.0.iter().copied()
+    }
+
     pub(super) fn items(&self) -> impl Iterator<Item = T> {
         self.0.iter().map(|&(_, item)| item)
     }

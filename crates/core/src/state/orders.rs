@@ -16,7 +16,7 @@ const MOST_MEMBERS: usize = 9;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Orders {
     revoked: BTreeSet<Name>,
-    wishes: BTreeMap<ReplicaId, Wish>,
+    pub(super) wishes: BTreeMap<ReplicaId, Wish>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ impl State {
             Order::Revoke(credential) => return self.revoke(credential),
             Order::Add { newcomer, replaces } => self.wish_to_add(newcomer, replaces),
             Order::Remove(id) => self.wish_to_remove(id),
+            Order::Settle { key, commit } => self.settle(&key, commit),
             Order::Lead(id) if self.will_stay(id) => return self.name_successor(id),
             Order::Lead(_) => Err("only a replica that votes, and is not leaving, can lead".into()),
         };

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Claim, Dismissal, Effect, Grant, Intent, Participant, State, Verdict};
 use crate::SessionId;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Holder {
     pub(super) session: SessionId,
     incarnation: u64,
@@ -21,6 +21,9 @@ pub(super) enum Ruling {
 }
 
 impl Holder {
+    /// Sessions are numbered from 1.
+    pub(super) const NOBODY: Self = Self { session: SessionId(0), incarnation: 0, serial: 0 };
+
     pub(super) fn grant(self, participant: Participant) -> Verdict {
         Verdict::Opened(Grant { participant, session: self.session, serial: self.serial })
     }

@@ -1,9 +1,11 @@
 //! Shards: their sessions, the numbering of their deliveries, and what each still owes.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Delivery, Dismissal, Effect, Notice, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
+    Delivery, Dismissal, Effect, Held, Inventory, Notice, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
     numbered::Numbered,
     session::{Holder, Ruling, judge},
     transactions::PartRef,
@@ -20,6 +22,10 @@ pub(super) struct Shard {
     position: Sequence,
     /// The latest process to claim the name had a disk that cannot be trusted.
     quarantined: bool,
+    /// After a restore, it is sent nothing until it has listed what it holds. This is its list so far.
+    inventory: Option<BTreeMap<Sequence, Held>>,
+    /// How many deliveries it had seen that the backup did not have.
+    lost_deliveries: u64,
 }
 
 #[derive(Debug, Default)]
@@ -80,6 +86,16 @@ impl Shards {
         self.rows[shard.0].quarantined
     }
 
+    pub(super) fn owes_inventory(&self, shard: ShardId) -> bool {
+        self.rows[shard.0].inventory.is_some()
+    }
+
+    pub(super) fn await_inventories(&mut self) {
+        for shard in &mut self.rows {
+            (shard.holder, shard.inventory, shard.lost_deliveries) = (Holder::NOBODY, Some(BTreeMap::new()), 0);
+        }
+    }
+
     pub(super) fn next_number(&mut self, shard: ShardId) -> Sequence {
         let issued = &mut self.rows[shard.0].issued;
         *issued = issued.next();
@@ -134,20 +150,24 @@ fn doubt(open: &OpenShard, issued: Sequence, acknowledged: Sequence) -> Option<D
 impl State {
     pub(super) fn open_shard(&mut self, open: OpenShard) -> Verdict {
         let known = self.shards.named(&open.claim.name);
-        let ruled = judge(known.map(|id| self.shards.holder(id)), &open.claim).and_then(|ruling| match ruling {
-            Ruling::Resume(holder) => {
-                self.note_moved(holder);
-                Ok(holder)
-            }
-            Ruling::Start => self.start_shard(known, &open),
-        });
+        let ruled =
+            judge(known.map(|id| self.shards.holder(id)).filter(|holder| *holder != Holder::NOBODY), &open.claim)
+                .and_then(|ruling| match ruling {
+                    Ruling::Resume(holder) => {
+                        self.note_moved(holder);
+                        Ok(holder)
+                    }
+                    Ruling::Start => self.start_shard(known, &open),
+                });
         let holder = match ruled {
             Ok(holder) => holder,
             Err(verdict) => return verdict,
         };
         let id = known.unwrap_or_else(|| {
-            let (issued, position) = Default::default();
-            self.shards.add(Shard { name: open.claim.name, holder, issued, position, quarantined: false })
+            let (name, (issued, position, quarantined, lost_deliveries)) = (open.claim.name, Default::default());
+            // It may have joined the lost cluster after the backup.
+            let inventory = self.restoration().map(|_| BTreeMap::new());
+            self.shards.add(Shard { name, holder, issued, position, quarantined, inventory, lost_deliveries })
         });
         let shard = &mut self.shards.rows[id.0];
         (shard.holder, shard.quarantined) = (holder, false);
@@ -155,9 +175,10 @@ impl State {
     }
 
     fn start_shard(&mut self, known: Option<ShardId>, open: &OpenShard) -> Result<Holder, Verdict> {
+        let may_know_more = known.map_or(self.restoration().is_some(), |id| self.shards.owes_inventory(id));
         let shard = known.map(|id| &mut self.shards.rows[id.0]);
         let (issued, acknowledged) = shard.as_ref().map(|shard| (shard.issued, shard.position)).unwrap_or_default();
-        let doubt = doubt(open, issued, acknowledged);
+        let doubt = doubt(open, if may_know_more { open.position } else { issued }, acknowledged);
         if let Some(shard) = shard {
             // A doubtful newcomer displaces nobody. If the holder is alive, it lifts the quarantine by claiming again.
             shard.quarantined = doubt.is_some();
@@ -170,7 +191,7 @@ impl State {
     pub(super) fn take_shard_report(&mut self, id: ShardId, session: SessionId, report: ShardReport) {
         let shard = &mut self.shards.rows[id.0];
         // What a replaced process says may be true of a disk that its successor does not have.
-        if shard.holder.session != session {
+        if shard.holder.session != session || shard.inventory.is_some() {
             return;
         }
         shard.position = shard.position.max(report.position.min(shard.issued));
@@ -186,6 +207,43 @@ impl State {
         }
     }
 
+    pub(super) fn take_inventory(
+        &mut self,
+        id: ShardId,
+        session: SessionId,
+        Inventory { highest, held, more }: Inventory,
+    ) {
+        let shard = &mut self.shards.rows[id.0];
+        let Some(listed) = shard.inventory.as_mut().filter(|_| shard.holder.session == session) else { return };
+        listed.extend(held.into_iter().map(|held| (held.part, held)));
+        let Some(mut listed) = shard.inventory.take_if(|_| !more) else { return };
+        let highest = listed.last_key_value().map_or(highest, |(&last, _)| highest.max(last));
+        let strays = listed.split_off(&shard.issued.next());
+        shard.lost_deliveries = highest.0.saturating_sub(shard.issued.0);
+        shard.issued = shard.issued.max(highest);
+        // Its next claim is answered with all that it is owed, in order.
+        self.out.effects.push(Effect::Dismiss(session, Dismissal::Challenged));
+
+        let known: Vec<_> = self.shards.backlogs[id.0].parts.numbered().collect();
+        let keys = known.iter().map(|&(_, part)| self.key_of(part)).chain(strays.values().map(|held| held.key.clone()));
+        let keys = keys.collect();
+        known.into_iter().for_each(|(number, part)| self.weigh_part(part, listed.get(&number), highest));
+        strays.into_values().for_each(|held| self.adopt_stray(id, held));
+        self.settle_the_obvious(keys);
+    }
+
+    pub fn owes_inventory(&self, shard: ShardId) -> bool {
+        self.shards.owes_inventory(shard)
+    }
+
+    pub fn shards_owing_inventories(&self) -> impl Iterator<Item = &Name> {
+        self.shards.rows.iter().filter(|shard| shard.inventory.is_some()).map(|shard| &shard.name)
+    }
+
+    pub fn lost_deliveries(&self) -> u64 {
+        self.shards.rows.iter().fold(0, |sum, shard| sum.saturating_add(shard.lost_deliveries))
+    }
+
     /// The delivery, unless it has an answer in the log already.
     pub fn delivery(&self, shard: ShardId, notice: Notice) -> Option<Delivery> {
         let part = |number| self.shards.backlogs[shard.0].parts.get(number);
@@ -197,7 +255,7 @@ impl State {
 
     /// Every delivery to the shard that has no answer in the log, in order.
     pub fn unanswered(&self, shard: ShardId) -> Vec<Delivery> {
-        let parts = self.shards.backlogs[shard.0].parts.items();
+        let parts = self.shards.backlogs[shard.0].parts.items().filter(|_| !self.owes_inventory(shard));
         let mut deliveries: Vec<_> = parts
             .flat_map(|part| [self.transactions.prepare(part), self.transactions.decision(part)])
             .flatten()
@@ -208,6 +266,9 @@ impl State {
 
     /// No part with a lower number is unfinished.
     pub fn floor(&self, shard: ShardId) -> Sequence {
+        if self.owes_inventory(shard) {
+            return Sequence(0);
+        }
         self.shards.backlogs[shard.0].parts.lowest().unwrap_or(self.shards.rows[shard.0].issued.next())
     }
 

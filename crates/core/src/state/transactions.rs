@@ -1,9 +1,16 @@
 //! Two-phase commit: begin, count votes, decide, and retire once every shard has applied the decision.
 
-use std::{collections::BTreeSet, time::Duration};
+mod doubts;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+pub use doubts::{Doubt, Evidence};
 
 use super::{
     Delivery, Effect, KeyCheck, Notice, Open, ROW_BYTES, ShardId, State, Step, Verdict,
@@ -35,6 +42,8 @@ pub(super) struct Transaction {
 enum Phase {
     Voting(Voting),
     Decided(Decision),
+    /// After a restore. These are its jobs.
+    InDoubt(Vec<Keyed<JobSpec>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +85,7 @@ pub(super) struct Transactions {
     by_key: HashMap<KeyId, Slot>,
     /// Those that are voting.
     deadlines: BTreeSet<(LogTime, u64, Slot)>,
+    doubts: BTreeMap<Key, Vec<Slot>>,
     reserved_job_keys: HashSet<KeyId>,
     bytes: usize,
 }
@@ -83,7 +93,7 @@ pub(super) struct Transactions {
 impl Transaction {
     fn decision(&self) -> Option<Decision> {
         match self.phase {
-            Phase::Voting(_) => None,
+            Phase::Voting(_) | Phase::InDoubt(_) => None,
             Phase::Decided(decision) => Some(decision),
         }
     }
@@ -153,10 +163,12 @@ impl State {
             })?;
         }
         let shards = submission.spec.parts.iter().map(|part| {
-            self.shards.named(&part.shard).ok_or_else(|| {
-                let detail = format!("shard {:?} has never joined; check its name, or start it", part.shard);
-                Verdict::Refused(Refusal::new(Code::Invalid, detail))
-            })
+            let (code, trouble) = match self.shards.named(&part.shard) {
+                Some(shard) if !self.shards.owes_inventory(shard) => return Ok(shard),
+                Some(_) => (Code::ShardUnavailable, "has not said what it holds since the restore; start it"),
+                None => (Code::Invalid, "has never joined; check its name, or start it"),
+            };
+            Err(Verdict::Refused(Refusal::new(code, format!("shard {:?} {trouble}", part.shard))))
         });
         shards.collect()
     }
@@ -199,13 +211,16 @@ impl State {
     }
 
     pub(super) fn index_transaction(&mut self, slot: Slot) {
-        let Transactions { rows, by_key, deadlines, reserved_job_keys, bytes } = &mut self.transactions;
+        let Transactions { rows, by_key, deadlines, doubts, reserved_job_keys, bytes } = &mut self.transactions;
         let transaction = &rows[slot];
         by_key.insert(transaction.id, slot);
         *bytes += transaction.bytes;
         if let Phase::Voting(voting) = &transaction.phase {
             deadlines.insert((voting.deadline, transaction.serial, slot));
             reserved_job_keys.extend(voting.jobs.iter().map(|job| job.id));
+        } else if let Phase::InDoubt(jobs) = &transaction.phase {
+            doubts.entry(transaction.key.clone()).or_default().push(slot);
+            reserved_job_keys.extend(jobs.iter().map(|job| job.id));
         }
         for (position, part) in (0..).zip(&transaction.parts).filter(|(_, part)| !part.applied) {
             self.shards.add_part(part.shard, part.prepare, PartRef { slot, position });
@@ -281,8 +296,12 @@ impl State {
         part.applied = true;
         self.shards.discharge(part.shard, transaction.bytes);
         self.shards.remove_part(part.shard, part.prepare);
-        if transaction.parts.iter().all(|part| part.applied) {
-            let transaction = self.transactions.rows.remove(at.slot);
+        self.retire_if_applied(at.slot);
+    }
+
+    fn retire_if_applied(&mut self, slot: Slot) {
+        if self.transactions.rows[slot].parts.iter().all(|part| part.applied) {
+            let transaction = self.transactions.rows.remove(slot);
             self.transactions.by_key.remove(&transaction.id);
             self.transactions.bytes -= transaction.bytes;
             self.finish(transaction.id, transaction.fingerprint, Status::Transaction(self.describe(transaction)));
@@ -316,7 +335,7 @@ impl State {
         TransactionStatus {
             decision: transaction.decision(),
             epoch: transaction.epoch,
-            applied: transaction.parts.iter().all(|part| part.applied),
+            applied: transaction.decision().is_some() && transaction.parts.iter().all(|part| part.applied),
             parts: transaction
                 .parts
                 .into_iter()

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, io, mem};
 
 use bytes::Bytes;
 use gavel_proto::{
-    Claim, Deliveries, Delivery, OpenShard, SessionOpened, ShardReport, Vote, delivery::Step, limits,
-    shard_report::PartVote,
+    Claim, Deliveries, Delivery, Inventory, OpenShard, SessionOpened, ShardReport, Vote, delivery::Step,
+    inventory::Held, limits, shard_report::PartVote,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -98,6 +98,16 @@ impl<S, B> Ledger<S, B> {
     /// Ends a quarantine by carrying on without what the disk has forgotten. Only a person should decide this.
     pub fn accept_data_loss(self) -> Self {
         Self { accept_data_loss: true, ..self }
+    }
+
+    /// What a restored cluster asks for. It is true of the disk once [`Ledger::save`] has returned.
+    pub fn inventory(&self) -> Vec<Inventory> {
+        let held = self.voted.values().map(|Voted { number, transaction_key, yes, .. }| Held {
+            part: *number,
+            transaction_key: transaction_key.clone(),
+            voted_yes: *yes,
+        });
+        Inventory::in_messages(self.head.position, &held.collect::<Vec<_>>())
     }
 
     /// The message that opens a session for this ledger.

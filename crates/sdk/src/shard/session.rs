@@ -69,12 +69,13 @@ impl Session {
 pub struct Clerk {
     claimant: Claimant,
     must_claim: bool,
+    owes_inventory: bool,
 }
 
 impl Clerk {
     /// `incarnation` must be drawn at random by each process.
     pub fn new(name: &str, incarnation: u64) -> Self {
-        Self { claimant: Claimant::new(name, incarnation), must_claim: false }
+        Self { claimant: Claimant::new(name, incarnation), must_claim: false, owes_inventory: false }
     }
 
     /// Acts on events, saves the result, and returns what to send.
@@ -88,7 +89,7 @@ impl Clerk {
     }
 
     fn act<S: Shard, B: Backend>(&mut self, events: Vec<Event>, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
-        let Self { claimant, must_claim } = self;
+        let Self { claimant, must_claim, owes_inventory } = self;
         for event in events {
             match event {
                 Event::Connected => *must_claim = true,
@@ -96,6 +97,7 @@ impl Clerk {
                 Event::Message(reply::Body::SessionOpened(opened)) => {
                     ledger.open_session(&opened)?;
                     claimant.opened(&opened);
+                    *owes_inventory = opened.wants_inventory;
                     tracing::debug!(shard = ledger.name(), epoch = opened.epoch, "session open");
                 }
                 Event::Message(reply::Body::SessionRefused(refused)) => *must_claim |= claimant.refused(refused)?,
@@ -115,6 +117,7 @@ impl Clerk {
         let reports = ledger.save()?.into_iter().map(request::Body::ShardReport);
         let claim = mem::take(&mut self.must_claim)
             .then(|| request::Body::OpenShard(ledger.open_request(self.claimant.claim())));
-        Ok(reports.chain(claim).collect())
+        let inventory = if mem::take(&mut self.owes_inventory) { ledger.inventory() } else { Vec::new() };
+        Ok(reports.chain(inventory.into_iter().map(request::Body::Inventory)).chain(claim).collect())
     }
 }

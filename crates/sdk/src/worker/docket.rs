@@ -102,8 +102,14 @@ mod tests {
     use super::*;
 
     fn open(docket: &mut Docket, position: u64, running: &[u64]) -> Vec<u64> {
-        let opened =
-            SessionOpened { cluster: "c".into(), epoch: 2, session: 7, position, running: running.into(), lease_ms: 0 };
+        let opened = SessionOpened {
+            cluster: "c".into(),
+            epoch: 2,
+            session: 7,
+            position,
+            running: running.into(),
+            ..Default::default()
+        };
         docket.open_session(&opened).unwrap()
     }
 

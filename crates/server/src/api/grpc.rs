@@ -6,7 +6,7 @@ use gavel_proto::{gavel_server::Gavel, request::Body, *};
 use tonic::{Request, Response, Streaming};
 
 use super::{
-    exchange,
+    backup, exchange,
     service::{self, Service},
 };
 
@@ -21,6 +21,7 @@ pub(super) struct Grpc(pub(super) Arc<Service>);
 #[tonic::async_trait]
 impl Gavel for Grpc {
     type ExchangeStream = exchange::Frames;
+    type BackupStream = backup::Chunks;
 
     async fn exchange(&self, request: Request<Streaming<Requests>>) -> Answer<exchange::Frames> {
         answer(Ok(exchange::open(self.0.clone(), request.into_inner())))
@@ -64,6 +65,18 @@ impl Gavel for Grpc {
 
     async fn move_leadership(&self, request: Request<MoveLeadershipRequest>) -> Answer<Status> {
         answer(self.0.move_leadership(&request.get_ref().name).await)
+    }
+
+    async fn backup(&self, request: Request<BackupRequest>) -> Answer<backup::Chunks> {
+        answer(self.0.clone().backup(request.get_ref().even_if_behind).await)
+    }
+
+    async fn list_doubts(&self, _: Request<ListDoubtsRequest>) -> Answer<ListDoubtsResponse> {
+        answer(self.0.doubts().await)
+    }
+
+    async fn settle(&self, request: Request<SettleRequest>) -> Answer<SettleResponse> {
+        answer(self.0.settle(request.into_inner()).await)
     }
 
     async fn get_status(&self, _: Request<GetStatusRequest>) -> Answer<Status> {

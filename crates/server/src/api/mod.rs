@@ -1,5 +1,6 @@
 //! The public API: gRPC and HTTP/JSON on one port, both over the same [`Service`].
 
+mod backup;
 mod exchange;
 mod gate;
 mod grpc;

@@ -14,6 +14,7 @@ use gavel_proto::{
 };
 use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
+use tokio::sync::Semaphore;
 
 use crate::{group::Group, host::Handle, wire};
 
@@ -25,18 +26,19 @@ pub(super) type Result<T> = std::result::Result<T, Problem>;
 pub(super) struct Service {
     pub(super) core: Handle,
     pub(super) sender: wire::Sender,
-    keys: KeyStore,
+    pub(super) keys: KeyStore,
+    pub(super) backups: Arc<Semaphore>,
     group: Arc<Group>,
 }
 
-fn stopped() -> Problem {
+pub(super) fn stopped() -> Problem {
     Problem::new(Code::Recovering, "this replica has stopped; try another")
 }
 
 impl Service {
     pub(super) fn new(core: Handle, keys: KeyStore, group: Arc<Group>) -> Self {
         let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.own.name.to_string() };
-        Self { core, sender, keys, group }
+        Self { core, sender, keys, backups: Arc::new(Semaphore::new(1)), group }
     }
 
     /// Puts one request to the front, on a stream of its own.
@@ -134,7 +136,7 @@ impl Service {
     }
 
     /// Returns once the key store holds everything that had finished before the call, which is what any read waits for.
-    async fn catch_up(&self) -> Result<()> {
+    pub(super) async fn catch_up(&self) -> Result<()> {
         let absent = proto::GetJobRequest { key: uuid::Uuid::new_v4().to_string(), ..Default::default() };
         match self.call(Body::GetJob(absent)).await {
             Err(problem) if problem.code() != Code::NotFound => Err(problem),

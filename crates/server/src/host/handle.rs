@@ -23,6 +23,7 @@ pub(super) enum Event {
     Input(Input, Option<OwnedSemaphorePermit>),
     StreamOpened(StreamId, mpsc::Sender<Replies>),
     Inspect(Box<dyn FnOnce(&Replica) + Send>),
+    AfterKeys(oneshot::Sender<()>),
     Failed(Error),
 }
 
@@ -69,6 +70,13 @@ impl Handle {
         let (reply, answer) = oneshot::channel();
         self.post(Event::Inspect(Box::new(|replica| _ = reply.send(look(replica)))));
         answer.await.ok()
+    }
+
+    /// Returns once the key store has every record that the core has handed over so far, or has failed.
+    pub(crate) async fn wait_for_keys(&self) -> Option<()> {
+        let (reached, wait) = oneshot::channel();
+        self.post(Event::AfterKeys(reached));
+        wait.await.ok()
     }
 
     /// Blocks until the core has taken everything sent before.

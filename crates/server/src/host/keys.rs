@@ -5,6 +5,7 @@ use std::{thread, time::Duration};
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{Index, Input, KeyId, LookUp, Record, ReplicaId, Snapshot, UnixMillis};
 use gavel_storage::{Folder, KeyStore, Result, snapshot};
+use tokio::sync::oneshot;
 
 use super::{Handle, hurry, spawn};
 
@@ -19,6 +20,7 @@ enum Task {
     LookUp(Vec<LookUp>),
     /// It passes through this queue so that it is saved after every record sent before it has been stored.
     Save(Save),
+    Mark(oneshot::Sender<()>),
 }
 
 struct Save {
@@ -66,6 +68,10 @@ impl KeyKeeper {
         self.send(Task::LookUp(look_ups));
     }
 
+    pub(super) fn mark(&self, reached: oneshot::Sender<()>) {
+        self.send(Task::Mark(reached));
+    }
+
     /// Saves this replica's snapshot, or else a peer's whose keys have been stored, which is then offered to the core.
     pub(crate) fn save(&self, snapshot: Box<Snapshot>, fetched_from: Option<ReplicaId>) {
         self.send(Task::Save(Save { snapshot, fetched_from }));
@@ -80,6 +86,7 @@ impl KeyKeeper {
                     core.send(Input::KeysStored(records.len()));
                 }
                 Task::LookUp(look_ups) => self.answer(&look_ups, core)?,
+                Task::Mark(reached) => _ = reached.send(()),
                 Task::Save(save) => _ = saves.send(save),
             }
         }

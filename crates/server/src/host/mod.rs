@@ -59,6 +59,7 @@ struct Host {
 
 struct Outputs {
     replies: replies::Dispatcher,
+    group: Arc<Group>,
     peers: Peers,
     log: log::LogKeeper,
     keys: KeyKeeper,
@@ -77,7 +78,8 @@ pub(crate) fn start(
     let keys = KeyKeeper::start(store, directory.root(), snapshot.as_ref(), &handle);
     let outputs = Outputs {
         replies: replies::Dispatcher::start(handle.clone()),
-        peers: Peers::start(peer_listener, group, handle.clone(), keys.clone())?,
+        peers: Peers::start(peer_listener, group.clone(), handle.clone(), keys.clone())?,
+        group,
         log: log::LogKeeper::start(recovered.log, directory.log(), &handle),
         keys,
     };
@@ -89,8 +91,11 @@ pub(crate) fn start(
 }
 
 fn now(started: Instant) -> Now {
-    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Now { monotonic: started.elapsed(), wall: UnixMillis(wall.as_millis() as u64) }
+    Now { monotonic: started.elapsed(), wall: wall_clock() }
+}
+
+pub(crate) fn wall_clock() -> UnixMillis {
+    UnixMillis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 
 impl Host {
@@ -112,6 +117,7 @@ impl Host {
                     }
                     Event::StreamOpened(stream, replies) => self.outputs.replies.open(stream, replies),
                     Event::Inspect(inspect) => inspect(&self.replica),
+                    Event::AfterKeys(reached) => self.outputs.keys.mark(reached),
                     Event::Failed(error) => return Err(error),
                 }
             }
@@ -129,7 +135,8 @@ impl Outputs {
     fn perform(&mut self, output: Output) {
         match output {
             Output::Send(to, envelopes) => self.peers.send(to, envelopes),
-            Output::Adopt(roster) => self.peers.adopt(roster),
+            Output::Adopt(roster) => self.group.adopt(roster),
+            Output::Introduce(member) => self.group.note_stranger(member),
             Output::Reply(stream, patience, replies) => self.replies.send(stream, patience, replies),
             Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),

@@ -94,7 +94,7 @@ impl Link {
         link.send(&greeting.as_ref().map(drop))?;
         link.socket().set_write_timeout(Some(TRANSFER_STALL))?;
         let Greeting { name, address, purpose, .. } = greeting.map_err(io::Error::other)?;
-        group.note_caller(group::member(&name, &address));
+        group.note_stranger(group::member(&name, &address));
         Ok((link, group::id_of(&name), purpose))
     }
 

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender, TrySendError};
-use gavel_core::{Envelope, Input, ReplicaId, consensus::Roster};
+use gavel_core::{Envelope, Input, ReplicaId};
 
 use crate::{
     group::Group,
@@ -63,10 +63,6 @@ impl Peers {
         let acceptor = shared.clone();
         spawn("peer-accept", move || acceptor.accept(&listener));
         Ok(Self { shared, queues: BTreeMap::new() })
-    }
-
-    pub(crate) fn adopt(&self, roster: Roster) {
-        self.shared.group.adopt(roster);
     }
 
     pub(crate) fn send(&mut self, to: ReplicaId, envelopes: Vec<Envelope>) {

@@ -7,7 +7,7 @@ use gavel_core::{
     Completion, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Retries, Sequence, SessionId, Token,
     TransactionSpec, Vote, derived_job_key,
     front::{Action, Call, Request},
-    state::{Claim, Ending, Intent, OpenShard, OpenWorker, ShardReport, WorkerReport},
+    state::{Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, ShardReport, WorkerReport},
 };
 use gavel_proto::{
     self as proto, Code, JobWait, PROTOCOL_VERSION, Problem, TransactionWait, limits, request::Body,
@@ -87,6 +87,7 @@ pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
         Body::CancelJob(cancel) => about(Kind::Job, &cancel.key, Action::Cancel, Milestone::Finished, None)?,
         Body::OpenShard(open) => Request::OpenShard(open_shard(open, cluster)?),
         Body::ShardReport(report) => Request::ShardReport(shard_report(report)?),
+        Body::Inventory(listed) => Request::Inventory(inventory(listed)?),
         Body::OpenWorker(open) => Request::OpenWorker(open_worker(open)?),
         Body::WorkerReport(report) => Request::WorkerReport(worker_report(report)?),
     })
@@ -233,6 +234,20 @@ fn shard_report(report: proto::ShardReport) -> Result<ShardReport> {
         votes: report.votes.into_iter().map(vote).collect::<Result<_>>()?,
         applied: report.applied.into_iter().map(Sequence).collect(),
     })
+}
+
+pub(crate) fn key(key: &str) -> Result<Key> {
+    text("key", key, limits::KEY_BYTES)
+}
+
+fn inventory(proto::Inventory { highest, held, more }: proto::Inventory) -> Result<Inventory> {
+    if highest >= 1 << 62 || held.iter().any(|held| held.part > highest) {
+        return Err(invalid("an inventory's highest must be the number of a delivery, and no part's is higher"));
+    }
+    let held = held.into_iter().map(|proto::inventory::Held { part, transaction_key, voted_yes }| {
+        Ok(Held { part: Sequence(part), key: key(&transaction_key)?, voted_yes })
+    });
+    Ok(Inventory { highest: Sequence(highest), held: held.collect::<Result<_>>()?, more })
 }
 
 fn open_worker(open: proto::OpenWorker) -> Result<OpenWorker> {

@@ -4,6 +4,6 @@ mod inbound;
 mod outbound;
 
 pub use inbound::request;
-pub(crate) use inbound::retry;
+pub(crate) use inbound::{key, retry};
 pub use outbound::Sender;
 pub(crate) use outbound::{job, problem};

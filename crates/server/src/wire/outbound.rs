@@ -34,14 +34,17 @@ impl Sender {
             Reply::Status { key, status: Status::Job(status), duplicate } => {
                 Body::Job(proto::Job { duplicate, ..job(&key, status) })
             }
-            Reply::Opened { epoch, session, position, running, lease } => Body::SessionOpened(proto::SessionOpened {
-                cluster: cluster(),
-                epoch: epoch.0,
-                session: session.0,
-                position: position.0,
-                running: numbers(running),
-                lease_ms: lease.as_millis() as u64,
-            }),
+            Reply::Opened { epoch, session, position, running, lease, wants_inventory } => {
+                Body::SessionOpened(proto::SessionOpened {
+                    cluster: cluster(),
+                    epoch: epoch.0,
+                    session: session.0,
+                    position: position.0,
+                    running: numbers(running),
+                    lease_ms: lease.as_millis() as u64,
+                    wants_inventory,
+                })
+            }
             Reply::Dismissed(why) => Body::SessionRefused(dismissal(why)),
             Reply::Deliveries { epoch, floor, items } => Body::Deliveries(proto::Deliveries {
                 cluster: cluster(),
@@ -90,6 +93,7 @@ fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
             proto::TransactionState::Aborted,
             match cause {
                 AbortCause::Refused => proto::AbortCause::Refused,
+                AbortCause::Restored => proto::AbortCause::Restored,
                 AbortCause::TimedOut => proto::AbortCause::TimedOut,
                 AbortCause::StaleAttempt => proto::AbortCause::StaleAttempt,
             },

@@ -239,7 +239,7 @@ impl Process {
             Output::Send(to, envelopes) => {
                 envelopes.into_iter().for_each(|envelope| env.send_to_peer(self.machine, to.0 as usize - 1, envelope))
             }
-            Output::Adopt(_) => {}
+            Output::Adopt(_) | Output::Introduce(_) => {}
             Output::Reply(stream, _, replies) => {
                 let sender = wire::Sender { cluster: CLUSTER.into(), replica: String::new() };
                 let replies: Vec<(u64, reply::Body)> =

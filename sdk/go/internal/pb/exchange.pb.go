@@ -202,6 +202,7 @@ type Request struct {
 	//	*Request_ShardReport
 	//	*Request_OpenWorker
 	//	*Request_WorkerReport
+	//	*Request_Inventory
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -341,6 +342,15 @@ func (x *Request) GetWorkerReport() *WorkerReport {
 	return nil
 }
 
+func (x *Request) GetInventory() *Inventory {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Inventory); ok {
+			return x.Inventory
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -385,6 +395,10 @@ type Request_WorkerReport struct {
 	WorkerReport *WorkerReport `protobuf:"bytes,11,opt,name=worker_report,json=workerReport,proto3,oneof"`
 }
 
+type Request_Inventory struct {
+	Inventory *Inventory `protobuf:"bytes,12,opt,name=inventory,proto3,oneof"`
+}
+
 func (*Request_Hello) isRequest_Body() {}
 
 func (*Request_SubmitTransaction) isRequest_Body() {}
@@ -404,6 +418,8 @@ func (*Request_ShardReport) isRequest_Body() {}
 func (*Request_OpenWorker) isRequest_Body() {}
 
 func (*Request_WorkerReport) isRequest_Body() {}
+
+func (*Request_Inventory) isRequest_Body() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1049,9 +1065,11 @@ type SessionOpened struct {
 	// For a worker: the numbers of the dispatches that still stand. Each is sent again after this message.
 	Running []uint64 `protobuf:"varint,5,rep,packed,name=running,proto3" json:"running,omitempty"`
 	// For a worker: how long it may be silent before its jobs are taken away.
-	LeaseMs       uint64 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseMs uint64 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// For a shard: the cluster has been restored from a backup, and sends no work until it has had an Inventory.
+	WantsInventory bool `protobuf:"varint,7,opt,name=wants_inventory,json=wantsInventory,proto3" json:"wants_inventory,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SessionOpened) Reset() {
@@ -1124,6 +1142,13 @@ func (x *SessionOpened) GetLeaseMs() uint64 {
 		return x.LeaseMs
 	}
 	return 0
+}
+
+func (x *SessionOpened) GetWantsInventory() bool {
+	if x != nil {
+		return x.WantsInventory
+	}
+	return false
 }
 
 // Answers an open, or ends a session that was open.
@@ -1447,6 +1472,71 @@ func (x *ShardReport) GetApplied() []uint64 {
 	return nil
 }
 
+// What a shard holds, once it has saved the new epoch and finished every decision that it was sent.
+// The answer is a SessionRefused that challenges it to claim its session again.
+type Inventory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has seen no delivery with a higher number.
+	Highest uint64 `protobuf:"varint,1,opt,name=highest,proto3" json:"highest,omitempty"`
+	// Every part that awaits its decision.
+	Held []*Inventory_Held `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`
+	// The list goes on in another message.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inventory) Reset() {
+	*x = Inventory{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inventory) ProtoMessage() {}
+
+func (x *Inventory) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
+func (*Inventory) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Inventory) GetHighest() uint64 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
+}
+
+func (x *Inventory) GetHeld() []*Inventory_Held {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Inventory) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 // Committed work for one worker. With nothing in it, it announces a new epoch.
 type Assignments struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1464,7 +1554,7 @@ type Assignments struct {
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1566,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1579,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Assignments) GetCluster() string {
@@ -1551,7 +1641,7 @@ type Dispatch struct {
 
 func (x *Dispatch) Reset() {
 	*x = Dispatch{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1653,7 @@ func (x *Dispatch) String() string {
 func (*Dispatch) ProtoMessage() {}
 
 func (x *Dispatch) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1666,7 @@ func (x *Dispatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispatch.ProtoReflect.Descriptor instead.
 func (*Dispatch) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Dispatch) GetNumber() uint64 {
@@ -1633,7 +1723,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1735,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1748,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WorkerReport) GetEndings() []*WorkerReport_Ending {
@@ -1683,7 +1773,7 @@ type Delivery_Skip struct {
 
 func (x *Delivery_Skip) Reset() {
 	*x = Delivery_Skip{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1785,7 @@ func (x *Delivery_Skip) String() string {
 func (*Delivery_Skip) ProtoMessage() {}
 
 func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1811,7 @@ type ShardReport_PartVote struct {
 
 func (x *ShardReport_PartVote) Reset() {
 	*x = ShardReport_PartVote{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1823,7 @@ func (x *ShardReport_PartVote) String() string {
 func (*ShardReport_PartVote) ProtoMessage() {}
 
 func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,6 +1853,67 @@ func (x *ShardReport_PartVote) GetVote() *Vote {
 	return nil
 }
 
+type Inventory_Held struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Part           uint64                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	TransactionKey string                 `protobuf:"bytes,2,opt,name=transaction_key,json=transactionKey,proto3" json:"transaction_key,omitempty"`
+	// False if it voted no, or has not voted.
+	VotedYes      bool `protobuf:"varint,3,opt,name=voted_yes,json=votedYes,proto3" json:"voted_yes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inventory_Held) Reset() {
+	*x = Inventory_Held{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inventory_Held) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inventory_Held) ProtoMessage() {}
+
+func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inventory_Held.ProtoReflect.Descriptor instead.
+func (*Inventory_Held) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *Inventory_Held) GetPart() uint64 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Inventory_Held) GetTransactionKey() string {
+	if x != nil {
+		return x.TransactionKey
+	}
+	return ""
+}
+
+func (x *Inventory_Held) GetVotedYes() bool {
+	if x != nil {
+		return x.VotedYes
+	}
+	return false
+}
+
 type WorkerReport_Ending struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Dispatch uint64                 `protobuf:"varint,1,opt,name=dispatch,proto3" json:"dispatch,omitempty"`
@@ -1778,7 +1929,7 @@ type WorkerReport_Ending struct {
 
 func (x *WorkerReport_Ending) Reset() {
 	*x = WorkerReport_Ending{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1941,7 @@ func (x *WorkerReport_Ending) String() string {
 func (*WorkerReport_Ending) ProtoMessage() {}
 
 func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1954,7 @@ func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport_Ending.ProtoReflect.Descriptor instead.
 func (*WorkerReport_Ending) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *WorkerReport_Ending) GetDispatch() uint64 {
@@ -1881,7 +2032,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\aReplies\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.gavel.v1.ReplyR\x05items\x12\x1f\n" +
 	"\vpatience_ms\x18\x02 \x01(\rR\n" +
-	"patienceMs\"\x83\x05\n" +
+	"patienceMs\"\xb8\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +
@@ -1898,7 +2049,8 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\vopen_worker\x18\n" +
 	" \x01(\v2\x14.gavel.v1.OpenWorkerH\x00R\n" +
 	"openWorker\x12=\n" +
-	"\rworker_report\x18\v \x01(\v2\x16.gavel.v1.WorkerReportH\x00R\fworkerReportB\x06\n" +
+	"\rworker_report\x18\v \x01(\v2\x16.gavel.v1.WorkerReportH\x00R\fworkerReport\x123\n" +
+	"\tinventory\x18\f \x01(\v2\x13.gavel.v1.InventoryH\x00R\tinventoryB\x06\n" +
 	"\x04body\"\xfe\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
@@ -1944,14 +2096,15 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"OpenWorker\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.gavel.v1.ClaimR\x05claim\x12\x16\n" +
 	"\x06queues\x18\x02 \x03(\tR\x06queues\x12\x14\n" +
-	"\x05slots\x18\x03 \x01(\rR\x05slots\"\xaa\x01\n" +
+	"\x05slots\x18\x03 \x01(\rR\x05slots\"\xd3\x01\n" +
 	"\rSessionOpened\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x18\n" +
 	"\arunning\x18\x05 \x03(\x04R\arunning\x12\x19\n" +
-	"\blease_ms\x18\x06 \x01(\x04R\aleaseMs\"\x87\x02\n" +
+	"\blease_ms\x18\x06 \x01(\x04R\aleaseMs\x12'\n" +
+	"\x0fwants_inventory\x18\a \x01(\bR\x0ewantsInventory\"\x87\x02\n" +
 	"\x0eSessionRefused\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.gavel.v1.SessionRefused.ReasonR\x06reason\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -1984,7 +2137,15 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\aapplied\x18\x03 \x03(\x04R\aapplied\x1aB\n" +
 	"\bPartVote\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\x04R\x04part\x12\"\n" +
-	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xbf\x01\n" +
+	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xc9\x01\n" +
+	"\tInventory\x12\x18\n" +
+	"\ahighest\x18\x01 \x01(\x04R\ahighest\x12,\n" +
+	"\x04held\x18\x02 \x03(\v2\x18.gavel.v1.Inventory.HeldR\x04held\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x1a`\n" +
+	"\x04Held\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\x04R\x04part\x12'\n" +
+	"\x0ftransaction_key\x18\x02 \x01(\tR\x0etransactionKey\x12\x1b\n" +
+	"\tvoted_yes\x18\x03 \x01(\bR\bvotedYes\"\xbf\x01\n" +
 	"\vAssignments\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2024,7 +2185,7 @@ func file_gavel_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_gavel_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_gavel_v1_exchange_proto_goTypes = []any{
 	(SessionRefused_Reason)(0),       // 0: gavel.v1.SessionRefused.Reason
 	(*Requests)(nil),                 // 1: gavel.v1.Requests
@@ -2042,59 +2203,63 @@ var file_gavel_v1_exchange_proto_goTypes = []any{
 	(*Deliveries)(nil),               // 13: gavel.v1.Deliveries
 	(*Delivery)(nil),                 // 14: gavel.v1.Delivery
 	(*ShardReport)(nil),              // 15: gavel.v1.ShardReport
-	(*Assignments)(nil),              // 16: gavel.v1.Assignments
-	(*Dispatch)(nil),                 // 17: gavel.v1.Dispatch
-	(*WorkerReport)(nil),             // 18: gavel.v1.WorkerReport
-	(*Delivery_Skip)(nil),            // 19: gavel.v1.Delivery.Skip
-	(*ShardReport_PartVote)(nil),     // 20: gavel.v1.ShardReport.PartVote
-	(*WorkerReport_Ending)(nil),      // 21: gavel.v1.WorkerReport.Ending
-	(*SubmitTransactionRequest)(nil), // 22: gavel.v1.SubmitTransactionRequest
-	(*GetTransactionRequest)(nil),    // 23: gavel.v1.GetTransactionRequest
-	(*SubmitJobRequest)(nil),         // 24: gavel.v1.SubmitJobRequest
-	(*GetJobRequest)(nil),            // 25: gavel.v1.GetJobRequest
-	(*CancelJobRequest)(nil),         // 26: gavel.v1.CancelJobRequest
-	(*Problem)(nil),                  // 27: gavel.v1.Problem
-	(*Transaction)(nil),              // 28: gavel.v1.Transaction
-	(*Job)(nil),                      // 29: gavel.v1.Job
-	(*Vote)(nil),                     // 30: gavel.v1.Vote
+	(*Inventory)(nil),                // 16: gavel.v1.Inventory
+	(*Assignments)(nil),              // 17: gavel.v1.Assignments
+	(*Dispatch)(nil),                 // 18: gavel.v1.Dispatch
+	(*WorkerReport)(nil),             // 19: gavel.v1.WorkerReport
+	(*Delivery_Skip)(nil),            // 20: gavel.v1.Delivery.Skip
+	(*ShardReport_PartVote)(nil),     // 21: gavel.v1.ShardReport.PartVote
+	(*Inventory_Held)(nil),           // 22: gavel.v1.Inventory.Held
+	(*WorkerReport_Ending)(nil),      // 23: gavel.v1.WorkerReport.Ending
+	(*SubmitTransactionRequest)(nil), // 24: gavel.v1.SubmitTransactionRequest
+	(*GetTransactionRequest)(nil),    // 25: gavel.v1.GetTransactionRequest
+	(*SubmitJobRequest)(nil),         // 26: gavel.v1.SubmitJobRequest
+	(*GetJobRequest)(nil),            // 27: gavel.v1.GetJobRequest
+	(*CancelJobRequest)(nil),         // 28: gavel.v1.CancelJobRequest
+	(*Problem)(nil),                  // 29: gavel.v1.Problem
+	(*Transaction)(nil),              // 30: gavel.v1.Transaction
+	(*Job)(nil),                      // 31: gavel.v1.Job
+	(*Vote)(nil),                     // 32: gavel.v1.Vote
 }
 var file_gavel_v1_exchange_proto_depIdxs = []int32{
 	3,  // 0: gavel.v1.Requests.items:type_name -> gavel.v1.Request
 	4,  // 1: gavel.v1.Replies.items:type_name -> gavel.v1.Reply
 	5,  // 2: gavel.v1.Request.hello:type_name -> gavel.v1.Hello
-	22, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
-	23, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
-	24, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
-	25, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
-	26, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
+	24, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
+	25, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
+	26, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
+	27, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
+	28, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
 	9,  // 8: gavel.v1.Request.open_shard:type_name -> gavel.v1.OpenShard
 	15, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
 	10, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
-	18, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
-	6,  // 12: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
-	7,  // 13: gavel.v1.Reply.leave:type_name -> gavel.v1.Leave
-	27, // 14: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
-	28, // 15: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
-	29, // 16: gavel.v1.Reply.job:type_name -> gavel.v1.Job
-	11, // 17: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
-	12, // 18: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
-	13, // 19: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
-	16, // 20: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
-	27, // 21: gavel.v1.Leave.problem:type_name -> gavel.v1.Problem
-	8,  // 22: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
-	8,  // 23: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
-	0,  // 24: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
-	14, // 25: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
-	19, // 26: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
-	20, // 27: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
-	17, // 28: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
-	21, // 29: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
-	30, // 30: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
+	16, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
+	6,  // 13: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
+	7,  // 14: gavel.v1.Reply.leave:type_name -> gavel.v1.Leave
+	29, // 15: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
+	30, // 16: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
+	31, // 17: gavel.v1.Reply.job:type_name -> gavel.v1.Job
+	11, // 18: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
+	12, // 19: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
+	13, // 20: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
+	17, // 21: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
+	29, // 22: gavel.v1.Leave.problem:type_name -> gavel.v1.Problem
+	8,  // 23: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
+	8,  // 24: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
+	0,  // 25: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
+	14, // 26: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
+	20, // 27: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
+	21, // 28: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
+	22, // 29: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
+	18, // 30: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
+	23, // 31: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
+	32, // 32: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_gavel_v1_exchange_proto_init() }
@@ -2114,6 +2279,7 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Request_ShardReport)(nil),
 		(*Request_OpenWorker)(nil),
 		(*Request_WorkerReport)(nil),
+		(*Request_Inventory)(nil),
 	}
 	file_gavel_v1_exchange_proto_msgTypes[3].OneofWrappers = []any{
 		(*Reply_Welcome)(nil),
@@ -2135,7 +2301,7 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Delivery_Commit)(nil),
 		(*Delivery_Skip_)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[20].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[22].OneofWrappers = []any{
 		(*WorkerReport_Ending_Result)(nil),
 		(*WorkerReport_Ending_Error)(nil),
 		(*WorkerReport_Ending_PermanentError)(nil),
@@ -2146,7 +2312,7 @@ func file_gavel_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gavel_v1_exchange_proto_rawDesc), len(file_gavel_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

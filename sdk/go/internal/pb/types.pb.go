@@ -169,6 +169,8 @@ const (
 	AbortCause_ABORT_CAUSE_TIMED_OUT AbortCause = 2
 	// The attempt that the transaction would complete is not the job's current one.
 	AbortCause_ABORT_CAUSE_STALE_ATTEMPT AbortCause = 3
+	// A restore from a backup left it in doubt, and a shard had not prepared it, or a person chose to abort it.
+	AbortCause_ABORT_CAUSE_RESTORED AbortCause = 4
 )
 
 // Enum value maps for AbortCause.
@@ -178,12 +180,14 @@ var (
 		1: "ABORT_CAUSE_REFUSED",
 		2: "ABORT_CAUSE_TIMED_OUT",
 		3: "ABORT_CAUSE_STALE_ATTEMPT",
+		4: "ABORT_CAUSE_RESTORED",
 	}
 	AbortCause_value = map[string]int32{
 		"ABORT_CAUSE_UNSPECIFIED":   0,
 		"ABORT_CAUSE_REFUSED":       1,
 		"ABORT_CAUSE_TIMED_OUT":     2,
 		"ABORT_CAUSE_STALE_ATTEMPT": 3,
+		"ABORT_CAUSE_RESTORED":      4,
 	}
 )
 
@@ -1463,13 +1467,14 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x1dTRANSACTION_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_PENDING\x10\x01\x12\x1f\n" +
 	"\x1bTRANSACTION_STATE_COMMITTED\x10\x02\x12\x1d\n" +
-	"\x19TRANSACTION_STATE_ABORTED\x10\x03*|\n" +
+	"\x19TRANSACTION_STATE_ABORTED\x10\x03*\x96\x01\n" +
 	"\n" +
 	"AbortCause\x12\x1b\n" +
 	"\x17ABORT_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ABORT_CAUSE_REFUSED\x10\x01\x12\x19\n" +
 	"\x15ABORT_CAUSE_TIMED_OUT\x10\x02\x12\x1d\n" +
-	"\x19ABORT_CAUSE_STALE_ATTEMPT\x10\x03*\xaf\x01\n" +
+	"\x19ABORT_CAUSE_STALE_ATTEMPT\x10\x03\x12\x18\n" +
+	"\x14ABORT_CAUSE_RESTORED\x10\x04*\xaf\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x01\x12\x15\n" +

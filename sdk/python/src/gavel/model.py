@@ -85,7 +85,7 @@ class Transaction:
     """The key was already on record, perhaps from an earlier try of the same call."""
     applied: bool
     """Every shard has applied the decision."""
-    abort_cause: Literal["refused", "timed_out", "stale_attempt"] | None
+    abort_cause: Literal["refused", "timed_out", "stale_attempt", "restored"] | None
     votes: tuple[Vote, ...]
     """In the order of the parts."""
     jobs: tuple[str, ...]

@@ -82,6 +82,16 @@ impl Log {
         self.direct(Directive::RestartDeadlines);
     }
 
+    /// The cluster is lost, and a new one starts from what it holds now.
+    pub(super) fn restore(&mut self, plan: RestorePlan) {
+        self.wall = plan.now;
+        let (Snapshot { term, image }, lost) = self.state.image().restore_from_backup(plan);
+        self.disk.extend(lost);
+        self.state = State::restore(image);
+        self.time = self.state.time();
+        self.apply(term.next(), Vec::new());
+    }
+
     /// Time passes with no entry, as it does while there is no leader.
     pub(super) fn stall(&mut self, time: Duration) {
         self.time = self.time + time;

@@ -5,6 +5,7 @@ mod jobs;
 mod keys;
 mod pins;
 mod properties;
+mod restores;
 mod sessions;
 mod transactions;
 

@@ -22,7 +22,7 @@ class Replies(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., patience_ms: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report")
+    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory")
     ID_FIELD_NUMBER: _ClassVar[int]
     HELLO_FIELD_NUMBER: _ClassVar[int]
     SUBMIT_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
@@ -34,6 +34,7 @@ class Request(_message.Message):
     SHARD_REPORT_FIELD_NUMBER: _ClassVar[int]
     OPEN_WORKER_FIELD_NUMBER: _ClassVar[int]
     WORKER_REPORT_FIELD_NUMBER: _ClassVar[int]
+    INVENTORY_FIELD_NUMBER: _ClassVar[int]
     id: int
     hello: Hello
     submit_transaction: _types_pb2.SubmitTransactionRequest
@@ -45,7 +46,8 @@ class Request(_message.Message):
     shard_report: ShardReport
     open_worker: OpenWorker
     worker_report: WorkerReport
-    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ...) -> None: ...
+    inventory: Inventory
+    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ..., inventory: _Optional[_Union[Inventory, _Mapping]] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("id", "welcome", "leave", "problem", "transaction", "job", "session_opened", "session_refused", "deliveries", "assignments")
@@ -138,20 +140,22 @@ class OpenWorker(_message.Message):
     def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., queues: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ...) -> None: ...
 
 class SessionOpened(_message.Message):
-    __slots__ = ("cluster", "epoch", "session", "position", "running", "lease_ms")
+    __slots__ = ("cluster", "epoch", "session", "position", "running", "lease_ms", "wants_inventory")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     RUNNING_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
+    WANTS_INVENTORY_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     epoch: int
     session: int
     position: int
     running: _containers.RepeatedScalarFieldContainer[int]
     lease_ms: int
-    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ...) -> None: ...
+    wants_inventory: bool
+    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ..., wants_inventory: bool = ...) -> None: ...
 
 class SessionRefused(_message.Message):
     __slots__ = ("reason", "session", "detail")
@@ -224,6 +228,25 @@ class ShardReport(_message.Message):
     votes: _containers.RepeatedCompositeFieldContainer[ShardReport.PartVote]
     applied: _containers.RepeatedScalarFieldContainer[int]
     def __init__(self, position: _Optional[int] = ..., votes: _Optional[_Iterable[_Union[ShardReport.PartVote, _Mapping]]] = ..., applied: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class Inventory(_message.Message):
+    __slots__ = ("highest", "held", "more")
+    class Held(_message.Message):
+        __slots__ = ("part", "transaction_key", "voted_yes")
+        PART_FIELD_NUMBER: _ClassVar[int]
+        TRANSACTION_KEY_FIELD_NUMBER: _ClassVar[int]
+        VOTED_YES_FIELD_NUMBER: _ClassVar[int]
+        part: int
+        transaction_key: str
+        voted_yes: bool
+        def __init__(self, part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., voted_yes: bool = ...) -> None: ...
+    HIGHEST_FIELD_NUMBER: _ClassVar[int]
+    HELD_FIELD_NUMBER: _ClassVar[int]
+    MORE_FIELD_NUMBER: _ClassVar[int]
+    highest: int
+    held: _containers.RepeatedCompositeFieldContainer[Inventory.Held]
+    more: bool
+    def __init__(self, highest: _Optional[int] = ..., held: _Optional[_Iterable[_Union[Inventory.Held, _Mapping]]] = ..., more: bool = ...) -> None: ...
 
 class Assignments(_message.Message):
     __slots__ = ("cluster", "epoch", "session", "dispatches", "settled", "revoked")

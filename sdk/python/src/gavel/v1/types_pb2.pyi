@@ -35,6 +35,7 @@ class AbortCause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ABORT_CAUSE_REFUSED: _ClassVar[AbortCause]
     ABORT_CAUSE_TIMED_OUT: _ClassVar[AbortCause]
     ABORT_CAUSE_STALE_ATTEMPT: _ClassVar[AbortCause]
+    ABORT_CAUSE_RESTORED: _ClassVar[AbortCause]
 
 class JobState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -80,6 +81,7 @@ ABORT_CAUSE_UNSPECIFIED: AbortCause
 ABORT_CAUSE_REFUSED: AbortCause
 ABORT_CAUSE_TIMED_OUT: AbortCause
 ABORT_CAUSE_STALE_ATTEMPT: AbortCause
+ABORT_CAUSE_RESTORED: AbortCause
 JOB_STATE_UNSPECIFIED: JobState
 JOB_STATE_WAITING: JobState
 JOB_STATE_RUNNING: JobState

@@ -1,0 +1,165 @@
+//! Backing up under load, losing every replica, and restoring.
+
+use std::{fs, time::Duration};
+
+use gavel_sdk::{Code, JobSpec, JobState, TransactionSpec, TransactionState, TransactionWait, proto::Evidence};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use tokio::task::JoinSet;
+
+use crate::harness::*;
+
+/// Adds one of an item that is named after the transaction, on both shards. So each shard's data shows its outcome.
+fn traceable(key: &str) -> TransactionSpec {
+    let payload = format!(r#"{{"add":1,"item":"{key}"}}"#);
+    TransactionSpec::default().key(key).part("shard-0", payload.clone()).part("shard-1", payload)
+}
+
+async fn counts(cluster: &Cluster, key: &str) -> [u64; 2] {
+    let count =
+        async |shard| cluster.http(shard).get(&format!("/stock/{key}")).await.with_status(200)["count"].as_u64();
+    [count("shard-0").await.unwrap(), count("shard-1").await.unwrap()]
+}
+
+/// Each task ends at its first failure, with the keys that it sent.
+fn start_load(cluster: &Cluster) -> JoinSet<Vec<String>> {
+    let client = cluster.client().deadline(Duration::from_secs(10)).retry_for(Duration::from_secs(1));
+    let task = |nth: u32| {
+        let client = client.clone();
+        async move {
+            let mut keys = Vec::new();
+            loop {
+                keys.push(format!("load-{nth}-{}", keys.len()));
+                if client.transact(traceable(&keys[keys.len() - 1])).await.is_err() {
+                    return keys;
+                }
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        }
+    };
+    (0..16).map(task).collect()
+}
+
+/// Empties every replica's disk, and starts them again from the backup.
+async fn restore(cluster: &mut Cluster, backup: &str) -> Run {
+    let argv = cluster.node("replica-1").argv.clone();
+    let option = |name: &str| format!("{name} {}", argv[argv.iter().position(|word| word == name).unwrap() + 1]);
+    cluster.replicas().iter().for_each(|name| cluster.wipe(name));
+    let options = ["--data", "--name", "--peers", "--witness"].map(option).join(" ");
+    let restored = cluster.cli(&format!("cluster restore {backup} {options}")).await.exits(0);
+    cluster.restart("replica-1");
+    cluster.until_serving("replica-1").await;
+    let early =
+        cluster.http("replica-1").put("/v1/jobs/early", &serde_json::json!({"queue": "default", "payload": 1})).await;
+    assert_eq!(early.with_status(503)["code"], "recovering", "one disk is not enough for new work");
+    cluster.replicas()[1..].iter().for_each(|name| cluster.restart(name));
+    restored
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_contradicts_no_shard_and_lists_what_it_cannot_know() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 2 --workers 1").await;
+    let (client, backup) = (cluster.client(), cluster.site.arg("backup"));
+    cluster.commit(traceable("early")).await;
+    client.enqueue(JobSpec::new("unserved", "x").key("open")).await.unwrap();
+    let load = start_load(&cluster);
+
+    cluster.signal("shard-1", SIGSTOP);
+    client.submit_transaction(traceable("spans"), TransactionWait::Saved).await.unwrap();
+    assert_mentions(&cluster.cli(&format!("cluster backup {backup}")).await.exits(0).stdout, &["sound backup"]);
+    cluster.signal("shard-1", SIGCONT);
+    cluster.commit(traceable("spans")).await;
+    let forgotten = client.enqueue(JobSpec::new("default", "x")).await.unwrap().key;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+
+    let old_epoch = cluster.until_serving("replica-1").await.epoch;
+    cluster.signal("shard-1", SIGSTOP);
+    client.submit_transaction(traceable("stray"), TransactionWait::Saved).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+    }
+    cluster.signal("shard-1", SIGCONT);
+    let keys = load.join_all().await.concat();
+
+    assert_mentions(&restore(&mut cluster, &backup).await.stdout, &["LOST", "1 jobs", "in doubt"]);
+    let admin = cluster.admin("replica-1");
+    let listed = until_some("every shard has reported", async || {
+        admin.doubts().await.ok().filter(|listed| listed.silent_shards.is_empty())
+    })
+    .await;
+    assert!(cluster.until_serving("replica-1").await.epoch > old_epoch + 1_000_000 && listed.lost_deliveries > 0);
+    let spans = listed.doubts.iter().find(|doubt| doubt.key == "spans").unwrap();
+    assert!(spans.in_backup && spans.parts.iter().all(|part| part.evidence() == Evidence::Finished));
+    assert_mentions(&cluster.cli("cluster doubts").await.exits(0).stdout, &["stray", "shard-0: held"]);
+
+    for doubt in &listed.doubts {
+        let outcome = if counts(&cluster, &doubt.key).await.contains(&1) { "commit" } else { "abort" };
+        cluster.cli(&format!("cluster settle {} {outcome}", doubt.key)).await.exits(0);
+    }
+    cluster.commit(traceable("new")).await;
+    cluster.until_status("replica-1", "has finished everything", |status| status.open_transactions == 0).await;
+    for key in keys.iter().map(String::as_str).chain(["early", "spans", "stray", "new"]) {
+        assert!(matches!(counts(&cluster, key).await, [0, 0] | [1, 1]), "{key} is on one shard only, or twice");
+    }
+    for shard in ["shard-0", "shard-1"] {
+        assert_eq!(cluster.http(shard).get("/status").await.with_status(200)["prepared"], 0);
+    }
+
+    let client = cluster.client();
+    for key in ["early", "spans"] {
+        let again = client.transact(traceable(key)).await.unwrap();
+        assert!(again.duplicate && again.state() == TransactionState::Committed, "{again:?}");
+    }
+    assert_eq!(client.transact(traceable("stray")).await.unwrap_err().code(), Code::KeyExpired);
+    assert_eq!(client.enqueue(JobSpec::new("default", "x").key(forgotten)).await.unwrap_err().code(), Code::KeyExpired);
+    assert_eq!(client.get_job("open").await.unwrap().state(), JobState::Lost);
+    cluster.cli("job submit after --wait finished").await.exits(0);
+    cluster.until_converged().await;
+}
+
+#[tokio::test]
+async fn a_survivor_gives_a_backup_and_cannot_rejoin_the_restored_cluster() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 2 --workers 0").await;
+    let backup = cluster.site.arg("backup");
+    cluster.commit(traceable("t")).await;
+    cluster.until_converged().await;
+    cluster.kill("replica-1").await;
+    cluster.kill("replica-2").await;
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(6);
+    let taken = cluster.cli(&format!("cluster backup {backup} --replica replica-3")).await.exits(0);
+    assert_mentions(&taken.stdout, &["no majority", "finished keys 1"]);
+    cluster.kill("replica-3").await;
+    cluster.back_up("replica-3");
+
+    restore(&mut cluster, &backup).await;
+    assert!(cluster.client().transact(traceable("t")).await.unwrap().duplicate);
+    cluster.until_converged().await;
+    cluster.kill("replica-3").await;
+    cluster.roll_back("replica-3");
+    cluster.restart("replica-3");
+    let log = cluster.site.path("dev/logs/replica-3.log");
+    until("it is turned away", async || fs::read_to_string(&log).unwrap().contains("from a restored backup")).await;
+    cluster.commit(traceable("new")).await;
+}
+
+#[tokio::test]
+async fn a_damaged_backup_is_refused() {
+    let cluster = Cluster::start("--replicas 1 --shards 2 --workers 0").await;
+    let (backup, data) = (cluster.site.arg("backup"), cluster.site.arg("restored"));
+    cluster.commit(traceable("t")).await;
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    cluster.cli(&format!("cluster verify {backup}")).await.exits(0);
+
+    let sound = fs::read(&backup).unwrap();
+    for at in [20, sound.len() / 2, sound.len() - 1] {
+        let mut flipped = sound.clone();
+        flipped[at] ^= 1;
+        for bytes in [&flipped, &sound[..at]] {
+            fs::write(&backup, bytes).unwrap();
+            cluster.cli(&format!("cluster verify {backup}")).await.complains(1, &["damaged"]);
+        }
+    }
+    let restore = format!("cluster restore {backup} --data {data} --name a --peers a=127.0.0.1:1");
+    cluster.cli(&restore).await.complains(1, &["damaged"]);
+    assert!(!fs::exists(data).unwrap());
+}

@@ -1,0 +1,109 @@
+//! Continuing from a backup, when the lost cluster had gone further.
+
+use super::*;
+use crate::consensus::Member;
+
+fn plan(log: &Log) -> RestorePlan {
+    let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
+    let now = UnixMillis(log.wall.0 + 600_000);
+    RestorePlan { now, first, others: Vec::new(), horizon: UnixMillis(0), rerun_jobs: false }
+}
+
+/// Brings back a shard that has seen `highest` deliveries, and holds these parts.
+fn report(log: &mut Log, name: &str, highest: u64, held: &[(u64, &str, bool)]) -> Grant {
+    let grant = granted(log.run(open_shard(claim(name, 2, 1, Intent::StartIfFree), highest)));
+    assert_eq!((log.owed(grant), log.state.floor(shard_id(grant))), (vec![], Sequence(0)), "it is sent nothing yet");
+    let held = held.iter().map(|&(part, key, voted_yes)| Held { part: Sequence(part), key: key.into(), voted_yes });
+    let inventory = Inventory { highest: Sequence(highest), held: held.collect(), more: false };
+    log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
+    grant
+}
+
+fn settle(log: &mut Log, key: &str, commit: bool) -> Verdict {
+    log.run(Command::Order(Order::Settle { key: key.into(), commit }))
+}
+
+fn restored_with_one_open() -> Log {
+    let mut log = Log::new();
+    log.shard("a");
+    log.shard("b");
+    log.begin("t", TransactionSpec { jobs: vec![keyed("ship", job_in("q"))], ..across(&["a", "b"]) });
+    log.restore(plan(&log));
+    log
+}
+
+#[test]
+fn an_open_transaction_never_times_out_and_is_finished_only_where_it_is_held() {
+    let mut log = restored_with_one_open();
+    log.wait(VOTE_TIMEOUT * 2);
+    let a = report(&mut log, "a", 40, &[]);
+    assert_eq!(refused(settle(&mut log, "t", true)), Code::Invalid, "b has not reported");
+    let b = report(&mut log, "b", 7, &[(1, "t", true)]);
+    let parts = vec![("a".into(), Evidence::Finished), ("b".into(), Evidence::Held)];
+    assert_eq!(Vec::from_iter(log.state.doubts()), [Doubt { key: "t".into(), is_in_backup: true, parts }]);
+    assert_eq!((log.transaction("t").decision, log.state.floor(shard_id(b))), (None, Sequence(1)));
+
+    assert_eq!(settle(&mut log, "t", true), Verdict::Done);
+    assert_eq!((log.owed(a), log.owed(b)), (vec![], vec![(8, 1, Step::Commit)]));
+    assert!(matches!(log.job("ship"), Some(JobState::Lost(_))), "it may have been shipped");
+    log.acknowledge(b, 1);
+    assert!(log.transaction("t").applied);
+}
+
+#[test]
+fn one_that_a_shard_never_saw_is_aborted_without_a_gap() {
+    let mut log = restored_with_one_open();
+    let b = report(&mut log, "b", 0, &[]);
+    let a = report(&mut log, "a", 1, &[(1, "t", true)]);
+    assert_eq!(log.transaction("t").decision, Some(Decision::Abort(AbortCause::Restored)));
+    assert_eq!((log.owed(a), log.owed(b)), (vec![(2, 1, Step::Abort)], vec![(1, 1, Step::Skip), (2, 1, Step::Abort)]));
+    assert_eq!(log.job("ship"), None);
+}
+
+#[test]
+fn a_transaction_from_after_the_backup_gets_one_outcome_however_late_a_shard_reports() {
+    let mut log = Log::new();
+    log.shard("a");
+    log.restore(plan(&log));
+    assert_eq!(refused(log.begin("early", across(&["a"]))), Code::ShardUnavailable);
+    let a = report(&mut log, "a", 10, &[(9, "stray", true)]);
+    assert_eq!(refused(log.begin("stray", across(&["a"]))), Code::KeyExpired);
+    settle(&mut log, "stray", true);
+    assert_eq!(log.owed(a), [(11, 9, Step::Commit)]);
+    log.acknowledge(a, 9);
+
+    let newer = report(&mut log, "joined after the backup", 3, &[(3, "stray", true)]);
+    assert_eq!(log.owed(newer), [(4, 3, Step::Commit)]);
+    assert_eq!(refused(settle(&mut log, "stray", false)), Code::Invalid);
+    log.begin("new", across(&["a"]));
+    assert_eq!(log.owed(a), [(12, 12, prepare())]);
+}
+
+#[test]
+fn no_key_job_or_token_of_the_lost_cluster_is_used_again() {
+    let mut log = Log::new();
+    log.enqueue("running", job_in("q"));
+    log.enqueue("waiting", job_in("q"));
+    log.enqueue("next week", JobSpec { delay: seconds(7 * 86_400), ..job_in("q") });
+    log.worker("w", &["q"], 1);
+    let (before, backup_time) = (log.state.epoch(), log.wall);
+    log.restore(plan(&log));
+    assert!(log.state.epoch().0 > before.0 + 1_000_000);
+    assert!(matches!((log.job("running"), log.job("waiting")), (Some(JobState::Lost(_)), Some(JobState::Lost(_)))));
+    assert_eq!(log.job("next week"), Some(JobState::Waiting));
+
+    let in_the_gap = key_made_at(UnixMillis(backup_time.0 + 1));
+    assert_eq!(refused(log.enqueue(&in_the_gap, job_in("q"))), Code::KeyExpired);
+    log.worker("w", &["q"], 1);
+    log.enqueue(&key_made_at(log.wall), job_in("q"));
+    assert!(log.dispatched()[0].token.0 > 1 << 50);
+}
+
+#[test]
+fn only_jobs_that_allow_it_are_rerun() {
+    let mut log = Log::new();
+    log.enqueue("retried", job_in("q"));
+    log.enqueue("once", JobSpec { retries: Retries::AtMostOnce, ..job_in("q") });
+    log.restore(RestorePlan { rerun_jobs: true, ..plan(&log) });
+    assert!(matches!((log.job("retried"), log.job("once")), (Some(JobState::Waiting), Some(JobState::Lost(_)))));
+}

@@ -1,0 +1,169 @@
+//! Transactions that a lost cluster may have decided. Only proof, or a person, decides them now.
+
+use std::mem;
+
+use super::{Part, PartRef, Phase, Transaction};
+use crate::{
+    AbortCause, Decision, Detail, Fingerprint, Key, KeyId, Kind, Name, Sequence, Vote,
+    state::{Effect, Held, Notice, ROW_BYTES, ShardId, State, table::Slot},
+};
+
+/// A transaction in doubt, for a person to look at.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Doubt {
+    pub key: Key,
+    /// Otherwise it began after the backup, and may have had parts that are not listed.
+    pub is_in_backup: bool,
+    pub parts: Vec<(Name, Evidence)>,
+}
+
+/// What a shard's inventory says of a part.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Evidence {
+    NotReported,
+    /// It voted yes, and has had no decision.
+    Held,
+    /// It has applied a decision, and does not remember which.
+    Finished,
+    /// It voted no, or was never asked.
+    NotPrepared,
+}
+
+fn yes() -> Option<Vote> {
+    Some(Vote { yes: true, detail: Detail::default() })
+}
+
+impl State {
+    pub(in crate::state) fn doubt_open_transactions(&mut self) {
+        for (.., slot) in mem::take(&mut self.transactions.deadlines) {
+            let transaction = &mut self.transactions.rows[slot];
+            let Phase::Voting(voting) = &mut transaction.phase else { unreachable!("it has a deadline") };
+            transaction.phase = Phase::InDoubt(mem::take(&mut voting.jobs));
+            // A shard that has not had the prepare is told to skip it.
+            transaction.parts.iter_mut().for_each(|part| part.payload = None);
+        }
+    }
+
+    /// Compares what a shard holds with the parts that the backup knew of. It has seen no number above `highest`.
+    pub(in crate::state) fn weigh_part(&mut self, at: PartRef, held: Option<&Held>, highest: Sequence) {
+        let transaction = &mut self.transactions.rows[at.slot];
+        let part = &mut transaction.parts[usize::from(at.position)];
+        if !matches!(transaction.phase, Phase::InDoubt(_)) {
+            return;
+        }
+        let was_owed = part.is_owed();
+        match held {
+            Some(Held { voted_yes: true, .. }) if part.vote.is_none() => part.vote = yes(),
+            None if part.prepare <= highest => {
+                part.applied = true;
+                self.shards.remove_part(part.shard, part.prepare);
+            }
+            _ => {}
+        }
+        if was_owed && !part.is_owed() {
+            self.shards.discharge(part.shard, transaction.bytes);
+        }
+    }
+
+    /// Takes in a part of a transaction that began after the backup. Each gets a row of its own, under no client's key,
+    /// since another shard may report the same transaction at any later time.
+    pub(in crate::state) fn adopt_stray(&mut self, shard: ShardId, Held { part, key, voted_yes }: Held) {
+        self.strays_mut().entry(KeyId::new(Kind::Transaction, &key)).or_default();
+        let (serial, vote) = (self.next_operation(), yes().filter(|_| voted_yes));
+        let slot = self.transactions.rows.insert(Transaction {
+            serial,
+            id: KeyId::new(Kind::Transaction, &format!("\0{serial}")),
+            fingerprint: Fingerprint::of(&()),
+            key,
+            epoch: self.epoch(),
+            bytes: ROW_BYTES,
+            parts: [Part { shard, prepare: part, payload: None, vote, decision: None, applied: false }]
+                .into_iter()
+                .collect(),
+            job_keys: Vec::new(),
+            phase: Phase::InDoubt(Vec::new()),
+        });
+        self.index_transaction(slot);
+    }
+
+    /// Decides those that the inventories, or an earlier word of a person's, leave no choice about.
+    pub(in crate::state) fn settle_the_obvious(&mut self, keys: Vec<Key>) {
+        for key in keys {
+            let Some(Doubt { parts, .. }) = self.doubt(&key) else { continue };
+            let cannot_commit = parts.iter().any(|&(_, evidence)| evidence == Evidence::NotPrepared);
+            if let Some(commit) = self.verdict_on_stray(&key).or(cannot_commit.then_some(false)) {
+                // If a shard has yet to report, this is tried again when it does.
+                let _ = self.settle(&key, commit);
+            }
+        }
+    }
+
+    fn verdict_on_stray(&self, key: &str) -> Option<bool> {
+        *self.restoration()?.strays.get(&KeyId::new(Kind::Transaction, key))?
+    }
+
+    pub(in crate::state) fn settle(&mut self, key: &Key, commit: bool) -> Result<(), String> {
+        let Some(Doubt { parts, is_in_backup, .. }) = self.doubt(key) else {
+            let is_repeat = self.verdict_on_stray(key) == Some(commit);
+            return is_repeat.then_some(()).ok_or_else(|| format!("{key:?} is not in doubt, or has been settled"));
+        };
+        if let Some((shard, _)) = parts.iter().find(|&&(_, evidence)| evidence == Evidence::NotReported) {
+            return Err(format!("shard {shard:?} has not said what it holds; start it first"));
+        }
+        if !is_in_backup {
+            self.strays_mut().insert(KeyId::new(Kind::Transaction, key), Some(commit));
+        }
+        for slot in self.transactions.doubts.remove(key).expect("it is in doubt") {
+            self.conclude(slot, commit);
+        }
+        Ok(())
+    }
+
+    fn conclude(&mut self, slot: Slot, commit: bool) {
+        let epoch = self.epoch();
+        let transaction = &mut self.transactions.rows[slot];
+        let commit = commit && transaction.parts.iter().all(|part| part.applied || part.vote.is_some());
+        let decision = if commit { Decision::Commit } else { Decision::Abort(AbortCause::Restored) };
+        let Phase::InDoubt(jobs) = mem::replace(&mut transaction.phase, Phase::Decided(decision)) else {
+            unreachable!("a doubt is settled once");
+        };
+        transaction.epoch = epoch;
+        for part in transaction.parts.iter_mut().filter(|part| !part.applied) {
+            if !part.is_owed() {
+                self.shards.charge(part.shard, transaction.bytes);
+            }
+            part.decision = Some(self.shards.next_number(part.shard));
+            self.out.effects.push(Effect::Deliver(part.shard, Notice::Decision(part.prepare)));
+        }
+        self.out.effects.push(Effect::Underway(transaction.id));
+        for job in jobs {
+            self.transactions.reserved_job_keys.remove(&job.id);
+            if commit {
+                self.add_lost_job(job);
+            }
+        }
+        self.retire_if_applied(slot);
+    }
+
+    pub(in crate::state) fn key_of(&self, at: PartRef) -> Key {
+        self.transactions.rows[at.slot].key.clone()
+    }
+
+    fn doubt(&self, key: &Key) -> Option<Doubt> {
+        let rows = self.transactions.doubts.get(key)?.iter().map(|&slot| &self.transactions.rows[slot]);
+        let evidence = |part: &Part| match part {
+            Part { applied: true, .. } => Evidence::Finished,
+            _ if self.shards.owes_inventory(part.shard) => Evidence::NotReported,
+            Part { vote: Some(_), .. } => Evidence::Held,
+            _ => Evidence::NotPrepared,
+        };
+        let parts = rows.flat_map(|row| &row.parts).map(|part| (self.shards.name(part.shard).clone(), evidence(part)));
+        let is_in_backup = self.transactions.by_key.contains_key(&KeyId::new(Kind::Transaction, key));
+        Some(Doubt { key: key.clone(), is_in_backup, parts: parts.collect() })
+    }
+
+    /// In the order of their keys.
+    pub fn doubts(&self) -> impl ExactSizeIterator<Item = Doubt> {
+        self.transactions.doubts.keys().map(|key| self.doubt(key).expect("it is listed"))
+    }
+}

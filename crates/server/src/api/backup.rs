@@ -1,0 +1,119 @@
+//! Backups, and the doubts that restoring one leaves.
+
+use std::{
+    io::{self, BufWriter, Write},
+    sync::Arc,
+    time::Duration,
+};
+
+use gavel_core::{
+    Replica, Snapshot,
+    state::{Doubt, Evidence, Order},
+};
+use gavel_proto::{self as proto, BackupChunk, Code, Problem, list_doubts_response as listed};
+use gavel_storage::backup::{Label, Writer};
+use tokio::{runtime, sync::mpsc};
+use tokio_stream::wrappers::ReceiverStream;
+
+use super::service::{Result, Service, stopped};
+use crate::wire;
+
+const CHUNK_BYTES: usize = 256 << 10;
+/// A reader that is slower than this would keep old tables on the disk for good.
+const READ_WITHIN: Duration = Duration::from_secs(30);
+const MOST_DOUBTS: usize = 1000;
+
+pub(super) type Chunks = ReceiverStream<std::result::Result<BackupChunk, tonic::Status>>;
+
+struct Pipe(mpsc::Sender<std::result::Result<BackupChunk, tonic::Status>>);
+
+impl Write for Pipe {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let bytes = &bytes[..bytes.len().min(CHUNK_BYTES)];
+        let sent = self.0.send_timeout(Ok(BackupChunk { bytes: bytes.to_vec().into() }), READ_WITHIN);
+        runtime::Handle::current().block_on(sent).map(|()| bytes.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Service {
+    /// A stream that ends early is noticed by its reader, since the file then lacks its end.
+    pub(super) async fn backup(self: Arc<Self>, even_if_behind: bool) -> Result<Chunks> {
+        let busy = |_| Problem::new(Code::Overloaded, "this replica is giving a backup already; wait, or ask another");
+        let turn = self.backups.clone().try_acquire_owned().map_err(busy)?;
+        let is_complete = match self.catch_up().await {
+            Err(problem) if !even_if_behind => return Err(problem),
+            caught_up => caught_up.is_ok(),
+        };
+        let (term, image) = self.inspect(|replica| (replica.state().epoch(), replica.state().image())).await?;
+        if image.roster().is_none() {
+            return Err(Problem::new(Code::Recovering, "this replica holds nothing yet; ask another"));
+        }
+        self.core.wait_for_keys().await.ok_or_else(stopped)?;
+        let (sender, chunks) = mpsc::channel(4);
+        tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe(sender));
+            match self.write_backup(out, &Snapshot { term, image }, is_complete) {
+                Ok(()) => tracing::info!(is_complete, "gave a backup"),
+                Err(error) => tracing::warn!(%error, "a backup was broken off"),
+            }
+        });
+        Ok(chunks.into())
+    }
+
+    fn write_backup(&self, out: impl Write, snapshot: &Snapshot, is_complete: bool) -> io::Result<()> {
+        let stopped = || io::Error::other("this replica has stopped");
+        let mut writer = Writer::new(out)?;
+        self.core.check(self.keys.flush()).ok_or_else(stopped)?;
+        for entry in self.keys.records() {
+            let (id, record) = self.core.check(entry).ok_or_else(stopped)?;
+            if record.finished_at <= snapshot.image.position().index {
+                writer.add(id, record)?;
+            }
+        }
+        let horizon = runtime::Handle::current().block_on(self.core.inspect(|replica| replica.state().horizon()));
+        let horizon = horizon.ok_or_else(stopped)?;
+        writer.finish(snapshot, Label { cluster: self.sender.cluster.clone(), is_complete, horizon })
+    }
+
+    pub(super) async fn doubts(&self) -> Result<proto::ListDoubtsResponse> {
+        self.catch_up().await?;
+        self.inspect(list_doubts).await
+    }
+
+    pub(super) async fn settle(&self, settle: proto::SettleRequest) -> Result<proto::SettleResponse> {
+        self.order(Order::Settle { key: wire::key(&settle.key)?, commit: settle.commit }).await?;
+        Ok(proto::SettleResponse {})
+    }
+}
+
+fn list_doubts(replica: &Replica) -> proto::ListDoubtsResponse {
+    let state = replica.state();
+    let Some(restoration) = state.restoration() else { return proto::ListDoubtsResponse::default() };
+    proto::ListDoubtsResponse {
+        backup_time_ms: restoration.backup_time.0,
+        restore_time_ms: restoration.time.0,
+        lost_jobs: restoration.lost_jobs,
+        lost_deliveries: state.lost_deliveries(),
+        silent_shards: state.shards_owing_inventories().map(ToString::to_string).collect(),
+        total: state.doubts().len() as u64,
+        doubts: state.doubts().take(MOST_DOUBTS).map(describe).collect(),
+    }
+}
+
+fn describe(Doubt { key, is_in_backup, parts }: Doubt) -> listed::Doubt {
+    let parts = parts.into_iter().map(|(shard, evidence)| {
+        let evidence = match evidence {
+            Evidence::NotReported => proto::Evidence::NotReported,
+            Evidence::Held => proto::Evidence::Held,
+            Evidence::Finished => proto::Evidence::Finished,
+            Evidence::NotPrepared => proto::Evidence::NotPrepared,
+        };
+        listed::Part { shard: shard.into(), evidence: evidence.into() }
+    });
+    listed::Doubt { key: key.into_string(), in_backup: is_in_backup, parts: parts.collect() }
+}
