@@ -74,9 +74,17 @@ pub enum Output {
     FetchSnapshot {
         from: ReplicaId,
         since: Index,
-        /// The log would do too, so give up unless the peer has those keys to hand.
-        is_shortcut: bool,
+        need: Need,
     },
+}
+
+/// Why a snapshot is fetched.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Need {
+    LogIsGone,
+    /// The log would do too, but finished work leaves far less in a snapshot, and need not be applied. It is not worth
+    /// a scan of every key.
+    Shortcut,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -131,6 +139,8 @@ pub struct Gossip {
     pub shortcut_below: u64,
     /// How many streams it has, if it is serving.
     pub streams: Option<usize>,
+    /// It has more to do than its network can carry, so it may not be hearing its workers.
+    pub is_strained: bool,
 }
 
 /// In each, `oldest` is the number of the oldest parcel that the front still cares about.

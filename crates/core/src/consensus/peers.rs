@@ -147,6 +147,13 @@ impl Consensus {
         self.roster().has_majority(|voter| self.is_present(voter))
     }
 
+    /// Whether the others are a majority that follows one leader, and so has no need of this replica.
+    pub(crate) fn is_spare(&self) -> bool {
+        let follows =
+            |id| self.pulse_of(id).is_some_and(|pulse| pulse.leader.is_some() && pulse.leader == self.leader());
+        self.roster().has_majority(|voter| follows(voter) && self.is_present(voter))
+    }
+
     /// Whether others follow a leader that this replica cannot reach.
     pub(crate) fn is_cut_off_from_leader(&self) -> bool {
         let heard = self.peers().filter(|&id| self.hears(id)).filter_map(|id| self.pulse_of(id));

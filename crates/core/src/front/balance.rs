@@ -1,7 +1,8 @@
 //! Spreads streams over the fronts, a few at a time, as after a replica's outage.
 //!
 //! In a crowded cluster the leader keeps none, if enough others can carry them. Its network is the busiest already,
-//! and then its failure costs an election, but no reconnecting.
+//! and then its failure costs an election, but no reconnecting. While a follower is missing it keeps half a share, which
+//! leaves it room to feed that follower when it returns.
 
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use crate::Name;
 
 /// With fewer streams than this on each front, they cost too little to be worth the leader's shorter path.
 const CROWD: usize = 256;
-const ENOUGH_FOLLOWERS: usize = 4;
+/// An election leaves a backlog, which moving streams would add to.
+const REST_AFTER_ELECTION: Duration = Duration::from_secs(2);
 /// A front sheds all of its excess in about a second, unless that would be more than this.
 const MOST_MOVES_PER_S: f64 = 1500.0;
 
@@ -28,6 +30,7 @@ pub(super) struct Balance {
     pub(super) roomiest: Name,
     /// The moves that are due, which may be less than one.
     due: f64,
+    rest: Duration,
 }
 
 impl Balance {
@@ -37,16 +40,23 @@ impl Balance {
         self.is_crowded = all > CROWD * (neighbours.len() + 1) / if self.is_crowded { 2 } else { 1 };
         let is_crowded = self.is_crowded;
         let hosts = || neighbours.iter().filter(|front| !(is_crowded && front.leads));
-        let Some(roomiest) = hosts().min_by_key(|front| front.streams) else { return self.share = None };
+        let Some(roomiest) = hosts().min_by_key(|front| front.streams) else {
+            self.rest = if is_crowded { REST_AFTER_ELECTION } else { Duration::ZERO };
+            return self.share = None;
+        };
         self.roomiest.clone_from(roomiest.address);
         let mean = (own + hosts().map(|front| front.streams).sum::<usize>()) / (hosts().count() + 1);
-        let is_spared = leads && is_crowded && neighbours.len() >= ENOUGH_FOLLOWERS;
-        self.share = Some(if is_spared { 0 } else { mean + mean / 10 + 2 });
+        self.share = Some(match neighbours.len() {
+            4.. if leads && is_crowded => 0,
+            3 if leads && is_crowded => all / 7,
+            _ => mean + mean / 10 + 2,
+        });
     }
 
     /// How many of its streams to ask to move, `elapsed` after the last time.
     pub(super) fn moves(&mut self, own: usize, elapsed: Duration) -> usize {
-        let excess = self.share.map_or(0, |share| own.saturating_sub(share));
+        self.rest = self.rest.saturating_sub(elapsed);
+        let excess = self.share.filter(|_| self.rest.is_zero()).map_or(0, |share| own.saturating_sub(share));
         self.due = self.due.fract() + (excess as f64).min(MOST_MOVES_PER_S) * elapsed.as_secs_f64();
         self.due as usize
     }
@@ -77,8 +87,13 @@ mod tests {
     }
 
     #[test]
-    fn it_keeps_them_while_a_follower_is_missing_or_they_are_few() {
-        assert_eq!(settle([5000; 4]), [5000; 4]);
+    fn it_keeps_half_while_one_follower_is_missing() {
+        assert_eq!(settle([5250; 4]), [3000, 6000, 6000, 6000]);
+    }
+
+    #[test]
+    fn it_keeps_them_while_two_are_missing_or_they_are_few() {
+        assert_eq!(settle([5000; 3]), [5000; 3]);
         assert_eq!(settle([20; 5]), [20; 5]);
         assert!(settle([50, 50, 50, 50, 0])[4] > 10);
     }

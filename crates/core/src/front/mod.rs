@@ -28,6 +28,7 @@ use streams::Wishes;
 const SWEEP_EVERY: Duration = Duration::from_millis(20);
 const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
 const TIDY_EVERY: Duration = Duration::from_millis(400);
+const SEVERE_STRAIN: Duration = Duration::from_millis(250);
 const SWEEPS_TO_LEAVE: usize = 40;
 /// With this much on its way to the log, even reports are refused, by sending their streams away.
 const OUTBOX_BYTES: usize = 128 << 20;
@@ -248,6 +249,10 @@ impl Front {
 
     pub(crate) fn strain(&mut self) -> Duration {
         self.streams.strain(self.now)
+    }
+
+    pub(crate) fn is_strained(&mut self) -> bool {
+        self.strain() >= SEVERE_STRAIN
     }
 
     pub(crate) fn calls(&self) -> usize {

@@ -7,11 +7,10 @@ mod snapshots;
 use std::{collections::BTreeMap, time::Duration};
 
 pub use health::{ReplicaStatus, Role};
-use snapshots::Need;
 
 use crate::{
-    BootId, Envelope, Gossip, Input, LogTime, Message, Now, Output, ReplicaId, Settings, Snapshot,
-    consensus::{Action, Consensus, Identity, RecoveredLog},
+    BootId, Envelope, Gossip, Input, LogTime, Message, Need, Now, Output, ReplicaId, Settings, Snapshot,
+    consensus::{Action, Consensus, Identity, RaftBody, RaftMessage, RecoveredLog},
     front::Front,
     sequencer::Sequencer,
     state::{Applied, Batch, State},
@@ -126,6 +125,7 @@ impl Replica {
             return;
         }
         match message {
+            Message::Raft(RaftMessage { body: RaftBody::Append { .. }, .. }) if self.can_do_without_log() => {}
             Message::Raft(message) => self.consensus.step(header, message),
             Message::Pulse(pulse, gossip) => {
                 self.consensus.take_pulse(header, pulse);
@@ -152,7 +152,14 @@ impl Replica {
                 time: self.state.time(),
                 shortcut_below: self.snapshots.shortcut_below,
                 streams: self.front.refusal().is_none().then(|| self.front.streams()),
+                is_strained: self.front.is_strained(),
             };
+            let mut in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
+            if let Some(sequencer) = &mut self.sequencer
+                && (gossip.is_strained || in_touch.any(|(_, gossip)| gossip.is_strained))
+            {
+                sequencer.note_strain(self.now);
+            }
             self.health.gossip.retain(|&id, _| self.consensus.peers().any(|peer| peer == id));
             self.announce_addresses();
             self.survey_fronts();

@@ -3,18 +3,10 @@
 use std::time::Duration;
 
 use super::Replica;
-use crate::{Code, Index, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Roster, state::State};
+use crate::{Code, Index, Need, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Roster, state::State};
 
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const SHORTCUT_AGAIN_AFTER: Duration = Duration::from_secs(2);
-
-/// Why a snapshot is fetched.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Need {
-    LogIsGone,
-    /// Finished work leaves far less in a snapshot than it took in the log, and need not be applied.
-    Shortcut,
-}
 
 pub(super) struct Snapshots {
     /// The last entry of the newest snapshot on disk that this replica's log continues from.
@@ -79,25 +71,31 @@ impl Replica {
 
     pub(super) fn take_any_shortcut(&mut self, out: &mut impl FnMut(Output)) {
         let in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
-        if let Some((below, peer)) = in_touch.map(|(&peer, gossip)| (gossip.shortcut_below, peer)).max()
-            && self.state.operations() < below
+        let ahead = in_touch.filter(|(_, gossip)| self.state.operations() < gossip.shortcut_below);
+        // The leader's network is the busiest.
+        let best = ahead.max_by_key(|&(&peer, gossip)| (self.consensus.leader() != Some(peer), gossip.shortcut_below));
+        if let Some((&peer, _)) = best
             && !self.front.is_open()
         {
             self.fetch_snapshot(peer, Need::Shortcut, out);
         }
     }
 
+    /// A snapshot that is on its way will replace whatever the leader sends meanwhile. Appends that go unanswered stop.
+    pub(super) fn can_do_without_log(&self) -> bool {
+        self.snapshots.sources.iter().any(|&source| self.consensus.is_in_touch(source)) && self.consensus.is_spare()
+    }
+
     pub(super) fn fetch_snapshot(&mut self, from: ReplicaId, need: Need, out: &mut impl FnMut(Output)) {
         // A fetch from a peer that has been cut off takes a long time to fail, and is not waited for.
         let is_fetching =
             self.snapshots.sources.iter().any(|&source| source == from || self.consensus.is_in_touch(source));
-        let is_shortcut = need == Need::Shortcut;
         // Shortcuts that keep being refused must leave a fetch that is needed its turn.
-        let due_at = if is_shortcut { self.snapshots.shortcut_at } else { self.snapshots.fetch_at };
+        let due_at = if need == Need::Shortcut { self.snapshots.shortcut_at } else { self.snapshots.fetch_at };
         if !is_fetching && self.uptime >= due_at {
             tracing::info!(?need, "far behind; fetching a snapshot");
             self.snapshots.sources.push(from);
-            out(Output::FetchSnapshot { from, since: self.state.applied(), is_shortcut });
+            out(Output::FetchSnapshot { from, since: self.state.applied(), need });
         }
     }
 

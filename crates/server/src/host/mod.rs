@@ -144,9 +144,7 @@ impl Outputs {
             Output::StoreKeys(records) => self.keys.store(records),
             Output::LookUp(look_ups) => self.keys.look_up(look_ups),
             Output::SaveSnapshot(snapshot) => self.keys.save(snapshot, None),
-            Output::FetchSnapshot { from, since, is_shortcut } => {
-                self.peers.fetch_snapshot(from, Wanted { since, is_shortcut })
-            }
+            Output::FetchSnapshot { from, since, need } => self.peers.fetch_snapshot(from, Wanted { since, need }),
         }
     }
 }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gavel_core::{Index, KeyId, Record, Snapshot};
+use gavel_core::{Index, KeyId, Need, Record, Snapshot};
 use gavel_storage::{Batch, Watch, snapshot};
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +36,7 @@ enum Chunk {
 pub(crate) struct Wanted {
     /// The receiver has every key that finished by this entry.
     pub(crate) since: Index,
-    /// It is not worth a scan of every key.
-    pub(crate) is_shortcut: bool,
+    pub(crate) need: Need,
 }
 
 fn disk_failed() -> io::Error {
@@ -46,16 +45,11 @@ fn disk_failed() -> io::Error {
 
 /// A scan of every key can take far longer than the log is kept. So keys that finish meanwhile are sent along as they
 /// are written, and the snapshot is chosen last, when it is fresh. After a short absence, there is no scan at all.
-pub(super) fn send(
-    link: Link,
-    Wanted { since, is_shortcut }: Wanted,
-    keys: &KeyKeeper,
-    core: &Handle,
-) -> io::Result<()> {
+pub(super) fn send(link: Link, Wanted { since, need }: Wanted, keys: &KeyKeeper, core: &Handle) -> io::Result<()> {
     let Watch { is_complete, written } = keys.store.watch(since);
     let mut sender = Sender { link, since, core, written, records: Vec::new(), sent_at: Instant::now() };
     if !is_complete {
-        if is_shortcut {
+        if need == Need::Shortcut {
             return sender.link.send(&Chunk::NoShortcut);
         }
         for entry in keys.store.records() {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use gavel_core::{
-    Index, Input, KeyId, LookUp, Now, Output, Record, Replica, ReplicaId, Snapshot, StreamId, WriteNumber,
+    Index, Input, KeyId, LookUp, Need, Now, Output, Record, Replica, ReplicaId, Snapshot, StreamId, WriteNumber,
     consensus::{Entry, Write},
 };
 use gavel_proto::{Reply, Request, reply};
@@ -257,8 +257,8 @@ impl Process {
             Output::SaveSnapshot(snapshot) => {
                 self.keys.push(KeyTask::Save(Save { snapshot, fetched_from: None }), disk, env)
             }
-            Output::FetchSnapshot { from, since, is_shortcut } => {
-                env.referee.count(if is_shortcut { "shortcuts begun" } else { "fetches begun" });
+            Output::FetchSnapshot { from, since, need } => {
+                env.referee.count(if need == Need::Shortcut { "shortcuts begun" } else { "fetches begun" });
                 let (to, run, delay) = (self.machine, env.runs[self.machine], env.latency(disk * 8));
                 let (at, from) = (env.now + delay, from.0 as usize - 1);
                 let event = Event::Fetch { to, run, from, since, give_up_at: at + TRANSFER_STALL };
