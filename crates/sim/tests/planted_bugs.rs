@@ -144,8 +144,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "a roll call that waits for a stale replica's log",
         file: REJOIN,
-        sound: "if self.standing == Standing::Stale {",
-        broken: "if self.standing == Standing::Stale && !PLANTED {",
+        sound: "if self.standing == Standing::Stale ||",
+        broken: "if (self.standing == Standing::Stale && !PLANTED) ||",
         caught_by: "scenarios",
     },
     Bug {
