@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Delivery, Dismissal, Effect, Held, Inventory, Notice, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
+    Delivery, Dismissal, Effect, Held, Inventory, Notice, OpenShard, Participant, ShardId, ShardReport, State, Step,
+    Verdict,
     numbered::Numbered,
     session::{Holder, Ruling, judge},
     transactions::PartRef,
@@ -185,7 +186,32 @@ impl State {
             let why = if shard.quarantined { Dismissal::Challenged } else { Dismissal::Replaced };
             self.out.effects.push(Effect::Dismiss(shard.holder.session, why));
         }
-        doubt.map_or_else(|| Ok(self.start_session(&open.claim)), |why| Err(Verdict::Dismissed(why)))
+        if let Some(why) = doubt {
+            return Err(Verdict::Dismissed(why));
+        }
+        if let Some(id) = known.filter(|_| open.position < acknowledged) {
+            self.renumber_unanswered(id, acknowledged);
+        }
+        Ok(self.start_session(&open.claim))
+    }
+
+    /// A shard that accepts a loss writes off every number up to the position that it had reported. Whatever it still
+    /// owes there gets a new number, so that the answer raises its position, and losing that too is noticed.
+    fn renumber_unanswered(&mut self, shard: ShardId, written_off: Sequence) {
+        for delivery in self.unanswered(shard).into_iter().take_while(|delivery| delivery.number <= written_off) {
+            let at = self.shards.backlogs[shard.0].parts.get(delivery.part).expect("an unanswered part is unfinished");
+            match delivery.step {
+                Step::Prepare(_) => {
+                    let number = self.shards.next_number(shard);
+                    self.shards.remove_part(shard, delivery.part);
+                    self.shards.add_part(shard, number, at);
+                    self.transactions.renumber_prepare(at, number);
+                }
+                Step::Commit | Step::Abort => self.transactions.renumber_decision(at, self.shards.next_number(shard)),
+                // It has no answer.
+                Step::Skip => {}
+            }
+        }
     }
 
     pub(super) fn take_shard_report(&mut self, id: ShardId, session: SessionId, report: ShardReport) {

@@ -127,6 +127,14 @@ impl Transactions {
         let step = if transaction.decision()? == Decision::Commit { Step::Commit } else { Step::Abort };
         Some(Delivery { number: part.decision?, part: part.prepare, transaction: transaction.key.clone(), step })
     }
+
+    pub(super) fn renumber_prepare(&mut self, at: PartRef, number: Sequence) {
+        self.rows[at.slot].parts[usize::from(at.position)].prepare = number;
+    }
+
+    pub(super) fn renumber_decision(&mut self, at: PartRef, number: Sequence) {
+        self.rows[at.slot].parts[usize::from(at.position)].decision = Some(number);
+    }
 }
 
 impl State {

@@ -62,6 +62,34 @@ fn an_operator_can_accept_a_loss_but_not_a_disk_from_the_future() {
 }
 
 #[test]
+fn what_a_shard_owes_when_it_accepts_a_loss_is_numbered_above_what_it_writes_off() {
+    let mut log = Log::new();
+    let old = log.shard("a");
+    log.begin("decided", across(&["a"]));
+    log.vote(old, 1, true);
+    log.begin("waiting", across(&["a"]));
+    log.begin("latest", across(&["a"]));
+    log.vote(old, 4, false);
+    let before = [(2, 1, Step::Commit), (3, 3, prepare()), (5, 4, Step::Abort)];
+    let current = granted(restart(&mut log, 2, 4, true));
+    assert_eq!(log.owed(current), before, "nothing was lost");
+
+    let after = [(5, 4, Step::Abort), (6, 1, Step::Commit), (7, 7, prepare())];
+    granted(restart(&mut log, 3, 1, true));
+    // The first to accept it died before it saved anything.
+    assert!(is_quarantined(restart(&mut log, 4, 1, false)));
+    let shard = granted(restart(&mut log, 5, 1, true));
+    assert_eq!(log.owed(shard), after);
+
+    log.vote(shard, 3, true);
+    assert_eq!(log.owed(shard), after, "a vote under the old number counts for nothing");
+    log.vote(shard, 7, true);
+    [1, 4, 7].into_iter().for_each(|part| log.acknowledge(shard, part));
+    assert!(["decided", "waiting", "latest"].iter().all(|key| log.transaction(key).applied));
+    assert!(is_quarantined(restart(&mut log, 6, 4, false)));
+}
+
+#[test]
 fn a_worker_that_moves_keeps_its_jobs_and_its_old_stream_no_longer_counts() {
     let mut log = Log::new();
     let worker = log.worker("w", &["q"], 2);
