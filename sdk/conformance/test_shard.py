@@ -9,7 +9,7 @@ import pytest
 import gavel
 from gavel.model import TransactionWait
 from gavel.v1 import exchange_pb2 as pb
-from rig import WITH_SHARDS, Agent, Proxy, Sdk, until
+from rig import WITH_SHARDS, Agent, Proxy, Sdk, Stream, until
 
 pytestmark = pytest.mark.parametrize("sdk", WITH_SHARDS, indirect=True)
 
@@ -155,3 +155,42 @@ def test_an_old_disk_is_quarantined_until_the_loss_is_accepted(
     assert current.exit() == "replaced"
     counter.add(0)
     assert counter.read() == [1, 0]
+
+
+def test_a_second_loss_is_noticed_although_it_took_only_a_repeated_decision(
+    sdk: Sdk, shard: Agent, counter: Counter, control: gavel.Client, proxy: Proxy, tmp_path: Path
+) -> None:
+    proxy.on_reply = lambda stream, reply: [] if has_decision(reply) else [reply]
+    key = counter.add(10, wait="decided").key
+    shard.kill()
+    shutil.copytree(tmp_path / "disk", tmp_path / "old")
+
+    # The log gets a position that is past the decision, and never its acknowledgement.
+    proxy.on_reply = lambda stream, reply: [reply]
+    proxy.on_request = lambda stream, request: not request.shard_report.applied
+    current = sdk.shard()
+    until("it is dropped", lambda: any(report.applied for report in proxy.sent("shard_report")))
+    counter.add(0, wait="decided")
+    current.kill()
+
+    # The second claim shows that the accepted loss is on the disk.
+    proxy.on_reply = lambda stream, reply: [] if reply.deliveries.items else [reply]
+    old, accepting = proxy.until_stream_with("session_opened"), sdk.shard("accept-data-loss", disk="old")
+    proxy.until_stream_with("session_opened", other_than=old)
+    claims = len(proxy.sent("open_shard"))
+    proxy.until_stream_with("session_opened").cut()
+    until("it claims again", lambda: any(claim.position > 1 for claim in proxy.sent("open_shard")[claims:]))
+    accepting.kill()
+    shutil.copytree(tmp_path / "old", tmp_path / "second")
+
+    def only_its_decision(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+        while any(item.transaction_key == key for item in reply.deliveries.items[:-1]):
+            reply.deliveries.items.pop()
+        return [reply]
+
+    proxy.on_reply, proxy.on_request = only_its_decision, lambda stream, request: True
+    repeating = sdk.shard(disk="old")
+    assert control.get_transaction(key, wait="applied").applied
+    repeating.kill()
+    assert repeating.said("commit") == [key]
+    assert sdk.shard(disk="second").exit() == "quarantined"

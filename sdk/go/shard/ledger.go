@@ -130,7 +130,7 @@ func (l *ledger) take(delivery *pb.Delivery, epoch uint64) error {
 		}
 	case *pb.Delivery_Commit:
 		if _, ok := l.voted[delivery.Part]; isNew && step.Commit && !ok {
-			l.log.Error("gavel: a committed part was among the data lost; redo it by hand", "key", delivery.TransactionKey)
+			l.log.Error("gavel: a committed part may be among the data lost; check it", "key", delivery.TransactionKey)
 		}
 		l.acknowledgementsOwed = append(l.acknowledgementsOwed, delivery.Part)
 		return l.decide(delivery.Part, step.Commit, epoch)

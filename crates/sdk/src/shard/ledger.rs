@@ -218,7 +218,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             }
             Step::Commit(commit) => {
                 if is_new && commit && !self.voted.contains_key(&part) {
-                    tracing::error!(key = transaction_key, "a committed part was among the data lost; redo it by hand");
+                    tracing::error!(key = transaction_key, "a committed part may be among the data lost; check it");
                 }
                 self.decide(part, commit, epoch)?;
                 self.acknowledgements_owed.push(part);

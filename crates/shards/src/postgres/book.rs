@@ -75,8 +75,6 @@ pub struct Book {
     accept_data_loss: bool,
     /// The numbers of the deliveries that need nothing more. It is every abort's tombstone.
     done: RangeSet<u64>,
-    /// How many deliveries were done, are missing from `done` after an accepted loss, and still count for the position.
-    forgotten: u64,
     parts: BTreeMap<u64, Part>,
     turns: Turns,
     to_prepare: BTreeSet<u64>,
@@ -87,11 +85,10 @@ pub struct Book {
 }
 
 impl Book {
-    pub fn new(mode: Mode, accept_data_loss: bool, done: RangeSet<u64>, position: u64, votes: Vec<Voted>) -> Self {
+    pub fn new(mode: Mode, accept_data_loss: bool, done: RangeSet<u64>, votes: Vec<Voted>) -> Self {
         let (parts, turns, to_prepare, to_settle, prepared, unsaved) = Default::default();
-        let forgotten = position.saturating_sub(size(&done));
         let mut book =
-            Self { mode, accept_data_loss, done, forgotten, parts, turns, to_prepare, to_settle, prepared, unsaved };
+            Self { mode, accept_data_loss, done, parts, turns, to_prepare, to_settle, prepared, unsaved };
         for Voted { part, vote, hold } in votes {
             if let Some(Hold { call, mode: Mode::Prepared }) = &hold {
                 book.turns.join(part, &call.keys);
@@ -110,23 +107,18 @@ impl Book {
                 return Err(Error::Setup("the database is behind what was reported for it; start again".into()));
             }
             tracing::warn!(lost = reported - self.position(), "carrying on without forgotten deliveries");
-            self.forgotten = reported - size(&self.done);
+            // The cluster has given new numbers to those of them that it still needs answered.
+            self.done.insert(1..reported + 1);
         }
         Ok(())
     }
 
     fn position(&self) -> u64 {
-        size(&self.done) + self.forgotten
+        self.done.iter().map(|run| run.end - run.start).sum()
     }
 
     fn mark_done(&mut self, delivery: u64) {
-        let position = (self.forgotten > 0).then(|| self.position());
         self.done.insert(delivery..delivery + 1);
-        // It may be a forgotten one, come again. The position must not pass the number of deliveries that were made.
-        if let Some(position) = position {
-            let known = self.done.last().map_or(0, |run| run.end - 1).max(position);
-            self.forgotten = self.forgotten.min(known - size(&self.done));
-        }
     }
 
     pub fn receive(&mut self, Deliveries { floor, items, .. }: Deliveries) -> Result<(), Error> {
@@ -148,9 +140,7 @@ impl Book {
     /// This changes nothing, unless data was lost: the cluster finishes only with what this shard has answered.
     fn raise_floor(&mut self, floor: u64) {
         if floor > 1 {
-            let position = self.position();
             self.done.insert(1..floor);
-            self.forgotten = position.saturating_sub(size(&self.done));
         }
         let undecided = self.parts.range(..floor).filter(|(_, part)| part.decision.is_none());
         for number in Vec::from_iter(undecided.map(|(&number, _)| number)) {
@@ -206,7 +196,7 @@ impl Book {
         if !self.accept_data_loss {
             return Err(Error::Lost(transaction.into()));
         }
-        tracing::error!(transaction, "the database cannot follow this decision; correct its rows by hand");
+        tracing::error!(transaction, "the database may lack the effect of this decision; check its rows");
         Ok(())
     }
 
@@ -330,10 +320,6 @@ impl Book {
     pub fn checkpoint(&mut self) -> Checkpoint {
         Checkpoint { done: self.done.clone(), position: self.position(), ..mem::take(&mut self.unsaved) }
     }
-}
-
-fn size(set: &RangeSet<u64>) -> u64 {
-    set.iter().map(|run| run.end - run.start).sum()
 }
 
 #[cfg(test)]

@@ -63,7 +63,7 @@ impl<'a> Tenure<'a> {
             is_open: false,
             accept_data_loss: settings.accept_data_loss,
             database: Arc::new(database),
-            book: Book::new(settings.mode, settings.accept_data_loss, saved.done, saved.position, saved.votes),
+            book: Book::new(settings.mode, settings.accept_data_loss, saved.done, saved.votes),
             suspects,
             spare_prepares: runners.len() * 3 / 4,
             idle: runners,

@@ -53,6 +53,18 @@ impl Bank {
         adapter
     }
 
+    async fn back_up(&mut self) {
+        self.server.crash();
+        self.server.back_up().unwrap();
+        self.server.start().await.unwrap();
+    }
+
+    async fn restore(&mut self) {
+        self.server.crash();
+        self.server.restore().unwrap();
+        self.server.start().await.unwrap();
+    }
+
     async fn execute(&self, sql: &str) {
         self.server.connect("postgres").await.unwrap().batch_execute(sql).await.unwrap();
     }

@@ -188,3 +188,58 @@ async fn a_second_loss_just_after_an_accepted_one_is_noticed() {
         adapter = bank.adapter(&cluster, "--accept-data-loss").await;
     }
 }
+
+#[tokio::test]
+async fn a_second_loss_is_noticed_although_all_it_took_was_a_commit_that_finished_late() {
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    drop(bank.adapter(&cluster, "--mode reserve").await);
+    bank.back_up().await;
+    let adapter = bank.adapter(&cluster, "--mode reserve").await;
+    cluster.kill("shard-0").await;
+    let forgotten = begin_undecided(&cluster, "forgotten", add(0, 1)).await;
+    until_bank_has_voted(&cluster, "forgotten").await;
+    drop(adapter);
+    bank.restore().await;
+    let adapter = bank.adapter(&cluster, "--mode reserve --accept-data-loss").await;
+
+    // Its confirm fails while later work goes by, including the decision about what was forgotten.
+    bank.execute("ALTER TABLE accounts ADD CONSTRAINT ceiling CHECK (balance < 200)").await;
+    let late = alone("late", add(1, 500));
+    cluster.client().transact(late.clone()).await.unwrap();
+    cluster.commit(alone("meanwhile", add(2, 1))).await;
+    cluster.restart("shard-0");
+    cluster.commit(forgotten).await;
+    bank.back_up().await;
+    bank.execute("ALTER TABLE accounts DROP CONSTRAINT ceiling").await;
+    cluster.commit(late).await;
+    drop(adapter);
+
+    bank.restore().await;
+    run(bank.command(&cluster, "--mode reserve")).await.complains(1, &["quarantined"]);
+}
+
+#[tokio::test]
+async fn a_part_whose_decision_was_lost_is_released_although_no_more_work_comes() {
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let adapter = bank.adapter(&cluster, "").await;
+    cluster.kill("shard-0").await;
+    let open = begin_undecided(&cluster, "open", add(0, 1)).await;
+    bank.until_voted(1).await;
+    bank.back_up().await;
+    cluster.restart("shard-0");
+    cluster.commit(open).await;
+    drop(adapter);
+
+    bank.restore().await;
+    let adapter = bank.adapter(&cluster, "--accept-data-loss").await;
+    bank.until_voted(0).await;
+    bank.assert_holds_nothing().await;
+    assert_mentions(&adapter.output(), &["whose decision was lost"]);
+}
+
+async fn until_bank_has_voted(cluster: &Cluster, key: &str) {
+    let client = cluster.client();
+    until("the vote is in the log", async || client.get_transaction(key).await.unwrap().parts[1].vote.is_some()).await;
+}

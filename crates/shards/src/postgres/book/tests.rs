@@ -3,7 +3,7 @@ use gavel_sdk::Bytes;
 use super::*;
 
 fn book(mode: Mode) -> Book {
-    Book::new(mode, false, RangeSet::new(), 0, Vec::new())
+    Book::new(mode, false, RangeSet::new(), Vec::new())
 }
 
 fn prepare(number: u64, keys: &[&str]) -> Delivery {
@@ -61,9 +61,9 @@ fn the_position_grows_with_every_answer_although_an_earlier_part_is_stuck() {
 fn a_prepare_that_its_abort_overtook_never_runs() {
     let mut book = book(Mode::Prepared);
     assert!(deliver(&mut book, [decision(2, 1, false), prepare(1, &[])]).is_empty());
-    let Checkpoint { done, position, acknowledgements_owed, .. } = book.checkpoint();
+    let Checkpoint { done, acknowledgements_owed, .. } = book.checkpoint();
     assert_eq!(acknowledgements_owed, [1]);
-    assert!(deliver(&mut Book::new(Mode::Prepared, false, done, position, Vec::new()), [prepare(1, &[])]).is_empty());
+    assert!(deliver(&mut Book::new(Mode::Prepared, false, done, Vec::new()), [prepare(1, &[])]).is_empty());
 }
 
 #[test]
@@ -85,22 +85,20 @@ fn a_commit_of_an_unknown_part_is_never_acknowledged() {
 }
 
 #[test]
-fn after_an_accepted_loss_the_position_grows_but_never_passes_the_deliveries_made() {
-    // Part 1 is stuck. Deliveries 2 to 5 were done and forgotten, and the answer to 5 never reached the log.
-    let mut book = Book::new(Mode::Prepared, true, RangeSet::new(), 0, Vec::new());
+fn after_an_accepted_loss_every_answer_raises_the_position_and_it_never_passes_the_deliveries_made() {
+    // Four deliveries are written off. Part 1 was stuck, and is now part 6. Decision 5 is about a forgotten vote.
+    let mut book = Book::new(Mode::Prepared, true, RangeSet::new(), Vec::new());
     book.open(4).unwrap();
-    deliver(&mut book, [prepare(1, &[]), decision(5, 4, false)]);
-    assert!((4..=5).contains(&book.position()));
-    for part in [6, 7] {
-        let before = book.position();
-        deliver(&mut book, [prepare(part, &[])]);
-        book.voted(part, Vote::yes(""));
-        assert!((before + 1..=part).contains(&book.position()));
+    assert_eq!(book.position(), 4);
+    assert_eq!(deliver(&mut book, [decision(5, 4, false), prepare(6, &[]), prepare(7, &[])]), [6, 7]);
+    assert_eq!(book.position(), 5);
+    for (part, position) in [(7, 6), (6, 7)] {
+        book.voted(part, Vote::no(""));
+        assert_eq!(book.position(), position);
     }
-    book.voted(1, Vote::no(""));
-    deliver(&mut book, [decision(8, 1, false)]);
-    book.receive(Deliveries { floor: 6, ..Deliveries::default() }).unwrap();
-    assert_eq!((book.position(), book.forgotten), (8, 0));
+    deliver(&mut book, [decision(8, 6, false)]);
+    book.receive(Deliveries { floor: 7, ..Deliveries::default() }).unwrap();
+    assert_eq!(book.position(), 8);
 }
 
 #[test]
