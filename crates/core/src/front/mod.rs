@@ -281,7 +281,7 @@ impl Front {
         }
         if self.now >= self.tidy_at {
             self.tidy_at = self.now + TIDY_EVERY;
-            self.participants.wake_settled();
+            self.participants.tidy(state);
         }
         self.admit_calls(state);
         if !self.calls.look_ups.is_empty() {

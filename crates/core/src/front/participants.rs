@@ -32,6 +32,15 @@ struct Line {
     is_due: bool,
     /// Its deliveries have waited through one sweep.
     was_passed_over: bool,
+    /// Until a shard has been sent a floor that is past all it could have held when it attached.
+    floors: Option<Floors>,
+}
+
+/// A shard that has lost a decision holds its part until the floor passes, and there may be no delivery to bring that.
+#[derive(Clone, Copy)]
+struct Floors {
+    sent: Sequence,
+    awaited: Sequence,
 }
 
 #[derive(Default)]
@@ -92,8 +101,12 @@ impl Participants {
         line.expect("an attached shard has a line").deliveries.push(delivery);
     }
 
-    pub(super) fn wake_settled(&mut self) {
-        self.wake_all(|line| !line.settled.is_empty());
+    /// Sends what lets participants forget things, if it has found no other message to travel with.
+    pub(super) fn tidy(&mut self, state: &State) {
+        self.wake_all(|line| match (line.grant.participant, line.floors) {
+            (Participant::Shard(shard), Some(floors)) => state.floor(shard) > floors.sent,
+            _ => !line.settled.is_empty(),
+        });
     }
 }
 
@@ -169,10 +182,12 @@ impl Front {
     fn attach(&mut self, address: Address, grant: Grant, state: &State) {
         let Grant { session, participant, .. } = grant;
         self.hang_up(address);
+        let mut floors = None;
         let (position, deliveries, dispatches) = match participant {
             Participant::Shard(shard) => {
                 self.streams.set_participant(address, Presence::Shard);
                 self.participants.by_shard.insert(shard, session);
+                floors = Some(Floors { sent: Sequence(1), awaited: state.next_delivery(shard) });
                 (state.shard_position(shard), state.unanswered(shard), Vec::new())
             }
             Participant::Worker => {
@@ -198,6 +213,7 @@ impl Front {
             revoked: vec![],
             is_due: false,
             was_passed_over: false,
+            floors,
         };
         let Entry::Vacant(vacant) = self.participants.lines.entry(session) else {
             unreachable!("a claim's effect detaches its session before its verdict attaches it");
@@ -272,8 +288,10 @@ impl Front {
             if let Participant::Shard(shard) = line.grant.participant {
                 let size =
                     |delivery: &Delivery| if let Step::Prepare(payload) = &delivery.step { payload.len() } else { 0 };
+                let floor = state.floor(shard);
+                line.floors = line.floors.filter(|it| floor < it.awaited).map(|it| Floors { sent: floor, ..it });
                 for items in in_messages(mem::take(&mut line.deliveries), size) {
-                    self.streams.send(line.address, Reply::Deliveries { epoch, floor: state.floor(shard), items });
+                    self.streams.send(line.address, Reply::Deliveries { epoch, floor, items });
                 }
                 continue;
             }

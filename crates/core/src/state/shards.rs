@@ -295,7 +295,11 @@ impl State {
         if self.owes_inventory(shard) {
             return Sequence(0);
         }
-        self.shards.backlogs[shard.0].parts.lowest().unwrap_or(self.shards.rows[shard.0].issued.next())
+        self.shards.backlogs[shard.0].parts.lowest().unwrap_or(self.next_delivery(shard))
+    }
+
+    pub fn next_delivery(&self, shard: ShardId) -> Sequence {
+        self.shards.rows[shard.0].issued.next()
     }
 
     /// The furthest that the shard has said its disk had got.
