@@ -29,6 +29,8 @@ pub struct Voted {
     pub part: u64,
     pub vote: Vote,
     pub hold: Option<Hold>,
+    /// PostgreSQL's id of its prepared transaction.
+    pub transaction_id: Option<i64>,
 }
 
 #[derive(Debug)]
@@ -87,9 +89,8 @@ pub struct Book {
 impl Book {
     pub fn new(mode: Mode, accept_data_loss: bool, done: RangeSet<u64>, votes: Vec<Voted>) -> Self {
         let (parts, turns, to_prepare, to_settle, prepared, unsaved) = Default::default();
-        let mut book =
-            Self { mode, accept_data_loss, done, parts, turns, to_prepare, to_settle, prepared, unsaved };
-        for Voted { part, vote, hold } in votes {
+        let mut book = Self { mode, accept_data_loss, done, parts, turns, to_prepare, to_settle, prepared, unsaved };
+        for Voted { part, vote, hold, .. } in votes {
             if let Some(Hold { call, mode: Mode::Prepared }) = &hold {
                 book.turns.join(part, &call.keys);
                 book.prepared.insert(part);
@@ -172,7 +173,7 @@ impl Book {
                 self.turns.join(number, &call.keys);
                 self.wake(number);
             }
-            Err(reason) => self.voted(number, Vote::no(reason)),
+            Err(reason) => self.voted(number, Vote::no(reason), None),
         }
     }
 
@@ -250,7 +251,7 @@ impl Book {
         Some(Task::Prepare { part: number, hold: part.hold.clone().expect("only a call is queued") })
     }
 
-    pub fn voted(&mut self, number: u64, mut vote: Vote) {
+    pub fn voted(&mut self, number: u64, mut vote: Vote, transaction_id: Option<i64>) {
         // A copy, so that the rest of a long one is freed.
         if vote.detail.len() > limits::DETAIL_BYTES {
             vote.detail = vote.detail[..limits::DETAIL_BYTES].to_vec().into();
@@ -267,7 +268,7 @@ impl Book {
             self.release(number, &asked);
         }
         if !is_reserved {
-            self.unsaved.new_votes.push(Voted { part: number, vote: vote.clone(), hold });
+            self.unsaved.new_votes.push(Voted { part: number, vote: vote.clone(), hold, transaction_id });
         }
         match decision {
             Some(decision) => self.decide(number, decision),

@@ -17,6 +17,8 @@ use super::{
 
 /// The first half of this shard's advisory locks: "gave" in ASCII. `schema.sql` has it too.
 const LOCKS: i32 = 1_734_440_549;
+/// That of the tables in `schema.sql`.
+const FORMAT: i32 = 2;
 /// The first with multiranges.
 const OLDEST_VERSION: i32 = 14;
 const NETWORK_PATIENCE: Duration = Duration::from_secs(5);
@@ -67,6 +69,9 @@ impl Database {
             escape_literal(include_str!("schema.sql"))
         );
         client.batch_execute(&install).await?;
+        if client.query_one("SELECT format FROM gavel.shard", &[]).await?.get::<_, i32>(0) != FORMAT {
+            return Err(Error::Setup("the schema gavel was made by another version of this shard; run that".into()));
+        }
         Ok(Self { client, gid_prefix: facts.get(4), most_prepared: most_prepared as usize })
     }
 
@@ -81,7 +86,8 @@ impl Database {
         enter(&self.client, token).await?;
         let head = self.client.query_one("SELECT cluster, epoch, position FROM gavel.shard", &[]).await?;
         let done = self.client.query("SELECT lower(run), upper(run) FROM gavel.shard, unnest(done) run", &[]).await?;
-        let votes = self.client.query("SELECT part, yes, detail, payload, reserved FROM gavel.votes", &[]).await?;
+        let votes = "SELECT part, yes, detail, payload, reserved, prepared FROM gavel.votes";
+        let votes = self.client.query(votes, &[]).await?;
         Ok(Saved {
             fence: Fence::new(head.get(0), number(&head, 1)),
             position: number(&head, 2),
@@ -122,10 +128,11 @@ impl Database {
         let yeses = Vec::from_iter(new_votes.iter().map(|new| new.vote.yes));
         let details = Vec::from_iter(new_votes.iter().map(|new| &new.vote.detail[..]));
         let payloads = Vec::from_iter(new_votes.iter().map(|new| Some(new.hold.as_ref()?.call.json.as_bytes())));
+        let transactions = Vec::from_iter(new_votes.iter().map(|new| new.transaction_id));
         let finished = Vec::from_iter(finished.iter().map(|&part| part as i64));
         self.client
             .query_typed(
-                "SELECT gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9)",
+                "SELECT gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)",
                 &[
                     (&fence.cluster(), Type::TEXT),
                     (&(fence.epoch() as i64), Type::INT8),
@@ -135,6 +142,7 @@ impl Database {
                     (&yeses, Type::BOOL_ARRAY),
                     (&details, Type::BYTEA_ARRAY),
                     (&payloads, Type::BYTEA_ARRAY),
+                    (&transactions, Type::INT8_ARRAY),
                     (&finished, Type::INT8_ARRAY),
                 ],
             )
@@ -187,5 +195,6 @@ fn read_vote(row: &Row) -> Result<Voted, Error> {
     let call = call.map_err(|why| Error::Setup(format!("a row of gavel.votes has been changed; restore it: {why}")))?;
     let mode = if row.get(4) { Mode::Reserve } else { Mode::Prepared };
     let vote = Vote { yes: row.get(1), detail: row.get::<_, Vec<u8>>(2).into() };
-    Ok(Voted { part: number(row, 0), vote, hold: call.map(|call| Hold { call: Arc::new(call), mode }) })
+    let hold = call.map(|call| Hold { call: Arc::new(call), mode });
+    Ok(Voted { part: number(row, 0), vote, hold, transaction_id: row.get(5) })
 }

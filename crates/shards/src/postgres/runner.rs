@@ -19,9 +19,12 @@ use super::{
 const MOST_STATEMENTS: usize = 256;
 
 type Attempt<T> = Result<T, tokio_postgres::Error>;
+/// A function's result, and the id of its transaction if that is to be prepared.
+type Answer = (String, Option<i64>);
 
 pub enum Outcome {
-    Voted(u64, Vote),
+    /// With the id of the transaction, if one was prepared.
+    Voted(u64, Vote, Option<i64>),
     Settled {
         part: u64,
         as_decided: bool,
@@ -51,7 +54,7 @@ impl Action {
     /// Joins a call to the record of it. `$1` is the part, and `$2` its payload.
     fn statement(self, call: &str) -> String {
         match self {
-            Self::Prepare => format!("WITH record AS (INSERT INTO gavel.settled VALUES ($1)) {call}"),
+            Self::Prepare => format!("SELECT result, pg_current_xact_id() FROM ({call}) call"),
             Self::Try => format!(
                 "WITH call AS MATERIALIZED ({call}), record AS (
                     INSERT INTO gavel.votes
@@ -89,14 +92,14 @@ impl Runner {
     pub async fn run(&mut self, task: Task) -> Result<Outcome, Error> {
         Ok(match task {
             Task::Prepare { part, hold } => match self.prepare(part, &hold).await {
-                Ok(result) => Outcome::Voted(part, Vote::yes(result)),
+                Ok((result, transaction_id)) => Outcome::Voted(part, Vote::yes(result), transaction_id),
                 Err(error) => {
                     let was_cancelled = error.code() == Some(&SqlState::QUERY_CANCELED);
                     let why = self.recover(error).await?;
                     if was_cancelled && let Some(vote) = self.vote_if_done(part).await? {
-                        return Ok(Outcome::Voted(part, vote));
+                        return Ok(Outcome::Voted(part, vote, None));
                     }
-                    Outcome::Voted(part, Vote::no(why))
+                    Outcome::Voted(part, Vote::no(why), None)
                 }
             },
             Task::Settle { part, hold, commit } => match self.settle(part, &hold, commit).await {
@@ -137,7 +140,7 @@ impl Runner {
         Ok(saved.map(|row| Vote::yes(row.get::<_, Vec<u8>>(0))))
     }
 
-    async fn prepare(&mut self, part: u64, Hold { call, mode }: &Hold) -> Attempt<String> {
+    async fn prepare(&mut self, part: u64, Hold { call, mode }: &Hold) -> Attempt<Answer> {
         match mode {
             Mode::Prepared => {
                 // Only the role that prepares a transaction may end it, and the function may have taken another.
@@ -161,26 +164,27 @@ impl Runner {
         }
         let verb = if commit { "COMMIT" } else { "ROLLBACK" };
         match self.client.batch_execute(&format!("{verb} PREPARED '{}{part}'", self.gid_prefix)).await {
-            // It has ended already, and only the row that it wrote tells which way.
+            // It has ended already, and only the server's memory of its id tells which way.
             Err(error) if error.code() == Some(&SqlState::UNDEFINED_OBJECT) => {
-                let row = self.client.query_opt("SELECT FROM gavel.settled WHERE part = $1", &[&(part as i64)]).await?;
-                Ok(row.is_some() == commit)
+                let row = self.client.query_one("SELECT gavel.has_committed($1)", &[&(part as i64)]).await?;
+                Ok(row.get::<_, bool>(0) == commit)
             }
             ended => ended.map(|()| true),
         }
     }
 
-    /// Returns the function's result.
-    async fn transact(&mut self, action: Action, part: u64, call: &Call, end: &str) -> Attempt<String> {
+    async fn transact(&mut self, action: Action, part: u64, call: &Call, end: &str) -> Attempt<Answer> {
         let (statement, payload) = (self.statement(action, call).await?, escape_literal(&call.json));
         let sql = format!("BEGIN; EXECUTE call_{statement}({part}, {payload}); {end}");
         let answer = self.client.simple_query(&sql).await?;
-        let result = answer.iter().find_map(|message| match message {
-            // A function can make the server send what is not UTF-8.
-            SimpleQueryMessage::Row(row) => row.try_get(0).unwrap_or_default(),
-            _ => None,
-        });
-        Ok(result.unwrap_or_default().into())
+        let column = |index: usize| {
+            answer.iter().find_map(|message| match message {
+                // A function can make the server send what is not UTF-8.
+                SimpleQueryMessage::Row(row) => row.try_get(index).unwrap_or_default(),
+                _ => None,
+            })
+        };
+        Ok((column(0).unwrap_or_default().into(), column(1).and_then(|id| id.parse().ok())))
     }
 
     async fn statement(&mut self, action: Action, call: &Call) -> Attempt<usize> {

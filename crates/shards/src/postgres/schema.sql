@@ -3,7 +3,7 @@ CREATE SCHEMA IF NOT EXISTS gavel;
 
 CREATE TABLE gavel.shard (
     single   boolean PRIMARY KEY DEFAULT true CHECK (single),
-    format   integer NOT NULL DEFAULT 1,
+    format   integer NOT NULL DEFAULT 2,
     name     text,
     -- The one adapter process that may act.
     holder   bigint,
@@ -22,10 +22,13 @@ CREATE TABLE gavel.votes (
     yes      boolean NOT NULL,
     detail   bytea NOT NULL,
     payload  bytea,
-    reserved boolean NOT NULL
+    reserved boolean NOT NULL,
+    -- The id of its prepared transaction, and of the checkpoint that wrote this row.
+    prepared bigint,
+    written  xid
 );
 
--- A row commits together with a prepared transaction, a confirm or a cancel, and stays until a checkpoint covers it.
+-- A row commits together with a confirm or a cancel, and stays until a checkpoint covers it.
 CREATE TABLE gavel.settled (part bigint PRIMARY KEY);
 
 -- COMMIT PREPARED cannot share a transaction with a check, so connections are fenced rather than statements. Each
@@ -45,9 +48,7 @@ BEGIN
     -- Takeovers queue on a lock of their own, since a paused adapter may be holding the row.
     PERFORM pg_advisory_xact_lock(1734440549, 0);
     SELECT * INTO STRICT head FROM gavel.shard;
-    IF head.format <> 1 THEN
-        RAISE 'the tables in the schema gavel are of another version; upgrade this shard';
-    ELSIF head.name <> shard_name THEN
+    IF head.name <> shard_name THEN
         RAISE 'this database belongs to shard "%"; give "%" its own', head.name, shard_name;
     ELSIF NOT from_another THEN
         PERFORM gavel.check_holder(token);
@@ -64,16 +65,25 @@ END $$;
 -- The tables are nearly empty when analysed and full of dead rows soon after, so a plan to scan them ages badly.
 CREATE FUNCTION gavel.checkpoint(
     new_cluster text, new_epoch bigint, new_done text, new_position bigint,
-    parts bigint[], yeses boolean[], details bytea[], payloads bytea[], finished bigint[]
+    parts bigint[], yeses boolean[], details bytea[], payloads bytea[], transactions bigint[], finished bigint[]
 ) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     UPDATE gavel.shard
     SET cluster = new_cluster, epoch = greatest(epoch, new_epoch), done = new_done::int8multirange, position = new_position
     WHERE single;
-    INSERT INTO gavel.votes SELECT *, false FROM unnest(parts, yeses, details, payloads);
+    INSERT INTO gavel.votes (part, yes, detail, payload, prepared, reserved, written)
+    SELECT *, false, xid(pg_current_xact_id()) FROM unnest(parts, yeses, details, payloads, transactions);
     DELETE FROM gavel.votes WHERE part = ANY (finished);
     DELETE FROM gavel.settled WHERE part = ANY (finished);
 END $$;
+
+-- Whether a part's prepared transaction is known to have committed. A row that came through a dump was written again,
+-- and the id in it means nothing to this server.
+CREATE FUNCTION gavel.has_committed(number bigint) RETURNS boolean LANGUAGE sql AS $$
+    SELECT EXISTS (
+        SELECT FROM gavel.votes WHERE part = number
+            AND CASE WHEN xmin = written THEN pg_xact_status(prepared::text::xid8) = 'committed' END)
+$$;
 
 -- A query that calls a function with the arguments in the payload $2, and gives its result as JSON text.
 -- Every name in it comes from the catalog, and none from a client.

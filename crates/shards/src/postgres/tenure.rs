@@ -119,7 +119,7 @@ impl<'a> Tenure<'a> {
                     (Task::Prepare { .. }, Some(_)) => {
                         let vote =
                             Vote::no("the shard lost its connection each time it ran this; see PostgreSQL's log");
-                        return Ok(Finished::Task(runner, Outcome::Voted(part, vote)));
+                        return Ok(Finished::Task(runner, Outcome::Voted(part, vote, None)));
                     }
                     (Task::Settle { .. }, Some(delay)) => {
                         tracing::error!(part, "a decision keeps ending its connection; see PostgreSQL's log");
@@ -184,9 +184,9 @@ impl<'a> Tenure<'a> {
 
     fn note(&mut self, outcome: Outcome) -> Result<(), Error> {
         match outcome {
-            Outcome::Voted(part, vote) => {
+            Outcome::Voted(part, vote, transaction_id) => {
                 self.spare_prepares += 1;
-                self.book.voted(part, vote);
+                self.book.voted(part, vote, transaction_id);
             }
             Outcome::Settled { part, as_decided } => self.book.settled(part, as_decided)?,
             Outcome::Unsettled(part) => {

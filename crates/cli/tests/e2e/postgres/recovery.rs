@@ -165,6 +165,32 @@ async fn a_prepared_transaction_that_was_ended_by_hand_is_never_passed_off_as_co
 }
 
 #[tokio::test]
+async fn a_prepared_transaction_that_a_dump_left_out_is_not_taken_for_another_with_its_id() {
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let adapter = bank.adapter(&cluster, "").await;
+    cluster.kill("shard-0").await;
+    begin_undecided(&cluster, "left-out", add(0, 5)).await;
+    until_bank_has_voted(&cluster, "left-out").await;
+    drop(adapter);
+
+    // The new server has had far more transactions, so there the id is that of one which committed.
+    let moved = Bank { name: "bank", server: Server::create(cluster.site.first_port + 61, SETTINGS).await.unwrap() };
+    moved.execute("DO $$ BEGIN FOR n IN 1..2000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$").await;
+    let mut copy = Command::new("bash");
+    copy.args(["-c", r#"set -o pipefail; "$0/pg_dump" "$1" | "$0/psql" -qv ON_ERROR_STOP=1 "$2""#]);
+    copy.arg(gavel_postgres_rig::programs().unwrap()).args([&bank, &moved].map(|it| it.server.url("postgres")));
+    run(copy).await.exits(0);
+    assert_eq!(moved.count("gavel.votes WHERE pg_xact_status(prepared::text::xid8) = 'committed'").await, 1);
+
+    let mut adapter = moved.adapter(&cluster, "").await;
+    cluster.restart("shard-0");
+    assert_eq!(adapter.exit().await.code(), Some(1));
+    assert_mentions(&adapter.output(), &["\"left-out\"", "left out of a dump"]);
+    assert!(!cluster.client().get_transaction("left-out").await.unwrap().applied);
+}
+
+#[tokio::test]
 async fn a_second_loss_just_after_an_accepted_one_is_noticed() {
     let cluster = Cluster::start(SMALL_CLUSTER).await;
     let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;

@@ -27,12 +27,12 @@ fn conflicting_parts_run_in_log_order_and_the_rest_at_once() {
     let mut book = book(Mode::Prepared);
     let parts = [prepare(1, &["a"]), prepare(2, &["a", "b"]), prepare(3, &["b"]), prepare(4, &["c"])];
     assert_eq!(deliver(&mut book, parts), [1, 4]);
-    book.voted(1, Vote::yes(""));
+    book.voted(1, Vote::yes(""), None);
     assert!(deliver(&mut book, [decision(5, 1, true)]).is_empty());
     assert!(matches!(book.next_to_settle(), Some(Task::Settle { part: 1, commit: true, .. })));
     book.settled(1, true).unwrap();
     assert_eq!(deliver(&mut book, []), [2]);
-    book.voted(2, Vote::no(""));
+    book.voted(2, Vote::no(""), None);
     assert_eq!(deliver(&mut book, []), [3]);
 }
 
@@ -40,7 +40,7 @@ fn conflicting_parts_run_in_log_order_and_the_rest_at_once() {
 fn a_reservation_keeps_its_keys_only_while_it_runs() {
     let mut book = book(Mode::Reserve);
     assert_eq!(deliver(&mut book, [prepare(1, &["a"]), prepare(2, &["a"])]), [1]);
-    book.voted(1, Vote::yes(""));
+    book.voted(1, Vote::yes(""), None);
     assert_eq!(deliver(&mut book, []), [2]);
 }
 
@@ -48,7 +48,7 @@ fn a_reservation_keeps_its_keys_only_while_it_runs() {
 fn the_position_grows_with_every_answer_although_an_earlier_part_is_stuck() {
     let mut book = book(Mode::Prepared);
     deliver(&mut book, [prepare(1, &[]), prepare(2, &[])]);
-    book.voted(2, Vote::yes(""));
+    book.voted(2, Vote::yes(""), None);
     assert_eq!(book.checkpoint().position, 1);
     deliver(&mut book, [prepare(2, &[]), decision(3, 2, true)]);
     assert_eq!(book.checkpoint().position, 1);
@@ -72,7 +72,7 @@ fn an_abort_waits_for_a_prepare_that_is_running_and_then_undoes_it() {
     deliver(&mut book, [prepare(1, &[])]);
     deliver(&mut book, [decision(2, 1, false)]);
     assert!(book.next_to_settle().is_none() && !book.has_unsaved());
-    book.voted(1, Vote::yes(""));
+    book.voted(1, Vote::yes(""), None);
     assert!(matches!(book.next_to_settle(), Some(Task::Settle { part: 1, commit: false, .. })));
 }
 
@@ -93,7 +93,7 @@ fn after_an_accepted_loss_every_answer_raises_the_position_and_it_never_passes_t
     assert_eq!(deliver(&mut book, [decision(5, 4, false), prepare(6, &[]), prepare(7, &[])]), [6, 7]);
     assert_eq!(book.position(), 5);
     for (part, position) in [(7, 6), (6, 7)] {
-        book.voted(part, Vote::no(""));
+        book.voted(part, Vote::no(""), None);
         assert_eq!(book.position(), position);
     }
     deliver(&mut book, [decision(8, 6, false)]);
@@ -111,7 +111,7 @@ fn later_transactions_cannot_take_every_place_that_an_earlier_one_needs() {
     items.extend((4..40).map(|part| prepare(part, &[])));
     book.receive(Deliveries { items, ..Deliveries::default() }).unwrap();
     start(&mut book);
-    book.voted(1, Vote::no(""));
+    book.voted(1, Vote::no(""), None);
     book.receive(Deliveries { items: vec![decision(40, 1, false)], ..Deliveries::default() }).unwrap();
     start(&mut book);
     assert!(book.prepared.contains(&2) && book.prepared.contains(&3));
