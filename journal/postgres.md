@@ -19,7 +19,7 @@ database that has the position must have the work.
 What was chosen is the *set* of finished deliveries, stored as ranges by a synchronous write, the checkpoint, that follows the work and
 precedes the answer. Its size is the position. One checkpoint covers whatever finished during the last. The set also serves as every
 abort's tombstone, so the order of arrival matters only for keys, and a part's rows are deleted with its acknowledgement rather than
-when the floor passes. The floor is needed only to fill the holes that an accepted loss leaves. Until it has, they are counted as if done.
+when the floor passes. The floor is needed only after an accepted loss, to fill holes and to release parts whose decisions were lost.
 
 The checkpoint costs one more sync in each direction. In return the functions can commit without waiting for the disk, which frees a hot
 row sooner; and a prepared transaction with no saved vote was never voted for, so a start can simply roll it back.
@@ -50,7 +50,7 @@ except the last, which had been a stated limit.
 | --- | --- | --- |
 | `pg_cancel_backend` during `PREPARE TRANSACTION`, with statements logged | the server prepared it and then reported an error. The shard voted no, and left the transaction prepared | after a cancellation it rolls back what may be prepared, and looks for a try that committed |
 | a function runs `SET LOCAL ROLE`, as for row security | the transaction belonged to that role, so the commit could never be applied | the role is reset before preparing |
-| a second restore soon after `--accept-data-loss` | it was trusted, because the position stood still until the floor moved | what was forgotten is added to the position, so new work raises it |
+| a second restore soon after `--accept-data-loss` | it was trusted, because the position stood still until the floor moved | [see below](#a-second-loss) |
 | a function ends its own connection | every tenure ran it again, until a vote timeout that the client chooses | the third loss makes it a no vote |
 | a confirm does the same | a slower part never got its vote | the confirm waits ever longer between tries |
 | a result that is not UTF-8 | the adapter panicked | the result is empty |
@@ -63,9 +63,27 @@ part twice, to pass SQL in a name, to act after a takeover, or to end another pr
 
 - **Deleting records at the acknowledgement is sound.** The danger in deleting early is a late prepare that finds no tombstone. Here the
   write that deletes a part's rows also adds it to the set, which is never trimmed and which closes into one range as the floor rises.
-- **A second loss is not always seen, even now.** The cluster says how many deliveries were forgotten, and not which. One that comes again
-  is counted twice, so the position is capped at the highest number done. Work that finishes out of order can then leave it unchanged,
-  until there is a moment with nothing unfinished. Closing that needs the cluster to say which deliveries have answers.
+- **What could stay for ever.** An unvoted prepared transaction is rolled back by the next tenure; a try saves its vote as it commits; an abort
+  that overtakes its prepare writes nothing but the set. One case was real: after an accepted loss, a part whose decision was lost is released by the
+  floor, and the floor travelled only with deliveries. On an idle shard its transaction stayed prepared. A front now sends the floor by itself
+  until it has passed everything from before the shard attached. That serves the ledger too.
+
+## A second loss
+
+After `--accept-data-loss` a shard takes the position that it had reported. Some of the deliveries which that position counts come again, because their
+answers never reached the log, and answering them could not raise it. A backup from just before such an answer was then trusted, and the floor aborted a
+part that had been reported as applied. Tests showed this in the PostgreSQL shard, and in the Rust and Go ledgers, and so in the stock shard.
+
+| option | why not, or why |
+| --- | --- |
+| count what was forgotten, and cap the sum at the highest number done | what we had. At the cap, work that finishes out of order adds nothing |
+| the cluster lowers its record to what the disk has | the lost copy would pass if it came back, and a ledger that crashed before saving would face a gap for ever |
+| let a position pass the number of deliveries made | it blunts the check for a disk from another history, and does nothing for the ledger |
+| a separate count of writes in claims and reports | sound, but it changes the protocol, the log's format and every shard library |
+| the cluster renumbers whatever is unanswered at or below that position | chosen. Shards write off all those numbers, and every later answer has one of its own |
+
+A renumbered prepare is a new part. If the backup holds the old one, the floor releases it. It runs after parts that were behind it, so it can wait
+for them across shards until a vote timeout. A renumbered commit may have been applied in the backup, so the log says to check it, and no longer to redo it.
 
 ## Speed
 
@@ -88,15 +106,61 @@ which used a whole core, it was 62% to 68% with the machine otherwise idle. On a
 - **A later run missed the aim,** with other work on nearly half of the cores. Direct gave 6,908, 9,666 and 11,772; prepared 3,024, 6,022 and 7,724,
   or 62% by the medians; and reserve 7,686, 4,030 and 10,207, or 80%. One client alone then waited 10 ms for `applied`, against 1 ms directly.
 - In prepared mode the server's connections mostly wait for its log and for its lock on two-phase state. 128 of them did no better than 64.
-- Leaving out the row that each prepared transaction writes gave 8% to 20% more, in three pairs of runs. It stays, because nothing else
-  tells a transaction that this shard committed from one that was rolled back by hand or left out of a dump.
+- Leaving out the row that each prepared transaction writes gave 8% to 20% more, in three pairs of runs. It stayed at first, to
+  tell a transaction that this shard committed from one that was rolled back by hand or left out of a dump.
 - **Unexplained:** with 1,024 in flight and the single-threaded adapter, reserve mode ran at about 2,700 a second in three trials of nine,
   and prepared mode at 4,000 to 6,700 just before each. It never happened while being watched.
 
 **Measured again,** in a release build on an idle machine at `4783ed1`, after the attack's fixes. Three rounds of `gavel-lab versus postgres`, in transactions a second; no row was wrong.
-**Prepared mode misses the 70%.**
+**Prepared mode missed the 70%.**
 
 | | direct | prepared | reserve |
 | --- | --- | --- | --- |
 | uncontended | 17,428 17,288 14,315 | 11,618 10,320 11,076: 64% | 14,523 14,093 12,465: 82% |
 | Zipf 0.99 | 3,160 3,382 3,157 | 1,749 1,953 1,472: 55% | 12,679 12,628 11,772: 400% |
+
+### Less work for each transaction
+
+Sampling showed both sides waiting for the same two things, the log's sync and the lock on two-phase state, with about half of the cores idle. Gavel's side
+wrote 15 log records for a transaction against 8, and used a fifth more of the server's time. Each idea was then tried in a release build on a second, idle
+machine of 32 cores, some as unsafe sketches that only show the most that they could give. Three runs of 2.4 s, on uncontended rows:
+
+| | transactions a second | |
+| --- | --- | --- |
+| direct | 11,146 12,076 11,160 | |
+| direct, beside 200 idle prepared transactions | 11,455 12,406 11,232 | so their mere number, which is Gavel's, costs nothing |
+| prepared, as it was | 8,993 9,757 8,986 | |
+| **no row in each prepared transaction** | 9,620 10,213 9,502 | kept. The rest build on it |
+| no rows for votes either | 9,849 9,808 9,553 | the most that one row for each checkpoint could give |
+| no checkpoints at all | 9,585 9,372 9,588 | the most that any cheaper bookkeeping could give |
+| two requests in flight on each connection | 10,797 9,500 10,068 | and 10,353 8,680 9,763 with half the connections |
+| no `RESET ROLE` | 10,639 9,815 9,786 | |
+| the adapter's loop on a worker thread | 10,355 9,965 9,434 | |
+| at most 220 prepared | 10,369 9,220 8,953 | |
+| 128 connections | 10,252 9,450 9,559 | |
+
+Only the first change won in every run. We had guessed that the checkpoints were the cost, and they are not. Preparing several parts as one transaction
+would spare the lock, but one abort would then undo the others' yes votes.
+
+The row's job is now done by the transaction's id, which is saved with the vote and looked up with `pg_xact_status`. An id means nothing after a dump, so the vote
+also records which transaction wrote it, and is believed only while its `xmin` agrees. If the server has forgotten the id, a commit is treated as lost.
+One thing is given up: a prepared transaction that had no vote yet, and that somebody commits by hand, is no longer noticed when its part runs again.
+
+**The result,** on that second machine, in five runs of `gavel-lab versus postgres --rounds 1` that alternated with the code before. No row was wrong.
+
+| keys | side | transactions a second | median | of direct |
+| --- | --- | --- | --: | --: |
+| uncontended, before | direct | 10,346 12,343 12,241 13,236 13,450 | 12,343 | |
+| | prepared | 8,044 9,282 8,931 9,465 9,290 | 9,282 | 75% |
+| uncontended | direct | 11,554 12,030 12,510 12,838 12,786 | 12,510 | |
+| | prepared | 9,183 9,238 9,811 10,500 10,332 | 9,811 | 78% |
+| | reserve | 11,430 11,612 11,804 12,752 12,394 | 11,804 | 94% |
+| | direct, with 64 in flight | 11,648 12,430 13,160 14,000 13,312 | 13,160 | |
+| | direct, with 32 | 10,599 11,497 11,762 11,992 11,552 | 11,552 | |
+| | prepared, with the replicas' logs in memory | 9,908 10,134 10,655 10,635 10,280 | 10,280 | 82% |
+| Zipf 0.99 | direct | 3,042 2,996 3,206 3,375 3,183 | 3,183 | |
+| | prepared | 1,484 1,475 1,614 1,562 1,514 | 1,514 | 48% |
+| | reserve | 9,686 10,321 10,804 11,456 11,243 | 10,804 | 339% |
+
+There prepared mode meets the 70% in every run, and has 74% to 79% of the direct client's best setting. **The machine matters more than the change,** which gave
+about 6%: the old code had 75% there, and 64% on the first machine, where the direct client is faster. Another 6% would leave it just short on that one.
