@@ -247,6 +247,9 @@ impl State {
         let strays = listed.split_off(&shard.issued.next());
         shard.lost_deliveries = highest.0.saturating_sub(shard.issued.0);
         shard.issued = shard.issued.max(highest);
+        // If it accepted a loss when it claimed, nothing could be renumbered yet.
+        let written_off = shard.position;
+        self.renumber_unanswered(id, written_off);
         // Its next claim is answered with all that it is owed, in order.
         self.out.effects.push(Effect::Dismiss(session, Dismissal::Challenged));
 

@@ -107,3 +107,19 @@ fn only_jobs_that_allow_it_are_rerun() {
     log.restore(RestorePlan { rerun_jobs: true, ..plan(&log) });
     assert!(matches!((log.job("retried"), log.job("once")), (Some(JobState::Waiting), Some(JobState::Lost(_)))));
 }
+
+#[test]
+fn a_shard_that_has_lost_data_too_is_owed_nothing_among_what_it_writes_off() {
+    let mut log = Log::new();
+    let old = log.shard("a");
+    for (key, part) in [("first", 1), ("second", 3)] {
+        log.begin(key, across(&["a"]));
+        log.vote(old, part, true);
+    }
+    log.restore(plan(&log));
+    let claim = claim("a", 2, 1, Intent::StartIfFree);
+    let a = granted(log.run(Command::OpenShard(OpenShard { claim, position: Sequence(1), accept_data_loss: true })));
+    let held = vec![Held { part: Sequence(1), key: "first".into(), voted_yes: true }];
+    log.run(Command::Inventory(shard_id(a), a.session, Inventory { highest: Sequence(3), held, more: false }));
+    assert_eq!(log.owed(a), [(4, 3, Step::Commit), (5, 1, Step::Commit)]);
+}
