@@ -127,13 +127,12 @@ impl Front {
     fn start(&mut self, ticket: Ticket, state: &State) {
         let Call { id, action, .. } = &self.calls.pending[&ticket].call;
         let bytes = self.outbox.bytes() + self.calls.checking_bytes + self.calls.lobby_bytes;
+        let is_behind = self.outbox.is_congested() || self.calls.lobby.is_full();
         match action {
             Action::Cancel => self.forward(ticket, &Outgoing::Cancel(*id)),
             Action::Read => self.forward(ticket, &Outgoing::Barrier),
             _ if state.open(*id).is_some() => self.forward(ticket, &Outgoing::Barrier),
-            _ if self.outbox.is_congested() || self.calls.lobby.is_full() || bytes > NEW_WORK_BYTES => {
-                self.answer(ticket, Reply::Refused(overloaded("work is arriving faster than it can be saved")));
-            }
+            _ if bytes > NEW_WORK_BYTES || (is_behind && self.strain.is_zero()) => self.turn_away(ticket),
             Action::Begin(_) | Action::Enqueue(_) => {
                 self.calls.set_stage(ticket, Stage::InLobby, self.now);
                 self.calls.lobby.enter(ticket, self.now);
@@ -141,8 +140,15 @@ impl Front {
         }
     }
 
+    fn turn_away(&mut self, ticket: Ticket) {
+        self.answer(ticket, Reply::Refused(overloaded("work is arriving faster than it can be saved")));
+    }
+
     /// Starts looking up the submissions that there is room for.
     pub(super) fn admit_calls(&mut self, state: &State) {
+        while let Some(ticket) = self.calls.lobby.evict(self.now) {
+            self.turn_away(ticket);
+        }
         while let Some(ticket) = self.calls.lobby.admit(self.outbox.bytes() + self.calls.checking_bytes, self.now) {
             let Call { id, action, .. } =
                 &self.calls.set_stage(ticket, Stage::Checking(state.applied()), self.now).call;

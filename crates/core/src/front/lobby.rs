@@ -2,6 +2,8 @@
 //!
 //! Votes and results go straight to the log, so work that has begun finishes at full speed. Little is then open at any
 //! one time, and applying stays cheap: its cost is mostly cache misses, which grow with what is open.
+//!
+//! A front that is short of packets turns nobody away at the door. A refusal takes as many as an answer, and brings a retry.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -9,14 +11,18 @@ use crate::Ticket;
 
 /// For this long after a backlog, new work may fill the outbox only so far. A slow network alone sets no such limit.
 const WARY_FOR: Duration = Duration::from_millis(100);
+/// A shorter backlog is only a burst from the network, where a small window would cost most of the throughput.
+const WARY_AFTER: Duration = Duration::from_millis(40);
 const WINDOW_BYTES: usize = 128 << 10;
 /// With a line this long, further work is refused.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
+/// Work that was let in all the same is refused after this long, which paces its retries.
+const LONGEST_STAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Lobby {
     waiting: VecDeque<(Ticket, Duration)>,
-    has_backlog: bool,
+    backlog_since: Option<Duration>,
     wary_until: Duration,
     /// It is judged only while work is moving, so that an election turns nobody away.
     is_full: bool,
@@ -24,9 +30,11 @@ pub(super) struct Lobby {
 
 impl Lobby {
     pub(super) fn note_backlog(&mut self, has_backlog: bool, now: Duration) {
-        self.has_backlog = has_backlog;
-        if has_backlog {
-            self.wary_until = now + WARY_FOR;
+        self.backlog_since = has_backlog.then(|| self.backlog_since.unwrap_or(now));
+        if let Some(since) = self.backlog_since {
+            if now < self.wary_until || now >= since + WARY_AFTER {
+                self.wary_until = now + WARY_FOR;
+            }
             self.judge(now);
         }
     }
@@ -43,9 +51,14 @@ impl Lobby {
         self.waiting.push_back((ticket, now));
     }
 
+    /// The next call that has waited too long.
+    pub(super) fn evict(&mut self, now: Duration) -> Option<Ticket> {
+        self.waiting.pop_front_if(|(_, since)| now > *since + LONGEST_STAY).map(|(ticket, _)| ticket)
+    }
+
     /// The next call that may go on, given how much is on its way to the log.
     pub(super) fn admit(&mut self, bytes_under_way: usize, now: Duration) -> Option<Ticket> {
-        if self.has_backlog || (now < self.wary_until && bytes_under_way > WINDOW_BYTES) {
+        if self.backlog_since.is_some() || (now < self.wary_until && bytes_under_way > WINDOW_BYTES) {
             return None;
         }
         let (ticket, _) = self.waiting.pop_front()?;
@@ -80,6 +93,14 @@ mod tests {
     fn a_slow_network_alone_holds_nobody() {
         let mut lobby = Lobby::default();
         lobby.enter(Ticket(1), ms(0));
-        assert_eq!(lobby.admit(100 * WINDOW_BYTES, ms(0)), Some(Ticket(1)));
+        [(true, 0), (true, 5), (false, 10)].into_iter().for_each(|(burst, at)| lobby.note_backlog(burst, ms(at)));
+        assert_eq!(lobby.admit(100 * WINDOW_BYTES, ms(10)), Some(Ticket(1)));
+    }
+
+    #[test]
+    fn nobody_waits_for_ever() {
+        let mut lobby = Lobby::default();
+        lobby.enter(Ticket(1), ms(0));
+        assert_eq!((lobby.evict(ms(1000)), lobby.evict(ms(3000))), (None, Some(Ticket(1))));
     }
 }

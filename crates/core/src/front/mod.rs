@@ -65,6 +65,8 @@ pub(crate) struct Front {
     orders: Vec<Address>,
     outbox: outbox::Outbox,
     balance: balance::Balance,
+    /// How much longer than usual its streams were being asked to wait, at the last sweep.
+    strain: Duration,
     sweep_at: Duration,
     report_alive_at: Duration,
     tidy_at: Duration,
@@ -93,6 +95,7 @@ impl Front {
             orders: Vec::new(),
             outbox: outbox::Outbox::new(boot),
             balance: Default::default(),
+            strain: Duration::ZERO,
             sweep_at: Duration::ZERO,
             report_alive_at: Duration::ZERO,
             tidy_at: Duration::ZERO,
@@ -247,12 +250,12 @@ impl Front {
         self.wind_down(why);
     }
 
-    pub(crate) fn strain(&mut self) -> Duration {
-        self.streams.strain(self.now)
+    pub(crate) fn strain(&self) -> Duration {
+        self.strain
     }
 
-    pub(crate) fn is_strained(&mut self) -> bool {
-        self.strain() >= SEVERE_STRAIN
+    pub(crate) fn is_strained(&self) -> bool {
+        self.strain >= SEVERE_STRAIN
     }
 
     pub(crate) fn calls(&self) -> usize {
@@ -277,6 +280,7 @@ impl Front {
             let moves = self.leaving.unwrap_or_else(|| self.balance.moves(self.streams.staying(), SWEEP_EVERY));
             self.streams.ask_to_move(moves, &self.balance.roomiest);
             self.streams.show_signs_of_life(self.now);
+            self.strain = self.streams.strain(self.now);
             self.oldest_look_up = self.calls.oldest_look_up();
         }
         if self.now >= self.tidy_at {
