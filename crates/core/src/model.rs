@@ -61,11 +61,21 @@ pub struct Keyed<T> {
     pub id: KeyId,
     pub fingerprint: Fingerprint,
     pub spec: T,
+    /// Outside the fingerprint: a retry under another trace is the same request, and the first to be saved stands.
+    pub trace: Option<Box<Trace>>,
+}
+
+/// The trace that a submission is part of. It is passed on to shards and workers, and forgotten when the work finishes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trace {
+    pub id: [u8; 16],
+    pub parent: [u8; 8],
+    pub flags: u8,
 }
 
 impl<T: Serialize> Keyed<T> {
     pub fn new(kind: Kind, key: Key, spec: T) -> Self {
-        Self { id: KeyId::new(kind, &key), fingerprint: Fingerprint::of(&spec), key, spec }
+        Self { id: KeyId::new(kind, &key), fingerprint: Fingerprint::of(&spec), key, spec, trace: None }
     }
 }
 

@@ -68,7 +68,7 @@ async fn a_directory_of_another_cluster_another_replica_or_a_newer_format_is_ref
     run_line(&good.replace("--name a", "--name intruder").replace("a=", "intruder=")).await.complains(1, &["intruder"]);
 
     let identity = fs::read_to_string(site.path("data/identity")).unwrap();
-    let newer = identity.replacen("format 2", "format 999", 1);
+    let newer = identity.replacen("format ", "format 999", 1);
     assert_ne!(newer, identity);
     fs::write(site.path("data/identity"), &newer).unwrap();
     run_line(&good).await.complains(1, &["999", "upgrade"]);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::ShardId;
-use crate::{Key, KeyId, Name, Record, Refusal, ReplicaId, Sequence, SessionId, Token};
+use crate::{Key, KeyId, Name, Record, Refusal, ReplicaId, Sequence, SessionId, Token, Trace};
 
 /// The caller drains these lists, and hands them in again with the next entry.
 #[derive(Debug, Default)]
@@ -49,6 +49,7 @@ pub struct Delivery {
     pub part: Sequence,
     pub transaction: Key,
     pub step: Step,
+    pub trace: Option<Box<Trace>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -68,6 +69,7 @@ pub struct Dispatch {
     pub payload: Bytes,
     pub attempt: u32,
     pub token: Token,
+    pub trace: Option<Box<Trace>>,
 }
 
 /// Why a claim failed or a session ended.

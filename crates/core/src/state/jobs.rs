@@ -95,7 +95,7 @@ impl Job {
 
     pub(super) fn dispatch(&self) -> Dispatch {
         let Phase::Running(attempt) = &self.phase else { unreachable!("only a running job is dispatched") };
-        let Keyed { key, spec, .. } = &self.submission;
+        let Keyed { key, spec, trace, .. } = &self.submission;
         Dispatch {
             number: attempt.dispatch,
             job: key.clone(),
@@ -103,6 +103,7 @@ impl Job {
             payload: spec.payload.clone(),
             attempt: self.attempts,
             token: attempt.token,
+            trace: trace.clone(),
         }
     }
 
@@ -285,7 +286,7 @@ impl State {
             None => {
                 let may_have_run = !is_workers_own && job.submission.spec.retries == Retries::AtMostOnce;
                 let state = if may_have_run { JobState::Lost } else { JobState::Failed };
-                let submission = Box::new(job.submission.clone());
+                let submission = Box::new(Keyed { trace: None, ..job.submission.clone() });
                 self.finish_job(slot, state(submission));
             }
         }

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     AbortCause, Code, Completion, Decision, Epoch, Few, Fingerprint, HashMap, HashSet, JobSpec, Key, KeyId, Keyed,
-    LogTime, Milestone, Refusal, Sequence, Status, TransactionSpec, TransactionStatus, Vote,
+    LogTime, Milestone, Refusal, Sequence, Status, Trace, TransactionSpec, TransactionStatus, Vote,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +36,7 @@ pub(super) struct Transaction {
     parts: Few<Part>,
     job_keys: Vec<Key>,
     phase: Phase,
+    trace: Option<Box<Trace>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,17 +116,24 @@ impl Transactions {
     }
 
     pub(super) fn prepare(&self, at: PartRef) -> Option<Delivery> {
-        let Transaction { key, parts, .. } = &self.rows[at.slot];
+        let Transaction { key, parts, trace, .. } = &self.rows[at.slot];
         let part = Some(&parts[usize::from(at.position)]).filter(|part| part.vote.is_none())?;
         let step = part.payload.clone().map_or(Step::Skip, Step::Prepare);
-        Some(Delivery { number: part.prepare, part: part.prepare, transaction: key.clone(), step })
+        Some(Delivery {
+            number: part.prepare,
+            part: part.prepare,
+            transaction: key.clone(),
+            step,
+            trace: trace.clone(),
+        })
     }
 
     pub(super) fn decision(&self, at: PartRef) -> Option<Delivery> {
         let transaction = &self.rows[at.slot];
         let part = &transaction.parts[usize::from(at.position)];
         let step = if transaction.decision()? == Decision::Commit { Step::Commit } else { Step::Abort };
-        Some(Delivery { number: part.decision?, part: part.prepare, transaction: transaction.key.clone(), step })
+        let (number, trace) = (part.decision?, transaction.trace.clone());
+        Some(Delivery { number, part: part.prepare, transaction: transaction.key.clone(), step, trace })
     }
 
     pub(super) fn renumber_prepare(&mut self, at: PartRef, number: Sequence) {
@@ -182,7 +190,7 @@ impl State {
     }
 
     fn start_voting(&mut self, submission: Keyed<TransactionSpec>, shards: Few<ShardId>) {
-        let Keyed { key, id, fingerprint, spec } = submission;
+        let Keyed { key, id, fingerprint, spec, trace } = submission;
         let payloads = spec.parts.iter().map(|part| &part.payload).chain(spec.jobs.iter().map(|job| &job.spec.payload));
         let bytes =
             payloads.chain(spec.completes.iter().map(|it| &it.result)).map(|payload| payload.len() + ROW_BYTES).sum();
@@ -210,6 +218,7 @@ impl State {
                 jobs: spec.jobs,
                 completes: spec.completes,
             }),
+            trace,
         };
         for part in &transaction.parts {
             self.out.effects.push(Effect::Deliver(part.shard, Notice::Prepare(part.prepare)));
@@ -284,9 +293,10 @@ impl State {
         self.out.effects.push(Effect::Underway(transaction.id));
 
         let commit = decision == Decision::Commit;
-        for job in voting.jobs {
+        for mut job in voting.jobs {
             self.transactions.reserved_job_keys.remove(&job.id);
             if commit {
+                job.trace = job.trace.or_else(|| self.transactions.rows[slot].trace.clone());
                 self.add_job(job);
             }
         }
