@@ -2,6 +2,7 @@ package gavel
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"gavel/internal/payload"
@@ -26,6 +27,8 @@ type JobSpec struct {
 	Backoff time.Duration
 	// AtMostOnce never starts the job a second time. If its worker vanishes, it ends as [Lost].
 	AtMostOnce bool
+	// Traceparent is a W3C traceparent for every attempt. Without one, a transaction's job has the transaction's.
+	Traceparent string
 }
 
 // A JobState never changes once it is neither waiting nor running.
@@ -62,20 +65,24 @@ func (s JobSpec) message() (*pb.JobSpec, error) {
 		return nil, fmt.Errorf("the payload for queue %s: %w", s.Queue, err)
 	}
 	message := &pb.JobSpec{
-		Key:        s.Key,
-		Queue:      s.Queue,
-		Payload:    encoded,
-		Priority:   s.Priority,
-		DelayMs:    millis(s.Delay),
-		TimeoutMs:  optionalMillis(s.Timeout),
-		BackoffMs:  optionalMillis(s.Backoff),
-		AtMostOnce: s.AtMostOnce,
+		Key:         s.Key,
+		Queue:       s.Queue,
+		Payload:     encoded,
+		Priority:    s.Priority,
+		DelayMs:     millis(s.Delay),
+		TimeoutMs:   optionalMillis(s.Timeout),
+		BackoffMs:   optionalMillis(s.Backoff),
+		AtMostOnce:  s.AtMostOnce,
+		Traceparent: sendable(s.Traceparent),
 	}
 	if s.MaxAttempts != 0 {
 		message.MaxAttempts = &s.MaxAttempts
 	}
 	return message, nil
 }
+
+// sendable keeps a garbled traceparent from failing the request. The cluster ignores what is not valid.
+func sendable(traceparent string) string { return strings.ToValidUTF8(traceparent, "?") }
 
 // millis rounds up, so that a job never starts early.
 func millis(d time.Duration) uint64 {

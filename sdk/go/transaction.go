@@ -19,6 +19,8 @@ type TransactionSpec struct {
 	Completes *Completion
 	// VoteTimeout is how long the shards have to vote. The default is 30 s.
 	VoteTimeout time.Duration
+	// Traceparent is a W3C traceparent for its shards and its jobs. A retry may have another, and an invalid one is ignored.
+	Traceparent string
 }
 
 // A Part is one shard's share of a transaction.
@@ -101,7 +103,7 @@ func (t *Transaction) Reason() string {
 }
 
 func (s TransactionSpec) message() (*pb.TransactionSpec, error) {
-	message := &pb.TransactionSpec{Key: s.Key, VoteTimeoutMs: optionalMillis(s.VoteTimeout)}
+	message := &pb.TransactionSpec{Key: s.Key, VoteTimeoutMs: optionalMillis(s.VoteTimeout), Traceparent: sendable(s.Traceparent)}
 	for _, part := range s.Parts {
 		encoded, err := payload.Encode(part.Payload)
 		if err != nil {

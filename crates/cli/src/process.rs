@@ -15,6 +15,9 @@ use tracing_subscriber::EnvFilter;
 /// A parent that sets this variable to its own process id takes the child with it when it dies, however it dies.
 pub const PARENT_VARIABLE: &str = "GAVEL_DIE_WITH_PARENT";
 
+/// Where OpenTelemetry's convention has a process find the trace that it is part of.
+pub const TRACE_VARIABLE: &str = "TRACEPARENT";
+
 const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn";
 
 /// A panic means a broken invariant. Stopping is safe, and carrying on with one task missing is not.
@@ -33,6 +36,11 @@ pub fn die_with_parent_if_asked() -> anyhow::Result<()> {
         ensure!(parent == parent_id().to_string(), "{PARENT_VARIABLE} is {parent}, which is not the parent; unset it");
     }
     Ok(())
+}
+
+/// Empty if there is none.
+pub fn traceparent() -> String {
+    env::var(TRACE_VARIABLE).unwrap_or_default()
 }
 
 pub fn log_to_stderr() -> anyhow::Result<()> {

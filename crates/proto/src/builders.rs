@@ -37,6 +37,11 @@ impl TransactionSpec {
     pub fn vote_timeout(self, timeout: Duration) -> Self {
         Self { vote_timeout_ms: Some(millis(timeout)), ..self }
     }
+
+    /// Passes a W3C `traceparent` on to its shards and its jobs. A retry may have another, and an invalid one is ignored.
+    pub fn traceparent(self, traceparent: impl Into<String>) -> Self {
+        Self { traceparent: traceparent.into(), ..self }
+    }
 }
 
 impl Inventory {
@@ -81,6 +86,11 @@ impl JobSpec {
     /// Never starts the job a second time. If its worker vanishes, it ends as lost.
     pub fn at_most_once(self) -> Self {
         Self { at_most_once: true, ..self }
+    }
+
+    /// Passes a W3C `traceparent` on to every attempt. Without one, a transaction's job has the transaction's.
+    pub fn traceparent(self, traceparent: impl Into<String>) -> Self {
+        Self { traceparent: traceparent.into(), ..self }
     }
 }
 

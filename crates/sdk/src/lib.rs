@@ -20,6 +20,13 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! # Tracing
+//!
+//! A W3C `traceparent` given to [`TransactionSpec::traceparent()`] or [`JobSpec::traceparent()`] arrives in
+//! [`shard::Part::traceparent`] and [`worker::Attempt::traceparent`]. With OpenTelemetry, have a `TraceContextPropagator`
+//! `inject` into a `HashMap`, and submit its entry `"traceparent"`. At the other end, `extract` from a map with that one
+//! entry, and make the result the parent of your span.
 
 mod admin;
 mod client;

@@ -75,7 +75,7 @@ fn deliveries() -> impl Strategy<Value = Body> {
         let items = (0..).zip(steps).map(|(offset, (step, decided))| {
             let number = first.wrapping_add(offset);
             let part = if matches!(step, Step::Prepare(_)) { number } else { decided };
-            Delivery { number, part, transaction_key: String::new(), step: Some(step) }
+            Delivery { number, part, step: Some(step), ..Default::default() }
         });
         Body::Deliveries(Deliveries { cluster, epoch, floor: 0, items: items.collect() })
     })

@@ -39,6 +39,7 @@ fn job() -> impl Strategy<Value = JobSpec> {
             max_attempts,
             backoff_ms,
             at_most_once,
+            traceparent: String::new(),
         },
     )
 }
@@ -53,6 +54,7 @@ fn transaction() -> impl Strategy<Value = TransactionSpec> {
             jobs,
             completes,
             vote_timeout_ms,
+            traceparent: "00-0000000000000000000000000000000a-000000000000000b-01".into(),
         },
     )
 }

@@ -58,7 +58,13 @@ async def answer_calls(client: gavel.Client | gavel.AsyncClient) -> None:
 
 
 def begin(attempt: gavel.Attempt) -> Path:
-    say(started=attempt.key, attempt=attempt.number, token=attempt.token, epoch=attempt.epoch)
+    say(
+        started=attempt.key,
+        attempt=attempt.number,
+        token=attempt.token,
+        epoch=attempt.epoch,
+        traceparent=attempt.traceparent or "",
+    )
     return Path(attempt.json().get("gate", "/"))
 
 

@@ -33,11 +33,11 @@ class Sdk:
         """It serves the queue that has the test's name."""
         return self._start([*AGENTS[self.language], "worker", f"{self._name}-{name}", self._name], endpoints, cluster)
 
-    def shard(self, *flags: str, disk: str = "disk", endpoints: list[str] | None = None) -> Agent:
-        """It has the test's name. An SDK that has no shard library borrows that of Go."""
+    def shard(self, *flags: str, name: str = "", disk: str = "disk", endpoints: list[str] | None = None) -> Agent:
+        """It has the test's name by default. An SDK that has no shard library borrows that of Go."""
         (self._directory / disk).mkdir(exist_ok=True)
         agent = AGENTS[self.language if self.language in WITH_SHARDS else "go"]
-        return self._start([*agent, "shard", self._name, str(self._directory / disk), *flags], endpoints, None)
+        return self._start([*agent, "shard", name or self._name, str(self._directory / disk), *flags], endpoints, None)
 
     def _start(self, argv: list[str], endpoints: list[str] | None, cluster: str | None) -> Agent:
         output = self._directory / f"agent-{len(self.agents)}.jsonl"

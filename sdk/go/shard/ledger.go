@@ -119,7 +119,7 @@ func (l *ledger) take(delivery *pb.Delivery, epoch uint64) error {
 	switch step := delivery.Step.(type) {
 	case *pb.Delivery_Prepare:
 		if isNew {
-			if err := l.prepare(Part{delivery.TransactionKey, step.Prepare, delivery.Part, epoch}); err != nil {
+			if err := l.prepare(Part{delivery.TransactionKey, step.Prepare, delivery.Part, epoch, delivery.Traceparent}); err != nil {
 				return err
 			}
 		}
@@ -133,7 +133,7 @@ func (l *ledger) take(delivery *pb.Delivery, epoch uint64) error {
 			l.log.Error("gavel: a committed part may be among the data lost; check it", "key", delivery.TransactionKey)
 		}
 		l.acknowledgementsOwed = append(l.acknowledgementsOwed, delivery.Part)
-		return l.decide(delivery.Part, step.Commit, epoch)
+		return l.decide(delivery.Part, step.Commit, epoch, delivery.Traceparent)
 	case *pb.Delivery_Skip_:
 	default:
 		return errors.New("a delivery is of an unknown kind; upgrade the SDK")
@@ -163,7 +163,7 @@ func (l *ledger) prepare(part Part) error {
 }
 
 // decide does nothing unless the part awaits its decision, which it does at most once.
-func (l *ledger) decide(number uint64, commit bool, epoch uint64) error {
+func (l *ledger) decide(number uint64, commit bool, epoch uint64, traceparent string) error {
 	record, ok := l.voted[number]
 	if !ok {
 		return nil
@@ -177,7 +177,7 @@ func (l *ledger) decide(number uint64, commit bool, epoch uint64) error {
 	if commit {
 		apply = l.shard.Commit
 	}
-	err := apply(store, Part{record.TransactionKey, record.Payload, number, epoch})
+	err := apply(store, Part{record.TransactionKey, record.Payload, number, epoch, traceparent})
 	maps.Copy(l.unsaved, store.written)
 	return cmp.Or(store.err, err)
 }
@@ -197,7 +197,7 @@ func (l *ledger) releaseBelow(floor, epoch uint64) error {
 	slices.Sort(lost)
 	for _, number := range lost {
 		l.log.Error("gavel: releasing a part whose decision was lost; check its outcome", "key", l.voted[number].TransactionKey)
-		if err := l.decide(number, false, epoch); err != nil {
+		if err := l.decide(number, false, epoch, ""); err != nil {
 			return err
 		}
 	}

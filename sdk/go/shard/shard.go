@@ -40,6 +40,8 @@ type Part struct {
 	Number uint64
 	// Epoch is that of the message that is being acted on.
 	Epoch uint64
+	// Traceparent is the W3C traceparent that the transaction was submitted with, or else empty.
+	Traceparent string
 }
 
 // A Vote comes from [Yes] or [No]. The client sees up to 4 KiB of its result or reason.

@@ -203,7 +203,10 @@ func (s *shift) start(t *task) {
 	ctx, cancel := context.WithCancel(s.jobs)
 	t.stop = cancel
 	s.running++
-	attempt := &Attempt{Key: t.JobKey, Queue: t.Queue, Number: t.Attempt, Token: t.Token, Epoch: t.epoch, client: s.client}
+	attempt := &Attempt{
+		Key: t.JobKey, Queue: t.Queue, Number: t.Attempt, Token: t.Token, Epoch: t.epoch, Traceparent: t.Traceparent,
+		client: s.client,
+	}
 	go func() {
 		var result []byte
 		err := errors.New("the handler ended its goroutine")

@@ -2,6 +2,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,6 +92,8 @@ type Attempt struct {
 	Token uint64
 	// Epoch is that of the message that brought the attempt.
 	Epoch uint64
+	// Traceparent is the W3C traceparent that the job was submitted with, or else empty.
+	Traceparent string
 
 	client func() (*gavel.Client, error)
 }
@@ -99,13 +102,14 @@ type Attempt struct {
 // attempt is the current one. So its parts take effect once, however many attempts the job has.
 //
 // It returns nil only if the transaction committed, and what the handler returns is then ignored. Otherwise return the
-// error. Leave the transaction's key empty: each attempt needs its own.
+// error. Leave the transaction's key empty: each attempt needs its own. Its Traceparent defaults to the attempt's.
 func (a *Attempt) Finish(ctx context.Context, result any, spec gavel.TransactionSpec) error {
 	client, err := a.client()
 	if err != nil {
 		return err
 	}
 	spec.Completes = &gavel.Completion{JobKey: a.Key, Token: a.Token, Result: result}
+	spec.Traceparent = cmp.Or(spec.Traceparent, a.Traceparent)
 	outcome, err := client.Transact(ctx, spec)
 	if err == nil && outcome.State != gavel.Committed {
 		err = fmt.Errorf("transaction %s has not committed: %s", outcome.Key, outcome.Reason())

@@ -11,6 +11,7 @@ use super::{Common, millis, payload::Encoding};
 use crate::{
     exit::Exit,
     output::{cell, table},
+    process,
 };
 
 #[derive(clap::Subcommand)]
@@ -160,7 +161,7 @@ impl Command {
 }
 
 async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
-    let spec = draft.into_spec()?;
+    let spec = draft.into_spec()?.traceparent(process::traceparent());
     let job = common.client()?.submit_job(spec, wait.into()).await?;
     common.format.print(&job, describe);
     Ok(verdict(&job, wait))
@@ -212,6 +213,7 @@ impl Draft {
             max_attempts: self.max_attempts,
             backoff_ms: self.backoff.map(millis),
             at_most_once: self.at_most_once,
+            traceparent: String::new(),
         })
     }
 }

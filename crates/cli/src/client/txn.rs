@@ -14,6 +14,7 @@ use super::{
 use crate::{
     exit::Exit,
     output::{cell, table},
+    process,
 };
 
 const EXAMPLE: &str = r#"A PAYLOAD is JSON, or @FILE, or @- for standard input. For example:
@@ -109,7 +110,7 @@ impl Command {
 }
 
 async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
-    let spec = draft.into_spec()?;
+    let spec = draft.into_spec()?.traceparent(process::traceparent());
     let transaction = common.client()?.submit_transaction(spec, wait.into()).await?;
     common.format.print(&transaction, describe);
     Ok(verdict(&transaction, wait))

@@ -25,7 +25,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{endpoints::Endpoints, process::PARENT_VARIABLE};
+use crate::{
+    endpoints::Endpoints,
+    process::{PARENT_VARIABLE, TRACE_VARIABLE},
+};
 
 /// Leaves room in a job's error for the exit status.
 const STDERR_TAIL_BYTES: usize = limits::DETAIL_BYTES / 2;
@@ -103,6 +106,11 @@ impl Program {
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .kill_on_drop(true);
+        match attempt.traceparent.as_str() {
+            // The worker's own has nothing to do with this job.
+            "" => command.env_remove(TRACE_VARIABLE),
+            traceparent => command.env(TRACE_VARIABLE, traceparent),
+        };
         command
     }
 }

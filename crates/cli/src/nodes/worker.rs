@@ -13,7 +13,8 @@ use crate::{endpoints::Endpoints, process::StopSignals};
 
 const HELP: &str = "\
 COMMAND gets the payload on standard input, and GAVEL_JOB_KEY, GAVEL_QUEUE, GAVEL_ATTEMPT, GAVEL_FENCING_TOKEN and \
-GAVEL_EPOCH in its environment. What it prints is the job's result. Any exit code but 0 fails the attempt.
+GAVEL_EPOCH in its environment, with TRACEPARENT if the job has one. What it prints is the job's result. \
+Any exit code but 0 fails the attempt.
 
 The first SIGTERM or Ctrl-C lets running jobs finish. A second kills them.";
 

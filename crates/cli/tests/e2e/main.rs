@@ -20,5 +20,6 @@ mod postgres;
 mod readme;
 mod shards;
 mod shortcut;
+mod traces;
 mod transactions;
 mod workers;

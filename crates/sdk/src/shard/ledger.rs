@@ -198,18 +198,19 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
                     key = part.transaction_key,
                     "releasing a part whose decision was lost; check its outcome"
                 );
-                ledger.decide(number, false, epoch)?;
+                ledger.decide(number, false, epoch, String::new())?;
             }
             Ok(Ok(()))
         })
     }
 
-    fn take(&mut self, Delivery { number, part, transaction_key, step }: Delivery, epoch: u64) -> io::Result<()> {
+    fn take(&mut self, delivery: Delivery, epoch: u64) -> io::Result<()> {
+        let Delivery { number, part, transaction_key, step, traceparent } = delivery;
         let is_new = number > self.head.position;
         match step.ok_or_else(|| io::Error::other("a delivery is of an unknown kind; upgrade this shard"))? {
             Step::Prepare(payload) => {
                 if is_new {
-                    self.prepare(Part { transaction_key, payload, number: part, epoch })?;
+                    self.prepare(Part { transaction_key, payload, number: part, epoch, traceparent })?;
                 }
                 // A repeat gets the same vote, or none if the part has since been decided.
                 if let Some(Voted { yes, detail, .. }) = self.voted.get(&part) {
@@ -220,7 +221,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
                 if is_new && commit && !self.voted.contains_key(&part) {
                     tracing::error!(key = transaction_key, "a committed part may be among the data lost; check it");
                 }
-                self.decide(part, commit, epoch)?;
+                self.decide(part, commit, epoch, traceparent)?;
                 self.acknowledgements_owed.push(part);
             }
             Step::Skip(_) => {}
@@ -250,11 +251,11 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
     }
 
     /// Does nothing unless the part awaits its decision, which it does at most once.
-    fn decide(&mut self, number: u64, commit: bool, epoch: u64) -> io::Result<()> {
+    fn decide(&mut self, number: u64, commit: bool, epoch: u64, traceparent: String) -> io::Result<()> {
         let Some(Voted { yes, transaction_key, payload, .. }) = self.voted.remove(&number) else { return Ok(()) };
         self.unsaved.insert(voted_key(number), None);
         if yes {
-            let part = Part { transaction_key, payload, number, epoch };
+            let part = Part { transaction_key, payload, number, epoch, traceparent };
             let mut store = Store::new(&self.backend, &mut self.unsaved);
             if commit { self.shard.commit(&mut store, &part) } else { self.shard.abort(&mut store, &part) }?;
         }

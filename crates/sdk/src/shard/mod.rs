@@ -69,6 +69,8 @@ pub struct Part {
     pub number: u64,
     /// The epoch of the message that is being acted on.
     pub epoch: u64,
+    /// The W3C `traceparent` that the transaction was submitted with, or else empty.
+    pub traceparent: String,
 }
 
 /// A shard's own logic. Calls come one at a time, in log order. An error stops the shard, with nothing saved.

@@ -48,6 +48,8 @@ pub struct Attempt {
     pub token: u64,
     /// The epoch of the message that brought it.
     pub epoch: u64,
+    /// The W3C `traceparent` that the job was submitted with, or else empty. Pass it on to what the attempt submits.
+    pub traceparent: String,
 }
 
 impl Attempt {

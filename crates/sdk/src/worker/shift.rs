@@ -111,6 +111,7 @@ where
                 number: dispatch.attempt,
                 token: dispatch.token,
                 epoch,
+                traceparent: dispatch.traceparent,
             }));
             self.dispatch_of.insert(task.id(), dispatch.number);
             // A handler that settled its job by a transaction can outlive its session, whose numbers are then reused.

@@ -14,6 +14,8 @@ use gavel_proto::{
     worker_report::ending::Outcome,
 };
 
+use super::traceparent;
+
 const DEFAULT_WAIT: Duration = Duration::from_secs(30);
 const DEFAULT_VOTE_TIMEOUT: Duration = Duration::from_secs(30);
 const DEFAULT_ATTEMPTS: u32 = 10;
@@ -169,7 +171,8 @@ fn transaction(spec: proto::TransactionSpec) -> Result<Keyed<TransactionSpec>> {
     }
     let completes = spec.completes.map(completion).transpose()?.map(Box::new);
     let vote_timeout = timeout("vote_timeout_ms", spec.vote_timeout_ms)?.unwrap_or(DEFAULT_VOTE_TIMEOUT);
-    Ok(Keyed::new(Kind::Transaction, key, TransactionSpec { parts, jobs, completes, vote_timeout }))
+    let trace = traceparent::parse(&spec.traceparent);
+    Ok(Keyed { trace, ..Keyed::new(Kind::Transaction, key, TransactionSpec { parts, jobs, completes, vote_timeout }) })
 }
 
 fn completion(completion: proto::Completion) -> Result<Completion> {
@@ -190,6 +193,7 @@ fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
             backoff: spec.backoff_ms.map_or(Ok(DEFAULT_BACKOFF), |millis| duration("backoff_ms", millis, 0))?,
         },
     };
+    let trace = traceparent::parse(&spec.traceparent);
     let spec = JobSpec {
         queue: name("queue", &spec.queue)?,
         payload: bounded("the bytes of a payload", spec.payload, limits::PAYLOAD_BYTES)?,
@@ -199,7 +203,7 @@ fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
         retries,
         retry_of: None,
     };
-    Ok(Keyed::new(Kind::Job, key, spec))
+    Ok(Keyed { trace, ..Keyed::new(Kind::Job, key, spec) })
 }
 
 fn claim(claim: Option<proto::Claim>) -> Result<Claim> {

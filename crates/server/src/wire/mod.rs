@@ -2,6 +2,7 @@
 
 mod inbound;
 mod outbound;
+mod traceparent;
 
 pub use inbound::request;
 pub(crate) use inbound::{key, retry};

@@ -8,6 +8,8 @@ use gavel_core::{
 };
 use gavel_proto::{self as proto, Problem, reply::Body, session_refused::Reason};
 
+use super::traceparent;
+
 /// The replica that replies come from.
 #[derive(Clone, Debug)]
 pub struct Sender {
@@ -152,6 +154,7 @@ fn job_spec(Keyed { key, spec, .. }: Keyed<JobSpec>) -> proto::JobSpec {
         max_attempts: Some(max_attempts),
         backoff_ms: backoff.map(|backoff| backoff.as_millis() as u64),
         at_most_once: spec.retries == Retries::AtMostOnce,
+        traceparent: String::new(),
     }
 }
 
@@ -178,6 +181,7 @@ fn delivery(delivery: Delivery) -> proto::Delivery {
         part: delivery.part.0,
         transaction_key: delivery.transaction.into_string(),
         step: Some(step),
+        traceparent: traceparent::format(delivery.trace.as_deref()),
     }
 }
 
@@ -189,5 +193,6 @@ fn dispatch(dispatch: Dispatch) -> proto::Dispatch {
         payload: dispatch.payload,
         attempt: dispatch.attempt,
         token: dispatch.token.0,
+        traceparent: traceparent::format(dispatch.trace.as_deref()),
     }
 }

@@ -124,7 +124,7 @@ impl Book {
 
     pub fn receive(&mut self, Deliveries { floor, items, .. }: Deliveries) -> Result<(), Error> {
         self.raise_floor(floor);
-        for Delivery { number, part, transaction_key, step } in items {
+        for Delivery { number, part, transaction_key, step, traceparent } in items {
             match step.ok_or_else(|| Error::Setup("a delivery is of an unknown kind; upgrade this shard".into()))? {
                 Step::Prepare(payload) => self.take_prepare(part, transaction_key, &payload),
                 Step::Commit(_) if self.done.contains(&number) => self.unsaved.acknowledgements_owed.push(part),
@@ -133,6 +133,12 @@ impl Book {
                 }
                 // The abort that follows marks it done.
                 Step::Skip(_) => {}
+            }
+            // From the decision too, since a part that was loaded from the database has none.
+            if !traceparent.is_empty()
+                && let Some(Part { hold: Some(hold), .. }) = self.parts.get_mut(&part)
+            {
+                Arc::make_mut(&mut hold.call).traceparent = traceparent;
             }
         }
         Ok(())

@@ -8,7 +8,7 @@ use serde::{Deserialize, de::IgnoredAny};
 const NAME_BYTES: usize = 63 - "_confirm".len();
 const MOST_KEYS: usize = 1024;
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Call {
     pub function: String,
@@ -19,6 +19,8 @@ pub struct Call {
     pub keys: BTreeSet<String>,
     #[serde(skip)]
     pub json: String,
+    #[serde(skip)]
+    pub traceparent: String,
 }
 
 impl Call {

@@ -175,7 +175,11 @@ impl Runner {
 
     async fn transact(&mut self, action: Action, part: u64, call: &Call, end: &str) -> Attempt<Answer> {
         let (statement, payload) = (self.statement(action, call).await?, escape_literal(&call.json));
-        let sql = format!("BEGIN; EXECUTE call_{statement}({part}, {payload}); {end}");
+        let trace = match call.traceparent.as_str() {
+            "" => String::new(),
+            traceparent => format!(" SET LOCAL gavel.traceparent = {};", escape_literal(traceparent)),
+        };
+        let sql = format!("BEGIN;{trace} EXECUTE call_{statement}({part}, {payload}); {end}");
         let answer = self.client.simple_query(&sql).await?;
         let column = |index: usize| {
             answer.iter().find_map(|message| match message {

@@ -65,6 +65,7 @@ func (ms millis) duration() time.Duration { return time.Duration(ms) * time.Mill
 type order struct {
 	ID                               int
 	Do, Key, Wait, Queue, Gate, Text string
+	Traceparent                      string
 	Payload                          any
 	Parts                            []gavel.Part
 	Jobs                             []order
@@ -83,11 +84,12 @@ func (o order) job() gavel.JobSpec {
 	return gavel.JobSpec{
 		Key: o.Key, Queue: o.Queue, Payload: o.Payload, Priority: o.Priority, Delay: o.Delay.duration(),
 		Timeout: o.Timeout.duration(), MaxAttempts: o.MaxAttempts, Backoff: o.Backoff.duration(), AtMostOnce: o.AtMostOnce,
+		Traceparent: o.Traceparent,
 	}
 }
 
 func (o order) transaction() gavel.TransactionSpec {
-	spec := gavel.TransactionSpec{Key: o.Key, Parts: o.Parts, VoteTimeout: o.VoteTimeout.duration()}
+	spec := gavel.TransactionSpec{Key: o.Key, Parts: o.Parts, VoteTimeout: o.VoteTimeout.duration(), Traceparent: o.Traceparent}
 	for _, job := range o.Jobs {
 		spec.Jobs = append(spec.Jobs, job.job())
 	}
@@ -166,7 +168,10 @@ func exists(file string) error {
 }
 
 func work(ctx context.Context, attempt *worker.Attempt, o order) (string, error) {
-	say(object{"started": attempt.Key, "attempt": attempt.Number, "token": attempt.Token, "epoch": attempt.Epoch})
+	say(object{
+		"started": attempt.Key, "attempt": attempt.Number, "token": attempt.Token, "epoch": attempt.Epoch,
+		"traceparent": attempt.Traceparent,
+	})
 	cancelled := ctx.Done()
 	if o.Stubborn {
 		cancelled = nil
@@ -201,7 +206,7 @@ type change struct {
 
 // add adds the part's amount, times each factor, to the total and to what is held. It returns what they were.
 func add(store *shard.Store, method string, part shard.Part, toTotal, toHeld int) (c change, before []byte, err error) {
-	say(object{method: part.TransactionKey})
+	say(object{method: part.TransactionKey, "traceparent": part.Traceparent})
 	if before = store.Get("count"); before == nil {
 		before = []byte("[0,0]")
 	}

@@ -1295,7 +1295,9 @@ type Delivery struct {
 	//	*Delivery_Prepare
 	//	*Delivery_Commit
 	//	*Delivery_Skip_
-	Step          isDelivery_Step `protobuf_oneof:"step"`
+	Step isDelivery_Step `protobuf_oneof:"step"`
+	// The transaction's W3C traceparent. Either valid or empty.
+	Traceparent   string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1383,6 +1385,13 @@ func (x *Delivery) GetSkip() *Delivery_Skip {
 		}
 	}
 	return nil
+}
+
+func (x *Delivery) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
 }
 
 type isDelivery_Step interface {
@@ -1634,7 +1643,9 @@ type Dispatch struct {
 	// 1 for the first attempt.
 	Attempt uint32 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Higher than that of every earlier attempt, of any job.
-	Token         uint64 `protobuf:"varint,6,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"varint,6,opt,name=token,proto3" json:"token,omitempty"`
+	// The job's W3C traceparent. Either valid or empty.
+	Traceparent   string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1720,13 @@ func (x *Dispatch) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *Dispatch) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
 }
 
 // Every report renews the worker's lease, so an empty one is a heartbeat.
@@ -2121,14 +2139,15 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12(\n" +
-	"\x05items\x18\x04 \x03(\v2\x12.gavel.v1.DeliveryR\x05items\"\xd4\x01\n" +
+	"\x05items\x18\x04 \x03(\v2\x12.gavel.v1.DeliveryR\x05items\"\xf6\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\x04R\x04part\x12'\n" +
 	"\x0ftransaction_key\x18\x03 \x01(\tR\x0etransactionKey\x12\x1a\n" +
 	"\aprepare\x18\x04 \x01(\fH\x00R\aprepare\x12\x18\n" +
 	"\x06commit\x18\x05 \x01(\bH\x00R\x06commit\x12-\n" +
-	"\x04skip\x18\x06 \x01(\v2\x17.gavel.v1.Delivery.SkipH\x00R\x04skip\x1a\x06\n" +
+	"\x04skip\x18\x06 \x01(\v2\x17.gavel.v1.Delivery.SkipH\x00R\x04skip\x12 \n" +
+	"\vtraceparent\x18\a \x01(\tR\vtraceparent\x1a\x06\n" +
 	"\x04SkipB\x06\n" +
 	"\x04step\"\xbd\x01\n" +
 	"\vShardReport\x12\x1a\n" +
@@ -2154,14 +2173,15 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"dispatches\x18\x04 \x03(\v2\x12.gavel.v1.DispatchR\n" +
 	"dispatches\x12\x18\n" +
 	"\asettled\x18\x05 \x03(\x04R\asettled\x12\x18\n" +
-	"\arevoked\x18\x06 \x03(\x04R\arevoked\"\x9b\x01\n" +
+	"\arevoked\x18\x06 \x03(\x04R\arevoked\"\xbd\x01\n" +
 	"\bDispatch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\ajob_key\x18\x02 \x01(\tR\x06jobKey\x12\x14\n" +
 	"\x05queue\x18\x03 \x01(\tR\x05queue\x12\x18\n" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12\x18\n" +
 	"\aattempt\x18\x05 \x01(\rR\aattempt\x12\x14\n" +
-	"\x05token\x18\x06 \x01(\x04R\x05token\"\xf0\x01\n" +
+	"\x05token\x18\x06 \x01(\x04R\x05token\x12 \n" +
+	"\vtraceparent\x18\a \x01(\tR\vtraceparent\"\xf0\x01\n" +
 	"\fWorkerReport\x127\n" +
 	"\aendings\x18\x01 \x03(\v2\x1d.gavel.v1.WorkerReport.EndingR\aendings\x12\x18\n" +
 	"\agoodbye\x18\x02 \x01(\bR\agoodbye\x1a\x8c\x01\n" +

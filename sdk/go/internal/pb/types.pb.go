@@ -565,6 +565,9 @@ type TransactionSpec struct {
 	Completes *Completion `protobuf:"bytes,4,opt,name=completes,proto3" json:"completes,omitempty"`
 	// How long the shards have to vote. 30 s if absent.
 	VoteTimeoutMs *uint64 `protobuf:"varint,5,opt,name=vote_timeout_ms,json=voteTimeoutMs,proto3,oneof" json:"vote_timeout_ms,omitempty"`
+	// A W3C traceparent, for its shards and its jobs. It is no part of the body that a key stands for, so a retry may
+	// have another; the first to be saved stands. One that is not valid is ignored.
+	Traceparent   string `protobuf:"bytes,6,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +637,13 @@ func (x *TransactionSpec) GetVoteTimeoutMs() uint64 {
 	return 0
 }
 
+func (x *TransactionSpec) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
+}
+
 type JobSpec struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -649,7 +659,9 @@ type JobSpec struct {
 	// The wait after the first failure, doubled after each later one. 1 s if absent.
 	BackoffMs *uint64 `protobuf:"varint,8,opt,name=backoff_ms,json=backoffMs,proto3,oneof" json:"backoff_ms,omitempty"`
 	// Never start the job a second time, even if its worker vanishes.
-	AtMostOnce    bool `protobuf:"varint,9,opt,name=at_most_once,json=atMostOnce,proto3" json:"at_most_once,omitempty"`
+	AtMostOnce bool `protobuf:"varint,9,opt,name=at_most_once,json=atMostOnce,proto3" json:"at_most_once,omitempty"`
+	// Like that of a transaction, and given to every attempt. A transaction's job that has none takes the transaction's.
+	Traceparent   string `protobuf:"bytes,10,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,6 +757,13 @@ func (x *JobSpec) GetAtMostOnce() bool {
 		return x.AtMostOnce
 	}
 	return false
+}
+
+func (x *JobSpec) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
 }
 
 type Vote struct {
@@ -1371,14 +1390,15 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"Completion\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\tR\x06jobKey\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
-	"\x06result\x18\x03 \x01(\fR\x06result\"\xe5\x01\n" +
+	"\x06result\x18\x03 \x01(\fR\x06result\"\x87\x02\n" +
 	"\x0fTransactionSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12$\n" +
 	"\x05parts\x18\x02 \x03(\v2\x0e.gavel.v1.PartR\x05parts\x12%\n" +
 	"\x04jobs\x18\x03 \x03(\v2\x11.gavel.v1.JobSpecR\x04jobs\x122\n" +
 	"\tcompletes\x18\x04 \x01(\v2\x14.gavel.v1.CompletionR\tcompletes\x12+\n" +
-	"\x0fvote_timeout_ms\x18\x05 \x01(\x04H\x00R\rvoteTimeoutMs\x88\x01\x01B\x12\n" +
-	"\x10_vote_timeout_ms\"\xc3\x02\n" +
+	"\x0fvote_timeout_ms\x18\x05 \x01(\x04H\x00R\rvoteTimeoutMs\x88\x01\x01\x12 \n" +
+	"\vtraceparent\x18\x06 \x01(\tR\vtraceparentB\x12\n" +
+	"\x10_vote_timeout_ms\"\xe5\x02\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x18\n" +
@@ -1391,7 +1411,9 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"backoff_ms\x18\b \x01(\x04H\x02R\tbackoffMs\x88\x01\x01\x12 \n" +
 	"\fat_most_once\x18\t \x01(\bR\n" +
-	"atMostOnceB\r\n" +
+	"atMostOnce\x12 \n" +
+	"\vtraceparent\x18\n" +
+	" \x01(\tR\vtraceparentB\r\n" +
 	"\v_timeout_msB\x0f\n" +
 	"\r_max_attemptsB\r\n" +
 	"\v_backoff_ms\"0\n" +

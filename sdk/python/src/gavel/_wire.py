@@ -48,6 +48,11 @@ def _name(enum: Any, number: int, prefix: str) -> Any:
     return enum.Name(number).removeprefix(prefix).lower() if number in enum.values() else str(number)
 
 
+def _sendable(traceparent: str | None) -> str | None:
+    """Keeps a garbled one from failing the request. The cluster ignores what is not valid."""
+    return traceparent if traceparent and traceparent.isascii() else None
+
+
 def job_spec(job: JobSpec) -> pb.JobSpec:
     return pb.JobSpec(
         key=job.key,
@@ -59,11 +64,17 @@ def job_spec(job: JobSpec) -> pb.JobSpec:
         max_attempts=job.max_attempts,
         backoff_ms=millis(job.backoff),
         at_most_once=job.at_most_once,
+        traceparent=_sendable(job.traceparent),
     )
 
 
 def transaction_spec(
-    key: str, parts: Iterable[Part], jobs: Iterable[JobSpec], completes: Completion | None, vote_timeout: float | None
+    key: str,
+    parts: Iterable[Part],
+    jobs: Iterable[JobSpec],
+    completes: Completion | None,
+    vote_timeout: float | None,
+    traceparent: str | None,
 ) -> pb.TransactionSpec:
     return pb.TransactionSpec(
         key=key,
@@ -71,6 +82,7 @@ def transaction_spec(
         jobs=[job_spec(job) for job in jobs],
         completes=None if completes is None else _completion(completes),
         vote_timeout_ms=millis(vote_timeout),
+        traceparent=_sendable(traceparent),
     )
 
 

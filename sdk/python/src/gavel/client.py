@@ -46,6 +46,7 @@ class AsyncClient:
         jobs: Iterable[JobSpec] = (),
         completes: Completion | None = None,
         vote_timeout: float | None = None,
+        traceparent: str | None = None,
         wait: TransactionWait = "decided",
         deadline: float | None = None,
     ) -> Transaction:
@@ -56,8 +57,9 @@ class AsyncClient:
             jobs: Enqueued if and only if it commits.
             completes: A running attempt, whose job succeeds if and only if it commits.
             vote_timeout: How long the shards have to vote. 30 s by default.
+            traceparent: A W3C traceparent for its shards and jobs. A retry may have another; an invalid one is ignored.
         """
-        spec = _wire.transaction_spec(key or new_key(), parts, jobs, completes, vote_timeout)
+        spec = _wire.transaction_spec(key or new_key(), parts, jobs, completes, vote_timeout, traceparent)
         submit = types_pb2.SubmitTransactionRequest(transaction=spec, wait=f"TRANSACTION_WAIT_{wait.upper()}")
         return await self._transaction(spec.key, Request(submit_transaction=submit), deadline)
 
@@ -80,6 +82,7 @@ class AsyncClient:
         max_attempts: int | None = None,
         backoff: float | None = None,
         at_most_once: bool = False,
+        traceparent: str | None = None,
         wait: JobWait = "saved",
         deadline: float | None = None,
     ) -> Job:
@@ -95,6 +98,7 @@ class AsyncClient:
             max_attempts=max_attempts,
             backoff=backoff,
             at_most_once=at_most_once,
+            traceparent=traceparent,
         )
         submit = types_pb2.SubmitJobRequest(job=_wire.job_spec(job), wait=f"JOB_WAIT_{wait.upper()}")
         return await self._job(key, Request(submit_job=submit), deadline)

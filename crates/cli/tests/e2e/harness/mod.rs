@@ -55,6 +55,10 @@ pub fn job(key: &str) -> JobSpec {
     JobSpec::new("default", key.to_owned()).key(key)
 }
 
+pub fn traceparent(number: u8) -> String {
+    format!("00-{number:032x}-{number:016x}-01")
+}
+
 #[track_caller]
 pub fn assert_mentions(text: &str, words: &[&str]) {
     for word in words {

@@ -40,11 +40,17 @@ fn restarted(ledger: TestLedger) -> TestLedger {
 }
 
 fn prepare(number: u64, payload: &'static str) -> Delivery {
-    Delivery { number, part: number, transaction_key: "k".into(), step: Some(Step::Prepare(payload.into())) }
+    Delivery {
+        number,
+        part: number,
+        transaction_key: "k".into(),
+        step: Some(Step::Prepare(payload.into())),
+        ..Default::default()
+    }
 }
 
 fn decision(number: u64, part: u64, commit: bool) -> Delivery {
-    Delivery { number, part, transaction_key: "k".into(), step: Some(Step::Commit(commit)) }
+    Delivery { number, part, transaction_key: "k".into(), step: Some(Step::Commit(commit)), ..Default::default() }
 }
 
 fn deliver(ledger: &mut TestLedger, epoch: u64, items: Vec<Delivery>) -> Result<Vec<ShardReport>, Rejection> {

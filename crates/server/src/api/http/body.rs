@@ -52,6 +52,7 @@ impl Transaction {
             jobs: self.jobs.into_iter().flatten().map(Job::spec).collect::<Result<_, _>>()?,
             completes: self.completes.map(Completion::spec).transpose()?,
             vote_timeout_ms: self.vote_timeout_ms,
+            traceparent: String::new(),
         })
     }
 }
@@ -83,6 +84,7 @@ impl Job {
             max_attempts: self.max_attempts,
             backoff_ms: self.backoff_ms,
             at_most_once: self.at_most_once.unwrap_or_default(),
+            traceparent: String::new(),
         })
     }
 }

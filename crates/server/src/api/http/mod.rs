@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 pub(super) use problem::no_such_path;
-use problem::{Failure, JsonBody, Key, Params};
+use problem::{Failure, JsonBody, Key, Params, Traceparent};
 
 use super::{metrics, service::Service};
 
@@ -122,10 +122,12 @@ async fn put_transaction(
     State(api): Api,
     Key(key): Key,
     Params(Wait { wait, wait_ms }): Params<Wait<TransactionStage>>,
+    Traceparent(trace): Traceparent,
     JsonBody(body): JsonBody<body::Transaction>,
 ) -> Answer {
     let stage = wait.unwrap_or(TransactionStage::Decided);
-    let request = SubmitTransactionRequest { transaction: Some(body.spec(key)?), wait: stage.wait(), wait_ms };
+    let transaction = Some(body.spec(key)?.traceparent(trace));
+    let request = SubmitTransactionRequest { transaction, wait: stage.wait(), wait_ms };
     stage.answer(api.transaction(Body::SubmitTransaction(request)).await?)
 }
 
@@ -144,10 +146,11 @@ async fn put_job(
     State(api): Api,
     Key(key): Key,
     Params(Wait { wait, wait_ms }): Params<Wait<JobStage>>,
+    Traceparent(trace): Traceparent,
     JsonBody(body): JsonBody<body::Job>,
 ) -> Answer {
     let stage = wait.unwrap_or_default();
-    let request = SubmitJobRequest { job: Some(body.spec_at(key)?), wait: stage.wait(), wait_ms };
+    let request = SubmitJobRequest { job: Some(body.spec_at(key)?.traceparent(trace)), wait: stage.wait(), wait_ms };
     stage.answer(api.job(Body::SubmitJob(request)).await?)
 }
 

@@ -1,5 +1,7 @@
 //! Errors as `application/problem+json`, and extractors that fail in that form.
 
+use std::convert::Infallible;
+
 use axum::{
     extract::{FromRequest, FromRequestParts, Path, Query, Request},
     http::{HeaderValue, Method, StatusCode, Uri, header, request::Parts},
@@ -85,6 +87,19 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
         Query::try_from_uri(&parts.uri).map(|Query(params)| Self(params)).map_err(|why| invalid(why.body_text()))
+    }
+}
+
+/// The header of that name, unchecked. Two are as good as none.
+pub(super) struct Traceparent(pub(super) String);
+
+impl<S: Send + Sync> FromRequestParts<S> for Traceparent {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let mut values = parts.headers.get_all("traceparent").into_iter();
+        let only = values.next().filter(|_| values.next().is_none());
+        Ok(Self(only.and_then(|value| value.to_str().ok()).unwrap_or_default().into()))
     }
 }
 

@@ -8,11 +8,23 @@ fn book(mode: Mode) -> Book {
 
 fn prepare(number: u64, keys: &[&str]) -> Delivery {
     let payload = Bytes::from(serde_json::json!({"function": "f", "keys": keys}).to_string());
-    Delivery { number, part: number, transaction_key: format!("t{number}"), step: Some(Step::Prepare(payload)) }
+    Delivery {
+        number,
+        part: number,
+        transaction_key: format!("t{number}"),
+        step: Some(Step::Prepare(payload)),
+        ..Default::default()
+    }
 }
 
 fn decision(number: u64, part: u64, commit: bool) -> Delivery {
-    Delivery { number, part, transaction_key: format!("t{part}"), step: Some(Step::Commit(commit)) }
+    Delivery {
+        number,
+        part,
+        transaction_key: format!("t{part}"),
+        step: Some(Step::Commit(commit)),
+        ..Default::default()
+    }
 }
 
 /// Returns the parts that may then be prepared.

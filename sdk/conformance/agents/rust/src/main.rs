@@ -62,6 +62,7 @@ fn job_spec(job: &Value) -> JobSpec {
         max_attempts: job["max_attempts"].as_u64().map(|attempts| attempts as u32),
         backoff_ms: job["backoff_ms"].as_u64(),
         at_most_once: job["at_most_once"] == true,
+        traceparent: text(&job["traceparent"]),
         ..JobSpec::new(text(&job["queue"]), job["payload"].to_string()).key(text(&job["key"]))
     }
 }
@@ -71,6 +72,7 @@ fn transaction_spec(call: &Value) -> TransactionSpec {
         key: text(&call["key"]),
         jobs: list(&call["jobs"]).map(job_spec).collect(),
         vote_timeout_ms: call["vote_timeout_ms"].as_u64(),
+        traceparent: text(&call["traceparent"]),
         ..TransactionSpec::default()
     };
     list(&call["parts"]).fold(spec, |spec, part| spec.part(text(&part["shard"]), part["payload"].to_string()))
@@ -133,8 +135,12 @@ async fn work(connection: Connection, name: &str, queue: &str) -> Result<(), Sto
     let handler = |attempt: Attempt| {
         let client = Client::new(connection.clone());
         async move {
-            let Attempt { key, number, token, epoch, .. } = &attempt;
-            println!("{}", json!({"started": key, "attempt": number, "token": token, "epoch": epoch}));
+            let Attempt { key, number, token, epoch, traceparent, .. } = &attempt;
+            println!(
+                "{}",
+                json!({"started": key, "attempt": number, "token": token, "epoch": epoch,
+                                  "traceparent": traceparent})
+            );
             let order: Value = serde_json::from_slice(&attempt.payload)?;
             if let Some(gate) = order["gate"].as_str() {
                 let waiting = Waiting(&attempt);
@@ -149,8 +155,8 @@ async fn work(connection: Connection, name: &str, queue: &str) -> Result<(), Sto
                 Some("give_up") => Err(Failure::permanent(text(&order["text"]))),
                 Some("crash") => panic!("{}", text(&order["text"])),
                 Some("finish") => {
-                    let outcome =
-                        client.transact(transaction_spec(&order).completes(attempt.completion(result))).await?;
+                    let spec = transaction_spec(&order).completes(attempt.completion(result)).traceparent(traceparent);
+                    let outcome = client.transact(spec).await?;
                     match outcome.state().name().as_str() {
                         "committed" => Ok("".into()),
                         _ => Err(outcome.reason().unwrap_or_default().into()),
@@ -168,7 +174,7 @@ struct Counter;
 impl Counter {
     /// Adds the part's amount, times each factor, to the total and to what is held. Returns what they were.
     fn add(store: &mut Store, method: &str, part: &Part, to_total: i64, to_held: i64) -> io::Result<(Value, String)> {
-        println!("{}", json!({method: part.transaction_key}));
+        println!("{}", json!({method: part.transaction_key, "traceparent": part.traceparent}));
         let payload: Value = serde_json::from_slice(&part.payload)?;
         let [total, held]: [i64; 2] = store.get("count")?.map_or(Ok([0, 0]), |bytes| serde_json::from_slice(&bytes))?;
         let add = payload["add"].as_i64().unwrap_or(0);

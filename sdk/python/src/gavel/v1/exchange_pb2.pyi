@@ -194,7 +194,7 @@ class Deliveries(_message.Message):
     def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., floor: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Delivery, _Mapping]]] = ...) -> None: ...
 
 class Delivery(_message.Message):
-    __slots__ = ("number", "part", "transaction_key", "prepare", "commit", "skip")
+    __slots__ = ("number", "part", "transaction_key", "prepare", "commit", "skip", "traceparent")
     class Skip(_message.Message):
         __slots__ = ()
         def __init__(self) -> None: ...
@@ -204,13 +204,15 @@ class Delivery(_message.Message):
     PREPARE_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     SKIP_FIELD_NUMBER: _ClassVar[int]
+    TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     number: int
     part: int
     transaction_key: str
     prepare: bytes
     commit: bool
     skip: Delivery.Skip
-    def __init__(self, number: _Optional[int] = ..., part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., prepare: _Optional[bytes] = ..., commit: bool = ..., skip: _Optional[_Union[Delivery.Skip, _Mapping]] = ...) -> None: ...
+    traceparent: str
+    def __init__(self, number: _Optional[int] = ..., part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., prepare: _Optional[bytes] = ..., commit: bool = ..., skip: _Optional[_Union[Delivery.Skip, _Mapping]] = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class ShardReport(_message.Message):
     __slots__ = ("position", "votes", "applied")
@@ -265,20 +267,22 @@ class Assignments(_message.Message):
     def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., dispatches: _Optional[_Iterable[_Union[Dispatch, _Mapping]]] = ..., settled: _Optional[_Iterable[int]] = ..., revoked: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Dispatch(_message.Message):
-    __slots__ = ("number", "job_key", "queue", "payload", "attempt", "token")
+    __slots__ = ("number", "job_key", "queue", "payload", "attempt", "token", "traceparent")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     JOB_KEY_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
+    TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     number: int
     job_key: str
     queue: str
     payload: bytes
     attempt: int
     token: int
-    def __init__(self, number: _Optional[int] = ..., job_key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., attempt: _Optional[int] = ..., token: _Optional[int] = ...) -> None: ...
+    traceparent: str
+    def __init__(self, number: _Optional[int] = ..., job_key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., attempt: _Optional[int] = ..., token: _Optional[int] = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class WorkerReport(_message.Message):
     __slots__ = ("endings", "goodbye")

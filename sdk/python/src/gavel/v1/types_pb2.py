@@ -24,25 +24,25 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x14gavel/v1/types.proto\x12\x08gavel.v1\"7\n\x07Problem\x12\x1c\n\x04\x63ode\x18\x01 \x01(\x0e\x32\x0e.gavel.v1.Code\x12\x0e\n\x06\x64\x65tail\x18\x02 \x01(\t\"&\n\x04Part\x12\r\n\x05shard\x18\x01 \x01(\t\x12\x0f\n\x07payload\x18\x02 \x01(\x0c\"<\n\nCompletion\x12\x0f\n\x07job_key\x18\x01 \x01(\t\x12\r\n\x05token\x18\x02 \x01(\x04\x12\x0e\n\x06result\x18\x03 \x01(\x0c\"\xb9\x01\n\x0fTransactionSpec\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x1d\n\x05parts\x18\x02 \x03(\x0b\x32\x0e.gavel.v1.Part\x12\x1f\n\x04jobs\x18\x03 \x03(\x0b\x32\x11.gavel.v1.JobSpec\x12\'\n\tcompletes\x18\x04 \x01(\x0b\x32\x14.gavel.v1.Completion\x12\x1c\n\x0fvote_timeout_ms\x18\x05 \x01(\x04H\x00\x88\x01\x01\x42\x12\n\x10_vote_timeout_ms\"\xec\x01\n\x07JobSpec\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05queue\x18\x02 \x01(\t\x12\x0f\n\x07payload\x18\x03 \x01(\x0c\x12\x10\n\x08priority\x18\x04 \x01(\x05\x12\x10\n\x08\x64\x65lay_ms\x18\x05 \x01(\x04\x12\x17\n\ntimeout_ms\x18\x06 \x01(\x04H\x00\x88\x01\x01\x12\x19\n\x0cmax_attempts\x18\x07 \x01(\rH\x01\x88\x01\x01\x12\x17\n\nbackoff_ms\x18\x08 \x01(\x04H\x02\x88\x01\x01\x12\x14\n\x0c\x61t_most_once\x18\t \x01(\x08\x42\r\n\x0b_timeout_msB\x0f\n\r_max_attemptsB\r\n\x0b_backoff_ms\"#\n\x04Vote\x12\x0b\n\x03yes\x18\x01 \x01(\x08\x12\x0e\n\x06\x64\x65tail\x18\x02 \x01(\x0c\"9\n\nPartStatus\x12\r\n\x05shard\x18\x01 \x01(\t\x12\x1c\n\x04vote\x18\x02 \x01(\x0b\x32\x0e.gavel.v1.Vote\"\xd6\x01\n\x0bTransaction\x12\x0b\n\x03key\x18\x01 \x01(\t\x12)\n\x05state\x18\x02 \x01(\x0e\x32\x1a.gavel.v1.TransactionState\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x11\n\tduplicate\x18\x04 \x01(\x08\x12\x0f\n\x07\x61pplied\x18\x05 \x01(\x08\x12)\n\x0b\x61\x62ort_cause\x18\x06 \x01(\x0e\x32\x14.gavel.v1.AbortCause\x12#\n\x05parts\x18\x07 \x03(\x0b\x32\x14.gavel.v1.PartStatus\x12\x0c\n\x04jobs\x18\x08 \x03(\t\"\xbb\x01\n\x03Job\x12\x0b\n\x03key\x18\x01 \x01(\t\x12!\n\x05state\x18\x02 \x01(\x0e\x32\x12.gavel.v1.JobState\x12\r\n\x05queue\x18\x03 \x01(\t\x12\x10\n\x08\x61ttempts\x18\x04 \x01(\r\x12\x11\n\tduplicate\x18\x05 \x01(\x08\x12\x0e\n\x06result\x18\x06 \x01(\x0c\x12\r\n\x05\x65rror\x18\x07 \x01(\t\x12\x10\n\x08retry_of\x18\x08 \x01(\t\x12\x1f\n\x04spec\x18\t \x01(\x0b\x32\x11.gavel.v1.JobSpec\"\x95\x01\n\x18SubmitTransactionRequest\x12.\n\x0btransaction\x18\x01 \x01(\x0b\x32\x19.gavel.v1.TransactionSpec\x12\'\n\x04wait\x18\x02 \x01(\x0e\x32\x19.gavel.v1.TransactionWait\x12\x14\n\x07wait_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"o\n\x15GetTransactionRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\'\n\x04wait\x18\x02 \x01(\x0e\x32\x19.gavel.v1.TransactionWait\x12\x14\n\x07wait_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"u\n\x10SubmitJobRequest\x12\x1e\n\x03job\x18\x01 \x01(\x0b\x32\x11.gavel.v1.JobSpec\x12\x1f\n\x04wait\x18\x02 \x01(\x0e\x32\x11.gavel.v1.JobWait\x12\x14\n\x07wait_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"_\n\rGetJobRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x1f\n\x04wait\x18\x02 \x01(\x0e\x32\x11.gavel.v1.JobWait\x12\x14\n\x07wait_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"\x1f\n\x10\x43\x61ncelJobRequest\x12\x0b\n\x03key\x18\x01 \x01(\t*\xa3\x02\n\x04\x43ode\x12\x14\n\x10\x43ODE_UNSPECIFIED\x10\x00\x12\x12\n\x0e\x43ODE_NO_QUORUM\x10\x01\x12\x13\n\x0f\x43ODE_RECOVERING\x10\x02\x12\x1a\n\x16\x43ODE_SHARD_UNAVAILABLE\x10\x03\x12\x13\n\x0f\x43ODE_OVERLOADED\x10\x04\x12\x18\n\x14\x43ODE_OUTCOME_UNKNOWN\x10\x05\x12\x13\n\x0f\x43ODE_KEY_REUSED\x10\x06\x12\x14\n\x10\x43ODE_KEY_EXPIRED\x10\x07\x12\x12\n\x0e\x43ODE_NOT_FOUND\x10\x08\x12\x10\n\x0c\x43ODE_INVALID\x10\t\x12\x12\n\x0e\x43ODE_TOO_LARGE\x10\n\x12\x18\n\x14\x43ODE_UNAUTHENTICATED\x10\x0b\x12\x12\n\x0e\x43ODE_FORBIDDEN\x10\x0c*\x94\x01\n\x10TransactionState\x12!\n\x1dTRANSACTION_STATE_UNSPECIFIED\x10\x00\x12\x1d\n\x19TRANSACTION_STATE_PENDING\x10\x01\x12\x1f\n\x1bTRANSACTION_STATE_COMMITTED\x10\x02\x12\x1d\n\x19TRANSACTION_STATE_ABORTED\x10\x03*\x96\x01\n\nAbortCause\x12\x1b\n\x17\x41\x42ORT_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n\x13\x41\x42ORT_CAUSE_REFUSED\x10\x01\x12\x19\n\x15\x41\x42ORT_CAUSE_TIMED_OUT\x10\x02\x12\x1d\n\x19\x41\x42ORT_CAUSE_STALE_ATTEMPT\x10\x03\x12\x18\n\x14\x41\x42ORT_CAUSE_RESTORED\x10\x04*\xaf\x01\n\x08JobState\x12\x19\n\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n\x11JOB_STATE_WAITING\x10\x01\x12\x15\n\x11JOB_STATE_RUNNING\x10\x02\x12\x17\n\x13JOB_STATE_SUCCEEDED\x10\x03\x12\x14\n\x10JOB_STATE_FAILED\x10\x04\x12\x17\n\x13JOB_STATE_CANCELLED\x10\x05\x12\x12\n\x0eJOB_STATE_LOST\x10\x06*\x8b\x01\n\x0fTransactionWait\x12 \n\x1cTRANSACTION_WAIT_UNSPECIFIED\x10\x00\x12\x1a\n\x16TRANSACTION_WAIT_SAVED\x10\x01\x12\x1c\n\x18TRANSACTION_WAIT_DECIDED\x10\x02\x12\x1c\n\x18TRANSACTION_WAIT_APPLIED\x10\x03*d\n\x07JobWait\x12\x18\n\x14JOB_WAIT_UNSPECIFIED\x10\x00\x12\x12\n\x0eJOB_WAIT_SAVED\x10\x01\x12\x14\n\x10JOB_WAIT_STARTED\x10\x02\x12\x15\n\x11JOB_WAIT_FINISHED\x10\x03\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x14gavel/v1/types.proto\x12\x08gavel.v1\"7\n\x07Problem\x12\x1c\n\x04\x63ode\x18\x01 \x01(\x0e\x32\x0e.gavel.v1.Code\x12\x0e\n\x06\x64\x65tail\x18\x02 \x01(\t\"&\n\x04Part\x12\r\n\x05shard\x18\x01 \x01(\t\x12\x0f\n\x07payload\x18\x02 \x01(\x0c\"<\n\nCompletion\x12\x0f\n\x07job_key\x18\x01 \x01(\t\x12\r\n\x05token\x18\x02 \x01(\x04\x12\x0e\n\x06result\x18\x03 \x01(\x0c\"\xce\x01\n\x0fTransactionSpec\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x1d\n\x05parts\x18\x02 \x03(\x0b\x32\x0e.gavel.v1.Part\x12\x1f\n\x04jobs\x18\x03 \x03(\x0b\x32\x11.gavel.v1.JobSpec\x12\'\n\tcompletes\x18\x04 \x01(\x0b\x32\x14.gavel.v1.Completion\x12\x1c\n\x0fvote_timeout_ms\x18\x05 \x01(\x04H\x00\x88\x01\x01\x12\x13\n\x0btraceparent\x18\x06 \x01(\tB\x12\n\x10_vote_timeout_ms\"\x81\x02\n\x07JobSpec\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05queue\x18\x02 \x01(\t\x12\x0f\n\x07payload\x18\x03 \x01(\x0c\x12\x10\n\x08priority\x18\x04 \x01(\x05\x12\x10\n\x08\x64\x65lay_ms\x18\x05 \x01(\x04\x12\x17\n\ntimeout_ms\x18\x06 \x01(\x04H\x00\x88\x01\x01\x12\x19\n\x0cmax_attempts\x18\x07 \x01(\rH\x01\x88\x01\x01\x12\x17\n\nbackoff_ms\x18\x08 \x01(\x04H\x02\x88\x01\x01\x12\x14\n\x0c\x61t_most_once\x18\t \x01(\x08\x12\x13\n\x0btraceparent\x18\n \x01(\tB\r\n\x0b_timeout_msB\x0f\n\r_max_attemptsB\r\n\x0b_backoff_ms\"#\n\x04Vote\x12\x0b\n\x03yes\x18\x01 \x01(\x08\x12\x0e\n\x06\x64\x65tail\x18\x02 \x01(\x0c\"9\n\nPartStatus\x12\r\n\x05shard\x18\x01 \x01(\t\x12\x1c\n\x04vote\x18\x02 \x01(\x0b\x32\x0e.gavel.v1.Vote\"\xd6\x01\n\x0bTransaction\x12\x0b\n\x03key\x18\x01 \x01(\t\x12)\n\x05state\x18\x02 \x01(\x0e\x32\x1a.gavel.v1.TransactionState\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x11\n\tduplicate\x18\x04 \x01(\x08\x12\x0f\n\x07\x61pplied\x18\x05 \x01(\x08\x12)\n\x0b\x61\x62ort_cause\x18\x06 \x01(\x0e\x32\x14.gavel.v1.AbortCause\x12#\n\x05parts\x18\x07 \x03(\x0b\x32\x14.gavel.v1.PartStatus\x12\x0c\n\x04jobs\x18\x08 \x03(\t\"\xbb\x01\n\x03Job\x12\x0b\n\x03key\x18\x01 \x01(\t\x12!\n\x05state\x18\x02 \x01(\x0e\x32\x12.gavel.v1.JobState\x12\r\n\x05queue\x18\x03 \x01(\t\x12\x10\n\x08\x61ttempts\x18\x04 \x01(\r\x12\x11\n\tduplicate\x18\x05 \x01(\x08\x12\x0e\n\x06result\x18\x06 \x01(\x0c\x12\r\n\x05\x65rror\x18\x07 \x01(\t\x12\x10\n\x08retry_of\x18\x08 \x01(\t\x12\x1f\n\x04spec\x18\t \x01(\x0b\x32\x11.gavel.v1.JobSpec\"\x95\x01\n\x18SubmitTransactionRequest\x12.\n\x0btransaction\x18\x01 \x01(\x0b\x32\x19.gavel.v1.TransactionSpec\x12\'\n\x04wait\x18\x02 \x01(\x0e\x32\x19.gavel.v1.TransactionWait\x12\x14\n\x07wait_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"o\n\x15GetTransactionRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\'\n\x04wait\x18\x02 \x01(\x0e\x32\x19.gavel.v1.TransactionWait\x12\x14\n\x07wait_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"u\n\x10SubmitJobRequest\x12\x1e\n\x03job\x18\x01 \x01(\x0b\x32\x11.gavel.v1.JobSpec\x12\x1f\n\x04wait\x18\x02 \x01(\x0e\x32\x11.gavel.v1.JobWait\x12\x14\n\x07wait_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"_\n\rGetJobRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x1f\n\x04wait\x18\x02 \x01(\x0e\x32\x11.gavel.v1.JobWait\x12\x14\n\x07wait_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"\x1f\n\x10\x43\x61ncelJobRequest\x12\x0b\n\x03key\x18\x01 \x01(\t*\xa3\x02\n\x04\x43ode\x12\x14\n\x10\x43ODE_UNSPECIFIED\x10\x00\x12\x12\n\x0e\x43ODE_NO_QUORUM\x10\x01\x12\x13\n\x0f\x43ODE_RECOVERING\x10\x02\x12\x1a\n\x16\x43ODE_SHARD_UNAVAILABLE\x10\x03\x12\x13\n\x0f\x43ODE_OVERLOADED\x10\x04\x12\x18\n\x14\x43ODE_OUTCOME_UNKNOWN\x10\x05\x12\x13\n\x0f\x43ODE_KEY_REUSED\x10\x06\x12\x14\n\x10\x43ODE_KEY_EXPIRED\x10\x07\x12\x12\n\x0e\x43ODE_NOT_FOUND\x10\x08\x12\x10\n\x0c\x43ODE_INVALID\x10\t\x12\x12\n\x0e\x43ODE_TOO_LARGE\x10\n\x12\x18\n\x14\x43ODE_UNAUTHENTICATED\x10\x0b\x12\x12\n\x0e\x43ODE_FORBIDDEN\x10\x0c*\x94\x01\n\x10TransactionState\x12!\n\x1dTRANSACTION_STATE_UNSPECIFIED\x10\x00\x12\x1d\n\x19TRANSACTION_STATE_PENDING\x10\x01\x12\x1f\n\x1bTRANSACTION_STATE_COMMITTED\x10\x02\x12\x1d\n\x19TRANSACTION_STATE_ABORTED\x10\x03*\x96\x01\n\nAbortCause\x12\x1b\n\x17\x41\x42ORT_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n\x13\x41\x42ORT_CAUSE_REFUSED\x10\x01\x12\x19\n\x15\x41\x42ORT_CAUSE_TIMED_OUT\x10\x02\x12\x1d\n\x19\x41\x42ORT_CAUSE_STALE_ATTEMPT\x10\x03\x12\x18\n\x14\x41\x42ORT_CAUSE_RESTORED\x10\x04*\xaf\x01\n\x08JobState\x12\x19\n\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n\x11JOB_STATE_WAITING\x10\x01\x12\x15\n\x11JOB_STATE_RUNNING\x10\x02\x12\x17\n\x13JOB_STATE_SUCCEEDED\x10\x03\x12\x14\n\x10JOB_STATE_FAILED\x10\x04\x12\x17\n\x13JOB_STATE_CANCELLED\x10\x05\x12\x12\n\x0eJOB_STATE_LOST\x10\x06*\x8b\x01\n\x0fTransactionWait\x12 \n\x1cTRANSACTION_WAIT_UNSPECIFIED\x10\x00\x12\x1a\n\x16TRANSACTION_WAIT_SAVED\x10\x01\x12\x1c\n\x18TRANSACTION_WAIT_DECIDED\x10\x02\x12\x1c\n\x18TRANSACTION_WAIT_APPLIED\x10\x03*d\n\x07JobWait\x12\x18\n\x14JOB_WAIT_UNSPECIFIED\x10\x00\x12\x12\n\x0eJOB_WAIT_SAVED\x10\x01\x12\x14\n\x10JOB_WAIT_STARTED\x10\x02\x12\x15\n\x11JOB_WAIT_FINISHED\x10\x03\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'gavel.v1.types_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_CODE']._serialized_start=1638
-  _globals['_CODE']._serialized_end=1929
-  _globals['_TRANSACTIONSTATE']._serialized_start=1932
-  _globals['_TRANSACTIONSTATE']._serialized_end=2080
-  _globals['_ABORTCAUSE']._serialized_start=2083
-  _globals['_ABORTCAUSE']._serialized_end=2233
-  _globals['_JOBSTATE']._serialized_start=2236
-  _globals['_JOBSTATE']._serialized_end=2411
-  _globals['_TRANSACTIONWAIT']._serialized_start=2414
-  _globals['_TRANSACTIONWAIT']._serialized_end=2553
-  _globals['_JOBWAIT']._serialized_start=2555
-  _globals['_JOBWAIT']._serialized_end=2655
+  _globals['_CODE']._serialized_start=1680
+  _globals['_CODE']._serialized_end=1971
+  _globals['_TRANSACTIONSTATE']._serialized_start=1974
+  _globals['_TRANSACTIONSTATE']._serialized_end=2122
+  _globals['_ABORTCAUSE']._serialized_start=2125
+  _globals['_ABORTCAUSE']._serialized_end=2275
+  _globals['_JOBSTATE']._serialized_start=2278
+  _globals['_JOBSTATE']._serialized_end=2453
+  _globals['_TRANSACTIONWAIT']._serialized_start=2456
+  _globals['_TRANSACTIONWAIT']._serialized_end=2595
+  _globals['_JOBWAIT']._serialized_start=2597
+  _globals['_JOBWAIT']._serialized_end=2697
   _globals['_PROBLEM']._serialized_start=34
   _globals['_PROBLEM']._serialized_end=89
   _globals['_PART']._serialized_start=91
@@ -50,25 +50,25 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_COMPLETION']._serialized_start=131
   _globals['_COMPLETION']._serialized_end=191
   _globals['_TRANSACTIONSPEC']._serialized_start=194
-  _globals['_TRANSACTIONSPEC']._serialized_end=379
-  _globals['_JOBSPEC']._serialized_start=382
-  _globals['_JOBSPEC']._serialized_end=618
-  _globals['_VOTE']._serialized_start=620
-  _globals['_VOTE']._serialized_end=655
-  _globals['_PARTSTATUS']._serialized_start=657
-  _globals['_PARTSTATUS']._serialized_end=714
-  _globals['_TRANSACTION']._serialized_start=717
-  _globals['_TRANSACTION']._serialized_end=931
-  _globals['_JOB']._serialized_start=934
-  _globals['_JOB']._serialized_end=1121
-  _globals['_SUBMITTRANSACTIONREQUEST']._serialized_start=1124
-  _globals['_SUBMITTRANSACTIONREQUEST']._serialized_end=1273
-  _globals['_GETTRANSACTIONREQUEST']._serialized_start=1275
-  _globals['_GETTRANSACTIONREQUEST']._serialized_end=1386
-  _globals['_SUBMITJOBREQUEST']._serialized_start=1388
-  _globals['_SUBMITJOBREQUEST']._serialized_end=1505
-  _globals['_GETJOBREQUEST']._serialized_start=1507
-  _globals['_GETJOBREQUEST']._serialized_end=1602
-  _globals['_CANCELJOBREQUEST']._serialized_start=1604
-  _globals['_CANCELJOBREQUEST']._serialized_end=1635
+  _globals['_TRANSACTIONSPEC']._serialized_end=400
+  _globals['_JOBSPEC']._serialized_start=403
+  _globals['_JOBSPEC']._serialized_end=660
+  _globals['_VOTE']._serialized_start=662
+  _globals['_VOTE']._serialized_end=697
+  _globals['_PARTSTATUS']._serialized_start=699
+  _globals['_PARTSTATUS']._serialized_end=756
+  _globals['_TRANSACTION']._serialized_start=759
+  _globals['_TRANSACTION']._serialized_end=973
+  _globals['_JOB']._serialized_start=976
+  _globals['_JOB']._serialized_end=1163
+  _globals['_SUBMITTRANSACTIONREQUEST']._serialized_start=1166
+  _globals['_SUBMITTRANSACTIONREQUEST']._serialized_end=1315
+  _globals['_GETTRANSACTIONREQUEST']._serialized_start=1317
+  _globals['_GETTRANSACTIONREQUEST']._serialized_end=1428
+  _globals['_SUBMITJOBREQUEST']._serialized_start=1430
+  _globals['_SUBMITJOBREQUEST']._serialized_end=1547
+  _globals['_GETJOBREQUEST']._serialized_start=1549
+  _globals['_GETJOBREQUEST']._serialized_end=1644
+  _globals['_CANCELJOBREQUEST']._serialized_start=1646
+  _globals['_CANCELJOBREQUEST']._serialized_end=1677
 # @@protoc_insertion_point(module_scope)

@@ -125,21 +125,23 @@ class Completion(_message.Message):
     def __init__(self, job_key: _Optional[str] = ..., token: _Optional[int] = ..., result: _Optional[bytes] = ...) -> None: ...
 
 class TransactionSpec(_message.Message):
-    __slots__ = ("key", "parts", "jobs", "completes", "vote_timeout_ms")
+    __slots__ = ("key", "parts", "jobs", "completes", "vote_timeout_ms", "traceparent")
     KEY_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
     JOBS_FIELD_NUMBER: _ClassVar[int]
     COMPLETES_FIELD_NUMBER: _ClassVar[int]
     VOTE_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     key: str
     parts: _containers.RepeatedCompositeFieldContainer[Part]
     jobs: _containers.RepeatedCompositeFieldContainer[JobSpec]
     completes: Completion
     vote_timeout_ms: int
-    def __init__(self, key: _Optional[str] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., jobs: _Optional[_Iterable[_Union[JobSpec, _Mapping]]] = ..., completes: _Optional[_Union[Completion, _Mapping]] = ..., vote_timeout_ms: _Optional[int] = ...) -> None: ...
+    traceparent: str
+    def __init__(self, key: _Optional[str] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., jobs: _Optional[_Iterable[_Union[JobSpec, _Mapping]]] = ..., completes: _Optional[_Union[Completion, _Mapping]] = ..., vote_timeout_ms: _Optional[int] = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class JobSpec(_message.Message):
-    __slots__ = ("key", "queue", "payload", "priority", "delay_ms", "timeout_ms", "max_attempts", "backoff_ms", "at_most_once")
+    __slots__ = ("key", "queue", "payload", "priority", "delay_ms", "timeout_ms", "max_attempts", "backoff_ms", "at_most_once", "traceparent")
     KEY_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
@@ -149,6 +151,7 @@ class JobSpec(_message.Message):
     MAX_ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
     BACKOFF_MS_FIELD_NUMBER: _ClassVar[int]
     AT_MOST_ONCE_FIELD_NUMBER: _ClassVar[int]
+    TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     key: str
     queue: str
     payload: bytes
@@ -158,7 +161,8 @@ class JobSpec(_message.Message):
     max_attempts: int
     backoff_ms: int
     at_most_once: bool
-    def __init__(self, key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., priority: _Optional[int] = ..., delay_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., max_attempts: _Optional[int] = ..., backoff_ms: _Optional[int] = ..., at_most_once: bool = ...) -> None: ...
+    traceparent: str
+    def __init__(self, key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., priority: _Optional[int] = ..., delay_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., max_attempts: _Optional[int] = ..., backoff_ms: _Optional[int] = ..., at_most_once: bool = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class Vote(_message.Message):
     __slots__ = ("yes", "detail")

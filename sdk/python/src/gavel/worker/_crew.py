@@ -96,7 +96,11 @@ class Crew:
         result = _encode(finish.result)
         completes = Completion(attempt.key, attempt.token, result)
         outcome = await self._client.transact(
-            *finish.parts, jobs=finish.jobs, completes=completes, vote_timeout=finish.vote_timeout
+            *finish.parts,
+            jobs=finish.jobs,
+            completes=completes,
+            vote_timeout=finish.vote_timeout,
+            traceparent=finish.traceparent or attempt.traceparent,
         )
         if not outcome.committed:
             raise RuntimeError(f"transaction {outcome.key} has not committed: {outcome.reason}")

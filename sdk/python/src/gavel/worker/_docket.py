@@ -104,7 +104,13 @@ class Docket:
             number = dispatch.number
             if (number > self._position or number in self._announced) and number not in message.revoked:
                 self._held[number] = Attempt(
-                    dispatch.job_key, dispatch.queue, dispatch.payload, dispatch.attempt, dispatch.token, message.epoch
+                    dispatch.job_key,
+                    dispatch.queue,
+                    dispatch.payload,
+                    dispatch.attempt,
+                    dispatch.token,
+                    message.epoch,
+                    traceparent=dispatch.traceparent or None,
                 )
                 self._start(number, self._held[number])
             self._announced.discard(number)

@@ -25,6 +25,8 @@ class Attempt:
     """That of the message that brought the attempt."""
     cancelled: threading.Event = field(default_factory=threading.Event, repr=False)
     """Set if the job is cancelled, times out, or goes to another worker because the lease was lost."""
+    traceparent: str | None = None
+    """The W3C traceparent that the job was submitted with."""
 
     def json(self) -> Any:
         """The payload, or None if there is none."""
@@ -36,15 +38,22 @@ class Finish:
 
     The job succeeds with `result` if and only if the transaction commits, which it can do only while this attempt is
     the current one. So its parts take effect once, however many attempts the job has. If it aborts, the attempt fails.
+    Its `traceparent` is the attempt's, unless it is given another.
     """
 
     def __init__(
-        self, *parts: Part, result: object = None, jobs: Iterable[JobSpec] = (), vote_timeout: float | None = None
+        self,
+        *parts: Part,
+        result: object = None,
+        jobs: Iterable[JobSpec] = (),
+        vote_timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> None:
         self.parts = parts
         self.result = result
         self.jobs = tuple(jobs)
         self.vote_timeout = vote_timeout
+        self.traceparent = traceparent
 
 
 class PermanentFailure(Exception):
