@@ -58,9 +58,11 @@ impl Replica {
         if id == self.id { Some(&self.settings.address) } else { Some(&self.health.gossip.get(&id)?.address) }
     }
 
+    /// Its own comes first, even while it is leaving, so that a client that knows it by another does not count it twice.
     pub(super) fn announce_addresses(&mut self) {
         let staying = self.state.members().filter(|member| !self.state.is_leaving(member.id));
-        let addresses: Vec<_> = staying.filter_map(|member| self.address_of(member.id)).cloned().collect();
+        let others = staying.filter(|member| member.id != self.id).filter_map(|member| self.address_of(member.id));
+        let addresses: Vec<_> = [&self.settings.address].into_iter().chain(others).cloned().collect();
         self.front.announce(&addresses);
     }
 
