@@ -8,10 +8,11 @@ mod exit;
 mod nodes;
 mod output;
 mod process;
+mod settings;
 
-use std::process::ExitCode;
+use std::{env, process::ExitCode};
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tokio::runtime;
 
 use exit::Exit;
@@ -32,7 +33,7 @@ enum Command {
     /// Start a whole cluster on this machine, to try things and to break them
     Dev(dev::Args),
     /// Run one replica
-    Server(Box<gavel_server::Config>),
+    Server(Box<nodes::server::Args>),
     /// Run a shard that counts stock, or make a PostgreSQL database a shard
     Shard(Box<nodes::shard::Command>),
     /// Run a program for each job
@@ -49,22 +50,54 @@ enum Command {
     /// Create, inspect and repair a cluster
     #[command(subcommand)]
     Cluster(client::cluster::Command),
+    /// Print a script that completes these commands in your shell
+    #[command(after_help = "For example: source <(gavel completions bash)")]
+    Completions {
+        /// The shell that will read it
+        shell: clap_complete::Shell,
+    },
 }
 
 impl Command {
     async fn run(self) -> anyhow::Result<Exit> {
         match self {
             Self::Dev(args) => dev::run(args).await?,
-            Self::Server(config) => nodes::server::run(*config).await?,
+            Self::Server(args) => nodes::server::run(*args).await?,
             Self::Shard(command) => command.run().await?,
             Self::Worker(args) => nodes::worker::run(args).await?,
             Self::Txn(command) => return command.run().await,
             Self::Job(command) => return command.run().await,
             Self::Queue(command) => return command.run().await,
             Self::Cluster(command) => return command.run().await,
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut grammar(), "gavel", &mut script);
+                output::say(String::from_utf8(script)?.trim_end());
+            }
         }
         Ok(Exit::Success)
     }
+}
+
+fn grammar() -> clap::Command {
+    // One by one, so that they keep their order.
+    Cli::command().mut_subcommands(|it| if it.get_name() == "server" { settings::with_variables(it) } else { it })
+}
+
+fn parse() -> Result<Command, clap::Error> {
+    // Leniently at first, since what is missing may be in the file.
+    let lenient = grammar().ignore_errors(true).try_get_matches()?;
+    let Some(("server", given)) = lenient.subcommand() else {
+        return Ok(Cli::from_arg_matches(&grammar().try_get_matches()?)?.command);
+    };
+    let mut grammar = grammar();
+    grammar.build();
+    let server = grammar.find_subcommand("server").expect("it has matched").clone();
+    let matches = grammar.try_get_matches_from(env::args_os().chain(settings::flags_from_file(&server, given)?))?;
+    let all = matches.subcommand_matches("server").expect("it has matched before");
+    let mut args = nodes::server::Args::from_arg_matches(all)?;
+    args.sources = settings::describe(&server, given, all);
+    Ok(Command::Server(Box::new(args)))
 }
 
 fn run(command: Command) -> anyhow::Result<Exit> {
@@ -86,7 +119,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
 }
 
 fn main() -> ExitCode {
-    let exit = run(Cli::parse().command).unwrap_or_else(|error| {
+    let exit = run(parse().unwrap_or_else(|error| error.exit())).unwrap_or_else(|error| {
         output::warn(format_args!("error: {error:#}"));
         Exit::of_error(&error)
     });
@@ -95,5 +128,5 @@ fn main() -> ExitCode {
 
 #[test]
 fn the_arguments_are_consistent() {
-    <Cli as clap::CommandFactory>::command().debug_assert();
+    grammar().debug_assert();
 }

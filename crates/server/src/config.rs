@@ -34,7 +34,7 @@ pub struct Config {
 
     /// How clients write this replica's address, so that the others can send them here [default: --listen, or if that
     /// is every address, its port at this replica's host in --peers]
-    #[arg(long, env = "GAVEL_ADVERTISE", value_name = "HOST:PORT")]
+    #[arg(long, env = "GAVEL_ADVERTISE", value_name = "HOST:PORT", value_parser = check_address)]
     pub advertise: Option<String>,
 
     /// The replicas, this one included, with the addresses at which they reach each other. It says who is in the group
@@ -108,6 +108,12 @@ pub(crate) fn check_name(name: &str) -> Result<String, String> {
     (is_plain && fits).then(|| name.to_owned()).ok_or_else(|| "must be 1 to 64 letters, digits, '-', '_' or '.'".into())
 }
 
+fn check_address(address: &str) -> Result<String, &'static str> {
+    let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    let is_plain = address.len() <= 260 && !address.contains('/');
+    (has_port && is_plain).then(|| address.to_owned()).ok_or("write the address as HOST:PORT")
+}
+
 /// A replica, as an operator writes it.
 #[derive(Clone, Debug)]
 pub struct Peer {
@@ -118,11 +124,8 @@ pub struct Peer {
 
 impl Peer {
     pub(crate) fn new(name: &str, address: &str) -> Result<Self, String> {
-        let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        if !has_port || address.len() > 260 {
-            return Err("write the address as HOST:PORT".into());
-        }
-        Ok(Self { name: check_name(name).map_err(|why| format!("the name {why}"))?, address: address.into() })
+        let address = check_address(address)?;
+        Ok(Self { name: check_name(name).map_err(|why| format!("the name {why}"))?, address })
     }
 }
 

@@ -44,6 +44,11 @@ fn cannot_use(data: &Path) -> String {
     format!("cannot use the data directory {}", data.display())
 }
 
+/// Finds whatever [`run`] would refuse, as far as that is possible without its ports and its data directory.
+pub fn check(config: &Config) -> anyhow::Result<()> {
+    config.group().map(drop)
+}
+
 /// Runs a replica until `shutdown` completes and it has handed over, or until its disk fails.
 ///
 /// Its threads and its peer port are only released when the process ends, which should follow.

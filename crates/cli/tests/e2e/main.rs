@@ -18,6 +18,7 @@ mod keys;
 mod members;
 mod postgres;
 mod readme;
+mod settings;
 mod shards;
 mod shortcut;
 mod traces;
