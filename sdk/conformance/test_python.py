@@ -118,7 +118,7 @@ for _ in range(2):
 
 
 def test_a_client_that_is_dropped_hangs_up(proxy: Proxy, name: str) -> None:
-    gavel.Client(proxy.endpoints).enqueue(name)
+    gavel.Client(proxy.endpoints, fixed_endpoints=True).enqueue(name)
     until("it has hung up", lambda: gc.collect() >= 0 and all(stream.is_cut for stream in proxy.streams))
 
 

@@ -19,6 +19,9 @@ import (
 type Options struct {
 	// Endpoints are the replicas' addresses, as host:port. The default is $GAVEL_ENDPOINTS, separated by commas.
 	Endpoints []string
+	// FixedEndpoints uses only those, as does GAVEL_FIXED_ENDPOINTS=true. Otherwise the addresses that the replicas list
+	// are dialled too, so that the cluster is still found when they have been replaced.
+	FixedEndpoints bool
 	// Cluster is the only cluster to accept. The default is $GAVEL_CLUSTER, or else the first that is reached.
 	Cluster string
 	// Patience is how long a replica that owes an answer may be silent before others are tried. The default is 250 ms.

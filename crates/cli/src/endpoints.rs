@@ -13,6 +13,10 @@ pub struct Endpoints {
     #[arg(default_value = DEV_ENDPOINTS, hide_default_value = true)]
     pub addresses: Vec<String>,
 
+    /// Use only those, and not the addresses that the replicas list
+    #[arg(long, env = "GAVEL_FIXED_ENDPOINTS")]
+    pub fixed_endpoints: bool,
+
     /// Refuse to talk to any cluster but this one
     #[arg(long, env = "GAVEL_CLUSTER", value_name = "ID")]
     pub cluster: Option<String>,
@@ -20,6 +24,7 @@ pub struct Endpoints {
 
 impl Endpoints {
     pub fn connect(&self) -> Result<Connection, Problem> {
-        Connection::with_options(Options { cluster: self.cluster.clone(), ..Options::new(&self.addresses) })
+        let (cluster, fixed_endpoints) = (self.cluster.clone(), self.fixed_endpoints);
+        Connection::with_options(Options { cluster, fixed_endpoints, ..Options::new(&self.addresses) })
     }
 }

@@ -19,8 +19,8 @@ _CHANNEL_OPTIONS = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_p
 class Stream:
     """One stream from the SDK, and the proxy's own to the replica."""
 
-    def __init__(self, replica: str) -> None:
-        self.replica = replica
+    def __init__(self, endpoint: str, replica: str) -> None:
+        self.endpoint, self.replica = endpoint, replica
         self.requests: list[pb.Request] = []
         self.replies: list[pb.Reply] = []
         self.is_cut = False
@@ -48,10 +48,11 @@ class Proxy:
         self.patience_ms = 2000
         """Asked of the SDK in every frame. By default it is so much that a slow machine moves no stream."""
         self._servers = []
-        self.endpoints = []
-        for replica in replicas:
+        self.replicas = replicas
+        self.endpoints: list[str] = []
+        for place in range(len(replicas)):
             exchange = grpc.stream_stream_rpc_method_handler(
-                functools.partial(self._exchange, replica), pb.Requests.FromString, pb.Replies.SerializeToString
+                functools.partial(self._exchange, place), pb.Requests.FromString, pb.Replies.SerializeToString
             )
             service = grpc.method_handlers_generic_handler("gavel.v1.Gavel", {"Exchange": exchange})
             server = grpc.server(ThreadPoolExecutor(64), [service], options=[("grpc.so_reuseport", 0)])
@@ -80,12 +81,12 @@ class Proxy:
         return until(f"a replica sends {kind}", streams)[-1]
 
     def _exchange(
-        self, replica: str, frames: Iterator[pb.Requests], context: grpc.ServicerContext
+        self, place: int, frames: Iterator[pb.Requests], context: grpc.ServicerContext
     ) -> Iterator[pb.Replies]:
-        stream = Stream(replica)
+        stream = Stream(self.endpoints[place], self.replicas[place])
         self.streams.append(stream)
         context.add_callback(stream.cut)
-        with grpc.insecure_channel(replica, _CHANNEL_OPTIONS) as channel:
+        with grpc.insecure_channel(stream.replica, _CHANNEL_OPTIONS) as channel:
             call = channel.stream_stream(
                 "/gavel.v1.Gavel/Exchange", pb.Requests.SerializeToString, pb.Replies.FromString
             )(self._pass_requests(stream, frames))

@@ -20,11 +20,13 @@ WITH_SHARDS = ["rust", "go"]
 
 
 class Sdk:
-    """Starts the agents of one test. They go through the proxy, unless they are given endpoints."""
+    """Starts the agents of one test. They go through the proxy alone, unless they are given endpoints."""
 
     def __init__(self, language: str, proxy: Proxy, name: str, directory: Path) -> None:
         self.language, self._proxy, self._name, self._directory = language, proxy, name, directory
         self.agents: list[Agent] = []
+        self.learns = True
+        """Whether those that are given endpoints may learn others."""
 
     def client(self, endpoints: list[str] | None = None, cluster: str | None = None) -> Agent:
         return self._start([*AGENTS[self.language], "client"], endpoints, cluster)
@@ -41,5 +43,6 @@ class Sdk:
 
     def _start(self, argv: list[str], endpoints: list[str] | None, cluster: str | None) -> Agent:
         output = self._directory / f"agent-{len(self.agents)}.jsonl"
-        self.agents.append(Agent(argv, endpoints or self._proxy.endpoints, cluster, output))
+        learns = endpoints is not None and self.learns
+        self.agents.append(Agent(argv, endpoints or self._proxy.endpoints, cluster, learns, output))
         return self.agents[-1]

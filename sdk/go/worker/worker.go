@@ -71,7 +71,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	// Most workers never finish a job with a transaction, and so need no client.
 	var opened *gavel.Client
 	client := sync.OnceValues(func() (_ *gavel.Client, err error) {
-		opened, err = gavel.NewClient(w.Options)
+		opened, err = gavel.NewClient(gavel.Options(l.Onward()))
 		return opened, err
 	})
 	err = newShift(w, l, client).run(ctx)

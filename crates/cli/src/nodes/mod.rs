@@ -18,10 +18,13 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(3);
 /// Connects a shard or a worker. It waits for the cluster however long that takes, so it says when it is waiting.
 fn join(endpoints: &Endpoints) -> anyhow::Result<Connection> {
     let connection = endpoints.connect()?;
-    let (watched, addresses) = (connection.clone(), endpoints.addresses.join(","));
+    let watched = connection.clone();
     tokio::spawn(async move {
         while timeout(COMPLAIN_EVERY, watched.ready()).await.is_err() {
-            tracing::warn!("no replica is serving at {addresses}; still trying (see --endpoints)");
+            tracing::warn!(
+                "no replica is serving at {}; still trying (see --endpoints)",
+                watched.endpoints().join(",")
+            );
         }
         if let Some(replica) = watched.replica() {
             tracing::info!("connected to {replica}");

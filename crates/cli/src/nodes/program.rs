@@ -38,7 +38,7 @@ const DRAIN_WITHIN: Duration = Duration::from_secs(1);
 pub struct Program {
     path: PathBuf,
     arguments: Vec<OsString>,
-    endpoints: String,
+    fixed_endpoints: bool,
 }
 
 impl Program {
@@ -46,12 +46,12 @@ impl Program {
     pub fn find(name: &OsStr, arguments: &[OsString], endpoints: &Endpoints) -> anyhow::Result<Self> {
         let path = which::which(name)
             .map_err(|_| anyhow!("cannot run {name:?}; check that it exists, is executable and is on PATH"))?;
-        Ok(Self { path, arguments: arguments.to_vec(), endpoints: endpoints.addresses.join(",") })
+        Ok(Self { path, arguments: arguments.to_vec(), fixed_endpoints: endpoints.fixed_endpoints })
     }
 
     /// Dropping the future kills the program and everything it started.
-    pub async fn run(&self, attempt: Attempt) -> Result<Bytes, Failure> {
-        let error = match self.execute(&attempt).await {
+    pub async fn run(&self, attempt: Attempt, endpoints: &[String]) -> Result<Bytes, Failure> {
+        let error = match self.execute(&attempt, endpoints).await {
             Ok((status, stdout, _)) if status.success() && stdout.overflowed => {
                 let limit = limits::RESULT_BYTES;
                 return Err(Failure::permanent(format!("the program ran, but printed over {limit} bytes; print less")));
@@ -67,10 +67,10 @@ impl Program {
         Err(error.into())
     }
 
-    async fn execute(&self, attempt: &Attempt) -> io::Result<(ExitStatus, Tail, Tail)> {
+    async fn execute(&self, attempt: &Attempt, endpoints: &[String]) -> io::Result<(ExitStatus, Tail, Tail)> {
         const PIPED: &str = "a pipe was asked for";
         let group = ProcessGroup::new()?;
-        let mut child = self.command(attempt).process_group(group.id.as_raw()).spawn()?;
+        let mut child = self.command(attempt, endpoints).process_group(group.id.as_raw()).spawn()?;
         let mut stdin = child.stdin.take().expect(PIPED);
         let (stdout, stderr) = (child.stdout.take().expect(PIPED), child.stderr.take().expect(PIPED));
 
@@ -91,7 +91,7 @@ impl Program {
         Ok((status, printed, complained))
     }
 
-    fn command(&self, attempt: &Attempt) -> Command {
+    fn command(&self, attempt: &Attempt, endpoints: &[String]) -> Command {
         let mut command = Command::new(&self.path);
         command
             .args(&self.arguments)
@@ -100,7 +100,8 @@ impl Program {
             .env("GAVEL_ATTEMPT", attempt.number.to_string())
             .env("GAVEL_FENCING_TOKEN", attempt.token.to_string())
             .env("GAVEL_EPOCH", attempt.epoch.to_string())
-            .env("GAVEL_ENDPOINTS", &self.endpoints)
+            .env("GAVEL_ENDPOINTS", endpoints.join(","))
+            .env("GAVEL_FIXED_ENDPOINTS", self.fixed_endpoints.to_string())
             .env_remove(PARENT_VARIABLE)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

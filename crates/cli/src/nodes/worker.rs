@@ -53,17 +53,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Some((name, arguments)) => Some(Arc::new(Program::find(name, arguments, &args.endpoints)?)),
         None => None,
     };
-    let mut worker = Worker::new(&super::join(&args.endpoints)?, &args.queues).slots(args.slots);
+    let connection = super::join(&args.endpoints)?;
+    let mut worker = Worker::new(&connection, &args.queues).slots(args.slots);
     if let Some(name) = args.name {
         worker = worker.name(name);
     }
     tracing::info!(slots = args.slots, "serving {}", args.queues.join(", "));
 
     let handler = |attempt: Attempt| {
-        let program = program.clone();
+        let (program, connection) = (program.clone(), connection.clone());
         async move {
             match program {
-                Some(program) => program.run(attempt).await,
+                Some(program) => program.run(attempt, &connection.endpoints()).await,
                 None => Ok(attempt.payload),
             }
         }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use gavel_sdk::{
-    Client, Connection, JobSpec, JobWait, Options, TransactionWait,
+    Client, Connection, JobSpec, JobState, JobWait, Options, TransactionWait,
     proto::{Leave, Reply, reply::Body},
 };
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
@@ -52,7 +52,7 @@ async fn streams_that_know_only_some_replicas_are_not_passed_to_and_fro_for_ever
             moves.fetch_add(is_move.into(), Ordering::Relaxed);
         };
         let options = Options::new(followers[..2].iter().map(|name| cluster.http(name).0));
-        Connection::with_options(Options { tap: Some(Arc::new(count)), ..options }).unwrap()
+        Connection::with_options(Options { tap: Some(Arc::new(count)), fixed_endpoints: true, ..options }).unwrap()
     };
     let _connections: Vec<_> = (0..40).map(connect).collect();
     until("some have been asked to move", async || moves.load(Ordering::Relaxed) > 0).await;
@@ -62,6 +62,28 @@ async fn streams_that_know_only_some_replicas_are_not_passed_to_and_fro_for_ever
         moves.load(Ordering::Relaxed) == before
     })
     .await;
+}
+
+#[tokio::test]
+async fn streams_that_are_given_one_replica_spread_over_the_others() {
+    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let connections = Vec::from_iter((0..30).map(|_| Connection::open([cluster.http("replica-1").0]).unwrap()));
+    let has_some = |name: &str| connections.iter().any(|connection| connection.replica().is_some_and(|at| at == name));
+    until("each replica has some", async || ["replica-1", "replica-2", "replica-3"].into_iter().all(has_some)).await;
+}
+
+#[tokio::test]
+async fn a_worker_and_its_programs_outlive_the_only_replica_that_it_was_given() {
+    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let given = cluster.http("replica-1").0;
+    let program = [env!("CARGO_BIN_EXE_gavel"), "job", "get", "first", "--retry-for", "30s"];
+    let command = gavel(["worker", "--endpoints", &given, "--"].into_iter().chain(program));
+    let _worker = Process::start(command, cluster.site.path("worker.log"));
+    let client = cluster.client();
+    let outcome = async |key| client.submit_job(job(key), JobWait::Finished).await.unwrap().state();
+    assert_eq!(outcome("first").await, JobState::Succeeded);
+    cluster.kill("replica-1").await;
+    assert_eq!(outcome("second").await, JobState::Succeeded);
 }
 
 /// A proxy that adds `delay` each way.
@@ -108,10 +130,7 @@ async fn a_far_client_connects_although_one_replica_is_dead() {
         endpoints.push(far(endpoint, Duration::from_millis(75)).await);
     }
     let ask = async |endpoints: &Vec<String>, key| {
-        Client::new(Connection::open(endpoints.clone()).unwrap())
-            .deadline(Duration::from_secs(5))
-            .enqueue(job(key))
-            .await
+        Client::new(connect_only_to(endpoints.clone())).deadline(Duration::from_secs(5)).enqueue(job(key)).await
     };
     ask(&endpoints, "all-up").await.unwrap();
     cluster.kill("replica-3").await;

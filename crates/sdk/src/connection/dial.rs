@@ -5,10 +5,11 @@ use std::{
     net::IpAddr,
     pin::Pin,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use gavel_proto::{
-    Code, Hello, Problem, Replies, Request, Requests, Welcome, gavel_client::GavelClient, limits, reply, request,
+    Code, Hello, Leave, Problem, Replies, Request, Requests, Welcome, gavel_client::GavelClient, limits, reply, request,
 };
 use prost::Message;
 use tokio::sync::mpsc;
@@ -17,13 +18,16 @@ use tonic::{Streaming, transport::Endpoint};
 use super::switchboard::MAX_CALLS;
 
 const WINDOW_BYTES: u32 = 4 << 20;
+/// An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(60);
 const UNREACHABLE: &str = "cannot reach";
 
 pub(super) struct Stream {
     pub(super) requests: mpsc::Sender<Request>,
     pub(super) replies: Streaming<Replies>,
-    /// What the replica asked for with its welcome.
-    pub(super) patience_ms: u32,
+    pub(super) welcome: Welcome,
+    /// The frame that the welcome came in, until it has been acted on like any other.
+    pub(super) greeting: Option<Replies>,
 }
 
 pub(crate) fn endpoint(address: &str, local_address: Option<IpAddr>) -> Result<Endpoint, Problem> {
@@ -33,6 +37,9 @@ pub(crate) fn endpoint(address: &str, local_address: Option<IpAddr>) -> Result<E
         .ok_or_else(|| Problem::new(Code::Invalid, format!("{address:?} is not an address; write it as host:port")))?;
     Ok(endpoint
         .local_address(local_address)
+        .tcp_keepalive(Some(KEEP_ALIVE_AFTER))
+        .tcp_keepalive_interval(Some(KEEP_ALIVE_AFTER / 12))
+        .tcp_keepalive_retries(Some(4))
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES))
 }
@@ -50,7 +57,7 @@ pub(super) fn is_unreachable(problem: &Problem) -> bool {
     problem.detail.starts_with(UNREACHABLE)
 }
 
-pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<(Stream, Welcome), Problem> {
+pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<Stream, Problem> {
     let broken = |error: &dyn Error| {
         let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
         unreachable(endpoint, &root_cause.to_string())
@@ -62,14 +69,19 @@ pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<(Stream, W
     let mut replies = client.exchange(Frames(queued)).await.map_err(|error| broken(&error))?.into_inner();
     loop {
         let frame = replies.message().await.map_err(|error| broken(&error))?;
-        let Replies { items, patience_ms } = frame.ok_or_else(|| unreachable(endpoint, "it closed the stream"))?;
-        match items.into_iter().rev().find_map(|reply| reply.body) {
-            Some(reply::Body::Welcome(welcome)) => return Ok((Stream { requests, replies, patience_ms }, welcome)),
-            Some(reply::Body::Problem(problem)) => return Err(problem),
-            Some(reply::Body::Leave(leave)) => {
-                return Err(leave.problem.unwrap_or_else(|| unreachable(endpoint, "it is busy")));
+        let frame = frame.ok_or_else(|| unreachable(endpoint, "it closed the stream"))?;
+        let mut welcomed = None;
+        for body in frame.items.iter().flat_map(|reply| &reply.body) {
+            match body {
+                reply::Body::Welcome(welcome) => welcomed = Some(welcome.clone()),
+                reply::Body::Problem(problem) | reply::Body::Leave(Leave { problem: Some(problem), .. }) => {
+                    return Err(problem.clone());
+                }
+                _ => {}
             }
-            _ => {}
+        }
+        if let Some(welcome) = welcomed {
+            return Ok(Stream { requests, replies, welcome, greeting: Some(frame) });
         }
     }
 }

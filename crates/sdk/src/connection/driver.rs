@@ -1,14 +1,15 @@
 //! The task that listens to a replica, and moves to another when it fails.
 
-use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use gavel_proto::{Code, Hello, Leave, PROTOCOL_VERSION, Problem, Replies, reply};
+use gavel_proto::{Code, Hello, Leave, PROTOCOL_VERSION, Problem, Replies, Welcome, reply};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Endpoint;
 
 use super::{
     Options, Tap,
+    addresses::Addresses,
     dial::{self, Stream},
     patience::Patience,
     search::{FIRST_PAUSE, Found, Search},
@@ -23,16 +24,15 @@ const GRACE: Duration = Duration::from_millis(5);
 /// How long a silent stream stays in use while no other can be had.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(30);
-/// Connections that do not know the replica with room would otherwise be passed to and fro among the rest for ever.
+/// Connections that cannot reach the replica with room would otherwise be passed to and fro among the rest for ever.
 const MOST_BLIND_MOVES: u32 = 3;
 
 pub(super) struct Driver {
     options: Options,
-    /// The last is the one in use, and the first is the next to try.
-    endpoints: VecDeque<Endpoint>,
+    addresses: Addresses,
     board: Arc<Switchboard>,
     patience: Patience,
-    /// How many times running it has been sent to an address that is not among its endpoints.
+    /// How many times running it has been sent to an address that it was not given, and has not got there.
     blind_moves: u32,
 }
 
@@ -63,14 +63,14 @@ fn moving() -> Problem {
 impl Driver {
     pub(super) fn new(options: Options, board: Arc<Switchboard>) -> Result<Self, Problem> {
         let parse = |address: &String| dial::endpoint(address, options.local_address);
-        let mut endpoints = options.endpoints.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+        let endpoints = options.endpoints.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
         if endpoints.is_empty() {
             return Err(Problem::new(Code::Invalid, "no endpoints were given; name at least one replica"));
         }
-        // Each process has its own order, so a failed replica's streams spread over all the others.
-        fastrand::shuffle(&mut endpoints);
+        let addresses = Addresses::new(endpoints);
+        board.endpoints.send_replace(addresses.best());
         let patience = Patience::new(options.patience);
-        Ok(Self { options, endpoints: endpoints.into(), board, patience, blind_moves: 0 })
+        Ok(Self { options, addresses, board, patience, blind_moves: 0 })
     }
 
     pub(super) async fn run(mut self) {
@@ -97,15 +97,15 @@ impl Driver {
     }
 
     fn in_use(&self) -> &Endpoint {
-        self.endpoints.back().expect("there is an endpoint")
+        self.addresses.in_use()
     }
 
-    /// Returns whether there is such an endpoint.
-    fn put_first(&mut self, address: &str) -> bool {
-        let is_there = |endpoint: &Endpoint| endpoint.uri().authority().is_some_and(|own| own == address);
-        let place = self.endpoints.iter().position(is_there);
-        self.endpoints.rotate_left(place.unwrap_or_default());
-        place.is_some()
+    fn learn(&mut self, welcome: &Welcome) {
+        if !self.options.fixed_endpoints {
+            let parse = |address: &str| dial::endpoint(address, self.options.local_address).ok();
+            self.addresses.learn(&welcome.addresses, parse);
+            self.board.endpoints.send_replace(self.addresses.best());
+        }
     }
 
     /// A replica that was given up may only have been slow, and what it sends is committed work. If it has been
@@ -122,28 +122,35 @@ impl Driver {
         self.board.has_participants().then(|| AbortOnDropHandle::new(tokio::spawn(read)))
     }
 
-    fn search(&self) -> Search {
+    fn search(&self, aim: Option<&str>) -> Search {
+        let choices = self.addresses.order(aim);
+        // A replica lists the others before it sends anyone to them.
+        let has_choice = choices.len() > 1 || !self.options.fixed_endpoints;
         let hello = Hello {
             protocol_version: PROTOCOL_VERSION,
             cluster: self.options.cluster.clone().unwrap_or_default(),
             leader_only: self.options.leader_only,
-            movable: self.endpoints.len() > 1 && !self.options.leader_only && self.blind_moves < MOST_BLIND_MOVES,
+            movable: has_choice && !self.options.leader_only && self.blind_moves < MOST_BLIND_MOVES,
         };
-        Search::new(self.endpoints.iter().cloned().collect(), hello, self.patience.starting_at(Instant::now()) / 2)
+        Search::new(choices, hello, self.patience.starting_at(Instant::now()) / 2)
     }
 
     async fn connect(&mut self, next: Next) -> Stream {
-        let is_blind = matches!(&next, Next::Suggested(address) if !self.put_first(address));
+        let aim = if let Next::Suggested(address) = &next { Some(address.clone()) } else { None };
+        let is_blind = aim.as_ref().is_some_and(|aim| !self.addresses.was_given(aim));
         self.blind_moves = if is_blind { self.blind_moves + 1 } else { 0 };
-        let Found { place, stream, welcome } = match next {
-            Next::Suggested(_) | Next::Unsought => self.finish(self.search()).await,
+        let Found { endpoint, stream } = match next {
+            Next::Suggested(_) | Next::Unsought => self.finish(self.search(aim.as_deref())).await,
             Next::Sought(search) => self.finish(search).await,
             Next::Found(found) => found,
         };
-        self.endpoints.rotate_left(place + 1);
-        self.options.cluster = Some(welcome.cluster);
-        self.patience.grant(stream.patience_ms);
-        self.board.connected(stream.requests.clone(), welcome.replica);
+        self.addresses.adopt(&endpoint);
+        self.learn(&stream.welcome);
+        if aim.is_some_and(|aim| self.addresses.is_at(&aim)) {
+            self.blind_moves = 0;
+        }
+        self.options.cluster = Some(stream.welcome.cluster.clone());
+        self.board.connected(stream.requests.clone(), stream.welcome.replica.clone());
         // Whoever wanted a stream has one now.
         pin!(self.board.wanted.notified()).enable();
         stream
@@ -167,10 +174,14 @@ impl Driver {
             };
             observe(&self.options.tap, &frame);
             self.patience.grant(frame.patience_ms);
-            let leave = frame.items.iter().rev().find_map(|reply| match &reply.body {
-                Some(reply::Body::Leave(leave)) => Some(leave.clone()),
-                _ => None,
-            });
+            let mut leave = None;
+            for reply in &frame.items {
+                match &reply.body {
+                    Some(reply::Body::Leave(asked)) => leave = Some(asked.clone()),
+                    Some(reply::Body::Welcome(welcome)) => self.learn(welcome),
+                    _ => {}
+                }
+            }
             self.board.route(frame.items.into_iter());
             match leave {
                 Some(Leave { problem: Some(problem), .. }) => return problem.into(),
@@ -184,6 +195,9 @@ impl Driver {
     }
 
     async fn next_frame(&mut self, stream: &mut Stream) -> Result<Replies, Parting> {
+        if let Some(greeting) = stream.greeting.take() {
+            return Ok(greeting);
+        }
         let frame = tokio::select! {
             biased;
             frame = stream.replies.message() => frame,
@@ -214,7 +228,7 @@ impl Driver {
 
     /// A silence is often one lost packet, and leaving means sending everything again. So the stream is kept meanwhile.
     async fn look_elsewhere(&mut self) -> Parting {
-        let mut search = self.search();
+        let mut search = self.search(None);
         self.patience.note_silence();
         let succeed = async {
             loop {

@@ -3,6 +3,7 @@
 //! The connection never repeats a message. When it moves, it fails the calls in flight and tells each
 //! participant, and they decide what to send again.
 
+mod addresses;
 mod budget;
 mod dial;
 mod driver;
@@ -27,8 +28,10 @@ pub type Tap = Arc<dyn Fn(&Reply) + Send + Sync>;
 /// How to reach a cluster.
 #[derive(Clone)]
 pub struct Options {
-    /// The replicas' API addresses, as `host:port` or `http://host:port`.
+    /// The replicas' API addresses, as `host:port` or `http://host:port`. One that works is enough.
     pub endpoints: Vec<String>,
+    /// Use only `endpoints`. Otherwise it also dials what the replicas list, and so follows them as they are replaced.
+    pub fixed_endpoints: bool,
     /// Refuse any other cluster. If absent, the first cluster reached is the one.
     pub cluster: Option<String>,
     /// Stay with the leader instead of with any replica. This makes failovers slower.
@@ -44,6 +47,7 @@ impl Options {
     pub fn new(endpoints: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self {
             endpoints: endpoints.into_iter().map(Into::into).collect(),
+            fixed_endpoints: false,
             cluster: None,
             leader_only: false,
             patience: Duration::from_millis(250),
@@ -79,6 +83,11 @@ impl Connection {
             Link::Up { replica } => Some(replica.clone()),
             Link::Down(_) => None,
         }
+    }
+
+    /// Where it now expects to find the cluster: what to give to a process that this one starts.
+    pub fn endpoints(&self) -> Vec<String> {
+        self.board.endpoints.borrow().clone()
     }
 
     /// Drops the current stream, and connects to another replica.

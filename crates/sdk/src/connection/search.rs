@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, pin::pin, time::Duration};
 
-use gavel_proto::{Hello, Problem, Welcome};
+use gavel_proto::{Hello, Problem};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     task::JoinSet,
@@ -10,7 +10,10 @@ use tokio::{
 };
 use tonic::transport::Endpoint;
 
-use super::dial::{self, Stream};
+use super::{
+    addresses::Choice,
+    dial::{self, Stream},
+};
 
 pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -24,18 +27,16 @@ const MOST_EXCUSES: u32 = 4;
 static TURNS: Semaphore = Semaphore::const_new(32);
 const LONGEST_TURN: Duration = Duration::from_millis(50);
 
-type Dialled = Result<(Stream, Welcome), Problem>;
+type Dialled = Result<Stream, Problem>;
 
 pub(super) struct Found {
-    /// Which of the endpoints it is.
-    pub(super) place: usize,
+    pub(super) endpoint: Endpoint,
     pub(super) stream: Stream,
-    pub(super) welcome: Welcome,
 }
 
 /// Dials the endpoints in order, the next whenever a dial has failed or is slow. Dropping it ends every dial.
 pub(super) struct Search {
-    endpoints: Vec<Endpoint>,
+    choices: Vec<Choice>,
     hello: Hello,
     /// The endpoints that have no dial, each with the pause that it has earned.
     due: VecDeque<(usize, Duration)>,
@@ -48,14 +49,14 @@ pub(super) struct Search {
 }
 
 impl Search {
-    pub(super) fn new(endpoints: Vec<Endpoint>, hello: Hello, head_start: Duration) -> Self {
+    pub(super) fn new(choices: Vec<Choice>, hello: Hello, head_start: Duration) -> Self {
         Self {
-            due: (0..endpoints.len()).map(|place| (place, Duration::ZERO)).collect(),
-            problems: vec![None; endpoints.len()],
+            due: (0..choices.len()).map(|place| (place, Duration::ZERO)).collect(),
+            problems: vec![None; choices.len()],
             dials: JoinSet::new(),
             dial_at: Instant::now(),
             excuses: 0,
-            endpoints,
+            choices,
             hello,
             head_start,
         }
@@ -74,11 +75,15 @@ impl Search {
                 continue;
             };
             match joined.expect("a dial is in flight") {
-                Ok((place, _, Ok((stream, welcome)))) => return Ok(Found { place, stream, welcome }),
+                Ok((place, _, Ok(stream))) => {
+                    return Ok(Found { endpoint: self.choices[place].endpoint.clone(), stream });
+                }
                 Ok((place, pause, Err(problem))) => {
                     self.problems[place] = Some(problem);
                     self.due.push_back((place, (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)));
-                    self.dial_next(None);
+                    if !self.goes_with_next(place) {
+                        self.dial_next(None);
+                    }
                     return Err(self.most_telling());
                 }
                 Err(crash) if crash.is_panic() => std::panic::resume_unwind(crash.into_panic()),
@@ -98,25 +103,36 @@ impl Search {
         }
     }
 
-    fn dial_next(&mut self, turn: Option<SemaphorePermit<'static>>) {
+    /// A spare gets no head start over a first choice.
+    fn goes_with_next(&self, place: usize) -> bool {
+        self.choices[place].is_spare && self.choices.get(place + 1).is_some_and(|next| !next.is_spare)
+    }
+
+    fn dial_next(&mut self, mut turn: Option<SemaphorePermit<'static>>) {
         (self.dial_at, self.excuses) = (Instant::now() + self.head_start, 0);
-        if let Some((place, pause)) = self.due.pop_front() {
-            let (endpoint, hello) = (self.endpoints[place].clone(), self.hello.clone());
+        while let Some((place, pause)) = self.due.pop_front() {
+            let (endpoint, hello, turn) = (self.choices[place].endpoint.clone(), self.hello.clone(), turn.take());
             self.dials.spawn(async move {
                 let mut dial = pin!(dial_after(pause, &endpoint, hello));
                 let within_turn = timeout(LONGEST_TURN, &mut dial).await;
                 drop(turn);
                 (place, pause, if let Ok(dialled) = within_turn { dialled } else { dial.await })
             });
+            if !self.goes_with_next(place) {
+                break;
+            }
         }
     }
 
     /// Hope beats a refusal for good, and a replica's own account says more than a failure to reach one.
+    /// A spare that could not be reached gives no hope.
     fn most_telling(&self) -> Problem {
-        let unheard = self.problems.iter().position(Option::is_none).map(|place| dial::silent(&self.endpoints[place]));
+        let unheard = self.problems.iter().position(Option::is_none).map(|at| dial::silent(&self.choices[at].endpoint));
+        let heard = self.choices.iter().zip(&self.problems).filter_map(|(choice, problem)| {
+            problem.as_ref().filter(|problem| !(choice.is_spare && dial::is_unreachable(problem)))
+        });
         let telling = |problem: &&Problem| (problem.code().is_retryable(), !dial::is_unreachable(problem));
-        let problems = unheard.iter().chain(self.problems.iter().flatten());
-        problems.max_by_key(telling).expect("there is an endpoint").clone()
+        unheard.iter().chain(heard).max_by_key(telling).expect("there is a first choice").clone()
     }
 }
 

@@ -25,6 +25,8 @@ pub(super) enum Link {
 pub(super) struct Switchboard {
     lines: Mutex<Lines>,
     pub(super) link: watch::Sender<Link>,
+    /// See [`Connection::endpoints`](super::Connection::endpoints).
+    pub(super) endpoints: watch::Sender<Vec<String>>,
     /// Wakes the driver to look at [`Switchboard::attention`] again.
     pub(super) changed: Notify,
     /// Tells a driver that is taking its time that somebody needs a stream now.
@@ -55,6 +57,7 @@ impl Default for Switchboard {
         Self {
             lines: Mutex::default(),
             link: watch::Sender::new(Link::Down(connecting)),
+            endpoints: watch::Sender::default(),
             changed: Notify::new(),
             wanted: Notify::new(),
             retries: RetryBudget::default(),

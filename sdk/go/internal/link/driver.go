@@ -3,7 +3,6 @@ package link
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"gavel/internal/pb"
@@ -17,24 +16,30 @@ const (
 	// How long a link that nobody is waiting for lets the others redial first, on average.
 	idleRedialAfter = 1500 * time.Millisecond
 	lingerFor       = 30 * time.Second
-	// Links that do not know the replica with room would otherwise be passed to and fro among the rest for ever.
+	// Links that cannot reach the replica with room would otherwise be passed to and fro among the rest for ever.
 	mostBlindMoves = 3
 )
 
 // A driver is the goroutine that finds a live replica, listens to it, and moves on when it fails.
 type driver struct {
 	*Link
-	options  Options // the first endpoint is the next to try
+	options   Options
+	addresses addresses
+	// Where the last replica asked it to go, until it has another stream.
+	aim      string
 	patience patience
 	// The zero search, whose channels never deliver, unless one is under way.
 	search    search
 	lingering map[string]*stream
-	// How many times running it has been sent to an address that is not among its endpoints.
+	// How many times running it has been sent to an address that it was not given, and has not got there.
 	blindMoves int
 }
 
 func newDriver(l *Link, options Options) *driver {
-	return &driver{Link: l, options: options, patience: patience{least: options.Patience}, lingering: map[string]*stream{}}
+	return &driver{
+		Link: l, options: options, addresses: newAddresses(options.Endpoints),
+		patience: patience{least: options.Patience}, lingering: map[string]*stream{},
+	}
 }
 
 func (d *driver) run(ctx context.Context) {
@@ -82,9 +87,11 @@ func (d *driver) waitUntilWanted(ctx context.Context) {
 
 func (d *driver) startSearching() {
 	if d.search.cancel == nil {
-		movable := len(d.options.Endpoints) > 1 && d.blindMoves < mostBlindMoves
+		choices := d.addresses.order(d.aim)
+		// A replica lists the others before it sends anyone to them.
+		movable := (len(choices) > 1 || !d.options.FixedEndpoints) && d.blindMoves < mostBlindMoves
 		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Movable: movable}
-		d.search = newSearch(d.options.Endpoints, hello, d.patience.now()/2)
+		d.search = newSearch(choices, hello, d.patience.now()/2)
 	}
 }
 
@@ -105,11 +112,11 @@ func (d *driver) find(ctx context.Context) *stream {
 			return found
 		case refusal := <-d.search.refusals:
 			heard[refusal.endpoint] = refusal.problem
-			trouble := mostTelling(d.options.Endpoints, heard)
+			trouble := mostTelling(d.search.choices, heard)
 			d.switchTo(nil, trouble)
 			if !trouble.IsRetryable() {
 				d.tell(ctx, Event{Reply: &pb.Reply{Body: &pb.Reply_Problem{Problem: trouble}}})
-			} else if d.events != nil && refusals == len(d.options.Endpoints) {
+			} else if d.events != nil && refusals == len(d.search.choices) {
 				d.options.Logger.Warn("gavel: still looking for a replica", "why", trouble.Detail)
 			}
 		case <-ctx.Done():
@@ -118,25 +125,32 @@ func (d *driver) find(ctx context.Context) *stream {
 	return nil
 }
 
-// rotate makes the endpoint at this place the next to try.
-func (d *driver) rotate(place int) {
-	d.options.Endpoints = slices.Concat(d.options.Endpoints[place:], d.options.Endpoints[:place])
-}
-
 func (d *driver) aimFor(address string) {
-	if place := slices.Index(d.options.Endpoints, address); place >= 0 {
-		d.rotate(place)
+	if d.aim = address; d.addresses.wasGiven(address) {
 		d.blindMoves = 0
 	} else {
 		d.blindMoves++
 	}
 }
 
+func (d *driver) learn(welcome *pb.Welcome) {
+	if !d.options.FixedEndpoints {
+		d.addresses.learn(welcome.Addresses)
+	}
+	onward := d.options
+	onward.Endpoints = d.addresses.usable()
+	d.onward.Store(&onward)
+}
+
 func (d *driver) adopt(ctx context.Context, s *stream) {
 	d.stopSearching()
-	d.rotate(slices.Index(d.options.Endpoints, s.endpoint) + 1)
-	d.options.Cluster = s.cluster
-	d.patience.grant(s.patienceMs)
+	d.addresses.adopt(s.endpoint)
+	d.options.Cluster = s.welcome.Cluster
+	d.learn(s.welcome)
+	if d.addresses.leadsTo(s.endpoint, d.aim) {
+		d.blindMoves = 0
+	}
+	d.aim = ""
 	d.switchTo(s, nil)
 	d.tell(ctx, Event{Reply: &pb.Reply{Body: &pb.Reply_Welcome{Welcome: &pb.Welcome{}}}})
 }
@@ -146,9 +160,13 @@ func (d *driver) listen(ctx context.Context, s *stream) (*stream, *pb.Leave) {
 	silence := time.NewTimer(d.patience.now())
 	var leave *pb.Leave
 	var leaveBy, giveUpBy <-chan time.Time
+	// The frame that the welcome came in is acted on like any other.
+	frames := make(chan *pb.Replies, 1)
+	frames <- s.greeting
 	for {
 		select {
-		case frame, ok := <-s.frames:
+		case frame, ok := <-frames:
+			frames = s.frames
 			if !ok {
 				return nil, &pb.Leave{Problem: unreachable(s.endpoint, "the stream broke")}
 			}
@@ -189,6 +207,8 @@ func (d *driver) route(ctx context.Context, frame *pb.Replies) (leave *pb.Leave)
 	for _, reply := range frame.Items {
 		if reply.GetLeave() != nil {
 			leave = reply.GetLeave()
+		} else if reply.GetWelcome() != nil {
+			d.learn(reply.GetWelcome())
 		} else if reply.Id == participantID {
 			d.tell(ctx, Event{Reply: reply})
 		} else {

@@ -7,6 +7,7 @@ package link
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"gavel/internal/pb"
 )
@@ -24,6 +25,7 @@ type Link struct {
 	wanted chan struct{} // tells the driver that somebody has begun to wait
 	cancel context.CancelFunc
 	done   chan struct{}
+	onward atomic.Pointer[Options]
 
 	mu      sync.Mutex
 	stream  *stream
@@ -65,6 +67,7 @@ func open(options Options, events chan Event) (*Link, error) {
 		lastID:  participantID,
 		calls:   map[uint64]chan *pb.Reply{},
 	}
+	l.onward.Store(&options)
 	go func() {
 		defer close(l.done)
 		newDriver(l, options).run(ctx)
@@ -77,6 +80,9 @@ func (l *Link) Close() {
 	l.cancel()
 	<-l.done
 }
+
+// Onward returns the options for another link to the same cluster, with what this one has learned.
+func (l *Link) Onward() Options { return *l.onward.Load() }
 
 // Events delivers what the participant hears, in order.
 func (l *Link) Events() <-chan Event { return l.events }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -19,10 +18,11 @@ const (
 
 // Options has the fields of gavel.Options, which describes them and converts to it.
 type Options struct {
-	Endpoints []string
-	Cluster   string
-	Patience  time.Duration
-	Logger    *slog.Logger
+	Endpoints      []string
+	FixedEndpoints bool
+	Cluster        string
+	Patience       time.Duration
+	Logger         *slog.Logger
 }
 
 // complete fills in the defaults and checks the endpoints.
@@ -33,19 +33,23 @@ func (o Options) complete() (Options, error) {
 	var endpoints []string
 	for _, given := range o.Endpoints {
 		endpoint := strings.TrimPrefix(strings.TrimSpace(given), "http://")
-		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" || strings.Contains(endpoint, "/") {
+		if !isAddress(endpoint) {
 			return o, fmt.Errorf("gavel: %q is not an address; write it as host:port", given)
 		}
 		if !slices.Contains(endpoints, endpoint) {
 			endpoints = append(endpoints, endpoint)
 		}
 	}
-	// Each process has its own order, so a failed replica's streams spread over all the others.
-	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	return Options{
-		Endpoints: endpoints,
-		Cluster:   cmp.Or(o.Cluster, os.Getenv("GAVEL_CLUSTER")),
-		Patience:  cmp.Or(max(o.Patience, 0), defaultPatience),
-		Logger:    cmp.Or(o.Logger, slog.Default()),
+		Endpoints:      endpoints,
+		FixedEndpoints: o.FixedEndpoints || os.Getenv("GAVEL_FIXED_ENDPOINTS") == "true",
+		Cluster:        cmp.Or(o.Cluster, os.Getenv("GAVEL_CLUSTER")),
+		Patience:       cmp.Or(max(o.Patience, 0), defaultPatience),
+		Logger:         cmp.Or(o.Logger, slog.Default()),
 	}, nil
+}
+
+func isAddress(text string) bool {
+	_, port, err := net.SplitHostPort(text)
+	return err == nil && port != "" && !strings.Contains(text, "/")
 }

@@ -18,6 +18,7 @@ const (
 
 // A search dials replicas until one welcomes it.
 type search struct {
+	choices  []choice
 	found    chan *stream
 	refusals chan refusal
 	cancel   context.CancelFunc
@@ -30,13 +31,18 @@ type refusal struct {
 
 // newSearch dials the endpoints in order: the next as soon as one fails, or has had its head start. That doubles,
 // since slow dials are more often a crowd than several dead replicas. Each is then dialled again for as long as it fails.
-func newSearch(endpoints []string, hello *pb.Hello, headStart time.Duration) search {
+func newSearch(choices []choice, hello *pb.Hello, headStart time.Duration) search {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := search{found: make(chan *stream), refusals: make(chan refusal), cancel: cancel}
+	s := search{choices: choices, found: make(chan *stream), refusals: make(chan refusal), cancel: cancel}
 	go func() {
-		for _, endpoint := range endpoints {
+		for place, choice := range choices {
+			// A spare gets no head start over a first choice.
+			if choice.isSpare && place+1 < len(choices) && !choices[place+1].isSpare {
+				go s.keepDialling(ctx, choice.endpoint, hello, func() {})
+				continue
+			}
 			slow, failed := context.WithTimeout(ctx, headStart)
-			go s.keepDialling(ctx, endpoint, hello, failed)
+			go s.keepDialling(ctx, choice.endpoint, hello, failed)
 			<-slow.Done()
 			if ctx.Err() != nil {
 				return
@@ -86,21 +92,26 @@ func unreachable(endpoint, why string) *pb.Problem {
 	return pb.Problemf(pb.Code_CODE_NO_QUORUM, "cannot reach %s: %s; check that the replicas are running", endpoint, why)
 }
 
+func isUnreachable(problem *pb.Problem) bool {
+	return strings.HasPrefix(problem.Detail, "cannot reach")
+}
+
 // mostTelling prefers hope to a refusal for good, and a replica's own account to a failure to reach one.
-func mostTelling(endpoints []string, heard map[string]*pb.Problem) *pb.Problem {
+// A spare that could not be reached gives no hope.
+func mostTelling(choices []choice, heard map[string]*pb.Problem) *pb.Problem {
 	var problems []*pb.Problem
-	for _, endpoint := range endpoints {
-		problem := heard[endpoint]
-		if problem == nil {
-			problem = unreachable(endpoint, "it does not answer")
+	for _, choice := range choices {
+		if problem := heard[choice.endpoint]; problem == nil {
+			problems = append(problems, unreachable(choice.endpoint, "it does not answer"))
+		} else if !choice.isSpare || !isUnreachable(problem) {
+			problems = append(problems, problem)
 		}
-		problems = append(problems, problem)
 	}
 	rank := func(problem *pb.Problem) int {
 		switch {
 		case !problem.IsRetryable():
 			return 0
-		case strings.HasPrefix(problem.Detail, "cannot reach"):
+		case isUnreachable(problem):
 			return 1
 		}
 		return 2

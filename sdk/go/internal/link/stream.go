@@ -1,11 +1,13 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -25,12 +27,12 @@ const LargestRequest = pb.FrameBytes - 2*frameTargetBytes
 
 // A stream is one Exchange call, on a connection of its own to one replica.
 type stream struct {
-	endpoint   string
-	cluster    string
-	patienceMs uint32 // what the replica asked for with its welcome
-	requests   chan *pb.Request
-	frames     chan *pb.Replies // closed when the stream has ended
-	close      func()
+	endpoint string
+	welcome  *pb.Welcome
+	greeting *pb.Replies // the frame that the welcome came in
+	requests chan *pb.Request
+	frames   chan *pb.Replies // closed when the stream has ended
+	close    func()
 }
 
 // connect is the one place that decides how a replica is reached, and so the place for credentials.
@@ -38,6 +40,8 @@ func connect(endpoint string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+endpoint,
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
+		// An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*pb.FrameBytes)))
 }
 
@@ -81,14 +85,14 @@ func (s *stream) greet(ctx context.Context, conn *grpc.ClientConn, hello *pb.Hel
 		for _, reply := range frame.Items {
 			switch body := reply.Body.(type) {
 			case *pb.Reply_Welcome:
-				s.cluster, s.patienceMs = body.Welcome.Cluster, frame.PatienceMs
+				s.welcome, s.greeting = body.Welcome, frame
 			case *pb.Reply_Problem:
 				refusal = body.Problem
 			case *pb.Reply_Leave:
-				refusal = body.Leave.Problem
+				refusal = cmp.Or(body.Leave.Problem, refusal)
 			}
 		}
-		if refusal != nil || s.cluster != "" {
+		if refusal != nil || s.welcome != nil {
 			return refusal
 		}
 	}

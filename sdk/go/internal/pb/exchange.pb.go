@@ -631,7 +631,7 @@ type Hello struct {
 	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Be sent away by every replica but the leader.
 	LeaderOnly bool `protobuf:"varint,3,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
-	// The sender knows other replicas, and may be asked to move for balance.
+	// The sender knows other replicas, or will learn them, and may be asked to move for balance.
 	Movable       bool `protobuf:"varint,4,opt,name=movable,proto3" json:"movable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -700,7 +700,7 @@ type Welcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Replica string                 `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
-	// The host:port of each of the cluster's replicas, as far as this one knows them.
+	// The host:port of each of the cluster's replicas, as far as this one knows them. Its own is the first.
 	Addresses     []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -762,7 +762,7 @@ type Leave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why this one cannot serve. Absent if it only has more than its share, and you may take your time.
 	Problem *Problem `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
-	// The host:port of a replica that has room, if it knows one. Try that first, if it is among your endpoints.
+	// The host:port of a replica that has room, if it knows one. Try that first, if you know it or have been told it.
 	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -24,6 +24,8 @@ class AsyncClient:
     Args:
         endpoints: The replicas' addresses, as host:port. By default $GAVEL_ENDPOINTS, or else those of `gavel dev`.
         cluster: The only cluster to accept. By default $GAVEL_CLUSTER, or else the first that is reached.
+        fixed_endpoints: Use only the endpoints, as does GAVEL_FIXED_ENDPOINTS=true. Otherwise the addresses that the
+            replicas list are dialled too, so that the cluster is still found when they have been replaced.
         patience: How long a replica that owes an answer may be silent before others are tried.
         deadline: How long a call may take, unless it is given a deadline of its own.
     """
@@ -33,10 +35,11 @@ class AsyncClient:
         endpoints: str | Iterable[str] | None = None,
         *,
         cluster: str | None = None,
+        fixed_endpoints: bool = False,
         patience: float = 0.25,
         deadline: float = 40,
     ) -> None:
-        self._caller = Caller(Options(endpoints, cluster, patience))
+        self._caller = Caller(Options(endpoints, cluster, patience, fixed_endpoints))
         self._deadline = deadline
 
     async def transact(
@@ -152,10 +155,13 @@ class Client:
         endpoints: str | Iterable[str] | None = None,
         *,
         cluster: str | None = None,
+        fixed_endpoints: bool = False,
         patience: float = 0.25,
         deadline: float = 40,
     ) -> None:
-        self._client = AsyncClient(endpoints, cluster=cluster, patience=patience, deadline=deadline)
+        self._client = AsyncClient(
+            endpoints, cluster=cluster, fixed_endpoints=fixed_endpoints, patience=patience, deadline=deadline
+        )
 
     transact = _blocking(AsyncClient.transact)
     get_transaction = _blocking(AsyncClient.get_transaction)

@@ -13,7 +13,7 @@ use nix::{
 use serde::Deserialize;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{Http, PATIENCE, Process, Run, Site, gavel, is_running, run, until, until_some};
+use super::{Http, PATIENCE, Process, Run, Site, connect_only_to, gavel, is_running, run, until, until_some};
 
 /// Some tests check promised times, so each cluster gets a fair share of the machine.
 static TURNS: LazyLock<Semaphore> =
@@ -102,7 +102,7 @@ impl Cluster {
 
     /// A client that talks to this replica alone.
     pub fn client_of(&self, name: &str) -> Client {
-        Client::new(Connection::open([self.http(name).0]).unwrap())
+        Client::new(connect_only_to([self.http(name).0]))
     }
 
     /// A `gavel` command that is pointed at this cluster.

@@ -8,7 +8,7 @@ mod site;
 
 use std::time::{Duration, Instant};
 
-use gavel_sdk::{JobSpec, TransactionSpec};
+use gavel_sdk::{Connection, JobSpec, Options, TransactionSpec};
 use serde_json::{Value, json};
 
 pub use cluster::{Cluster, SMALL_LOG};
@@ -35,6 +35,11 @@ pub async fn until_some<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>
 /// Polls until `condition` holds.
 pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
     until_some(what, async || condition().await.then_some(())).await;
+}
+
+/// A connection that learns no other addresses.
+pub fn connect_only_to(endpoints: impl IntoIterator<Item = String>) -> Connection {
+    Connection::with_options(Options { fixed_endpoints: true, ..Options::new(endpoints) }).unwrap()
 }
 
 /// A transaction that adds each amount to the item "sku" on the shard of that number.

@@ -110,7 +110,8 @@ impl Load {
             callers.push(Caller { client: Client::new(connection), waiting: AtomicU32::new(0) });
         }
         let pin = |endpoint: &String| {
-            let options = Options { endpoints: vec![endpoint.clone()], leader_only: false, ..host.options() };
+            let endpoints = vec![endpoint.clone()];
+            let options = Options { endpoints, fixed_endpoints: true, leader_only: false, ..host.options() };
             Connection::with_options(options).map(Client::new)
         };
         let pinned = host.args.endpoints.iter().map(pin).collect::<Result<_, _>>()?;

@@ -23,7 +23,9 @@ use tokio::{
 #[tokio::main(worker_threads = 2)]
 async fn main() {
     let endpoints = env::var("GAVEL_ENDPOINTS").unwrap();
-    let options = Options { cluster: env::var("GAVEL_CLUSTER").ok(), ..Options::new(endpoints.split(',')) };
+    let fixed_endpoints = env::var("GAVEL_FIXED_ENDPOINTS").is_ok_and(|value| value == "true");
+    let options =
+        Options { cluster: env::var("GAVEL_CLUSTER").ok(), fixed_endpoints, ..Options::new(endpoints.split(',')) };
     let connection = Connection::with_options(options).unwrap();
     let arguments: Vec<_> = env::args().skip(1).collect();
     let stopped = match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {

@@ -1,6 +1,7 @@
 """Routes messages over whichever stream is current, and decides when to look for another."""
 
 import asyncio
+import copy
 import itertools
 import logging
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from typing import Protocol
 from .. import _thread, _wire
 from ..errors import Error, Invalid, OutcomeUnknown, Unavailable
 from ..v1 import exchange_pb2 as pb
+from .addresses import Addresses
 from .options import Options
 from .patience import Patience
 from .search import Search, jitter
@@ -21,9 +23,11 @@ _MOVE_WITHIN = 0.3
 _BENEFIT_OF_DOUBT = 0.5
 """How long a silent stream stays in use while no other can be had."""
 _REDIAL_AFTER = 0.02
+_IDLE_REDIAL_AFTER = 1.5
+"""A client that nobody is waiting for keeps out of the crowd. It must dial in the end, or it would learn nothing."""
 _LINGER_FOR = 30.0
 _MOST_BLIND_MOVES = 3
-"""Links that do not know the replica with room would otherwise be passed to and fro among the rest for ever."""
+"""Links that cannot reach the replica with room would otherwise be passed to and fro among the rest for ever."""
 
 _log = logging.getLogger("gavel")
 
@@ -53,7 +57,10 @@ class Link:
     """
 
     def __init__(self, options: Options, participant: Participant | None = None) -> None:
-        self._endpoints, self._cluster = list(options.endpoints), options.cluster
+        self.onward = options
+        """For another link to the same cluster, with what this one has learned. Any thread may read it."""
+        self._addresses, self._cluster = Addresses(options.endpoints), options.cluster
+        self._learns = not options.fixed_endpoints
         self._patience = Patience(options.patience)
         self._participant = participant
         self._ids = itertools.count(_PARTICIPANT_ID + 1)
@@ -68,16 +75,20 @@ class Link:
         self._lingering: dict[str, Stream] = {}
         self._suggestion: str | None = None
         """Where the replica would like the stream to go, if it has asked it to move."""
+        self._aim: str | None = None
+        """Where the last replica asked it to go, until it has another stream."""
         self._blind_moves = 0
-        """How many times running it has been sent to an address that is not among its endpoints."""
+        """How many times running it has been sent to an address that it was not given, and has not got there."""
         self._is_closed = False
 
     def connect(self) -> None:
         """Looks for a new stream. The current one, if any, stays in use until there is another."""
         if self._search is None and not self._is_closed:
-            movable = len(self._endpoints) > 1 and self._blind_moves < _MOST_BLIND_MOVES
+            choices = self._addresses.order(self._aim)
+            # A replica lists the others before it sends anyone to them.
+            movable = (len(choices) > 1 or self._learns) and self._blind_moves < _MOST_BLIND_MOVES
             hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self._cluster, movable=movable)
-            self._search = Search(self._endpoints, hello, self._patience.now() / 2, self._adopt, self._note_refusal)
+            self._search = Search(choices, hello, self._patience.now() / 2, self._adopt, self._note_refusal)
 
     def close(self) -> None:
         self._is_closed = True
@@ -124,19 +135,27 @@ class Link:
             raise _wire.error(reply.problem)
         return reply
 
-    def _rotate(self, place: int) -> None:
-        """Makes the endpoint at this place the next to try."""
-        self._endpoints = self._endpoints[place:] + self._endpoints[:place]
+    def _learn(self, welcome: pb.Welcome) -> None:
+        if self._learns:
+            self._addresses.learn(welcome.addresses)
+        onward = copy.copy(self.onward)
+        onward.endpoints, onward.cluster = self._addresses.usable(), self._cluster
+        self.onward = onward
 
     def _adopt(self, stream: Stream) -> None:
-        self._rotate(self._endpoints.index(stream.endpoint) + 1)
-        self._cluster, self._refusals = stream.cluster, itertools.count()
-        self._patience.grant(stream.patience_ms)
+        self._addresses.adopt(stream.endpoint)
+        self._cluster, self._refusals = stream.welcome.cluster, itertools.count()
+        self._learn(stream.welcome)
+        if self._addresses.is_at(self._aim):
+            self._blind_moves = 0
+        self._aim = None
         self._stop_searching()
         self._switch_to(stream)
         _thread.spawn(self._listen(stream))
         if self._participant:
             self._participant.connected()
+        if stream is self._stream:
+            self._take(stream, stream.greeting)
 
     async def _listen(self, stream: Stream) -> None:
         try:
@@ -156,6 +175,8 @@ class Link:
         for reply in frame.items:
             if reply.HasField("leave"):
                 leave = reply.leave
+            elif reply.HasField("welcome"):
+                self._learn(reply.welcome)
             elif reply.id == _PARTICIPANT_ID and self._participant:
                 self._participant.receive(reply)
             elif answer := self._calls.pop(reply.id, None):
@@ -192,11 +213,9 @@ class Link:
     def _move(self, stream: Stream) -> None:
         """Goes where there is room. The replica is well, so there is no need to go on reading it."""
         if stream is self._stream:
-            address, blind_moves = self._suggestion, self._blind_moves
+            self._aim, blind_moves = self._suggestion, self._blind_moves
             self._lose(stream, Unavailable("no_quorum", "the connection is moving; try again"))
-            if address in self._endpoints:
-                self._rotate(self._endpoints.index(address))
-            else:
+            if not self._addresses.was_given(self._aim):
                 self._blind_moves = blind_moves + 1
             stream.close()
 
@@ -205,9 +224,7 @@ class Link:
             _log.debug("leaving %s: %s", stream.endpoint, why)
             self._switch_to(None)
             self._set_trouble(why)
-            # A client dials again with its next call, so an idle one keeps out of the crowd.
-            if self._participant:
-                _later(jitter(_REDIAL_AFTER), self._reconnect)
+            _later(jitter(_REDIAL_AFTER if self._participant else _IDLE_REDIAL_AFTER), self._reconnect)
 
     def _reconnect(self) -> None:
         if self._stream is None:
@@ -218,7 +235,7 @@ class Link:
             self._set_trouble(why)
             if self._participant and not _wire.is_retryable(why):
                 self._participant.refused(why)
-            elif self._participant and next(self._refusals) == len(self._endpoints):
+            elif self._participant and self._search and next(self._refusals) == len(self._search.choices):
                 _log.warning("still looking for a replica: %s", why.detail)
 
     def _set_trouble(self, why: Error) -> None:

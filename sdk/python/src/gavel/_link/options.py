@@ -1,9 +1,9 @@
 """How to reach a cluster."""
 
 import os
-import random
-import re
 from collections.abc import Iterable
+
+from .addresses import is_address
 
 _DEV_ENDPOINTS = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405"
 
@@ -11,7 +11,9 @@ _DEV_ENDPOINTS = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,12
 class Options:
     """What a client and a worker are both given, checked and with its defaults."""
 
-    def __init__(self, endpoints: str | Iterable[str] | None, cluster: str | None, patience: float) -> None:
+    def __init__(
+        self, endpoints: str | Iterable[str] | None, cluster: str | None, patience: float, fixed_endpoints: bool
+    ) -> None:
         if endpoints is None:
             endpoints = os.environ.get("GAVEL_ENDPOINTS") or _DEV_ENDPOINTS
         if isinstance(endpoints, str):
@@ -19,14 +21,13 @@ class Options:
         self.endpoints = list({_address(endpoint) for endpoint in endpoints})
         if not self.endpoints:
             raise ValueError("no endpoints were given; name at least one replica")
-        # Each process has its own order, so a failed replica's streams spread over all the others.
-        random.SystemRandom().shuffle(self.endpoints)
+        self.fixed_endpoints = fixed_endpoints or os.environ.get("GAVEL_FIXED_ENDPOINTS") == "true"
         self.cluster = cluster or os.environ.get("GAVEL_CLUSTER", "")
         self.patience = patience
 
 
 def _address(endpoint: str) -> str:
     address = endpoint.strip().removeprefix("http://")
-    if not re.fullmatch(r"[^/\s]+:\d+", address):
+    if not is_address(address):
         raise ValueError(f"{endpoint!r} is not an address; write it as host:port")
     return address

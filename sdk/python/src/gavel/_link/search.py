@@ -7,6 +7,7 @@ from collections.abc import Callable
 from .. import _thread, _wire
 from ..errors import Error
 from ..v1 import exchange_pb2 as pb
+from .addresses import Choice
 from .stream import Stream, unreachable
 
 _DIAL_WITHIN = 4.0
@@ -29,14 +30,15 @@ class Search:
 
     def __init__(
         self,
-        endpoints: list[str],
+        choices: list[Choice],
         hello: pb.Hello,
         head_start: float,
         found: Callable[[Stream], None],
         refused: Callable[[Error], None],
     ) -> None:
         self._hello, self._found, self._refused = hello, found, refused
-        self._heard: dict[str, Error] = {each: unreachable(each, "it does not answer") for each in endpoints}
+        self.choices = choices
+        self._heard: dict[str, Error] = {}
         self._is_over = False
         self._tasks = [_thread.spawn(self._widen(head_start))]
 
@@ -46,9 +48,11 @@ class Search:
             task.cancel()
 
     async def _widen(self, head_start: float) -> None:
-        for endpoint in self._heard:
+        for place, (endpoint, is_spare) in enumerate(self.choices):
             failed = asyncio.get_running_loop().create_future()
             self._tasks.append(_thread.spawn(self._keep_dialling(endpoint, failed)))
+            if is_spare and any(not after.is_spare for after in self.choices[place + 1 :]):
+                continue  # A spare gets no head start over a first choice.
             await asyncio.wait([failed], timeout=head_start)
             if not failed.done():
                 head_start = min(2 * head_start, _LONGEST_HEAD_START)
@@ -72,11 +76,24 @@ class Search:
             if not failed.done():
                 failed.set_result(None)
             if not self._is_over:
-                self._refused(max(self._heard.values(), key=_how_telling))
+                self._refused(self._most_telling())
                 await asyncio.sleep(jitter(pause))
                 pause = min(2 * pause, _LONGEST_PAUSE)
+
+    def _most_telling(self) -> Error:
+        """A spare that could not be reached gives no hope."""
+        accounts = [
+            self._heard.get(endpoint) or unreachable(endpoint, "it does not answer")
+            for endpoint, is_spare in self.choices
+            if not (is_spare and endpoint in self._heard and _is_unreachable(self._heard[endpoint]))
+        ]
+        return max(accounts, key=_how_telling)
+
+
+def _is_unreachable(error: Error) -> bool:
+    return error.detail.startswith("cannot reach")
 
 
 def _how_telling(error: Error) -> tuple[bool, bool]:
     """Hope beats a refusal for good, and a replica's own account says more than a failure to reach one."""
-    return _wire.is_retryable(error), not error.detail.startswith("cannot reach")
+    return _wire.is_retryable(error), not _is_unreachable(error)

@@ -19,6 +19,9 @@ def _connect(endpoint: str) -> grpc.aio.Channel:
     options = [
         ("grpc.max_receive_message_length", 2 * _wire.FRAME_BYTES),
         ("grpc.enable_http_proxy", 0),
+        # An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
+        ("grpc.keepalive_time_ms", 60_000),
+        ("grpc.http2.max_pings_without_data", 0),
         # Or a new channel would inherit an old one's dead connection, and its backoff.
         ("grpc.use_local_subchannel_pool", 1),
     ]
@@ -32,9 +35,9 @@ def unreachable(endpoint: str, why: str | None) -> Unavailable:
 class Stream:
     def __init__(self, endpoint: str) -> None:
         self.endpoint = endpoint
-        self.cluster = ""
-        self.patience_ms = 0
-        """What the replica asked for with its welcome."""
+        self.welcome = pb.Welcome()
+        self.greeting = pb.Replies()
+        """The frame that the welcome came in."""
         self._unsent: asyncio.Queue[pb.Request] = asyncio.Queue(_MAX_UNSENT)
         self._channel = _connect(endpoint)
         exchange = self._channel.stream_stream(
@@ -46,15 +49,15 @@ class Stream:
     async def greet(self, hello: pb.Hello) -> None:
         """Returns once the replica has welcomed the stream."""
         self.send(pb.Request(hello=hello))
-        while not self.cluster:
-            frame = await self.read()
-            self.patience_ms = frame.patience_ms
-            for reply in frame.items:
+        while not self.welcome.cluster:
+            self.greeting = await self.read()
+            for reply in self.greeting.items:
                 if reply.HasField("problem"):
                     raise _wire.error(reply.problem)
                 if reply.leave.HasField("problem"):
                     raise _wire.error(reply.leave.problem)
-                self.cluster = self.cluster or reply.welcome.cluster
+                if reply.HasField("welcome"):
+                    self.welcome = reply.welcome
 
     async def read(self) -> pb.Replies:
         try:

@@ -23,7 +23,11 @@ class Crew:
     """Belongs to the event loop that makes it. Only `start` and `stop` are for other threads."""
 
     def __init__(
-        self, handlers: Mapping[str, Handler], slots: int, client: AsyncClient, ended: Callable[[Attempt, Ending], None]
+        self,
+        handlers: Mapping[str, Handler],
+        slots: int,
+        client: Callable[[], AsyncClient],
+        ended: Callable[[Attempt, Ending], None],
     ) -> None:
         self._handlers, self._client, self._ended = handlers, client, ended
         self._loop = asyncio.get_running_loop()
@@ -95,7 +99,7 @@ class Crew:
     async def _finish(self, attempt: Attempt, finish: Finish) -> bytes:
         result = _encode(finish.result)
         completes = Completion(attempt.key, attempt.token, result)
-        outcome = await self._client.transact(
+        outcome = await self._client().transact(
             *finish.parts,
             jobs=finish.jobs,
             completes=completes,

@@ -21,7 +21,7 @@ _FAREWELL_WAIT = 2.0
 
 class Shift:
     def __init__(self, options: Options, name: str, queues: list[str], slots: int, docket: Docket) -> None:
-        self._link = Link(options, self)
+        self.link = Link(options, self)
         self._claimant = Claimant(name)
         self._docket, self._queues, self._slots = docket, queues, slots
         self._heartbeat_every = 1.0
@@ -38,7 +38,7 @@ class Shift:
         """Returns after `wind_down`, once every job has been reported. However it ends, the rest are stopped."""
         now = asyncio.get_running_loop().time
         last_heartbeat, leave_by = now(), math.inf
-        self._link.connect()
+        self.link.connect()
         try:
             while not self._is_over and now() < leave_by:
                 is_done = not self._slots and self._docket.is_clear()
@@ -53,7 +53,7 @@ class Shift:
                 await self._wait_for_change(min(last_heartbeat + self._heartbeat_every, leave_by))
         finally:
             self._is_over = True
-            self._link.close()
+            self.link.close()
             self._docket.close()
         if self._error:
             raise self._error
@@ -118,14 +118,14 @@ class Shift:
         if not self._has_said_goodbye:
             self._is_open = False
             claim = pb.OpenWorker(claim=self._claimant.claim(), queues=self._queues, slots=self._slots)
-            self._link.send(pb.Request(open_worker=claim))
+            self.link.send(pb.Request(open_worker=claim))
 
     def _report(self, endings: list[Ending]) -> None:
         for first in range(0, len(endings), _ENDINGS_PER_REPORT):
             self._send(pb.WorkerReport(endings=endings[first : first + _ENDINGS_PER_REPORT]))
 
     def _send(self, report: pb.WorkerReport) -> None:
-        self._link.send(pb.Request(worker_report=report))
+        self.link.send(pb.Request(worker_report=report))
 
     async def _wait_for_change(self, until: float) -> None:
         timer = asyncio.get_running_loop().call_at(until, self._changed.set)

@@ -1,6 +1,8 @@
 """The worker, as a program sees it."""
 
 import asyncio
+import contextlib
+import functools
 import secrets
 import signal
 import threading
@@ -24,7 +26,7 @@ class Worker:
     """Takes jobs from a cluster, and keeps its lease while it runs them.
 
     Args:
-        endpoints, cluster, patience: As for a client.
+        endpoints, cluster, fixed_endpoints, patience: As for a client.
         name: Random by default. A worker that restarts under the same name gives up its old jobs at once, without
             waiting for the lease to run out.
         slots: How many jobs to run at once.
@@ -37,11 +39,12 @@ class Worker:
         name: str | None = None,
         slots: int = 1,
         cluster: str | None = None,
+        fixed_endpoints: bool = False,
         patience: float = 0.25,
     ) -> None:
         if slots < 1:
             raise ValueError("a worker needs at least one slot")
-        self._options = Options(endpoints, cluster, patience)
+        self._options = Options(endpoints, cluster, patience, fixed_endpoints)
         self._name, self._slots = name, slots
         self._handlers: dict[str, Handler] = {}
         self._shift: Shift | None = None
@@ -78,8 +81,18 @@ class Worker:
         def ended(attempt: Attempt, ending: Ending) -> None:
             _thread.loop().call_soon_threadsafe(shift.finish, attempt, ending)
 
+        @functools.cache
+        def client() -> AsyncClient:
+            """Made when a job is first finished by a transaction, since the replicas may have changed by then."""
+            known = shift.link.onward
+            made = AsyncClient(
+                known.endpoints, cluster=known.cluster, fixed_endpoints=known.fixed_endpoints, patience=known.patience
+            )
+            stack.push_async_callback(made.close)
+            return made
+
         options, name = self._options, self._name or f"worker-{secrets.token_hex(8)}"
-        async with AsyncClient(options.endpoints, cluster=options.cluster, patience=options.patience) as client:
+        async with contextlib.AsyncExitStack() as stack:
             crew = Crew(dict(self._handlers), self._slots, client, ended)
             shift = self._shift = Shift(options, name, list(self._handlers), self._slots, Docket(crew.start, crew.stop))
             try:
