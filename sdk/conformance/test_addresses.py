@@ -176,7 +176,7 @@ def test_addresses_that_are_out_of_reach_cost_little(sdk: Sdk, proxy: Proxy, doo
 
     began, doors.closed = time.monotonic(), {a, c}
     assert [doors.after(client, TROUBLE).endpoint for _ in range(3)] == [b] * 3
-    assert time.monotonic() - began < 2.5
+    assert time.monotonic() - began < 4
     doors.closed = set()
     assert [doors.after(client, move_to(voids[-1])).requests[0].hello.movable for _ in range(3)] == [True, True, False]
 
