@@ -1,6 +1,6 @@
 //! Adding, removing and replacing replicas.
 
-use gavel_sdk::{Admin, proto::Role};
+use gavel_sdk::{Admin, JobState, JobWait, TransactionState, proto::Role};
 
 use crate::harness::*;
 
@@ -76,4 +76,24 @@ async fn a_change_that_would_lose_the_majority_is_refused_and_a_stuck_one_can_be
     cluster.cli("cluster remove replica-2").await.exits(0);
     cluster.cli("cluster remove replica-1").await.complains(2, &["add another first"]);
     cluster.commit(movement("alone", &[(0, 1)])).await;
+}
+
+#[tokio::test]
+async fn a_client_a_shard_and_a_worker_carry_on_when_every_replica_has_been_replaced() {
+    let cluster = Cluster::start("--replicas 3 --shards 1 --workers 1").await;
+    let client = cluster.client();
+    client.connection().ready().await.unwrap();
+    let mut newcomers = Vec::new();
+    for n in 1..=3 {
+        newcomers.push(start_newcomer(&cluster, &format!("new-{n}"), 50 + 2 * n).await);
+    }
+    for (n, (_, peer, _)) in (1..).zip(&newcomers) {
+        let endpoints = client.connection().endpoints().join(",");
+        cluster.cli(&format!("cluster replace replica-{n} {peer} --endpoints {endpoints}")).await.exits(0);
+        cluster.until_gone(&format!("replica-{n}")).await;
+        let order = movement(&format!("t{n}"), &[(0, 1)]).job(job(&format!("j{n}")));
+        assert_eq!(client.transact(order).await.unwrap().state(), TransactionState::Committed);
+        let job = client.wait_for_job(&format!("j{n}"), JobWait::Finished).await.unwrap();
+        assert_eq!((job.state(), job.attempts), (JobState::Succeeded, 1));
+    }
 }
