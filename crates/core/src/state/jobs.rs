@@ -93,6 +93,11 @@ impl Job {
         }
     }
 
+    /// Its submission, as a failed or lost job's record keeps it.
+    fn for_the_record(&self) -> Box<Keyed<JobSpec>> {
+        Box::new(Keyed { trace: None, ..self.submission.clone() })
+    }
+
     pub(super) fn dispatch(&self) -> Dispatch {
         let Phase::Running(attempt) = &self.phase else { unreachable!("only a running job is dispatched") };
         let Keyed { key, spec, trace, .. } = &self.submission;
@@ -171,7 +176,7 @@ impl State {
     fn lose_job(&mut self, slot: Slot) {
         let job = &mut self.jobs.rows[slot];
         job.error = Some(SmolStr::new_static("the cluster was restored from a backup, and this may have run since"));
-        let submission = Box::new(job.submission.clone());
+        let submission = job.for_the_record();
         self.finish_job(slot, JobState::Lost(submission));
     }
 
@@ -286,7 +291,7 @@ impl State {
             None => {
                 let may_have_run = !is_workers_own && job.submission.spec.retries == Retries::AtMostOnce;
                 let state = if may_have_run { JobState::Lost } else { JobState::Failed };
-                let submission = Box::new(Keyed { trace: None, ..job.submission.clone() });
+                let submission = job.for_the_record();
                 self.finish_job(slot, state(submission));
             }
         }

@@ -82,6 +82,7 @@ impl State {
                 .collect(),
             job_keys: Vec::new(),
             phase: Phase::InDoubt(Vec::new()),
+            trace: None,
         });
         self.index_transaction(slot);
     }
