@@ -47,7 +47,7 @@ enum Next {
     Suggested(String),
     Unsought,
     Sought(Search),
-    Found(Found),
+    Found(Box<Found>),
 }
 
 impl From<Problem> for Parting {
@@ -142,7 +142,7 @@ impl Driver {
         let Found { endpoint, stream } = match next {
             Next::Suggested(_) | Next::Unsought => self.finish(self.search(aim.as_deref())).await,
             Next::Sought(search) => self.finish(search).await,
-            Next::Found(found) => found,
+            Next::Found(found) => *found,
         };
         self.addresses.adopt(&endpoint);
         self.learn(&stream.welcome);
@@ -241,7 +241,10 @@ impl Driver {
             found = timeout(BENEFIT_OF_DOUBT, succeed) => found.ok(),
             () = self.board.given_up() => None,
         };
-        Parting { why: dial::silent(self.in_use()), next: found.map_or(Next::Sought(search), Next::Found) }
+        Parting {
+            why: dial::silent(self.in_use()),
+            next: found.map(Box::new).map_or(Next::Sought(search), Next::Found),
+        }
     }
 }
 
