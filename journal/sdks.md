@@ -65,3 +65,8 @@ And a test once missed an abort that the shard had acknowledged. A thread collec
 and none was missing. Agents now print to a file, which is read at the moment of each assertion. Both changes have [been checked](changed-tests.md).
 
 All of the checking above was done by the SDKs' author. A [second reader](review-of-catching-up.md) then found two bugs that all three SDKs shared.
+
+Later, on a busy machine, a test once found that a Python worker's last report was not its goodbye. Unlike the other SDKs, it went on with its heartbeats while it waited
+for the answer. A new test withholds that answer, which showed the fault every time, and the SDK was mended.
+
+[Learning addresses](learning-addresses.md) and [carrying a trace](traces.md) have entries of their own.

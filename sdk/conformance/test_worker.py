@@ -262,3 +262,12 @@ def test_it_stops_if_its_name_is_taken_or_the_cluster_is_another(sdk: Sdk, contr
     assert first.exit() == "replaced" and first.said("stopped") == [key]
     assert second.until_said("started", key)["attempt"] == 2
     assert stranger.exit() == "refused"
+
+
+def test_nothing_follows_a_goodbye_whose_answer_is_slow(sdk: Sdk, proxy: Proxy) -> None:
+    worker = sdk.worker()
+    proxy.until_stream_with("session_opened")
+    proxy.on_reply = lambda stream, reply: [] if reply.HasField("session_refused") else [reply]
+    worker.process.terminate()
+    assert worker.exit() == "shutdown"
+    assert proxy.sent("worker_report")[-1].goodbye

@@ -49,7 +49,8 @@ class Shift:
                     self._send(pb.WorkerReport(goodbye=True))
                 if now() >= last_heartbeat + self._heartbeat_every:
                     last_heartbeat = now()
-                    self._send(pb.WorkerReport())
+                    if not self._has_said_goodbye:
+                        self._send(pb.WorkerReport())
                 await self._wait_for_change(min(last_heartbeat + self._heartbeat_every, leave_by))
         finally:
             self._is_over = True
