@@ -11,6 +11,16 @@ use crate::{Detail, Epoch, Fingerprint, Index, Key, KeyId, Kind, Token, UnixMill
 /// The name of a shard, worker or queue.
 pub type Name = SmolStr;
 
+/// One name or, if it ends in `*`, every name that starts with the rest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Names(pub Name);
+
+impl Names {
+    pub fn include(&self, name: &str) -> bool {
+        self.0.strip_suffix('*').map_or(self.0 == name, |start| name.starts_with(start))
+    }
+}
+
 /// A list that usually has one or two items, and then needs no allocation. On a busy replica, each allocation that is
 /// followed later costs a cache miss, and those are what limit its rate.
 pub type Few<T> = smallvec::SmallVec<[T; 2]>;
@@ -210,4 +220,5 @@ pub enum Code {
     KeyExpired,
     NotFound,
     Invalid,
+    Forbidden,
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use crate::{
-    Epoch, Fingerprint, JobSpec, Key, KeyId, Keyed, Milestone, Name, Refusal, Sequence, SessionId, Status,
+    Epoch, Fingerprint, JobSpec, Key, KeyId, Keyed, Milestone, Name, Names, Refusal, Sequence, SessionId, Status,
     TransactionSpec,
     state::{Delivery, Dismissal, Dispatch, Inventory, OpenShard, OpenWorker, Order, ShardReport, WorkerReport},
 };
@@ -33,6 +33,8 @@ pub struct Call {
     pub until: Milestone,
     /// After this long, the state so far is the answer.
     pub wait: Duration,
+    /// The workers whose attempts its transaction may complete, if not any. No part of the body, so a retry may differ.
+    pub on_behalf_of: Option<Names>,
 }
 
 #[derive(Clone, Debug)]

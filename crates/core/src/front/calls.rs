@@ -179,7 +179,10 @@ impl Front {
         let check = KeyCheck { through, taken_job };
         let command = match (&call.action, admission::check(&call.action, state, &self.settings)) {
             (_, Err(refusal)) => return self.answer(ticket, Reply::Refused(refusal)),
-            (Action::Begin(transaction), _) => Outgoing::Begin(transaction, check),
+            (Action::Begin(transaction), _) => match &call.on_behalf_of {
+                None => Outgoing::Begin(transaction, check),
+                Some(workers) => Outgoing::BeginFor(transaction, check, workers.clone()),
+            },
             (Action::Enqueue(job), _) => Outgoing::Enqueue(job, check),
             (Action::Read | Action::Cancel, _) => unreachable!("only submissions are checked"),
         };

@@ -128,8 +128,8 @@ impl Front {
                     self.streams.welcome(from, Wishes { leader_only, movable })
                 }
                 (Request::Call(call), None) => self.take_call(from, call, state),
-                (Request::OpenShard(open), None) => self.take_claim(from, &Outgoing::OpenShard(open)),
-                (Request::OpenWorker(open), None) => self.take_claim(from, &Outgoing::OpenWorker(open)),
+                (Request::OpenShard(open), None) => self.take_claim(from, &Outgoing::OpenShard(open), state),
+                (Request::OpenWorker(open), None) => self.take_claim(from, &Outgoing::OpenWorker(open), state),
                 (Request::ShardReport(report), None) => self.take_shard_report(from, report),
                 (Request::Inventory(inventory), None) => self.take_inventory(from, inventory),
                 (Request::WorkerReport(report), None) => self.take_worker_report(from, report),

@@ -91,7 +91,8 @@ impl Outbox {
         draft.commands =
             postcard::to_extend(command, std::mem::take(&mut draft.commands)).expect("commands always encode");
         draft.waiters.push(waiter);
-        draft.operations += u32::from(matches!(command, Outgoing::Begin(..) | Outgoing::Enqueue(..)));
+        draft.operations +=
+            u32::from(matches!(command, Outgoing::Begin(..) | Outgoing::BeginFor(..) | Outgoing::Enqueue(..)));
         if draft.commands.len() >= FULL_PARCEL_BYTES {
             self.seal();
         }

@@ -9,8 +9,8 @@ use super::{Address, Assignments, Front, Reply, Waiter, streams::Presence};
 use crate::{
     HashMap, HashSet, Sequence, SessionId,
     state::{
-        Claim, Delivery, Dismissal, Dispatch, Effect, Grant, Intent, Inventory, Notice, OpenWorker, Outgoing,
-        Participant, ShardId, ShardReport, State, Step, Verdict, WorkerReport,
+        Delivery, Dismissal, Dispatch, Effect, Grant, Intent, Inventory, Notice, OpenWorker, Outgoing, Participant,
+        ShardId, ShardReport, State, Step, Verdict, WorkerReport,
     },
 };
 
@@ -130,8 +130,11 @@ fn in_messages<T>(items: Vec<T>, payload_bytes: impl Fn(&T) -> usize) -> Vec<Vec
 }
 
 impl Front {
-    pub(super) fn take_claim(&mut self, from: Address, command: &Outgoing) {
-        if let Outgoing::OpenWorker(OpenWorker { claim: Claim { intent: Intent::Resume(session), .. }, .. }) = *command
+    pub(super) fn take_claim(&mut self, from: Address, command: &Outgoing, state: &State) {
+        if let Outgoing::OpenWorker(OpenWorker { claim, .. }) = command
+            && let Intent::Resume(session) = claim.intent
+            // Or any worker could keep a dead one's lease going.
+            && state.worker_session(&claim.name) == Some(session)
         {
             self.participants.resuming.insert(from, session);
             self.participants.alive.insert(session);

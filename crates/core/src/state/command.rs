@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{
-    BootId, Few, Index, JobSpec, Key, KeyId, Keyed, LogTime, Name, ReplicaId, Sequence, SessionId, TransactionSpec,
-    UnixMillis, Vote, consensus::Member,
+    BootId, Few, Index, JobSpec, Key, KeyId, Keyed, LogTime, Name, Names, ReplicaId, Sequence, SessionId,
+    TransactionSpec, UnixMillis, Vote, consensus::Member,
 };
 
 /// Tells a batch from the entries that consensus writes for itself.
@@ -95,6 +95,8 @@ pub enum CommandOf<T, J> {
     DetachWorker(SessionId, u64),
     Order(Order),
     Inventory(ShardId, SessionId, Inventory),
+    /// A `Begin` that may complete only an attempt of one of these workers.
+    BeginFor(T, KeyCheck, Names),
 }
 
 /// What an operator asks for.

@@ -10,8 +10,8 @@ use super::{
     table::{Slot, Table},
 };
 use crate::{
-    Completion, HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Retries, Sequence, SessionId,
-    Status, Token,
+    Completion, HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Names, Retries, Sequence,
+    SessionId, Status, Token,
 };
 
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
@@ -57,6 +57,8 @@ pub(super) enum Pinning {
     Taken,
     /// It is not the job's current attempt.
     Stale,
+    /// It is not one of the given workers'.
+    Foreign,
 }
 
 #[derive(Debug, Default)]
@@ -305,11 +307,14 @@ impl State {
         }
     }
 
-    pub(super) fn pin_attempt(&mut self, completion: &Completion) -> Pinning {
+    pub(super) fn pin_attempt(&mut self, completion: &Completion, by: Option<&Names>) -> Pinning {
         let slot = self.jobs.by_key.get(&completion.job).copied();
         match slot.and_then(|slot| self.jobs.attempt(slot)).filter(|attempt| attempt.token == completion.token) {
             None => Pinning::Stale,
             Some(Attempt { pin: Some(_), .. }) => Pinning::Taken,
+            Some(Attempt { worker, .. }) if by.is_some_and(|by| !self.workers.is_among(*worker, by)) => {
+                Pinning::Foreign
+            }
             Some(Attempt { pin, .. }) => {
                 *pin = Some(Pin::default());
                 Pinning::Pinned

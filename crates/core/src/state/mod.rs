@@ -145,7 +145,8 @@ impl State {
 
     fn execute(&mut self, command: Command) -> Verdict {
         match command {
-            Command::Begin(transaction, check) => return self.begin(transaction, check),
+            Command::Begin(transaction, check) => return self.begin(transaction, check, None),
+            Command::BeginFor(transaction, check, workers) => return self.begin(transaction, check, Some(&workers)),
             Command::Enqueue(job, check) => return self.enqueue(job, check),
             Command::OpenShard(open) => return self.open_shard(open),
             Command::OpenWorker(open) => return self.open_worker(open),

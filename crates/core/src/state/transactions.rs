@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     AbortCause, Code, Completion, Decision, Epoch, Few, Fingerprint, HashMap, HashSet, JobSpec, Key, KeyId, Keyed,
-    LogTime, Milestone, Refusal, Sequence, Status, Trace, TransactionSpec, TransactionStatus, Vote,
+    LogTime, Milestone, Names, Refusal, Sequence, Status, Trace, TransactionSpec, TransactionStatus, Vote,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,14 +146,18 @@ impl Transactions {
 }
 
 impl State {
-    pub(super) fn begin(&mut self, submission: Keyed<TransactionSpec>, check: KeyCheck) -> Verdict {
+    pub(super) fn begin(&mut self, submission: Keyed<TransactionSpec>, check: KeyCheck, by: Option<&Names>) -> Verdict {
         let shards = match self.vet(&submission, check) {
             Ok(shards) => shards,
             Err(verdict) => return verdict,
         };
-        match submission.spec.completes.as_deref().map(|completion| self.pin_attempt(completion)) {
+        match submission.spec.completes.as_deref().map(|completion| self.pin_attempt(completion, by)) {
             None | Some(Pinning::Pinned) => self.start_voting(submission, shards),
             Some(Pinning::Stale) => self.abort_unasked(submission),
+            Some(Pinning::Foreign) => {
+                let detail = "that attempt was given to another worker; only its own worker's token can complete it";
+                return Verdict::Refused(Refusal::new(Code::Forbidden, detail));
+            }
             Some(Pinning::Taken) => {
                 let detail =
                     "another transaction that would complete this attempt is not decided yet; try again shortly";

@@ -14,7 +14,7 @@ use super::{
     session::{Holder, Ruling, judge},
     table::Slot,
 };
-use crate::{HashMap, Name, Sequence, SessionId, Token};
+use crate::{HashMap, Name, Names, Sequence, SessionId, Token};
 
 const MOST_IN_A_ROW: usize = 4;
 
@@ -130,6 +130,10 @@ impl Workers {
         self.seats.get(&session).map(|seat| seat.worker.holder)
     }
 
+    pub(super) fn is_among(&self, session: SessionId, names: &Names) -> bool {
+        self.seats.get(&session).is_some_and(|seat| names.include(&seat.worker.name))
+    }
+
     pub(super) fn next_pool_with_room(&self, previous: Option<PoolId>) -> Option<(PoolId, Arc<[Name]>)> {
         let mut later = self.pools.range((previous.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         later.find(|(_, pool)| !pool.with_room.is_empty()).map(|(&id, pool)| (id, pool.queues.clone()))
@@ -214,6 +218,10 @@ impl State {
     pub fn dispatches(&self, session: SessionId) -> (Sequence, Vec<Dispatch>) {
         let seat = &self.workers.seats[&session];
         (seat.worker.issued, seat.running.items().map(|job| self.jobs.rows[job].dispatch()).collect())
+    }
+
+    pub(crate) fn worker_session(&self, name: &str) -> Option<SessionId> {
+        self.workers.by_name.get(name).copied()
     }
 
     pub fn worker_sessions(&self) -> impl ExactSizeIterator<Item = SessionId> {

@@ -120,7 +120,8 @@ fn hello(hello: &proto::Hello, cluster: &str) -> Result<Request> {
 }
 
 fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u64>) -> Request {
-    Request::Call(Call { key, id, action, until, wait: wait_ms.map_or(DEFAULT_WAIT, Duration::from_millis) })
+    let wait = wait_ms.map_or(DEFAULT_WAIT, Duration::from_millis);
+    Request::Call(Call { key, id, action, until, wait, on_behalf_of: None })
 }
 
 fn enqueue(job: Keyed<JobSpec>, until: Milestone, wait_ms: Option<u64>) -> Request {

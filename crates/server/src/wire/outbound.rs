@@ -83,6 +83,7 @@ pub(crate) fn problem(refusal: Refusal) -> Problem {
         Code::KeyExpired => proto::Code::KeyExpired,
         Code::NotFound => proto::Code::NotFound,
         Code::Invalid => proto::Code::Invalid,
+        Code::Forbidden => proto::Code::Forbidden,
     };
     Problem::new(code, refusal.detail)
 }

@@ -116,6 +116,11 @@ impl Log {
         self.run(Command::Begin(Keyed::new(Kind::Transaction, key.into(), spec), check))
     }
 
+    pub(super) fn begin_for(&mut self, workers: &str, key: &str, spec: TransactionSpec) -> Verdict {
+        let check = self.check(&spec.jobs);
+        self.run(Command::BeginFor(Keyed::new(Kind::Transaction, key.into(), spec), check, Names(workers.into())))
+    }
+
     pub(super) fn enqueue(&mut self, key: &str, spec: JobSpec) -> Verdict {
         self.run(Command::Enqueue(keyed(key, spec), self.check(&[])))
     }

@@ -58,3 +58,20 @@ fn an_attempt_that_has_been_superseded_cannot_touch_a_shard() {
     assert_eq!(log.transaction("late").decision, Some(Decision::Abort(AbortCause::StaleAttempt)));
     assert_eq!(log.job("job"), Some(JobState::Running));
 }
+
+#[test]
+fn only_an_attempts_own_worker_can_complete_it() {
+    let mut log = Log::new();
+    let shard = log.shard("a");
+    log.worker("packer-1", &["q"], 1);
+    log.enqueue("job", job_in("q"));
+    for stranger in ["packer-2", "packer-", "packer-10*", "shipper-*"] {
+        assert_eq!(refused(log.begin_for(stranger, "settle", settlement(1))), Code::Forbidden);
+        assert_eq!(log.effects, []);
+    }
+    assert_eq!(log.begin_for("packer-*", "settle", settlement(1)), Verdict::Accepted);
+    let retried = log.begin("settle", settlement(1));
+    assert_eq!(log.begin_for("packer-2", "settle", settlement(1)), retried);
+    log.vote(shard, 1, true);
+    assert_eq!(log.job("job"), Some(JobState::Succeeded("by transaction".into())));
+}
