@@ -24,6 +24,11 @@ type Options struct {
 	FixedEndpoints bool
 	// Cluster is the only cluster to accept. The default is $GAVEL_CLUSTER, or else the first that is reached.
 	Cluster string
+	// CAFile is a secured cluster's ca.pem. With it, connections use TLS. The default is $GAVEL_CA_FILE.
+	CAFile string
+	// TokenFile is from `gavel token create`. The default is $GAVEL_TOKEN_FILE, or else the token in $GAVEL_TOKEN.
+	// Both files are read again at each connection, so they can be replaced while the program runs.
+	TokenFile string
 	// Patience is how long a replica that owes an answer may be silent before others are tried. The default is 250 ms.
 	Patience time.Duration
 	// Logger defaults to slog's.
@@ -40,7 +45,7 @@ type Client struct {
 	retries *budget
 }
 
-// NewClient starts connecting in the background. It fails only if an endpoint is not an address.
+// NewClient starts connecting in the background. It fails only if an endpoint is not an address, or a file cannot be read.
 func NewClient(options Options) (*Client, error) {
 	l, err := link.ForClient(link.Options(options))
 	if err != nil {

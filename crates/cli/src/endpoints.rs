@@ -1,6 +1,8 @@
-//! Where the cluster is.
+//! Where the cluster is, and what to show it.
 
-use gavel_sdk::{Connection, Options, Problem};
+use std::{path::PathBuf, time::Duration};
+
+use gavel_sdk::{Admin, Connection, Credentials, Options, Problem};
 
 /// Where `gavel dev` puts its replicas unless told otherwise.
 pub const DEV_ENDPOINTS: &str = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405";
@@ -20,11 +22,27 @@ pub struct Endpoints {
     /// Refuse to talk to any cluster but this one
     #[arg(long, env = "GAVEL_CLUSTER", value_name = "ID")]
     pub cluster: Option<String>,
+
+    /// A secured cluster's ca.pem. With it, connections use TLS
+    #[arg(long, env = "GAVEL_CA_FILE", value_name = "FILE")]
+    pub ca_file: Option<PathBuf>,
+
+    /// A file from `gavel token create` [default: the token in GAVEL_TOKEN]
+    #[arg(long, env = "GAVEL_TOKEN_FILE", value_name = "FILE", hide_env_values = true)]
+    pub token_file: Option<PathBuf>,
 }
 
 impl Endpoints {
     pub fn connect(&self) -> Result<Connection, Problem> {
-        let (cluster, fixed_endpoints) = (self.cluster.clone(), self.fixed_endpoints);
-        Connection::with_options(Options { cluster, fixed_endpoints, ..Options::new(&self.addresses) })
+        let (cluster, fixed_endpoints, credentials) = (self.cluster.clone(), self.fixed_endpoints, self.credentials()?);
+        Connection::with_options(Options { cluster, fixed_endpoints, credentials, ..Options::new(&self.addresses) })
+    }
+
+    pub fn admin(&self, address: &str, timeout: Duration) -> Result<Admin, Problem> {
+        Admin::with_credentials(address, timeout, &self.credentials()?)
+    }
+
+    fn credentials(&self) -> Result<Credentials, Problem> {
+        Credentials::from_files(self.ca_file.as_deref(), self.token_file.as_deref())
     }
 }

@@ -12,7 +12,8 @@ Exit codes:
   5  the key is on record with another body, or is too old to check
   6  the cluster cannot take this now; nothing was done, so try again
   7  the outcome is unknown; try again with the same key
-  8  saved, but the wait ran out";
+  8  saved, but the wait ran out
+  9  the token is missing or bad, or does not allow this; nothing was done";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -25,6 +26,7 @@ pub enum Exit {
     Unavailable = 6,
     OutcomeUnknown = 7,
     StillWaiting = 8,
+    Denied = 9,
 }
 
 impl Exit {
@@ -39,7 +41,8 @@ impl Exit {
             Code::KeyReused | Code::KeyExpired => Self::KeyRefused,
             Code::NoQuorum | Code::Recovering | Code::ShardUnavailable | Code::Overloaded => Self::Unavailable,
             Code::OutcomeUnknown => Self::OutcomeUnknown,
-            Code::Unauthenticated | Code::Forbidden | Code::Unspecified => Self::Failure,
+            Code::Unauthenticated | Code::Forbidden => Self::Denied,
+            Code::Unspecified => Self::Failure,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The `gavel` command. `nodes` are the long-running processes, `client` holds the commands that ask a cluster
-//! something, and `dev` starts a whole cluster on one machine.
+//! something, `trust` those that make its certificates and tokens, and `dev` starts a whole cluster on one
+//! machine.
 
 mod client;
 mod dev;
@@ -9,6 +10,7 @@ mod nodes;
 mod output;
 mod process;
 mod settings;
+mod trust;
 
 use std::{env, process::ExitCode};
 
@@ -50,6 +52,12 @@ enum Command {
     /// Create, inspect and repair a cluster
     #[command(subcommand)]
     Cluster(client::cluster::Command),
+    /// Make, renew and rotate the replicas' certificates
+    #[command(subcommand)]
+    Certs(trust::certs::Command),
+    /// Make, list and revoke the tokens of clients, shards, workers and people
+    #[command(subcommand)]
+    Token(trust::token::Command),
     /// Print a script that completes these commands in your shell
     #[command(after_help = "For example: source <(gavel completions bash)")]
     Completions {
@@ -69,6 +77,8 @@ impl Command {
             Self::Job(command) => return command.run().await,
             Self::Queue(command) => return command.run().await,
             Self::Cluster(command) => return command.run().await,
+            Self::Certs(command) => command.run()?,
+            Self::Token(command) => return command.run().await,
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut grammar(), "gavel", &mut script);

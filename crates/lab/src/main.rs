@@ -12,6 +12,7 @@ mod check;
 mod clock;
 mod history;
 mod hosts;
+mod keyring;
 mod report;
 mod rig;
 mod run;

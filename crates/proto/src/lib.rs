@@ -17,5 +17,8 @@ mod generated {
 /// Sent in every [`Hello`], and raised when an old peer could misread a message.
 pub const PROTOCOL_VERSION: u32 = 1;
 
+/// Every replica's certificate is made out to this name. Checking it, and not the address, works for any address.
+pub const TLS_NAME: &str = "replica.gavel.internal";
+
 /// The encoded `FileDescriptorSet`, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

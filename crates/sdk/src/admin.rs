@@ -6,16 +6,16 @@ use bytes::Bytes;
 use gavel_proto::{
     AddReplicaRequest, AuditRequest, AuditResponse, BackupChunk, BackupRequest, GetStatusRequest, Job,
     ListDoubtsRequest, ListDoubtsResponse, ListJobsRequest, ListJobsResponse, ListQueuesRequest, ListShardsRequest,
-    MoveLeadershipRequest, Problem, RemoveReplicaRequest, RetryJobRequest, SettleRequest, Status, TrustDiskRequest,
-    gavel_client::GavelClient, list_queues_response::Queue, list_shards_response::Shard,
+    MoveLeadershipRequest, Problem, RemoveReplicaRequest, RetryJobRequest, RevokeTokenRequest, SettleRequest, Status,
+    TrustDiskRequest, list_queues_response::Queue, list_shards_response::Shard,
 };
-use tonic::{Streaming, transport::Channel};
+use tonic::Streaming;
 
-use crate::connection::endpoint;
+use crate::{Credentials, Grpc, connection::Endpoint};
 
 /// Talks to one replica, and does not retry.
 #[derive(Clone, Debug)]
-pub struct Admin(GavelClient<Channel>);
+pub struct Admin(Grpc);
 
 /// The bytes of a backup, as they arrive. Only `gavel cluster verify` can tell whether they are all there.
 #[derive(Debug)]
@@ -30,8 +30,17 @@ impl Backup {
 impl Admin {
     /// Connects when first used. Each call takes at most `timeout`. Must be called within a Tokio runtime.
     pub fn new(address: &str, timeout: Duration) -> Result<Self, Problem> {
-        let channel = endpoint(address, None)?.connect_timeout(timeout).timeout(timeout).connect_lazy();
-        Ok(Self(GavelClient::new(channel)))
+        Self::with_credentials(address, timeout, &Credentials::default())
+    }
+
+    /// The same, for a cluster that may be secured.
+    pub fn with_credentials(address: &str, timeout: Duration, credentials: &Credentials) -> Result<Self, Problem> {
+        Ok(Self(Endpoint::new(address, None, credentials)?.connect_lazily(timeout)))
+    }
+
+    /// Has every replica refuse the token with this id, for good, and end its streams.
+    pub async fn revoke_token(&self, id: &str) -> Result<(), Problem> {
+        Ok(self.0.clone().revoke_token(RevokeTokenRequest { id: id.into() }).await.map(drop)?)
     }
 
     /// The replica's role, epoch and progress. It answers even without a majority.

@@ -1,7 +1,7 @@
 //! Client, shard and worker libraries for Gavel.
 //!
 //! Everything starts from a [`Connection`], which finds a live replica and moves when that one fails.
-//! Any number of clients, shards and workers can share one.
+//! Any number of clients, shards and workers can share one. A secured cluster also takes [`Credentials`].
 //!
 //! ```no_run
 //! use gavel_sdk::{Client, Connection, JobSpec, TransactionSpec, TransactionState};
@@ -31,6 +31,7 @@
 mod admin;
 mod client;
 mod connection;
+mod credentials;
 pub mod participant;
 pub mod shard;
 pub mod worker;
@@ -38,7 +39,8 @@ pub mod worker;
 pub use admin::{Admin, Backup};
 pub use bytes::Bytes;
 pub use client::{Client, Error, new_key};
-pub use connection::{Connection, Options, Tap};
+pub use connection::{Connection, Grpc, Options, Tap};
+pub use credentials::Credentials;
 pub use gavel_proto as proto;
 pub use gavel_proto::{
     AbortCause, Code, Job, JobSpec, JobState, JobWait, Problem, Transaction, TransactionSpec, TransactionState,

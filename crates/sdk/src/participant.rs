@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub enum Event {
     /// There is a new stream, which knows nothing of the participant.
     Connected,
-    /// Every endpoint has refused the connection for good.
+    /// Every endpoint has refused the connection for good, or most have refused its token.
     Refused(Problem),
     /// Raises the fence, and says nothing else.
     Epoch {

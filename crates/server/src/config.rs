@@ -10,7 +10,10 @@ use gavel_core::{
 };
 use gavel_storage::log::Limits;
 
-use crate::group::{self, Group};
+use crate::{
+    group::{self, Group},
+    trust::Security,
+};
 
 const MIB: u64 = 1 << 20;
 
@@ -57,6 +60,9 @@ pub struct Config {
     pub trust_disk: bool,
 
     #[command(flatten)]
+    pub security: Security,
+
+    #[command(flatten)]
     pub tuning: Tuning,
 }
 
@@ -98,11 +104,12 @@ fn at_least(least: &'static str) -> impl Fn(&str) -> Result<humantime::Duration,
             |text: &str| text.parse::<humantime::Duration>().map_err(|error| format!("{error}; write it like {least}"));
         let (duration, shortest) = (parse(text)?, parse(least)?);
         let allowed = *shortest..=Duration::from_secs(100 * 365 * 86_400);
-        if allowed.contains(&duration) { Ok(duration) } else { Err(format!("it must be from {least} to 100 years")) }
+        if allowed.contains(&*duration) { Ok(duration) } else { Err(format!("it must be from {least} to 100 years")) }
     }
 }
 
-pub(crate) fn check_name(name: &str) -> Result<String, String> {
+/// For the name of a cluster or a replica. The error completes a sentence that names it.
+pub fn check_name(name: &str) -> Result<String, String> {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
     let fits = (1..=64).contains(&name.len());
     (is_plain && fits).then(|| name.to_owned()).ok_or_else(|| "must be 1 to 64 letters, digits, '-', '_' or '.'".into())
@@ -162,7 +169,7 @@ impl Config {
             !std::path::absolute(self.witness())?.starts_with(std::path::absolute(&self.data)?),
             "--witness is inside --data, where it would be restored along with it; put it elsewhere, such as /dev/shm"
         );
-        Ok(Group::new(self.cluster.clone(), own, listed))
+        Ok(Group::new(self.cluster.clone(), own, listed, self.security.watch(&self.name)?))
     }
 
     pub(crate) fn settings(&self, group: &Group) -> Settings {

@@ -10,6 +10,8 @@ use gavel_core::{
     consensus::{Member, Roster},
 };
 
+use crate::trust::Trust;
+
 /// Far more than a group has members.
 const MOST_STRANGERS: usize = 256;
 
@@ -33,12 +35,13 @@ pub(crate) fn founders(mut members: Vec<Member>) -> Roster {
     Roster { lineage: Lineage(digest(&names.join(","))), members, removed: Vec::new() }
 }
 
-#[derive(Debug)]
 pub(crate) struct Group {
     pub(crate) cluster: String,
     pub(crate) own: Member,
     /// What `--peers` says. Its addresses come first, so that a replica can be moved.
     pub(crate) listed: Roster,
+    /// Absent if it runs without security.
+    pub(crate) trust: Option<Trust>,
     learned: RwLock<Learned>,
 }
 
@@ -51,8 +54,8 @@ struct Learned {
 }
 
 impl Group {
-    pub(crate) fn new(cluster: String, own: Member, listed: Roster) -> Self {
-        Self { cluster, own, listed, learned: RwLock::default() }
+    pub(crate) fn new(cluster: String, own: Member, listed: Roster, trust: Option<Trust>) -> Self {
+        Self { cluster, own, listed, trust, learned: RwLock::default() }
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Learned> {

@@ -3,6 +3,7 @@
 //! - `host` runs the [`gavel_core::Replica`] on one thread, and its disk work on others;
 //! - `peers` connects it to the other replicas, on threads of their own, so no crowd of clients can delay a heartbeat;
 //! - `api` serves gRPC and HTTP on the caller's Tokio runtime;
+//! - `trust` holds the certificate and the keys that those two check others by;
 //! - [`wire`] validates the public protocol, and translates it to and from the core's types.
 
 mod api;
@@ -12,6 +13,7 @@ mod host;
 mod peers;
 mod restore;
 mod tcp;
+mod trust;
 pub mod wire;
 
 use std::{path::Path, sync::Arc};
@@ -23,9 +25,10 @@ use gavel_core::{
 };
 use gavel_storage::{DataDirectory, Error, Opened, Owner};
 
-pub use config::{Config, Peer, Tuning};
+pub use config::{Config, Peer, Tuning, check_name};
 use group::Group;
 pub use restore::{Contents, Restore, verify_backup};
+pub use trust::Security;
 
 /// An id that no other cluster has, so that its data and its participants cannot be mistaken for another's.
 pub fn new_cluster_id() -> String {
@@ -54,10 +57,12 @@ pub fn check(config: &Config) -> anyhow::Result<()> {
 /// Its threads and its peer port are only released when the process ends, which should follow.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
     let group = Arc::new(config.group()?);
+    config.security.check_exposure(config.listen)?;
     let owner = Owner { cluster: config.cluster.clone(), replica: config.name.clone() };
     let directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
     let api_listener = api::bind(config.listen)?;
     let peer_listener = peers::bind(config.peer_listen, &group)?;
+    config.security.check_exposure(peer_listener.local_addr()?)?;
     let opened = open(&directory, &config).with_context(|| cannot_use(&config.data))?;
     settle_group(&group, &directory, &opened).with_context(|| cannot_use(&config.data))?;
     tracing::info!(name = config.name, cluster = config.cluster, disk = ?opened.recovered.contents.hard.standing, "starting");

@@ -13,10 +13,19 @@ Json = dict[str, Any]
 
 
 class Agent:
-    def __init__(self, argv: list[str], endpoints: list[str], cluster: str | None, learns: bool, output: Path) -> None:
+    def __init__(
+        self,
+        argv: list[str],
+        endpoints: list[str],
+        cluster: str | None,
+        learns: bool,
+        output: Path,
+        more_env: dict[str, str],
+    ) -> None:
         env = {name: value for name, value in os.environ.items() if not name.startswith("GAVEL_")}
         env |= {"GAVEL_ENDPOINTS": ",".join(endpoints)} | ({"GAVEL_CLUSTER": cluster} if cluster else {})
         env |= {} if learns else {"GAVEL_FIXED_ENDPOINTS": "true"}
+        env |= more_env
         # The agent dies with the suite, however that ends.
         argv = ["setpriv", "--pdeathsig", "KILL", *argv]
         with output.open("wb") as stdout:

@@ -22,17 +22,17 @@ _http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 class Cluster:
     """Three replicas, and the stock shards shard-0 and shard-1."""
 
-    def __init__(self, program: Path, directory: Path) -> None:
+    def __init__(self, program: Path, directory: Path, *flags: str) -> None:
         self._log = (directory / "dev.log").open("w")
         self._processes: list[subprocess.Popen[bytes]] = []
         self._claim, port = _claim_ports()
         options = f"--port {port} --replicas 3 --shards 2 --workers 0 -- --worker-lease {LEASE:.0f}s"
-        dev = self._start([str(program), "dev", "--dir", str(directory / "dev"), *options.split()])
+        dev = self._start([str(program), "dev", "--dir", str(directory / "dev"), *flags, *options.split()])
         log = Path(self._log.name)
         until("gavel dev is up", lambda: "Ctrl-C" in log.read_text() or dev.poll() is not None)
         assert dev.poll() is None, log.read_text()
         nodes = json.loads((directory / "dev/cluster.json").read_text())["nodes"]
-        self._replicas = {node["http"].removeprefix("http://"): node for node in nodes if node["kind"] == "replica"}
+        self._replicas = {node["http"].partition("://")[2]: node for node in nodes if node["kind"] == "replica"}
         self._shards = {node["name"]: node for node in nodes if node["kind"] == "shard"}
         self.endpoints: list[str] = list(self._replicas)
 
@@ -62,10 +62,13 @@ class Cluster:
                 os.kill(self._replicas[endpoint]["pid"], signal.SIGCONT)
             self._until_whole()
 
+    def kill(self, endpoint: str) -> None:
+        os.kill(self._replicas[endpoint]["pid"], signal.SIGKILL)
+
     @contextlib.contextmanager
     def killed(self, endpoint: str) -> Iterator[None]:
         replica = self._replicas[endpoint]
-        os.kill(replica["pid"], signal.SIGKILL)
+        self.kill(endpoint)
         try:
             yield
         finally:

@@ -27,6 +27,8 @@ class Sdk:
         self.agents: list[Agent] = []
         self.learns = True
         """Whether those that are given endpoints may learn others."""
+        self.env: dict[str, str] = {}
+        """For the agents that are started from now on."""
 
     def client(self, endpoints: list[str] | None = None, cluster: str | None = None) -> Agent:
         return self._start([*AGENTS[self.language], "client"], endpoints, cluster)
@@ -44,5 +46,5 @@ class Sdk:
     def _start(self, argv: list[str], endpoints: list[str] | None, cluster: str | None) -> Agent:
         output = self._directory / f"agent-{len(self.agents)}.jsonl"
         learns = endpoints is not None and self.learns
-        self.agents.append(Agent(argv, endpoints or self._proxy.endpoints, cluster, learns, output))
+        self.agents.append(Agent(argv, endpoints or self._proxy.endpoints, cluster, learns, output, self.env))
         return self.agents[-1]

@@ -24,7 +24,7 @@ use crate::{
 #[derive(clap::Args)]
 pub struct Common {
     #[command(flatten)]
-    format: Format,
+    pub format: Format,
 
     #[command(flatten)]
     endpoints: Endpoints,
@@ -44,9 +44,9 @@ impl Common {
     }
 
     /// The replica that is best placed to answer.
-    async fn admin(&self) -> Result<Admin, Problem> {
+    pub async fn admin(&self) -> Result<Admin, Problem> {
         let address = survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout)).await?;
-        Admin::new(&address, self.timeout)
+        self.endpoints.admin(&address, self.timeout)
     }
 
     async fn admin_of(&self, replica: &str) -> Result<Admin, Problem> {
@@ -56,11 +56,11 @@ impl Common {
             let detail = format!("no replica called {replica:?} answers; see `gavel cluster status`, and --endpoints");
             Problem::new(Code::NotFound, detail)
         })?;
-        Admin::new(&named.address, self.timeout)
+        self.endpoints.admin(&named.address, self.timeout)
     }
 
     /// Reports a refusal with its code, so that `--json` prints JSON whatever the cluster says.
-    fn conclude(&self, outcome: anyhow::Result<Exit>) -> anyhow::Result<Exit> {
+    pub fn conclude(&self, outcome: anyhow::Result<Exit>) -> anyhow::Result<Exit> {
         let (problem, key) = match outcome.map_err(anyhow::Error::downcast::<gavel_sdk::Error>) {
             Ok(exit) => return Ok(exit),
             Err(Ok(error)) => (error.problem, Some(error.key)),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gavel_sdk::{
-    Admin, Code, Problem,
+    Code, Problem,
     proto::{Role, Status},
 };
 use tokio::{
@@ -18,8 +18,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Sighting {
     pub address: String,
-    /// Absent if nothing answered.
+    /// Absent if nothing answered, or it refused the token.
     pub status: Option<Status>,
+    denial: Option<Problem>,
 }
 
 impl Sighting {
@@ -36,8 +37,12 @@ impl Sighting {
 pub async fn survey(endpoints: &Endpoints, enough: fn(&Sighting) -> bool) -> Result<Vec<Sighting>, Problem> {
     let mut asking = JoinSet::new();
     for address in endpoints.addresses.iter().cloned() {
-        let admin = Admin::new(&address, ANSWER_WITHIN)?;
-        asking.spawn(async move { Sighting { address, status: admin.status().await.ok() } });
+        let admin = endpoints.admin(&address, ANSWER_WITHIN)?;
+        asking.spawn(async move {
+            let answer = admin.status().await;
+            let denial = answer.as_ref().err().filter(|problem| problem.code() == Code::Unauthenticated).cloned();
+            Sighting { address, status: answer.ok(), denial }
+        });
     }
     let mut sightings = Vec::new();
     while !sightings.last().is_some_and(enough)
@@ -65,8 +70,9 @@ pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<
         if let Some(best) = sightings.iter().filter(|seen| seen.takes_writes()).max_by_key(|seen| seen.leads()) {
             return Ok(best.address.clone());
         }
-        if started.elapsed() + ASK_AGAIN_AFTER + asked.elapsed() >= retry_for {
-            return Err(trouble(&sightings));
+        let trouble = trouble(&sightings);
+        if !trouble.code().is_retryable() || started.elapsed() + ASK_AGAIN_AFTER + asked.elapsed() >= retry_for {
+            return Err(trouble);
         }
         sleep(ASK_AGAIN_AFTER).await;
     }
@@ -74,9 +80,12 @@ pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<
 
 /// Why none of these takes writes.
 pub fn trouble(sightings: &[Sighting]) -> Problem {
-    sightings.iter().find_map(|seen| seen.status.as_ref()?.unavailable.clone()).unwrap_or_else(|| {
+    let unavailable = sightings.iter().find_map(|seen| seen.status.as_ref()?.unavailable.clone());
+    unavailable.or_else(|| sightings.iter().find_map(|seen| seen.denial.clone())).unwrap_or_else(|| {
         let addresses = sightings.iter().map(|seen| seen.address.as_str()).collect::<Vec<_>>().join(", ");
-        let detail = format!("no replica answers at {addresses}; check --endpoints, or start some with `gavel dev`");
+        let detail = format!(
+            "no replica answers at {addresses}; check --endpoints and --ca-file, or start some with `gavel dev`"
+        );
         Problem::new(Code::NoQuorum, detail)
     })
 }

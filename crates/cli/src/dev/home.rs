@@ -70,6 +70,22 @@ impl Home {
         self.path.join(WITNESSES).join(replica)
     }
 
+    pub fn authority(&self) -> PathBuf {
+        self.path.join("authority")
+    }
+
+    pub fn ca_file(&self) -> PathBuf {
+        self.authority().join(gavel_trust::CA_FILE)
+    }
+
+    pub fn tokens(&self) -> PathBuf {
+        self.path.join("tokens")
+    }
+
+    pub fn token_of(&self, holder: &str) -> PathBuf {
+        self.tokens().join(holder)
+    }
+
     /// Returns the cluster's ID.
     pub fn open_or_create_cluster(&self, replicas: u16) -> anyhow::Result<String> {
         let path = self.path.join(RECORD);

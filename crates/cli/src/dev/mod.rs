@@ -4,12 +4,14 @@ mod banner;
 mod home;
 mod plan;
 mod readiness;
+mod secure;
 mod supervisor;
 
 use std::path::PathBuf;
 
 use anyhow::bail;
 use clap::value_parser;
+use gavel_sdk::Credentials;
 
 use crate::{output, process::StopSignals};
 use home::Home;
@@ -38,6 +40,10 @@ pub struct Args {
     #[arg(long, value_name = "FIRST", default_value_t = 7401, value_parser = value_parser!(u16).range(1..))]
     port: u16,
 
+    /// Use TLS and tokens, as in production. They are made in the directory
+    #[arg(long)]
+    secure: bool,
+
     /// Passed on to every `gavel server`
     #[arg(last = true)]
     server_options: Vec<String>,
@@ -54,10 +60,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ports.ensure_free()?;
     let cluster = home.open_or_create_cluster(args.replicas)?;
     let nodes = plan::nodes(&args, &ports, &home, &cluster)?;
+    let credentials = if args.secure { secure::equip(&nodes, &home, &cluster)? } else { Credentials::default() };
 
     let mut supervisor = Supervisor::default();
     let outcome = tokio::select! {
-        outcome = serve(nodes, &home, &mut supervisor) => outcome,
+        outcome = serve(nodes, &home, &credentials, &mut supervisor) => outcome,
         () = signals.next() => Ok(()),
     };
     let withdrawn = home.withdraw_nodes();
@@ -66,12 +73,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Returns only if the cluster cannot be started.
-async fn serve(mut nodes: Vec<Node>, home: &Home, supervisor: &mut Supervisor) -> anyhow::Result<()> {
+async fn serve(
+    mut nodes: Vec<Node>,
+    home: &Home,
+    credentials: &Credentials,
+    supervisor: &mut Supervisor,
+) -> anyhow::Result<()> {
     for kind in [Kind::Replica, Kind::Shard, Kind::Worker] {
         for node in nodes.iter_mut().filter(|node| node.kind == kind) {
             node.pid = supervisor.start(node, home.log_of(&node.name))?;
         }
-        await_ready(kind, &nodes, supervisor).await?;
+        await_ready(kind, &nodes, credentials, supervisor).await?;
     }
     home.publish_nodes(&nodes)?;
     output::say(banner::text(&nodes, home));
@@ -81,11 +93,16 @@ async fn serve(mut nodes: Vec<Node>, home: &Home, supervisor: &mut Supervisor) -
     }
 }
 
-async fn await_ready(kind: Kind, nodes: &[Node], supervisor: &mut Supervisor) -> anyhow::Result<()> {
+async fn await_ready(
+    kind: Kind,
+    nodes: &[Node],
+    credentials: &Credentials,
+    supervisor: &mut Supervisor,
+) -> anyhow::Result<()> {
     let mut awaited: Vec<&Node> = nodes.iter().filter(|node| node.kind == kind).collect();
     loop {
         let death = tokio::select! {
-            ready = readiness::wait(&awaited, &nodes[0]) => return ready,
+            ready = readiness::wait(&awaited, &nodes[0], credentials) => return ready,
             death = supervisor.next_death() => death,
         };
         // A quarantine can only be ended while the cluster is up, so a shard must not keep it from starting.

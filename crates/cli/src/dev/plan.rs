@@ -40,7 +40,7 @@ pub struct Node {
 impl Node {
     /// Its `http` as `IP:PORT`.
     pub fn address(&self) -> Option<&str> {
-        self.http.as_ref()?.strip_prefix("http://")
+        Some(self.http.as_ref()?.split_once("://")?.1)
     }
 }
 
@@ -90,7 +90,9 @@ pub fn nodes(args: &Args, ports: &Ports, home: &Home, cluster: &str) -> anyhow::
         kind,
         name: name.into(),
         pid: 0,
-        http: http.map(|address| format!("http://{address}")),
+        http: http.map(|address| {
+            format!("{}://{address}", if args.secure && kind == Kind::Replica { "https" } else { "http" })
+        }),
         data: http.map(|_| home.data_of(name)),
         argv: [&gavel, command, "--name", name, "--cluster", cluster]
             .iter()
@@ -116,6 +118,12 @@ pub fn nodes(args: &Args, ports: &Ports, home: &Home, cluster: &str) -> anyhow::
     for index in 0..args.workers {
         let options = ["--slots", WORKER_SLOTS, "--echo", "--endpoints", &endpoints];
         nodes.push(node(Kind::Worker, "worker", &format!("worker-{index}"), None, &options));
+    }
+    for Node { kind, name, argv, .. } in nodes.iter_mut().filter(|_| args.secure) {
+        argv.extend(match kind {
+            Kind::Replica => vec!["--certs".into(), text(home.authority().join(name))?],
+            _ => vec!["--ca-file".into(), text(home.ca_file())?, "--token-file".into(), text(home.token_of(name))?],
+        });
     }
     Ok(nodes)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use gavel_sdk::Admin;
+use gavel_sdk::{Admin, Credentials};
 use tokio::{
     net::TcpStream,
     time::{Instant, sleep},
@@ -16,10 +16,10 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
 /// Takes nodes of one kind. `replica` is asked about those that are not replicas.
-pub async fn wait(nodes: &[&Node], replica: &Node) -> anyhow::Result<()> {
+pub async fn wait(nodes: &[&Node], replica: &Node, credentials: &Credentials) -> anyhow::Result<()> {
     let deadline = Instant::now() + READY_WITHIN;
     for node in nodes {
-        while let Err(why) = check(node, nodes.len(), replica).await {
+        while let Err(why) = check(node, nodes.len(), replica, credentials).await {
             if Instant::now() > deadline {
                 bail!("{} is not ready after {READY_WITHIN:?}; look at its log: {why:#}", node.name);
             }
@@ -29,8 +29,10 @@ pub async fn wait(nodes: &[&Node], replica: &Node) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn check(node: &Node, of_its_kind: usize, replica: &Node) -> anyhow::Result<()> {
-    let admin = |node: &Node| Admin::new(node.address().expect("replicas have addresses"), ANSWER_WITHIN);
+async fn check(node: &Node, of_its_kind: usize, replica: &Node, credentials: &Credentials) -> anyhow::Result<()> {
+    let admin = |node: &Node| {
+        Admin::with_credentials(node.address().expect("replicas have addresses"), ANSWER_WITHIN, credentials)
+    };
     match node.kind {
         Kind::Replica => admin(node)?.status().await?.unavailable.map_or(Ok(()), |problem| Err(problem.into())),
         Kind::Shard => {

@@ -71,7 +71,12 @@ impl Supervisor {
     pub fn start(&mut self, node: &Node, log: PathBuf) -> anyhow::Result<u32> {
         let file = File::options().create(true).append(true).open(&log);
         let file = file.with_context(|| format!("cannot write {}", log.display()))?;
-        let child = Command::new(&node.argv[0])
+        let mut command = Command::new(&node.argv[0]);
+        // The shell may hold those of another cluster, as the last `gavel dev --secure` suggested.
+        for credential in ["GAVEL_CA_FILE", "GAVEL_TOKEN_FILE", "GAVEL_TOKEN"] {
+            command.env_remove(credential);
+        }
+        let child = command
             .args(&node.argv[1..])
             .env(PARENT_VARIABLE, std::process::id().to_string())
             // Out of the terminal's reach, so that Ctrl-C stops the nodes in order.

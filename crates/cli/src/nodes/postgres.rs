@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{anyhow, bail};
 use gavel_shards::postgres::{self, Mode, Settings};
 
 use crate::{endpoints::Endpoints, process::StopSignals};
@@ -14,7 +14,8 @@ pub struct Args {
     #[arg(long)]
     name: String,
 
-    /// The database, such as postgres://user:password@host/database. Connect directly, not through a pooler
+    /// The database, such as postgres://user:password@host/database?sslmode=verify-full&sslrootcert=FILE. Connect
+    /// directly, not through a pooler
     #[arg(long, env = "GAVEL_POSTGRES_URL", hide_env_values = true)]
     url: String,
 
@@ -49,7 +50,7 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let Args { name, url, schema, mode, connections, lock_timeout, statement_timeout, accept_data_loss, endpoints } =
         args;
-    let server = url.parse().context("--url must look like postgres://user:password@host/database")?;
+    let server = url.parse().map_err(|why| anyhow!("cannot use --url: {why}"))?;
     let connections = connections.into();
     let settings = Settings {
         name: name.clone(),

@@ -39,6 +39,8 @@ pub struct Program {
     path: PathBuf,
     arguments: Vec<OsString>,
     fixed_endpoints: bool,
+    /// So that the program's own `gavel` commands act as this worker.
+    credentials: Vec<(&'static str, PathBuf)>,
 }
 
 impl Program {
@@ -46,7 +48,10 @@ impl Program {
     pub fn find(name: &OsStr, arguments: &[OsString], endpoints: &Endpoints) -> anyhow::Result<Self> {
         let path = which::which(name)
             .map_err(|_| anyhow!("cannot run {name:?}; check that it exists, is executable and is on PATH"))?;
-        Ok(Self { path, arguments: arguments.to_vec(), fixed_endpoints: endpoints.fixed_endpoints })
+        let files = [("GAVEL_CA_FILE", &endpoints.ca_file), ("GAVEL_TOKEN_FILE", &endpoints.token_file)];
+        let absolute = |(name, file): (_, &Option<PathBuf>)| Some((name, std::path::absolute(file.as_ref()?).ok()?));
+        let credentials = files.into_iter().filter_map(absolute).collect();
+        Ok(Self { path, arguments: arguments.to_vec(), fixed_endpoints: endpoints.fixed_endpoints, credentials })
     }
 
     /// Dropping the future kills the program and everything it started.
@@ -102,6 +107,7 @@ impl Program {
             .env("GAVEL_EPOCH", attempt.epoch.to_string())
             .env("GAVEL_ENDPOINTS", endpoints.join(","))
             .env("GAVEL_FIXED_ENDPOINTS", self.fixed_endpoints.to_string())
+            .envs(self.credentials.iter().cloned())
             .env_remove(PARENT_VARIABLE)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use gavel_sdk::shard::{self, Disk, Durability, Ledger};
 use gavel_shards::stock::{self, Stock};
 use tokio::net::TcpListener;
@@ -60,6 +60,10 @@ struct Args {
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,
 
+    /// Let --http be an address beyond loopback. It has no TLS and asks for no token, so anybody can read the stock
+    #[arg(long)]
+    insecure: bool,
+
     /// What an item holds before its first transaction
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     initial_stock: u64,
@@ -77,6 +81,11 @@ struct Args {
 }
 
 async fn run(args: Args) -> anyhow::Result<()> {
+    let is_exposed = args.http.is_some_and(|address| !address.ip().to_canonical().is_loopback());
+    ensure!(
+        args.insecure || !is_exposed,
+        "anybody who can reach --http could read the stock; use loopback, or pass --insecure"
+    );
     let mut signals = StopSignals::catch()?;
     let ledger = Arc::new(Mutex::new(open_ledger(&args)?));
     let listener = match args.http {

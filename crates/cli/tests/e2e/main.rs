@@ -18,6 +18,7 @@ mod keys;
 mod members;
 mod postgres;
 mod readme;
+mod security;
 mod settings;
 mod shards;
 mod shortcut;

@@ -36,13 +36,16 @@ impl<'a> Hosts<'a> {
     }
 
     fn start_all(&mut self, kind: Kind, subcommand: &str) -> Result<()> {
-        let Share { plan, out, data, .. } = self.share;
+        let Share { plan, out, data, authority, .. } = self.share;
         for index in (self.part..plan.workload.processes(kind)).step_by(plan.parts as usize) {
             let mut command = Command::new(env::current_exe()?);
             command.arg(subcommand).arg(out.join(WORKLOAD_FILE)).arg("--history").arg(out.join(HISTORY_FOLDER));
             command.args(["--process", &index.to_string(), "--endpoints", &plan.endpoints().join(",")]);
             command.args(["--clock-offset-us", &clock::offset().to_string()]);
             command.args(self.local_address.map(|address| format!("--local-address={address}")));
+            if let Some(authority) = authority {
+                command.arg("--authority").arg(authority);
+            }
             if kind == Kind::Shard {
                 command.arg("--data").arg(data);
             }

@@ -55,6 +55,9 @@ pub struct Args {
     /// The address that a part connects from
     #[arg(long, conflicts_with = "replica")]
     local_address: Option<Ipv4Addr>,
+    /// With cluster.tls: a copy of the folder from `gavel certs init replica-1 replica-2 ...`, the same on every machine
+    #[arg(long, value_name = "DIR")]
+    authority: Option<PathBuf>,
     /// The server's binary [default: the gavel beside this program]
     #[arg(long, env = "GAVEL_BIN")]
     gavel: Option<PathBuf>,
@@ -66,6 +69,7 @@ pub(super) struct Share {
     pub number: u32,
     pub out: PathBuf,
     pub data: PathBuf,
+    pub authority: Option<PathBuf>,
 }
 
 /// What a machine runs.
@@ -108,10 +112,21 @@ pub fn run(args: Args) -> Result<()> {
     let replicas = plan.workload.cluster.replicas;
     ensure!(args.replica.is_none_or(|replica| replica < replicas), "--replica must be below {replicas}");
     ensure!(args.part.is_none_or(|part| part < plan.parts), "--part must be below {}", plan.parts);
+    ensure!(
+        plan.workload.cluster.tls == args.authority.is_some(),
+        "pass --authority if and only if cluster.tls is set"
+    );
     let number = args.replica.or(args.part.map(|part| replicas + part)).expect("clap requires one");
     let link = Link::open(args.merge, number, plan.fingerprint())?;
     let folder = format!("{}-{}", link.run, plan.name(number));
-    let share = Share { plan, link, number, out: args.out.join(&folder), data: args.data.join(folder + "-data") };
+    let share = Share {
+        plan,
+        link,
+        number,
+        out: args.out.join(&folder),
+        data: args.data.join(folder + "-data"),
+        authority: args.authority,
+    };
     for folder in [&share.out.join(LOGS_FOLDER), &share.out.join(HISTORY_FOLDER), &share.data] {
         fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     }

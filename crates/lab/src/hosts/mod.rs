@@ -21,6 +21,7 @@ use gavel_sdk::{
     Connection, Options,
     proto::{Reply, delivery, reply::Body},
 };
+use gavel_trust::token::Role;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
@@ -31,6 +32,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     clock::{self, Micros},
     history::{Header, Record, Recorder, Step},
+    keyring::Keyring,
     script::{KeyCodec, Script},
     workload::{ConnectTo, Kind, Node, Workload},
 };
@@ -53,6 +55,9 @@ pub struct HostArgs {
     /// The folder for this process's history file
     #[arg(long)]
     pub history: PathBuf,
+    /// The folder from `gavel certs init`, if the workload has cluster.tls
+    #[arg(long, value_name = "DIR")]
+    pub authority: Option<PathBuf>,
     /// The address to connect from
     #[arg(long)]
     pub local_address: Option<IpAddr>,
@@ -71,6 +76,8 @@ struct Host {
     history: Recorder,
     /// The numbers of its clients, shards or workers.
     hosted: Range<u32>,
+    keyring: Keyring,
+    role: Role,
 }
 
 impl Host {
@@ -86,12 +93,20 @@ impl Host {
         let (processes, replicas) = (workload.processes(kind), workload.cluster.replicas);
         ensure!(args.process < processes, "this workload has {processes} {kind} processes, numbered from 0");
         ensure!(args.endpoints.len() == replicas as usize, "--endpoints must name all {replicas} replicas");
+        ensure!(workload.cluster.tls == args.authority.is_some(), "pass --authority if and only if cluster.tls is set");
+        let role = match kind {
+            Kind::Shard => Role::Shard,
+            Kind::Worker => Role::Worker,
+            Kind::Client | Kind::Replica => Role::Client,
+        };
         let node = Node { kind, index: args.process };
         let header = Header { node, started: clock::now(), clock_error: args.clock_error_us };
         Ok(Self {
             history: Recorder::create(&args.history, header)?,
             hosted: workload.hosted(kind, args.process),
             script: Script::new(workload),
+            keyring: Keyring::open(args.authority.as_deref())?,
+            role,
             args,
         })
     }
@@ -132,15 +147,16 @@ impl Host {
         served.map(|()| self.history.close())
     }
 
-    fn options(&self) -> Options {
+    fn options(&self) -> Result<Options> {
         let cluster = &self.script.workload.cluster;
         let defaults = Options::new(&self.args.endpoints);
-        Options {
+        Ok(Options {
+            credentials: self.keyring.credentials(self.role)?,
             leader_only: cluster.connect_to == ConnectTo::Leader,
             patience: cluster.patience_ms.map_or(defaults.patience, Duration::from_millis),
             local_address: self.args.local_address,
             ..defaults
-        }
+        })
     }
 
     /// A connection that records every message for a participant, before the participant can judge it.
@@ -152,7 +168,7 @@ impl Host {
                 record_arrival(&history, keys, to, body);
             }
         };
-        Ok((Connection::with_options(Options { tap: Some(Arc::new(tap)), ..self.options() })?, roster))
+        Ok((Connection::with_options(Options { tap: Some(Arc::new(tap)), ..self.options()? })?, roster))
     }
 }
 

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use crate::{
     clock,
     history::{HISTORY_FOLDER, WORKLOAD_FILE},
+    keyring::Keyring,
     workload::{Kind, Node, Workload},
 };
 
@@ -82,6 +83,17 @@ impl Layout {
         self.out.join(LOGS_FOLDER).join(format!("{node}.log"))
     }
 
+    fn authority(&self) -> Option<PathBuf> {
+        self.workload.cluster.tls.then(|| self.out.join(DATA_FOLDER).join("authority"))
+    }
+
+    pub fn create_keyring(&self) -> Result<Keyring> {
+        if let Some(folder) = self.authority() {
+            Keyring::create(&folder, &self.cluster, self.nodes(Kind::Replica).map(|replica| replica.to_string()))?;
+        }
+        Keyring::open(self.authority().as_deref())
+    }
+
     pub fn format_replica(&self, replica: Node) -> Result<()> {
         let mut command = Command::new(&self.gavel);
         command.args(["cluster", "init", "--name", &replica.to_string(), "--cluster", &self.cluster, "--data"]);
@@ -107,6 +119,9 @@ impl Layout {
         }
         command.args(["--clock-offset-us", &clock::offset().to_string()]);
         command.arg("--history").arg(self.out.join(HISTORY_FOLDER));
+        if let Some(authority) = self.authority() {
+            command.arg("--authority").arg(authority);
+        }
         if node.kind == Kind::Shard {
             command.arg("--data").arg(self.data(node));
         }
@@ -120,6 +135,9 @@ impl Layout {
         command.args(["server", "--name", &replica.to_string(), "--cluster", &self.cluster]);
         command.args(["--listen", &self.endpoint(replica), "--peers", &peers.join(",")]);
         command.arg("--data").arg(self.data(replica)).arg("--witness").arg(self.witness(replica));
+        if let Some(authority) = self.authority() {
+            command.arg("--certs").arg(authority.join(replica.to_string()));
+        }
         command.args(&self.workload.cluster.server_flags);
         command
     }

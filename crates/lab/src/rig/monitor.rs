@@ -12,9 +12,10 @@ use std::{
 
 use anyhow::Result;
 use gavel_sdk::{
-    Admin,
+    Admin, Credentials,
     proto::{Role, Status},
 };
+use gavel_trust::token;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
@@ -25,6 +26,7 @@ use super::process;
 use crate::{
     clock::{self, MILLISECOND, Micros},
     history::{Audit, Sample},
+    keyring::Keyring,
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
@@ -52,12 +54,14 @@ impl Shared {
 pub struct Monitor {
     runtime: Runtime,
     endpoints: Vec<String>,
+    credentials: Credentials,
     replicas: Vec<Shared>,
     interrupted: Arc<AtomicBool>,
 }
 
 impl Monitor {
-    pub fn start(endpoints: Vec<String>) -> Result<Self> {
+    pub fn start(endpoints: Vec<String>, keyring: &Keyring) -> Result<Self> {
+        let credentials = keyring.credentials(token::Role::Admin)?;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let entered = runtime.enter();
         let interrupted = Arc::new(AtomicBool::new(false));
@@ -67,10 +71,14 @@ impl Monitor {
         }
         let replicas: Vec<_> = endpoints.iter().map(|_| Shared::default()).collect();
         for (replica, (endpoint, shared)) in (0..).zip(endpoints.iter().zip(&replicas)) {
-            runtime.spawn(watch(replica, Admin::new(endpoint, ANSWER_WITHIN)?, shared.clone()));
+            runtime.spawn(watch(
+                replica,
+                Admin::with_credentials(endpoint, ANSWER_WITHIN, &credentials)?,
+                shared.clone(),
+            ));
         }
         drop(entered);
-        Ok(Self { runtime, endpoints, replicas, interrupted })
+        Ok(Self { runtime, endpoints, credentials, replicas, interrupted })
     }
 
     pub fn is_interrupted(&self) -> bool {
@@ -95,16 +103,18 @@ impl Monitor {
 
     /// Asks all the replicas at once.
     pub fn audit(&self) -> Vec<Audit> {
-        let audit = |(replica, endpoint): (usize, String)| async move {
-            let audit = match async { Admin::new(&endpoint, AUDIT_WITHIN)?.audit().await }.await {
-                Ok(audit) => {
-                    Audit::Digests { state: audit.state_digest, keys: audit.keys_digest, key_count: audit.keys }
-                }
-                Err(problem) => Audit::Failed(problem.to_string()),
-            };
+        let audit = |(replica, (endpoint, credentials)): (usize, (String, Credentials))| async move {
+            let audit =
+                match async { Admin::with_credentials(&endpoint, AUDIT_WITHIN, &credentials)?.audit().await }.await {
+                    Ok(audit) => {
+                        Audit::Digests { state: audit.state_digest, keys: audit.keys_digest, key_count: audit.keys }
+                    }
+                    Err(problem) => Audit::Failed(problem.to_string()),
+                };
             (replica, audit)
         };
-        let asked = self.endpoints.iter().cloned().enumerate().map(audit);
+        let asked =
+            self.endpoints.iter().map(|endpoint| (endpoint.clone(), self.credentials.clone())).enumerate().map(audit);
         let mut audits = self.runtime.block_on(async { JoinSet::from_iter(asked).join_all().await });
         audits.sort_by_key(|(replica, _)| *replica);
         audits.into_iter().map(|(_, audit)| audit).collect()

@@ -3,5 +3,6 @@
 mod across;
 mod faults;
 mod lab;
+mod secured;
 mod tool;
 mod versus;

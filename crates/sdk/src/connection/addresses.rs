@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use tonic::transport::Endpoint;
+use super::Endpoint;
 
 const MOST_LISTED: usize = 64;
 
@@ -148,7 +148,7 @@ mod tests {
     }
 
     fn parse(address: &str) -> Option<Endpoint> {
-        crate::connection::endpoint(address, None).ok()
+        Endpoint::new(address, None, &Default::default()).ok()
     }
 
     fn given(hosts: &str) -> Addresses {

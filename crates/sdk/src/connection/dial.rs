@@ -2,24 +2,17 @@
 
 use std::{
     error::Error,
-    net::IpAddr,
     pin::Pin,
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
-use gavel_proto::{
-    Code, Hello, Leave, Problem, Replies, Request, Requests, Welcome, gavel_client::GavelClient, limits, reply, request,
-};
+use gavel_proto::{Code, Hello, Leave, Problem, Replies, Request, Requests, Welcome, limits, reply, request};
 use prost::Message;
 use tokio::sync::mpsc;
-use tonic::{Streaming, transport::Endpoint};
+use tonic::{Status, Streaming};
 
-use super::switchboard::MAX_CALLS;
+use super::{Endpoint, switchboard::MAX_CALLS};
 
-const WINDOW_BYTES: u32 = 4 << 20;
-/// An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
-const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(60);
 const UNREACHABLE: &str = "cannot reach";
 
 pub(super) struct Stream {
@@ -28,20 +21,6 @@ pub(super) struct Stream {
     pub(super) welcome: Welcome,
     /// The frame that the welcome came in, until it has been acted on like any other.
     pub(super) greeting: Option<Replies>,
-}
-
-pub(crate) fn endpoint(address: &str, local_address: Option<IpAddr>) -> Result<Endpoint, Problem> {
-    let uri = if address.contains("://") { address.to_owned() } else { format!("http://{address}") };
-    let endpoint = Endpoint::from_shared(uri).ok().filter(|endpoint| endpoint.uri().port().is_some());
-    let endpoint = endpoint
-        .ok_or_else(|| Problem::new(Code::Invalid, format!("{address:?} is not an address; write it as host:port")))?;
-    Ok(endpoint
-        .local_address(local_address)
-        .tcp_keepalive(Some(KEEP_ALIVE_AFTER))
-        .tcp_keepalive_interval(Some(KEEP_ALIVE_AFTER / 12))
-        .tcp_keepalive_retries(Some(4))
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES))
 }
 
 pub(super) fn unreachable(endpoint: &Endpoint, why: &str) -> Problem {
@@ -62,11 +41,15 @@ pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<Stream, Pr
         let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
         unreachable(endpoint, &root_cause.to_string())
     };
-    let channel = endpoint.connect().await.map_err(|error| broken(&error))?;
+    let refused = |status: Status| match status.code() {
+        tonic::Code::Unauthenticated => Problem::new(Code::Unauthenticated, status.message()),
+        _ => broken(&status),
+    };
+    let client = endpoint.connect().await.map_err(|error| broken(&error))?;
     let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
     requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
-    let mut client = GavelClient::new(channel).max_decoding_message_size(2 * limits::FRAME_BYTES);
-    let mut replies = client.exchange(Frames(queued)).await.map_err(|error| broken(&error))?.into_inner();
+    let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
+    let mut replies = client.exchange(Frames(queued)).await.map_err(refused)?.into_inner();
     loop {
         let frame = replies.message().await.map_err(|error| broken(&error))?;
         let frame = frame.ok_or_else(|| unreachable(endpoint, "it closed the stream"))?;

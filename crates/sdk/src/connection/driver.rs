@@ -5,10 +5,9 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use gavel_proto::{Code, Hello, Leave, PROTOCOL_VERSION, Problem, Replies, Welcome, reply};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
-use tonic::transport::Endpoint;
 
 use super::{
-    Options, Tap,
+    Endpoint, Options, Tap,
     addresses::Addresses,
     dial::{self, Stream},
     patience::Patience,
@@ -62,7 +61,7 @@ fn moving() -> Problem {
 
 impl Driver {
     pub(super) fn new(options: Options, board: Arc<Switchboard>) -> Result<Self, Problem> {
-        let parse = |address: &String| dial::endpoint(address, options.local_address);
+        let parse = |address: &String| Endpoint::new(address, options.local_address, &options.credentials);
         let endpoints = options.endpoints.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
         if endpoints.is_empty() {
             return Err(Problem::new(Code::Invalid, "no endpoints were given; name at least one replica"));
@@ -102,7 +101,8 @@ impl Driver {
 
     fn learn(&mut self, welcome: &Welcome) {
         if !self.options.fixed_endpoints {
-            let parse = |address: &str| dial::endpoint(address, self.options.local_address).ok();
+            let parse =
+                |address: &str| Endpoint::new(address, self.options.local_address, &self.options.credentials).ok();
             self.addresses.learn(&welcome.addresses, parse);
             self.board.endpoints.send_replace(self.addresses.best());
         }

@@ -7,6 +7,7 @@ mod addresses;
 mod budget;
 mod dial;
 mod driver;
+mod endpoint;
 mod patience;
 mod search;
 mod switchboard;
@@ -17,10 +18,11 @@ use gavel_proto::{Code, Problem, Reply, reply, request};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
-pub(crate) use dial::endpoint;
+pub(crate) use endpoint::Endpoint;
+pub use endpoint::Grpc;
 use switchboard::{Link, Switchboard};
 
-use crate::participant::Event;
+use crate::{Credentials, participant::Event};
 
 /// Sees every reply as it arrives, before anything judges it. For tracing and for tests.
 pub type Tap = Arc<dyn Fn(&Reply) + Send + Sync>;
@@ -32,6 +34,7 @@ pub struct Options {
     pub endpoints: Vec<String>,
     /// Use only `endpoints`. Otherwise it also dials what the replicas list, and so follows them as they are replaced.
     pub fixed_endpoints: bool,
+    pub credentials: Credentials,
     /// Refuse any other cluster. If absent, the first cluster reached is the one.
     pub cluster: Option<String>,
     /// Stay with the leader instead of with any replica. This makes failovers slower.
@@ -48,12 +51,18 @@ impl Options {
         Self {
             endpoints: endpoints.into_iter().map(Into::into).collect(),
             fixed_endpoints: false,
+            credentials: Credentials::default(),
             cluster: None,
             leader_only: false,
             patience: Duration::from_millis(250),
             local_address: None,
             tap: None,
         }
+    }
+
+    /// A bare gRPC client of one replica, which neither retries nor moves. Each call takes at most `timeout`.
+    pub fn grpc(&self, address: &str, timeout: Duration) -> Result<Grpc, Problem> {
+        Ok(Endpoint::new(address, self.local_address, &self.credentials)?.connect_lazily(timeout))
     }
 }
 
@@ -95,7 +104,7 @@ impl Connection {
         self.board.give_up_stream();
     }
 
-    /// Waits until a replica has welcomed it. Fails only if every endpoint refuses it for good.
+    /// Waits until a replica has welcomed it. Fails only if every endpoint refuses it for good, or most refuse its token.
     pub async fn ready(&self) -> Result<(), Problem> {
         if self.is_up() {
             return Ok(());

@@ -2,15 +2,15 @@
 
 use std::{collections::VecDeque, pin::pin, time::Duration};
 
-use gavel_proto::{Hello, Problem};
+use gavel_proto::{Code, Hello, Problem};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     task::JoinSet,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use tonic::transport::Endpoint;
 
 use super::{
+    Endpoint,
     addresses::Choice,
     dial::{self, Stream},
 };
@@ -126,11 +126,16 @@ impl Search {
 
     /// Hope beats a refusal for good, and a replica's own account says more than a failure to reach one.
     /// A spare that could not be reached gives no hope.
+    /// But a token that most replicas refuse is bad, and must not be tried for as long as another is down.
     fn most_telling(&self) -> Problem {
         let unheard = self.problems.iter().position(Option::is_none).map(|at| dial::silent(&self.choices[at].endpoint));
         let heard = self.choices.iter().zip(&self.problems).filter_map(|(choice, problem)| {
             problem.as_ref().filter(|problem| !(choice.is_spare && dial::is_unreachable(problem)))
         });
+        let counted = heard.clone().count() + self.problems.iter().filter(|problem| problem.is_none()).count();
+        if let Some(denial) = heard.clone().filter(|problem| problem.code() == Code::Unauthenticated).nth(counted / 2) {
+            return denial.clone();
+        }
         let telling = |problem: &&Problem| (problem.code().is_retryable(), !dial::is_unreachable(problem));
         unheard.iter().chain(heard).max_by_key(telling).expect("there is a first choice").clone()
     }

@@ -11,27 +11,32 @@ use prost::Message;
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
-use super::service::Service;
-use crate::{
-    host::{Replies, Stream},
-    wire,
-};
+use super::{access::Caller, service::Service};
+use crate::host::{Replies, Stream};
 
 /// How many answers to bad requests may be unread before the stream's further requests wait.
 const UNREAD_PROBLEMS: usize = 64;
 
-pub(super) fn open(service: Arc<Service>, requests: Streaming<proto::Requests>) -> Frames {
+pub(super) fn open(service: Arc<Service>, caller: Caller, requests: Streaming<proto::Requests>) -> Frames {
     let (stream, replies) = service.core.open_stream();
     let (rejections, rejected) = mpsc::channel(UNREAD_PROBLEMS);
-    let reader = tokio::spawn(read(service.clone(), requests, stream, rejections));
+    let reading = service.clone();
+    let reader = tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            why = caller.lapse() => drop(rejections.try_send(Err(why.into()))),
+            () = read(&reading, &caller, requests, stream, &rejections) => {}
+        }
+    });
     Frames { service, replies, rejected, ready: Replies::default(), patience_ms: 0, reader }
 }
 
 async fn read(
-    service: Arc<Service>,
+    service: &Service,
+    caller: &Caller,
     mut requests: Streaming<proto::Requests>,
     stream: Stream,
-    rejections: mpsc::Sender<Result<proto::Reply, Status>>,
+    rejections: &mpsc::Sender<Result<proto::Reply, Status>>,
 ) {
     loop {
         let frame = match requests.message().await {
@@ -48,7 +53,7 @@ async fn read(
         let mut accepted = Vec::with_capacity(frame.items.len());
         for proto::Request { id, body } in frame.items {
             let is_hello = matches!(body, Some(proto::request::Body::Hello(_)));
-            match wire::request(body, &service.sender.cluster) {
+            match caller.request(body, &service.sender.cluster) {
                 Ok(request) => accepted.push((id, request)),
                 Err(problem) => {
                     let _ = rejections.send(Ok(proto::Reply { id, body: Some(Body::Problem(problem)) })).await;

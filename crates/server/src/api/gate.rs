@@ -1,82 +1,165 @@
-//! Keeps clients from taking the file descriptors that the log and the key store need.
+//! Takes connections, and bounds what they can hold.
+//!
+//! They must leave the file descriptors that the log and the key store need. A connection is a *stranger* until it has
+//! sent a good token, which it has little time to do, and it gives up its place if a newcomer needs one.
 
 use std::{
-    io,
-    pin::Pin,
-    sync::Arc,
-    task::{Context, Poll},
+    collections::BTreeMap,
+    pin::pin,
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
+use axum::Router;
+use hyper::{Request, body::Incoming};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto::Builder,
 };
-use tokio_stream::{Stream, StreamExt};
-use tonic::transport::server::{Connected, TcpIncoming};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    sync::{Semaphore, watch},
+    task::AbortHandle,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tokio_rustls::TlsAcceptor;
+use tower::ServiceExt;
+
+use super::access::Caller;
+use crate::trust::Trust;
 
 const RESERVED_FILES: u64 = 512;
+/// More than arrive at one replica when another fails.
+const MOST_STRANGERS: usize = 8192;
+/// For the TLS handshake and the headers of a request with a good token.
+const INTRODUCE_WITHIN: Duration = Duration::from_secs(10);
+/// For the last answers on a connection that is being closed.
+const FAREWELL: Duration = Duration::from_secs(1);
 /// Frees the connections of machines that vanish.
 const KEEPALIVE: Duration = Duration::from_secs(60);
+const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(25);
+const WINDOW_BYTES: u32 = 2 << 20;
+const CALLS_PER_CONNECTION: u32 = 1024;
+const HEADER_BYTES: usize = 16 << 10;
 
-pub(super) struct Admitted {
-    socket: TcpStream,
-    _place: OwnedSemaphorePermit,
+/// Goes with each request, so that its connection learns who is calling.
+#[derive(Clone)]
+pub(super) struct Visit(watch::Sender<Option<Caller>>);
+
+impl Visit {
+    pub(super) fn introduce(&self, caller: Caller) {
+        // Only the first is worth waking the connection for.
+        self.0.send_if_modified(|latest| latest.replace(caller).is_none());
+    }
 }
 
-/// Connections beyond the limit are closed at once, so that their clients try another replica.
-pub(super) fn admit(listener: TcpListener) -> impl Stream<Item = io::Result<Admitted>> {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let is_raised = current != maximum && setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).is_ok();
-    let files = if is_raised { maximum } else { current }.unwrap_or(u64::MAX);
+struct Gate {
+    routes: Router,
+    trust: Option<Trust>,
+    http: Builder<TokioExecutor>,
+    /// In order of arrival.
+    strangers: Mutex<BTreeMap<u64, AbortHandle>>,
+}
+
+/// Never returns. With every place taken by known callers, it closes newcomers at once, so they try another replica.
+pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<Trust>) {
+    let files = raise_file_limit();
     let places = Arc::new(Semaphore::new((files - RESERVED_FILES.min(files / 2)).min(1 << 24) as usize));
-    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(KEEPALIVE));
+    let gate = Arc::new(Gate { routes, trust, http: http(), strangers: Mutex::default() });
     let mut was_full = false;
-    incoming.filter_map(move |socket| {
-        let place = places.clone().try_acquire_owned().ok();
+    for number in 0.. {
+        let Ok((socket, _)) = listener.accept().await else {
+            sleep(AFTER_FAILED_ACCEPT).await;
+            continue;
+        };
+        let is_crowded = places.available_permits() == 0 || gate.strangers().len() >= MOST_STRANGERS;
+        let place = if is_crowded && gate.oust_a_stranger() {
+            places.clone().acquire_owned().await.ok()
+        } else {
+            places.clone().try_acquire_owned().ok()
+        };
         if !std::mem::replace(&mut was_full, place.is_none()) && was_full {
             tracing::warn!(files, "turning connections away; raise the limit on open files, or add replicas");
         }
-        place.map(|_place| socket.map(|socket| Admitted { socket, _place }))
-    })
-}
-
-impl Connected for Admitted {
-    type ConnectInfo = ();
-
-    fn connect_info(&self) {}
-}
-
-impl AsyncRead for Admitted {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(cx, into)
+        if let Some(place) = place {
+            let (mut strangers, gate) = (gate.strangers(), gate.clone());
+            let visit = async move {
+                gate.receive(socket, number).await;
+                gate.strangers().remove(&number);
+                drop(place);
+            };
+            strangers.insert(number, tokio::spawn(visit).abort_handle());
+        }
     }
 }
 
-impl AsyncWrite for Admitted {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+fn raise_file_limit() -> u64 {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let is_raised = current != maximum && setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).is_ok();
+    if is_raised { maximum } else { current }.unwrap_or(u64::MAX)
+}
+
+fn http() -> Builder<TokioExecutor> {
+    let mut http = Builder::new(TokioExecutor::new());
+    // With a timer, each request's headers must arrive within 30 s of the last answer.
+    http.http1().timer(TokioTimer::new()).max_buf_size(4 * HEADER_BYTES);
+    http.http2()
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(2 * WINDOW_BYTES)
+        .max_concurrent_streams(CALLS_PER_CONNECTION)
+        .max_header_list_size(HEADER_BYTES as u32);
+    http
+}
+
+impl Gate {
+    fn strangers(&self) -> MutexGuard<'_, BTreeMap<u64, AbortHandle>> {
+        self.strangers.lock().expect("nothing panics under this lock")
     }
 
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+    fn oust_a_stranger(&self) -> bool {
+        let oldest = self.strangers().pop_first();
+        oldest.map(|(_, task)| task.abort()).is_some()
     }
 
-    fn is_write_vectored(&self) -> bool {
-        true
+    /// The futures are boxed, or every connection would take the memory of all three.
+    async fn receive(&self, socket: TcpStream, number: u64) {
+        let introduce_by = Instant::now() + INTRODUCE_WITHIN;
+        // These fail only if the connection already has.
+        let _ = socket.set_nodelay(true);
+        let _ = SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE));
+        let Some(trust) = &self.trust else { return Box::pin(self.converse(socket, number, introduce_by)).await };
+        match Box::pin(timeout_at(introduce_by, TlsAcceptor::from(trust.current().api.clone()).accept(socket))).await {
+            Ok(Ok(stream)) => Box::pin(self.converse(Box::new(stream), number, introduce_by)).await,
+            Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
+            Err(_) => tracing::debug!("a TLS handshake took too long"),
+        }
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
+    async fn converse(&self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, number: u64, by: Instant) {
+        let (visit, mut latest) = watch::channel(None);
+        let answer = hyper::service::service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(Visit(visit.clone()));
+            self.routes.clone().oneshot(request)
+        });
+        let outstay = async {
+            if timeout_at(by, latest.changed()).await.is_ok() {
+                self.strangers().remove(&number);
+                let standing = || latest.borrow().clone().filter(|caller| !caller.has_lapsed());
+                while let Some(caller) = standing() {
+                    caller.lapse().await;
+                }
+            }
+        };
+        let mut connection = pin!(self.http.serve_connection(TokioIo::new(io), answer));
+        tokio::select! {
+            biased;
+            _ = &mut connection => return,
+            () = outstay => connection.as_mut().graceful_shutdown(),
+        }
+        let _ = timeout(FAREWELL, connection).await;
     }
 }

@@ -6,6 +6,7 @@ use gavel_proto::{gavel_server::Gavel, request::Body, *};
 use tonic::{Request, Response, Streaming};
 
 use super::{
+    access::Caller,
     backup, exchange,
     service::{self, Service},
 };
@@ -16,6 +17,10 @@ fn answer<T>(result: service::Result<T>) -> Answer<T> {
     Ok(Response::new(result?))
 }
 
+fn caller<T>(request: &Request<T>) -> Caller {
+    request.extensions().get::<Caller>().expect("the call needs a token").clone()
+}
+
 pub(super) struct Grpc(pub(super) Arc<Service>);
 
 #[tonic::async_trait]
@@ -24,27 +29,27 @@ impl Gavel for Grpc {
     type BackupStream = backup::Chunks;
 
     async fn exchange(&self, request: Request<Streaming<Requests>>) -> Answer<exchange::Frames> {
-        answer(Ok(exchange::open(self.0.clone(), request.into_inner())))
+        answer(Ok(exchange::open(self.0.clone(), caller(&request), request.into_inner())))
     }
 
     async fn submit_transaction(&self, request: Request<SubmitTransactionRequest>) -> Answer<Transaction> {
-        answer(self.0.transaction(Body::SubmitTransaction(request.into_inner())).await)
+        answer(self.0.transaction(&caller(&request), Body::SubmitTransaction(request.into_inner())).await)
     }
 
     async fn get_transaction(&self, request: Request<GetTransactionRequest>) -> Answer<Transaction> {
-        answer(self.0.transaction(Body::GetTransaction(request.into_inner())).await)
+        answer(self.0.transaction(&caller(&request), Body::GetTransaction(request.into_inner())).await)
     }
 
     async fn submit_job(&self, request: Request<SubmitJobRequest>) -> Answer<Job> {
-        answer(self.0.job(Body::SubmitJob(request.into_inner())).await)
+        answer(self.0.job(&caller(&request), Body::SubmitJob(request.into_inner())).await)
     }
 
     async fn get_job(&self, request: Request<GetJobRequest>) -> Answer<Job> {
-        answer(self.0.job(Body::GetJob(request.into_inner())).await)
+        answer(self.0.job(&caller(&request), Body::GetJob(request.into_inner())).await)
     }
 
     async fn cancel_job(&self, request: Request<CancelJobRequest>) -> Answer<Job> {
-        answer(self.0.job(Body::CancelJob(request.into_inner())).await)
+        answer(self.0.job(&caller(&request), Body::CancelJob(request.into_inner())).await)
     }
 
     async fn retry_job(&self, request: Request<RetryJobRequest>) -> Answer<Job> {
@@ -77,6 +82,10 @@ impl Gavel for Grpc {
 
     async fn settle(&self, request: Request<SettleRequest>) -> Answer<SettleResponse> {
         answer(self.0.settle(request.into_inner()).await)
+    }
+
+    async fn revoke_token(&self, request: Request<RevokeTokenRequest>) -> Answer<RevokeTokenResponse> {
+        answer(self.0.revoke_token(&request.get_ref().id).await.map(|()| RevokeTokenResponse {}))
     }
 
     async fn get_status(&self, _: Request<GetStatusRequest>) -> Answer<Status> {

@@ -1,5 +1,6 @@
 //! The public API: gRPC and HTTP/JSON on one port, both over the same [`Service`].
 
+mod access;
 mod backup;
 mod exchange;
 mod gate;
@@ -12,18 +13,19 @@ mod service;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use axum::middleware;
 use gavel_proto::{gavel_server::GavelServer, limits};
 use gavel_storage::KeyStore;
 use tokio::net::{TcpListener, TcpSocket};
-use tonic::{service::Routes, transport::Server};
+use tonic::service::Routes;
 use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::{group::Group, host::Handle, tcp};
+use access::Passes;
 use service::Service;
 
 /// When a replica fails, thousands of its clients arrive here at once.
 const ACCEPT_BACKLOG: u32 = 16_384;
-const WINDOW_BYTES: u32 = 2 << 20;
 const REPORT_HEALTH_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
@@ -43,6 +45,8 @@ pub(crate) async fn serve(
     keys: KeyStore,
     group: Arc<Group>,
 ) -> anyhow::Result<()> {
+    let trust = group.trust.clone();
+    let passes = trust.clone().map(|trust| Arc::new(Passes::new(group.cluster.clone(), trust)));
     let service = Arc::new(Service::new(core, keys, group));
     let (reporter, health) = tonic_health::server::health_reporter();
     let reflection = || {
@@ -55,16 +59,15 @@ pub(crate) async fn serve(
             .add_service(health)
             .add_service(reflection().build_v1()?)
             .add_service(reflection().build_v1alpha()?);
-    let routes = grpc.into_axum_router().merge(http::router(service.clone())).fallback(http::no_such_path);
+    let guard = middleware::from_fn_with_state(passes.clone(), access::guard);
+    // Without the last step, each request would build its route anew.
+    let routes = grpc.into_axum_router().merge(http::router(service.clone())).layer(guard).with_state(());
 
-    let server = Server::builder()
-        .accept_http1(true)
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(2 * WINDOW_BYTES)
-        .add_routes(routes.into())
-        .serve_with_incoming(gate::admit(listener));
+    if let Some(passes) = passes {
+        passes.keep_current(service.core.clone()).await;
+    }
     tokio::select! {
-        served = server => served.context("the API stopped"),
+        () = gate::serve(listener, routes, trust) => unreachable!("it never completes"),
         () = report_health(reporter, &service) => unreachable!("it never completes"),
     }
 }

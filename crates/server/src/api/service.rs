@@ -16,6 +16,7 @@ use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
 use tokio::sync::Semaphore;
 
+use super::access::Caller;
 use crate::{group::Group, host::Handle, wire};
 
 const DEFAULT_PAGE: u32 = 100;
@@ -57,20 +58,28 @@ impl Service {
         self.ask(Request::Order(order), 0).await.map(drop)
     }
 
-    async fn call(&self, body: Body) -> Result<Reply> {
-        let bytes = body.encoded_len();
-        self.ask(wire::request(Some(body), &self.group.cluster)?, bytes).await
+    pub(super) async fn revoke_token(&self, id: &str) -> Result<()> {
+        if !gavel_trust::token::is_id(id) {
+            // It is not quoted, in case it is the token itself.
+            return Err(Problem::new(Code::Invalid, "a token's id is 16 hexadecimal digits; see `gavel token list`"));
+        }
+        self.order(Order::Revoke(id.into())).await.inspect(|()| tracing::info!(id, "revoked a token"))
     }
 
-    pub(super) async fn transaction(&self, body: Body) -> Result<proto::Transaction> {
-        match self.sender.reply(self.call(body).await?) {
+    async fn call(&self, caller: &Caller, body: Body) -> Result<Reply> {
+        let bytes = body.encoded_len();
+        self.ask(caller.request(Some(body), &self.group.cluster)?, bytes).await
+    }
+
+    pub(super) async fn transaction(&self, caller: &Caller, body: Body) -> Result<proto::Transaction> {
+        match self.sender.reply(self.call(caller, body).await?) {
             reply::Body::Transaction(transaction) => Ok(transaction),
             other => unreachable!("a transaction's key was answered with {other:?}"),
         }
     }
 
-    pub(super) async fn job(&self, body: Body) -> Result<proto::Job> {
-        Ok(self.as_job(self.call(body).await?))
+    pub(super) async fn job(&self, caller: &Caller, body: Body) -> Result<proto::Job> {
+        Ok(self.as_job(self.call(caller, body).await?))
     }
 
     fn as_job(&self, reply: Reply) -> proto::Job {
@@ -82,7 +91,9 @@ impl Service {
 
     pub(super) async fn retry_job(&self, retry: proto::RetryJobRequest) -> Result<proto::Job> {
         let get = proto::GetJobRequest { key: retry.key, ..Default::default() };
-        let Reply::Status { key, status: Status::Job(job), .. } = self.call(Body::GetJob(get)).await? else {
+        let Reply::Status { key, status: Status::Job(job), .. } =
+            self.call(&Caller::UNRESTRICTED, Body::GetJob(get)).await?
+        else {
             unreachable!("a job's key is answered with a job");
         };
         let (JobState::Failed(original) | JobState::Lost(original)) = job.state else {
@@ -138,7 +149,7 @@ impl Service {
     /// Returns once the key store holds everything that had finished before the call, which is what any read waits for.
     pub(super) async fn catch_up(&self) -> Result<()> {
         let absent = proto::GetJobRequest { key: uuid::Uuid::new_v4().to_string(), ..Default::default() };
-        match self.call(Body::GetJob(absent)).await {
+        match self.call(&Caller::UNRESTRICTED, Body::GetJob(absent)).await {
             Err(problem) if problem.code() != Code::NotFound => Err(problem),
             _ => Ok(()),
         }

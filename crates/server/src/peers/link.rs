@@ -1,7 +1,7 @@
 //! One TCP connection between two replicas: a greeting, and then checksummed frames.
 
 use std::{
-    io::{self, BufReader, Read, Write},
+    io::{self, Read},
     net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs},
     time::Duration,
 };
@@ -11,7 +11,7 @@ use gavel_storage::frame;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use super::Wanted;
+use super::{Wanted, pipe::Pipe};
 use crate::{
     group::{self, Group},
     tcp,
@@ -21,7 +21,6 @@ use crate::{
 const VERSION: u32 = 3;
 const FRAME_BYTES: usize = 32 << 20;
 const CONNECT_WITHIN: Duration = Duration::from_millis(300);
-const GREET_WITHIN: Duration = Duration::from_secs(1);
 /// TCP's own retries back off for minutes. A fresh connection notices a healed network much sooner.
 const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(1);
 const TRANSFER_STALL: Duration = Duration::from_secs(10);
@@ -44,16 +43,14 @@ struct Greeting {
 }
 
 pub(super) struct Link {
-    reader: BufReader<TcpStream>,
+    pipe: Pipe,
     incoming: Vec<u8>,
     outgoing: Vec<u8>,
 }
 
 impl Link {
-    fn new(socket: TcpStream) -> io::Result<Self> {
-        socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(GREET_WITHIN))?;
-        Ok(Self { reader: BufReader::with_capacity(64 << 10, socket), incoming: Vec::new(), outgoing: Vec::new() })
+    fn new(pipe: Pipe) -> Self {
+        Self { pipe, incoming: Vec::new(), outgoing: Vec::new() }
     }
 
     /// Fails with [`io::ErrorKind::InvalidInput`] if the two replicas are not set up to work together.
@@ -74,24 +71,25 @@ impl Link {
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(UNACKNOWLEDGED_FOR).with_interval(UNACKNOWLEDGED_FOR))?;
         socket.connect_timeout(&address.into(), CONNECT_WITHIN)?;
 
-        let mut link = Self::new(socket.into())?;
+        let mut link = Self::new(Pipe::dial(socket.into(), group.trust.as_ref(), &member.name)?);
         link.queue(&VERSION);
         let (name, address) = (group.own.name.to_string(), group.own.address.to_string());
         link.send(&Greeting { cluster: group.cluster.clone(), lineage: group.lineage(), name, address, to, purpose })?;
         link.receive::<Result<(), String>>()?.map_err(|why| io::Error::new(io::ErrorKind::InvalidInput, why))?;
-        link.socket().set_read_timeout(Some(TRANSFER_STALL))?;
+        link.pipe.end_greeting(TRANSFER_STALL)?;
         Ok(link)
     }
 
     pub(super) fn answer(socket: TcpStream, group: &Group) -> io::Result<(Self, ReplicaId, Purpose)> {
-        let mut link = Self::new(socket)?;
+        let mut link = Self::new(Pipe::answer(socket, group.trust.as_ref())?);
         let greeting = match link.receive()? {
-            VERSION => link.receive::<Greeting>()?.check(group),
+            VERSION => link.receive::<Greeting>()?.check(group, &link.pipe),
             other => {
                 Err(format!("it speaks version {VERSION} of the replicas' protocol, not {other}; run the same gavel"))
             }
         };
         link.send(&greeting.as_ref().map(drop))?;
+        link.pipe.end_greeting(TRANSFER_STALL)?;
         link.socket().set_write_timeout(Some(TRANSFER_STALL))?;
         let Greeting { name, address, purpose, .. } = greeting.map_err(io::Error::other)?;
         group.note_stranger(group::member(&name, &address));
@@ -99,7 +97,7 @@ impl Link {
     }
 
     pub(super) fn socket(&self) -> &TcpStream {
-        self.reader.get_ref()
+        self.pipe.socket()
     }
 
     pub(super) fn queue(&mut self, value: &impl Serialize) {
@@ -111,7 +109,7 @@ impl Link {
     }
 
     pub(super) fn flush(&mut self) -> io::Result<()> {
-        self.socket().write_all(&self.outgoing)?;
+        self.pipe.write_all(&self.outgoing)?;
         self.outgoing.clear();
         Ok(())
     }
@@ -124,19 +122,21 @@ impl Link {
     pub(super) fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let garbled = || io::Error::new(io::ErrorKind::InvalidData, "a frame is garbled");
         let mut header = [0; frame::HEADER_BYTES];
-        self.reader.read_exact(&mut header)?;
+        self.pipe.read_exact(&mut header)?;
         let length = frame::length(&header).filter(|&length| length <= FRAME_BYTES).ok_or_else(garbled)?;
         self.incoming.clear();
         self.incoming.extend(header);
-        self.reader.by_ref().take((length - header.len()) as u64).read_to_end(&mut self.incoming)?;
+        self.pipe.by_ref().take((length - header.len()) as u64).read_to_end(&mut self.incoming)?;
         frame::take(&mut &self.incoming[..], 0).map(|(value, _)| value).ok_or_else(garbled)
     }
 }
 
 impl Greeting {
     /// The error is for the dialler's log.
-    fn check(self, group: &Group) -> Result<Self, String> {
-        if self.cluster != group.cluster {
+    fn check(self, group: &Group, pipe: &Pipe) -> Result<Self, String> {
+        if !pipe.may_be(&self.name) {
+            Err(format!("it was shown a certificate that is not {}'s; check --certs", self.name))
+        } else if self.cluster != group.cluster {
             Err(format!("it is in cluster {:?}, not {:?}; check --cluster and --peers", group.cluster, self.cluster))
         } else if self.lineage.zip(group.lineage()).is_some_and(|(theirs, ours)| theirs != ours) {
             Err("it was founded with other names in --peers, or only one of the two is from a restored backup; \

@@ -1,6 +1,8 @@
 //! Traffic between replicas. Each sends on a connection of its own making, and fetches snapshots on another.
 
 mod link;
+mod pipe;
+mod porch;
 mod transfer;
 
 use std::{
@@ -15,6 +17,7 @@ use std::{
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender, TrySendError};
 use gavel_core::{Envelope, Input, ReplicaId};
+use tokio::sync::Semaphore;
 
 use crate::{
     group::Group,
@@ -22,6 +25,7 @@ use crate::{
     tcp,
 };
 use link::{Link, Purpose};
+use porch::{Place, Porch};
 pub(crate) use transfer::Wanted;
 
 /// Beyond this many waiting batches, further ones are dropped. The core sends again whatever matters.
@@ -121,26 +125,28 @@ impl Shared {
     }
 
     fn accept(self: Arc<Self>, listener: &TcpListener) {
-        let connections = Arc::new(());
+        let (porch, greeted) = (Arc::new(Porch::default()), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
         loop {
             match listener.accept() {
-                Ok((socket, _)) if Arc::strong_count(&connections) <= MAX_CONNECTIONS => {
-                    let (shared, counted) = (self.clone(), connections.clone());
+                Ok((socket, _)) => {
+                    let Ok(place) = porch.admit(&socket) else { continue };
+                    let (shared, greeted) = (self.clone(), greeted.clone());
                     spawn("peer-in", move || {
-                        let _counted = counted;
-                        if let Err(error) = shared.serve(socket) {
+                        if let Err(error) = shared.serve(socket, place, &greeted) {
                             tracing::debug!(%error, "a replica's connection ended");
                         }
                     });
                 }
-                Ok(_) => {}
                 Err(_) => thread::sleep(RECONNECT_AFTER),
             }
         }
     }
 
-    fn serve(&self, socket: TcpStream) -> io::Result<()> {
-        match Link::answer(socket, &self.group)? {
+    fn serve(&self, socket: TcpStream, place: Place, greeted: &Semaphore) -> io::Result<()> {
+        let answered = Link::answer(socket, &self.group)?;
+        let _counted = greeted.try_acquire().map_err(io::Error::other)?;
+        drop(place);
+        match answered {
             (link, peer, Purpose::Messages) => self.receive_all(link, peer),
             (link, _, Purpose::Snapshot(wanted)) => transfer::send(link, wanted, &self.keys, &self.core),
         }

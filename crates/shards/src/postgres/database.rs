@@ -6,7 +6,7 @@ use gavel_sdk::{Vote, participant::Fence};
 use postgres_protocol::escape::escape_literal;
 use rangemap::RangeSet;
 use tokio::task::JoinSet;
-use tokio_postgres::{Client, NoTls, Row, types::Type};
+use tokio_postgres::{Client, Row, types::Type};
 
 use super::{
     Error, Mode, Settings,
@@ -170,12 +170,12 @@ fn check(settings: &Settings, version: i32, most_prepared: i32, has_schema: bool
 
 /// A connection that never reconnects, and that fails within seconds if the server's machine vanishes.
 async fn connect(settings: &Settings) -> Result<Client, Error> {
-    let mut config = settings.server.clone();
+    let mut config = settings.server.config.clone();
     config.application_name(format!("gavel {}", settings.name));
-    config.connect_timeout(*settings.server.get_connect_timeout().unwrap_or(&NETWORK_PATIENCE));
-    config.tcp_user_timeout(*settings.server.get_tcp_user_timeout().unwrap_or(&(2 * NETWORK_PATIENCE)));
+    config.connect_timeout(*settings.server.config.get_connect_timeout().unwrap_or(&NETWORK_PATIENCE));
+    config.tcp_user_timeout(*settings.server.config.get_tcp_user_timeout().unwrap_or(&(2 * NETWORK_PATIENCE)));
     config.keepalives_idle(NETWORK_PATIENCE).keepalives_interval(NETWORK_PATIENCE);
-    let (client, connection) = config.connect(NoTls).await?;
+    let (client, connection) = config.connect(settings.server.tls.clone()).await?;
     tokio::spawn(connection);
     Ok(client)
 }

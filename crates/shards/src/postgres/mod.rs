@@ -15,6 +15,7 @@ mod call;
 mod database;
 mod error;
 mod runner;
+mod server;
 mod suspects;
 mod tenure;
 mod turns;
@@ -26,6 +27,7 @@ use tokio::time::{Instant, sleep};
 
 use database::Database;
 pub use error::Error;
+pub use server::Server;
 use suspects::Suspects;
 use tenure::Tenure;
 
@@ -57,7 +59,7 @@ impl FromStr for Mode {
 pub struct Settings {
     /// The name that transactions call the shard by.
     pub name: String,
-    pub server: tokio_postgres::Config,
+    pub server: Server,
     /// Clients may call every function in it, and no other.
     pub schema: String,
     pub mode: Mode,

@@ -24,6 +24,7 @@ const (
 type driver struct {
 	*Link
 	options   Options
+	creds     credentials
 	addresses addresses
 	// Where the last replica asked it to go, until it has another stream.
 	aim      string
@@ -35,9 +36,9 @@ type driver struct {
 	blindMoves int
 }
 
-func newDriver(l *Link, options Options) *driver {
+func newDriver(l *Link, options Options, creds credentials) *driver {
 	return &driver{
-		Link: l, options: options, addresses: newAddresses(options.Endpoints),
+		Link: l, options: options, creds: creds, addresses: newAddresses(options.Endpoints),
 		patience: patience{least: options.Patience}, lingering: map[string]*stream{},
 	}
 }
@@ -91,7 +92,7 @@ func (d *driver) startSearching() {
 		// A replica lists the others before it sends anyone to them.
 		movable := (len(choices) > 1 || !d.options.FixedEndpoints) && d.blindMoves < mostBlindMoves
 		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Movable: movable}
-		d.search = newSearch(choices, hello, d.patience.now()/2)
+		d.search = newSearch(choices, d.creds, hello, d.patience.now()/2)
 	}
 }
 

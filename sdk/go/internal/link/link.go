@@ -52,7 +52,11 @@ func ForParticipant(options Options) (*Link, error) {
 }
 
 func open(options Options, events chan Event) (*Link, error) {
-	options, err := options.complete()
+	creds, err := newCredentials(options)
+	if err != nil {
+		return nil, err
+	}
+	options, err = options.complete(creds.ca != nil)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +74,7 @@ func open(options Options, events chan Event) (*Link, error) {
 	l.onward.Store(&options)
 	go func() {
 		defer close(l.done)
-		newDriver(l, options).run(ctx)
+		newDriver(l, options, creds).run(ctx)
 	}()
 	return l, nil
 }

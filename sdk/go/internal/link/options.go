@@ -21,18 +21,24 @@ type Options struct {
 	Endpoints      []string
 	FixedEndpoints bool
 	Cluster        string
+	CAFile         string
+	TokenFile      string
 	Patience       time.Duration
 	Logger         *slog.Logger
 }
 
 // complete fills in the defaults and checks the endpoints.
-func (o Options) complete() (Options, error) {
+func (o Options) complete(hasTLS bool) (Options, error) {
 	if len(o.Endpoints) == 0 {
 		o.Endpoints = strings.Split(cmp.Or(os.Getenv("GAVEL_ENDPOINTS"), devEndpoints), ",")
 	}
 	var endpoints []string
 	for _, given := range o.Endpoints {
 		endpoint := strings.TrimPrefix(strings.TrimSpace(given), "http://")
+		endpoint, needsTLS := strings.CutPrefix(endpoint, "https://")
+		if needsTLS && !hasTLS {
+			return o, fmt.Errorf("gavel: %q needs TLS; give the cluster's CA file", given)
+		}
 		if !isAddress(endpoint) {
 			return o, fmt.Errorf("gavel: %q is not an address; write it as host:port", given)
 		}
@@ -44,6 +50,8 @@ func (o Options) complete() (Options, error) {
 		Endpoints:      endpoints,
 		FixedEndpoints: o.FixedEndpoints || os.Getenv("GAVEL_FIXED_ENDPOINTS") == "true",
 		Cluster:        cmp.Or(o.Cluster, os.Getenv("GAVEL_CLUSTER")),
+		CAFile:         o.CAFile,
+		TokenFile:      o.TokenFile,
 		Patience:       cmp.Or(max(o.Patience, 0), defaultPatience),
 		Logger:         cmp.Or(o.Logger, slog.Default()),
 	}, nil

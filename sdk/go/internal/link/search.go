@@ -31,18 +31,18 @@ type refusal struct {
 
 // newSearch dials the endpoints in order: the next as soon as one fails, or has had its head start. That doubles,
 // since slow dials are more often a crowd than several dead replicas. Each is then dialled again for as long as it fails.
-func newSearch(choices []choice, hello *pb.Hello, headStart time.Duration) search {
+func newSearch(choices []choice, creds credentials, hello *pb.Hello, headStart time.Duration) search {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := search{choices: choices, found: make(chan *stream), refusals: make(chan refusal), cancel: cancel}
 	go func() {
 		for place, choice := range choices {
 			// A spare gets no head start over a first choice.
 			if choice.isSpare && place+1 < len(choices) && !choices[place+1].isSpare {
-				go s.keepDialling(ctx, choice.endpoint, hello, func() {})
+				go s.keepDialling(ctx, choice.endpoint, creds, hello, func() {})
 				continue
 			}
 			slow, failed := context.WithTimeout(ctx, headStart)
-			go s.keepDialling(ctx, choice.endpoint, hello, failed)
+			go s.keepDialling(ctx, choice.endpoint, creds, hello, failed)
 			<-slow.Done()
 			if ctx.Err() != nil {
 				return
@@ -54,9 +54,9 @@ func newSearch(choices []choice, hello *pb.Hello, headStart time.Duration) searc
 	return s
 }
 
-func (s search) keepDialling(ctx context.Context, endpoint string, hello *pb.Hello, failed func()) {
+func (s search) keepDialling(ctx context.Context, endpoint string, creds credentials, hello *pb.Hello, failed func()) {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		stream, problem := dial(ctx, endpoint, hello)
+		stream, problem := dial(ctx, endpoint, creds, hello)
 		if stream != nil {
 			select {
 			case s.found <- stream:
@@ -98,6 +98,7 @@ func isUnreachable(problem *pb.Problem) bool {
 
 // mostTelling prefers hope to a refusal for good, and a replica's own account to a failure to reach one.
 // A spare that could not be reached gives no hope.
+// But a token that most replicas refuse is bad, and must not be tried for as long as another is down.
 func mostTelling(choices []choice, heard map[string]*pb.Problem) *pb.Problem {
 	var problems []*pb.Problem
 	for _, choice := range choices {
@@ -105,6 +106,14 @@ func mostTelling(choices []choice, heard map[string]*pb.Problem) *pb.Problem {
 			problems = append(problems, unreachable(choice.endpoint, "it does not answer"))
 		} else if !choice.isSpare || !isUnreachable(problem) {
 			problems = append(problems, problem)
+		}
+	}
+	denials := 0
+	for _, problem := range problems {
+		if problem.Code == pb.Code_CODE_UNAUTHENTICATED {
+			if denials++; 2*denials > len(problems) {
+				return problem
+			}
 		}
 	}
 	rank := func(problem *pb.Problem) int {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -32,22 +32,21 @@ type stream struct {
 	greeting *pb.Replies // the frame that the welcome came in
 	requests chan *pb.Request
 	frames   chan *pb.Replies // closed when the stream has ended
+	ending   error            // why, once frames is closed
 	close    func()
 }
 
-// connect is the one place that decides how a replica is reached, and so the place for credentials.
-func connect(endpoint string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+endpoint,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+func connect(endpoint string, creds credentials) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+endpoint, append(creds.dialOptions(),
 		grpc.WithNoProxy(),
 		// An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Minute, Timeout: 20 * time.Second}),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*pb.FrameBytes)))
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*pb.FrameBytes)))...)
 }
 
 // dial returns a stream that has been welcomed. The context governs only the dial.
-func dial(ctx context.Context, endpoint string, hello *pb.Hello) (*stream, *pb.Problem) {
-	conn, err := connect(endpoint)
+func dial(ctx context.Context, endpoint string, creds credentials, hello *pb.Hello) (*stream, *pb.Problem) {
+	conn, err := connect(endpoint, creds)
 	if err != nil {
 		return nil, unreachable(endpoint, err.Error())
 	}
@@ -96,6 +95,9 @@ func (s *stream) greet(ctx context.Context, conn *grpc.ClientConn, hello *pb.Hel
 			return refusal
 		}
 	}
+	if ending := status.Convert(s.ending); ending.Code() == codes.Unauthenticated {
+		return pb.Problemf(pb.Code_CODE_UNAUTHENTICATED, "%s", ending.Message())
+	}
 	return unreachable(s.endpoint, "it closed the stream")
 }
 
@@ -123,7 +125,7 @@ func (s *stream) read(ctx context.Context, call grpc.ClientStream) {
 	defer close(s.frames)
 	for {
 		frame := new(pb.Replies)
-		if call.RecvMsg(frame) != nil {
+		if s.ending = call.RecvMsg(frame); s.ending != nil {
 			return
 		}
 		select {

@@ -4,7 +4,19 @@ A payload or a result can be any value. `bytes` are sent as they are, and anythi
 """
 
 from .client import AsyncClient, Client
-from .errors import Error, Invalid, KeyExpired, KeyReused, NotFound, OutcomeUnknown, Refused, Replaced, Unavailable
+from .credentials import Credentials
+from .errors import (
+    Denied,
+    Error,
+    Invalid,
+    KeyExpired,
+    KeyReused,
+    NotFound,
+    OutcomeUnknown,
+    Refused,
+    Replaced,
+    Unavailable,
+)
 from .model import Completion, Job, JobSpec, Part, Transaction, Vote, new_key
 from .worker import Attempt, Finish, PermanentFailure, Worker
 
@@ -13,6 +25,8 @@ __all__ = [
     "Attempt",
     "Client",
     "Completion",
+    "Credentials",
+    "Denied",
     "Error",
     "Finish",
     "Invalid",

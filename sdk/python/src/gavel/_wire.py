@@ -10,6 +10,8 @@ from .model import Completion, Job, JobSpec, Part, Transaction, Vote
 from .v1 import types_pb2 as pb
 
 VERSION = 1
+TLS_NAME = "replica.gavel.internal"
+"""Every replica's certificate is made out to it. Checking it, and not the address, works for any address."""
 
 # The sizes that every replica enforces.
 PAYLOAD_BYTES = 1 << 20
@@ -21,7 +23,7 @@ FRAME_ITEMS = 4096
 _ERRORS: dict[str, type[errors.Error]] = {
     **dict.fromkeys(["no_quorum", "recovering", "shard_unavailable", "overloaded"], errors.Unavailable),
     **dict.fromkeys(["invalid", "too_large"], errors.Invalid),
-    **dict.fromkeys(["unauthenticated", "forbidden"], errors.Refused),
+    **dict.fromkeys(["unauthenticated", "forbidden"], errors.Denied),
     "outcome_unknown": errors.OutcomeUnknown,
     "key_reused": errors.KeyReused,
     "key_expired": errors.KeyExpired,

@@ -7,6 +7,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 from . import _thread, _wire
 from ._link import Options
 from ._retry import Caller
+from .credentials import Credentials
 from .model import Completion, Job, JobSpec, JobWait, Part, Transaction, TransactionWait, new_key
 from .v1 import exchange_pb2, types_pb2
 
@@ -26,6 +27,7 @@ class AsyncClient:
         cluster: The only cluster to accept. By default $GAVEL_CLUSTER, or else the first that is reached.
         fixed_endpoints: Use only the endpoints, as does GAVEL_FIXED_ENDPOINTS=true. Otherwise the addresses that the
             replicas list are dialled too, so that the cluster is still found when they have been replaced.
+        credentials: For a secured cluster. By default, what the environment names.
         patience: How long a replica that owes an answer may be silent before others are tried.
         deadline: How long a call may take, unless it is given a deadline of its own.
     """
@@ -36,10 +38,11 @@ class AsyncClient:
         *,
         cluster: str | None = None,
         fixed_endpoints: bool = False,
+        credentials: Credentials | None = None,
         patience: float = 0.25,
         deadline: float = 40,
     ) -> None:
-        self._caller = Caller(Options(endpoints, cluster, patience, fixed_endpoints))
+        self._caller = Caller(Options(endpoints, cluster, credentials, patience, fixed_endpoints))
         self._deadline = deadline
 
     async def transact(
@@ -156,11 +159,17 @@ class Client:
         *,
         cluster: str | None = None,
         fixed_endpoints: bool = False,
+        credentials: Credentials | None = None,
         patience: float = 0.25,
         deadline: float = 40,
     ) -> None:
         self._client = AsyncClient(
-            endpoints, cluster=cluster, fixed_endpoints=fixed_endpoints, patience=patience, deadline=deadline
+            endpoints,
+            cluster=cluster,
+            fixed_endpoints=fixed_endpoints,
+            credentials=credentials,
+            patience=patience,
+            deadline=deadline,
         )
 
     transact = _blocking(AsyncClient.transact)

@@ -46,5 +46,9 @@ class Invalid(Refused):
     """The request is malformed or too large, or is meant for another cluster."""
 
 
+class Denied(Refused):
+    """The token is missing or bad (`unauthenticated`), or does not allow this (`forbidden`)."""
+
+
 class Replaced(Error):
     """A later process has taken the worker's name."""

@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, process::Command, sync::LazyLock, thread::available_parallelism, time::Duration};
 
 use gavel_sdk::{
-    Admin, Client, Connection, JobSpec, TransactionSpec, TransactionState, TransactionWait,
+    Admin, Client, Connection, Credentials, JobSpec, Options, TransactionSpec, TransactionState, TransactionWait,
     proto::{Role, Status},
 };
 use nix::{
@@ -88,12 +88,25 @@ impl Cluster {
         Http(self.node(name).http.clone().unwrap())
     }
 
+    fn is_secure(&self) -> bool {
+        self.options.contains("--secure")
+    }
+
+    /// An admin's, if it needs any.
+    pub fn credentials(&self) -> Credentials {
+        if !self.is_secure() {
+            return Credentials::default();
+        }
+        let trusting = Credentials::trusting(self.site.path("dev/authority/ca.pem")).unwrap();
+        trusting.token_file(self.site.path("dev/tokens/admin")).unwrap()
+    }
+
     pub fn admin(&self, name: &str) -> Admin {
-        Admin::new(&self.http(name).0, PATIENCE).unwrap()
+        Admin::with_credentials(&self.http(name).0, PATIENCE, &self.credentials()).unwrap()
     }
 
     pub fn connect(&self) -> Connection {
-        Connection::open(self.endpoints()).unwrap()
+        Connection::with_options(Options { credentials: self.credentials(), ..Options::new(self.endpoints()) }).unwrap()
     }
 
     pub fn client(&self) -> Client {
@@ -109,6 +122,10 @@ impl Cluster {
     pub fn command<'a>(&self, arguments: impl IntoIterator<Item = &'a str>) -> Command {
         let mut command = gavel(arguments);
         command.env("GAVEL_ENDPOINTS", self.endpoints().join(","));
+        if self.is_secure() {
+            let files = [("AUTHORITY", "authority"), ("CA_FILE", "authority/ca.pem"), ("TOKEN_FILE", "tokens/admin")];
+            command.envs(files.map(|(name, file)| (format!("GAVEL_{name}"), self.site.path("dev").join(file))));
+        }
         command
     }
 
@@ -131,7 +148,11 @@ impl Cluster {
 
     /// Absent if the replica is dead or paused.
     pub async fn status(&self, name: &str) -> Option<Status> {
-        Admin::new(&self.http(name).0, Duration::from_millis(500)).unwrap().status().await.ok()
+        Admin::with_credentials(&self.http(name).0, Duration::from_millis(500), &self.credentials())
+            .unwrap()
+            .status()
+            .await
+            .ok()
     }
 
     pub async fn until_status(&self, name: &str, what: &str, condition: impl Fn(&Status) -> bool) -> Status {

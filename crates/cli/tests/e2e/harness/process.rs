@@ -19,7 +19,10 @@ use super::{PATIENCE, assert_mentions, until_some};
 /// A command that cannot outlive the test's thread.
 pub fn gavel(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_gavel"));
-    command.args(arguments).stdin(Stdio::null()).env_remove("GAVEL_ENDPOINTS").env_remove("GAVEL_CLUSTER");
+    command.args(arguments).stdin(Stdio::null());
+    for name in ["ENDPOINTS", "CLUSTER", "AUTHORITY", "CERTS", "CA_FILE", "TOKEN_FILE", "TOKEN"] {
+        command.env_remove(format!("GAVEL_{name}"));
+    }
     command.env("GAVEL_DIE_WITH_PARENT", std::process::id().to_string());
     command
 }

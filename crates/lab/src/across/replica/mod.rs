@@ -20,6 +20,7 @@ use super::{
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
     history::{Audit, Exit, Injected, Sample},
+    keyring::Keyring,
     rig::{
         files,
         monitor::Monitor,
@@ -35,6 +36,7 @@ pub struct Replica<'a> {
     share: &'a Share,
     node: Node,
     gavel: PathBuf,
+    keyring: Keyring,
     monitor: Monitor,
     server: Option<Process>,
     /// How many faults are keeping it down.
@@ -49,18 +51,19 @@ pub struct Replica<'a> {
 
 impl<'a> Replica<'a> {
     pub fn new(share: &'a Share, gavel: PathBuf) -> Result<Self> {
-        let monitor = Monitor::start(vec![share.plan.replicas[share.number as usize].to_string()])?;
+        let keyring = Keyring::open(share.authority.as_deref())?;
+        let monitor = Monitor::start(vec![share.plan.replicas[share.number as usize].to_string()], &keyring)?;
         let (node, earlier) = (Node::replica(share.number), faults::Vigil::read(share)?);
         let (faults, exits) = Default::default();
-        Ok(Self { share, node, gavel, monitor, server: None, downs: 0, faults, exits, audits: None, earlier })
+        Ok(Self { share, node, gavel, keyring, monitor, server: None, downs: 0, faults, exits, audits: None, earlier })
     }
 
     fn cluster(&self) -> String {
-        format!("lab-{}", self.share.link.run)
+        self.keyring.authority().map_or_else(|| format!("lab-{}", self.share.link.run), |it| it.cluster().into())
     }
 
     fn witness(&self) -> PathBuf {
-        Path::new("/dev/shm").join(format!("gavel-{}-{}", self.cluster(), self.node))
+        Path::new("/dev/shm").join(format!("gavel-lab-{}-{}", self.share.link.run, self.node))
     }
 
     fn command(&self, subcommand: &[&str]) -> Command {
@@ -86,6 +89,10 @@ impl<'a> Replica<'a> {
         let mut command = self.command(&["server"]);
         command.args(["--listen", &plan.replicas[self.node.index as usize].to_string()]);
         command.args(["--peers", &Vec::from_iter(peers).join(",")]).arg("--witness").arg(self.witness());
+        match self.keyring.authority() {
+            Some(authority) => command.arg("--certs").arg(authority.folder_of(&self.node.to_string())),
+            None => command.arg("--insecure"),
+        };
         command.args(&plan.workload.cluster.server_flags);
         let server = Process::spawn(command, &self.share.log(self.node), false)?;
         self.monitor.started(0, server.id());
@@ -110,7 +117,7 @@ impl<'a> Replica<'a> {
 
     /// Replicas apply the log at slightly different moments, so digests that differ are asked for again, for a while.
     fn audit_all(&mut self) -> Result<()> {
-        let all = Monitor::start(self.share.plan.endpoints())?;
+        let all = Monitor::start(self.share.plan.endpoints(), &self.keyring)?;
         let mut audits = all.audit();
         let deadline = clock::now() + AGREE_WITHIN;
         while audits.iter().any(|audit| *audit != audits[0]) && clock::now() < deadline {

@@ -104,17 +104,17 @@ impl Load {
         let mut callers = Vec::new();
         // One at a time, so that starting up is not itself a storm.
         for _ in host.hosted.clone() {
-            let connection = Connection::with_options(host.options())?;
+            let connection = Connection::with_options(host.options()?)?;
             let ready = tokio::time::timeout(clock::until(deadline), connection.ready()).await;
             ready.context("the clients could not all connect; check --endpoints and the limit on open files")??;
             callers.push(Caller { client: Client::new(connection), waiting: AtomicU32::new(0) });
         }
         let pin = |endpoint: &String| {
             let endpoints = vec![endpoint.clone()];
-            let options = Options { endpoints, fixed_endpoints: true, leader_only: false, ..host.options() };
-            Connection::with_options(options).map(Client::new)
+            let options = Options { endpoints, fixed_endpoints: true, leader_only: false, ..host.options()? };
+            Ok(Client::new(Connection::with_options(options)?))
         };
-        let pinned = host.args.endpoints.iter().map(pin).collect::<Result<_, _>>()?;
+        let pinned = host.args.endpoints.iter().map(pin).collect::<Result<_>>()?;
         Ok(Self { host, callers, pinned, serial: 0.into(), register: Mutex::default(), tasks: TaskTracker::new() })
     }
 

@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use gavel_sdk::{
-    JobWait, Problem, TransactionWait,
-    proto::{SubmitJobRequest, SubmitTransactionRequest, gavel_client::GavelClient},
+    Grpc, JobWait, Problem, TransactionWait,
+    proto::{SubmitJobRequest, SubmitTransactionRequest},
 };
 use tokio::time::{sleep, timeout};
-use tonic::transport::Endpoint;
 
 use super::{Load, Sent};
 use crate::{
@@ -25,29 +24,28 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) fn start(load: &'static Load, from: Micros, to: Micros) -> Result<()> {
     for (replica, address) in load.host.args.endpoints.iter().enumerate() {
-        let endpoint = Endpoint::from_shared(format!("http://{}", address.trim_start_matches("http://")))?;
-        let endpoint = endpoint.local_address(load.host.args.local_address);
+        let options = load.host.options()?;
         let first = from + EVERY * replica as Micros / load.pinned.len() as Micros;
         load.tasks.spawn(async move {
             for due in (first..to).step_by(EVERY as usize) {
                 sleep(clock::until(due)).await;
-                load.tasks.spawn(probe(load, replica, endpoint.clone()));
+                let client = options.grpc(address, GIVE_UP_AFTER).expect("the load has used this address");
+                load.tasks.spawn(probe(load, replica, client));
             }
         });
     }
     Ok(())
 }
 
-async fn probe(load: &Load, replica: usize, endpoint: Endpoint) {
+async fn probe(load: &Load, replica: usize, client: Grpc) {
     let (sent, _) = load.draw(Origin::Probe, clock::now());
-    let answer = timeout(GIVE_UP_AFTER, write(load, sent, endpoint)).await.ok().flatten().unwrap_or(Answer::Silence);
+    let answer = timeout(GIVE_UP_AFTER, write(load, sent, client)).await.ok().flatten().unwrap_or(Answer::Silence);
     load.note(sent.op, Purpose::SubmitOnce, Some(replica), [sent.due; 2], answer);
     load.register().doubtful.push(sent);
 }
 
-async fn write(load: &Load, sent: Sent, endpoint: Endpoint) -> Option<Answer> {
+async fn write(load: &Load, sent: Sent, mut client: Grpc) -> Option<Answer> {
     let (script, key) = (&load.host.script, load.key(sent));
-    let mut client = GavelClient::new(endpoint.connect().await.ok()?);
     let answer = if sent.op.is_job() {
         let job = Some(script.job_spec(sent.op, &key, false));
         let job = client.submit_job(SubmitJobRequest { job, wait: JobWait::Saved.into(), wait_ms: None }).await;

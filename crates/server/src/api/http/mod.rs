@@ -6,7 +6,7 @@ mod problem;
 use std::sync::Arc;
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::State,
     http::{StatusCode, header},
     response::{Html, IntoResponse, Response},
@@ -19,12 +19,13 @@ use gavel_proto::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-pub(super) use problem::no_such_path;
-use problem::{Failure, JsonBody, Key, Params, Traceparent};
+pub(super) use problem::{Failure, no_such_method, no_such_path};
+use problem::{JsonBody, Key, Params, Traceparent};
 
-use super::{metrics, service::Service};
+use super::{access::Caller, metrics, service::Service};
 
 type Api = State<Arc<Service>>;
+type Who = Extension<Caller>;
 type Answer = Result<Response, Failure>;
 
 pub(super) fn router(service: Arc<Service>) -> Router {
@@ -43,7 +44,6 @@ pub(super) fn router(service: Arc<Service>) -> Router {
         .route("/readyz", get(async |State(api): Api| api.check_ready().await.map(|()| "ok\n").map_err(Failure::from)))
         .route("/openapi.json", get((json, include_str!("openapi.json"))))
         .route("/", get(Html(include_str!("index.html"))))
-        .method_not_allowed_fallback(problem::no_such_method)
         .with_state(service)
 }
 
@@ -120,6 +120,7 @@ impl JobStage {
 
 async fn put_transaction(
     State(api): Api,
+    Extension(caller): Who,
     Key(key): Key,
     Params(Wait { wait, wait_ms }): Params<Wait<TransactionStage>>,
     Traceparent(trace): Traceparent,
@@ -128,22 +129,25 @@ async fn put_transaction(
     let stage = wait.unwrap_or(TransactionStage::Decided);
     let transaction = Some(body.spec(key)?.traceparent(trace));
     let request = SubmitTransactionRequest { transaction, wait: stage.wait(), wait_ms };
-    stage.answer(api.transaction(Body::SubmitTransaction(request)).await?)
+    stage.answer(api.transaction(&caller, Body::SubmitTransaction(request)).await?)
 }
 
 async fn get_transaction(
     State(api): Api,
+    Extension(caller): Who,
     Key(key): Key,
     Params(Wait { wait, wait_ms }): Params<Wait<TransactionStage>>,
 ) -> Answer {
     let stage = wait.unwrap_or(TransactionStage::Saved);
     stage.answer(
-        api.transaction(Body::GetTransaction(GetTransactionRequest { key, wait: stage.wait(), wait_ms })).await?,
+        api.transaction(&caller, Body::GetTransaction(GetTransactionRequest { key, wait: stage.wait(), wait_ms }))
+            .await?,
     )
 }
 
 async fn put_job(
     State(api): Api,
+    Extension(caller): Who,
     Key(key): Key,
     Params(Wait { wait, wait_ms }): Params<Wait<JobStage>>,
     Traceparent(trace): Traceparent,
@@ -151,16 +155,21 @@ async fn put_job(
 ) -> Answer {
     let stage = wait.unwrap_or_default();
     let request = SubmitJobRequest { job: Some(body.spec_at(key)?.traceparent(trace)), wait: stage.wait(), wait_ms };
-    stage.answer(api.job(Body::SubmitJob(request)).await?)
+    stage.answer(api.job(&caller, Body::SubmitJob(request)).await?)
 }
 
-async fn get_job(State(api): Api, Key(key): Key, Params(Wait { wait, wait_ms }): Params<Wait<JobStage>>) -> Answer {
+async fn get_job(
+    State(api): Api,
+    Extension(caller): Who,
+    Key(key): Key,
+    Params(Wait { wait, wait_ms }): Params<Wait<JobStage>>,
+) -> Answer {
     let stage = wait.unwrap_or_default();
-    stage.answer(api.job(Body::GetJob(GetJobRequest { key, wait: stage.wait(), wait_ms })).await?)
+    stage.answer(api.job(&caller, Body::GetJob(GetJobRequest { key, wait: stage.wait(), wait_ms })).await?)
 }
 
-async fn cancel_job(State(api): Api, Key(key): Key) -> Answer {
-    JobStage::Finished.answer(api.job(Body::CancelJob(CancelJobRequest { key })).await?)
+async fn cancel_job(State(api): Api, Extension(caller): Who, Key(key): Key) -> Answer {
+    JobStage::Finished.answer(api.job(&caller, Body::CancelJob(CancelJobRequest { key })).await?)
 }
 
 #[derive(Deserialize)]

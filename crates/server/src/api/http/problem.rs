@@ -50,6 +50,9 @@ impl IntoResponse for Failure {
         if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
         }
+        if status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
         response
     }
 }
@@ -58,11 +61,11 @@ fn invalid(detail: String) -> Failure {
     Problem::new(Code::Invalid, detail).into()
 }
 
-pub(crate) async fn no_such_path(uri: Uri) -> Failure {
+pub(crate) fn no_such_path(uri: &Uri) -> Failure {
     Problem::new(Code::NotFound, format!("there is no {}; see /openapi.json", uri.path())).into()
 }
 
-pub(super) async fn no_such_method(method: Method, uri: Uri) -> Failure {
+pub(crate) fn no_such_method(method: &Method, uri: &Uri) -> Failure {
     let Failure(_, problem) = invalid(format!("{} does not take {method}; see /openapi.json", uri.path()));
     Failure(StatusCode::METHOD_NOT_ALLOWED, problem)
 }

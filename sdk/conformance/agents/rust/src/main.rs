@@ -8,8 +8,8 @@ use std::{
 };
 
 use gavel_sdk::{
-    Client, Code, Connection, Error, Job, JobSpec, JobWait, Options, Transaction, TransactionSpec, TransactionWait,
-    Vote,
+    Client, Code, Connection, Credentials, Error, Job, JobSpec, JobWait, Options, Transaction, TransactionSpec,
+    TransactionWait, Vote,
     participant::Stopped,
     shard::{self, Disk, Durability, Ledger, Part, Shard, Store},
     worker::{Attempt, Failure, Worker},
@@ -24,8 +24,8 @@ use tokio::{
 async fn main() {
     let endpoints = env::var("GAVEL_ENDPOINTS").unwrap();
     let fixed_endpoints = env::var("GAVEL_FIXED_ENDPOINTS").is_ok_and(|value| value == "true");
-    let options =
-        Options { cluster: env::var("GAVEL_CLUSTER").ok(), fixed_endpoints, ..Options::new(endpoints.split(',')) };
+    let (cluster, credentials) = (env::var("GAVEL_CLUSTER").ok(), Credentials::from_env().unwrap());
+    let options = Options { cluster, fixed_endpoints, credentials, ..Options::new(endpoints.split(',')) };
     let connection = Connection::with_options(options).unwrap();
     let arguments: Vec<_> = env::args().skip(1).collect();
     let stopped = match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {

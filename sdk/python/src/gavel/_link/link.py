@@ -41,7 +41,7 @@ class Participant(Protocol):
         """There is a new stream, which knows nothing of the participant."""
 
     def refused(self, error: Error) -> None:
-        """Every endpoint has refused the link for good."""
+        """Every endpoint has refused the link for good, or most have refused its token."""
 
     def receive(self, reply: pb.Reply) -> None: ...
 
@@ -61,6 +61,7 @@ class Link:
         """For another link to the same cluster, with what this one has learned. Any thread may read it."""
         self._addresses, self._cluster = Addresses(options.endpoints), options.cluster
         self._learns = not options.fixed_endpoints
+        self._credentials = options.credentials
         self._patience = Patience(options.patience)
         self._participant = participant
         self._ids = itertools.count(_PARTICIPANT_ID + 1)
@@ -88,7 +89,9 @@ class Link:
             # A replica lists the others before it sends anyone to them.
             movable = (len(choices) > 1 or self._learns) and self._blind_moves < _MOST_BLIND_MOVES
             hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self._cluster, movable=movable)
-            self._search = Search(choices, hello, self._patience.now() / 2, self._adopt, self._note_refusal)
+            self._search = Search(
+                choices, self._credentials, hello, self._patience.now() / 2, self._adopt, self._note_refusal
+            )
 
     def close(self) -> None:
         self._is_closed = True

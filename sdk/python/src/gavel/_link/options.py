@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterable
 
+from ..credentials import Credentials
 from .addresses import is_address
 
 _DEV_ENDPOINTS = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405"
@@ -12,13 +13,20 @@ class Options:
     """What a client and a worker are both given, checked and with its defaults."""
 
     def __init__(
-        self, endpoints: str | Iterable[str] | None, cluster: str | None, patience: float, fixed_endpoints: bool
+        self,
+        endpoints: str | Iterable[str] | None,
+        cluster: str | None,
+        credentials: Credentials | None,
+        patience: float,
+        fixed_endpoints: bool,
     ) -> None:
         if endpoints is None:
             endpoints = os.environ.get("GAVEL_ENDPOINTS") or _DEV_ENDPOINTS
         if isinstance(endpoints, str):
             endpoints = endpoints.split(",")
-        self.endpoints = list({_address(endpoint) for endpoint in endpoints})
+        self.credentials = credentials or Credentials()
+        has_tls = self.credentials._ca is not None
+        self.endpoints = list({_address(endpoint, has_tls) for endpoint in endpoints})
         if not self.endpoints:
             raise ValueError("no endpoints were given; name at least one replica")
         self.fixed_endpoints = fixed_endpoints or os.environ.get("GAVEL_FIXED_ENDPOINTS") == "true"
@@ -26,8 +34,10 @@ class Options:
         self.patience = patience
 
 
-def _address(endpoint: str) -> str:
-    address = endpoint.strip().removeprefix("http://")
+def _address(endpoint: str, has_tls: bool) -> str:
+    if endpoint.strip().startswith("https://") and not has_tls:
+        raise ValueError(f"{endpoint!r} needs TLS; give the cluster's CA file")
+    address = endpoint.strip().removeprefix("http://").removeprefix("https://")
     if not is_address(address):
         raise ValueError(f"{endpoint!r} is not an address; write it as host:port")
     return address

@@ -5,7 +5,8 @@ import random
 from collections.abc import Callable
 
 from .. import _thread, _wire
-from ..errors import Error
+from ..credentials import Credentials
+from ..errors import Denied, Error
 from ..v1 import exchange_pb2 as pb
 from .addresses import Choice
 from .stream import Stream, unreachable
@@ -31,12 +32,13 @@ class Search:
     def __init__(
         self,
         choices: list[Choice],
+        credentials: Credentials,
         hello: pb.Hello,
         head_start: float,
         found: Callable[[Stream], None],
         refused: Callable[[Error], None],
     ) -> None:
-        self._hello, self._found, self._refused = hello, found, refused
+        self._credentials, self._hello, self._found, self._refused = credentials, hello, found, refused
         self.choices = choices
         self._heard: dict[str, Error] = {}
         self._is_over = False
@@ -60,7 +62,7 @@ class Search:
     async def _keep_dialling(self, endpoint: str, failed: asyncio.Future[None]) -> None:
         pause = _FIRST_PAUSE
         while not self._is_over:
-            stream, is_kept = Stream(endpoint), False
+            stream, is_kept = Stream(endpoint, self._credentials), False
             try:
                 await asyncio.wait_for(stream.greet(self._hello), _DIAL_WITHIN)
                 is_kept = not self._is_over
@@ -87,7 +89,9 @@ class Search:
             for endpoint, is_spare in self.choices
             if not (is_spare and endpoint in self._heard and _is_unreachable(self._heard[endpoint]))
         ]
-        return max(accounts, key=_how_telling)
+        # A token that most replicas refuse is bad, and must not be tried for as long as another is down.
+        denials = [error for error in accounts if isinstance(error, Denied)]
+        return denials[0] if 2 * len(denials) > len(accounts) else max(accounts, key=_how_telling)
 
 
 def _is_unreachable(error: Error) -> bool:

@@ -5,7 +5,8 @@ import asyncio
 import grpc
 
 from .. import _thread, _wire
-from ..errors import Unavailable
+from ..credentials import Credentials
+from ..errors import Denied, Unavailable
 from ..v1 import exchange_pb2 as pb
 
 _FRAME_TARGET_BYTES = 256 << 10
@@ -14,9 +15,8 @@ LARGEST_REQUEST = _wire.FRAME_BYTES - 2 * _FRAME_TARGET_BYTES
 """Leaves room in a frame for the items before it."""
 
 
-def _connect(endpoint: str) -> grpc.aio.Channel:
-    """The one place that decides how a replica is reached, and so the place for credentials."""
-    options = [
+def _connect(endpoint: str, ca: bytes | None) -> grpc.aio.Channel:
+    options: list[tuple[str, int | str]] = [
         ("grpc.max_receive_message_length", 2 * _wire.FRAME_BYTES),
         ("grpc.enable_http_proxy", 0),
         # An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
@@ -25,7 +25,10 @@ def _connect(endpoint: str) -> grpc.aio.Channel:
         # Or a new channel would inherit an old one's dead connection, and its backoff.
         ("grpc.use_local_subchannel_pool", 1),
     ]
-    return grpc.aio.insecure_channel(endpoint, options)
+    if ca is None:
+        return grpc.aio.insecure_channel(endpoint, options)
+    options.append(("grpc.ssl_target_name_override", _wire.TLS_NAME))
+    return grpc.aio.secure_channel(endpoint, grpc.ssl_channel_credentials(ca), options)
 
 
 def unreachable(endpoint: str, why: str | None) -> Unavailable:
@@ -33,17 +36,18 @@ def unreachable(endpoint: str, why: str | None) -> Unavailable:
 
 
 class Stream:
-    def __init__(self, endpoint: str) -> None:
+    def __init__(self, endpoint: str, credentials: Credentials) -> None:
         self.endpoint = endpoint
         self.welcome = pb.Welcome()
         self.greeting = pb.Replies()
         """The frame that the welcome came in."""
         self._unsent: asyncio.Queue[pb.Request] = asyncio.Queue(_MAX_UNSENT)
-        self._channel = _connect(endpoint)
+        ca, token = credentials._read_files()
+        self._channel = _connect(endpoint, ca)
         exchange = self._channel.stream_stream(
             "/gavel.v1.Gavel/Exchange", pb.Requests.SerializeToString, pb.Replies.FromString
         )
-        self._call = exchange()
+        self._call = exchange(metadata=[("authorization", f"Bearer {token}")] if token else None)
         self._writer = _thread.spawn(self._write())
 
     async def greet(self, hello: pb.Hello) -> None:
@@ -63,6 +67,9 @@ class Stream:
         try:
             frame = await self._call.read()
         except grpc.aio.AioRpcError as error:
+            # A stream that has been welcomed is only lost: the token's file may hold a new one by now.
+            if error.code() == grpc.StatusCode.UNAUTHENTICATED and not self.cluster:
+                raise Denied("unauthenticated", error.details() or "") from None
             raise unreachable(self.endpoint, error.details()) from None
         if not isinstance(frame, pb.Replies):
             raise unreachable(self.endpoint, "it closed the stream")

@@ -1,0 +1,94 @@
+//! `gavel token`: the credentials of everybody but the replicas.
+
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
+
+use gavel_trust::token::{Claims, Role};
+use serde_json::{Value, json};
+
+use super::Folder;
+use crate::{
+    client::Common,
+    exit::Exit,
+    output::{Format, table},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a new token to a file, and print its ID
+    Create {
+        /// client, shard, worker, viewer or admin
+        #[arg(long)]
+        role: Role,
+        /// Whose it is. A shard or worker can use only this name or, if it ends in *, one that starts with the rest
+        #[arg(long)]
+        name: String,
+        /// How long it lasts [default: until it is revoked]
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        valid_for: Option<Duration>,
+        /// Where to write it. A program that uses this file takes the new token at its next connection
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// List the tokens that the authority has made, revoked or not
+    List {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Have every replica refuse a token for good, and end its streams. It takes an admin's token
+    Revoke {
+        /// From `gavel token list`
+        id: String,
+        #[command(flatten)]
+        common: Common,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<Exit> {
+        match self {
+            Self::Create { role, name, valid_for, out, folder, format } => {
+                let token = folder.open()?.issue_token(role, &name, valid_for)?;
+                gavel_trust::write_secret(&out, &(token.text + "\n"))?;
+                format.print(&describe(&token.claims), |_| token.claims.id.clone());
+            }
+            Self::List { folder, format } => {
+                let authority = folder.open()?;
+                let row = |claims: &Claims| {
+                    let Claims { id, role, name, .. } = claims;
+                    format!("{id}\t{role}\t{name}\t{}", expiry(claims).as_deref().unwrap_or("never"))
+                };
+                format.print(&json!({"tokens": Value::from_iter(authority.tokens().iter().map(describe))}), |_| {
+                    table(["ID\tROLE\tNAME\tEXPIRES".into()].into_iter().chain(authority.tokens().iter().map(row)))
+                });
+            }
+            Self::Revoke { id, common } => return common.conclude(revoke(&id, &common).await),
+        }
+        Ok(Exit::Success)
+    }
+}
+
+async fn revoke(id: &str, common: &Common) -> anyhow::Result<Exit> {
+    common.admin().await?.revoke_token(id).await?;
+    common.format.print(&json!({"revoked": id}), |_| format!("token {id} is revoked"));
+    Ok(Exit::Success)
+}
+
+fn describe(claims: &Claims) -> Value {
+    json!({"id": claims.id, "role": claims.role, "name": claims.name, "expires": expiry(claims)})
+}
+
+fn expiry(claims: &Claims) -> Option<String> {
+    /// The end of the year 9999, after which there is no way to write a date.
+    const LATEST: u64 = 253_402_300_799;
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(claims.expires?.min(LATEST));
+    Some(humantime::format_rfc3339_seconds(time).to_string())
+}

@@ -1,0 +1,51 @@
+//! TLS between the adapter and its database.
+
+use std::time::Duration;
+
+use gavel_trust::{Authority, REPLICA_FILE};
+
+use super::*;
+
+#[tokio::test]
+async fn sslmode_says_how_far_the_server_is_checked() {
+    let cluster = Cluster::start(&format!("--secure {SMALL_CLUSTER}")).await;
+    let token = cluster.site.arg("bank.token");
+    cluster.cli(&format!("token create --role shard --name bank --out {token}")).await.exits(0);
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let start = |query: &str| {
+        let url = format!("{}?{query}", bank.server.url("postgres"));
+        let line = format!("shard postgres --name bank --schema api --token-file {token} --url {url}");
+        Process::start(cluster.command(line.split(' ')), cluster.site.path(&gavel_sdk::new_key()))
+    };
+    let until_said =
+        async |adapter: &Process, words: &str| until(words, async || adapter.output().contains(words)).await;
+    until_said(&start("sslmode=require"), "does not support TLS").await;
+    until_said(&start("sslmode=verify-full"), "needs sslrootcert").await;
+
+    // A certificate for some other host than the one in the URL, and then for that.
+    let mut authority = Authority::create(&cluster.site.path("database"), "database").unwrap();
+    let (right_ca, wrong_ca) = (authority.ca_file(), cluster.site.path("dev/authority/ca.pem"));
+    let mut install = async |host: &str| {
+        authority.issue_certificate("bank", &[host.into()], Duration::from_secs(86_400)).unwrap();
+        let pem = std::fs::read_to_string(authority.folder_of("bank").join(REPLICA_FILE)).unwrap();
+        bank.execute(&format!(
+            "COPY (SELECT string_to_table('{pem}', E'\\n')) TO PROGRAM 'umask 077; tee server.key >server.crt'"
+        ))
+        .await;
+        bank.execute("ALTER SYSTEM SET ssl = on").await;
+        bank.execute("SELECT pg_reload_conf()").await;
+    };
+    let verifying = |mode: &str, ca: &std::path::Path| start(&format!("sslmode={mode}&sslrootcert={}", ca.display()));
+    install("db.example").await;
+    until_said(&verifying("verify-ca", &wrong_ca), "UnknownIssuer").await;
+    until_said(&verifying("verify-full", &right_ca), "not valid for name").await;
+    until_said(&verifying("verify-ca", &right_ca), "serving from").await;
+    until_said(&start("sslmode=require"), "serving from").await;
+    install("127.0.0.1").await;
+    let adapter = verifying("verify-full", &right_ca);
+    until_said(&adapter, "serving from").await;
+
+    apply(&cluster, alone("t", add(1, 5))).await;
+    let adapters = "pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE application_name = 'gavel bank'";
+    assert!(bank.count(adapters).await > 0 && bank.count(&format!("{adapters} AND NOT ssl")).await == 0);
+}

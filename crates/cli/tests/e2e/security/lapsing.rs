@@ -1,0 +1,90 @@
+//! Tokens that are revoked, that expire, or whose key is retired.
+
+use gavel_sdk::JobWait;
+use gavel_trust::Signer;
+
+use super::*;
+
+fn id_of(cluster: &Cluster, name: &str) -> String {
+    cluster.authority().tokens().iter().rfind(|claims| claims.name == name).unwrap().id.clone()
+}
+
+async fn until_refused(connection: &Connection, why: &str) {
+    let refusal = until_some("the stream ends for good", async || connection.ready().await.err()).await;
+    assert_problem(&refusal, Code::Unauthenticated, &[why]);
+}
+
+#[tokio::test]
+async fn one_command_revokes_a_token_everywhere_and_for_good() {
+    let mut cluster = Cluster::start("--secure --replicas 3 --shards 1 --workers 1").await;
+    let token = fs::read_to_string(cluster.site.path("dev/tokens/client")).unwrap().trim().to_owned();
+    let streams = Vec::from_iter(cluster.endpoints().into_iter().take(2).map(|endpoint| {
+        let credentials = cluster.credentials().token(&token).unwrap();
+        Connection::with_options(Options { credentials, ..Options::new([endpoint]) }).unwrap()
+    }));
+    for stream in &streams {
+        stream.ready().await.unwrap();
+    }
+    cluster.kill("replica-3").await;
+    cluster.roles().await;
+
+    let wrongly = cluster.cli(&format!("token revoke {token}")).await;
+    assert!(!wrongly.stderr.contains(&token));
+    wrongly.complains(2, &["gavel token list"]);
+    for name in ["client", "shard-0", "worker-0"] {
+        cluster.cli(&format!("token revoke {}", id_of(&cluster, name))).await.exits(0);
+    }
+    for stream in &streams {
+        until_refused(stream, "revoked").await;
+    }
+    // They stop although one replica has not answered.
+    for name in ["shard-0", "worker-0"] {
+        cluster.until_gone(name).await;
+        assert_mentions(&cluster.log(name), &["unauthenticated", "revoked"]);
+    }
+    let mut as_client = cluster.command(["job", "submit", "j", "--payload", "1"]);
+    as_client.env_remove("GAVEL_TOKEN_FILE").env("GAVEL_TOKEN", &token);
+    run(as_client).await.complains(9, &["revoked"]);
+
+    cluster.restart("replica-3");
+    let credentials = cluster.credentials().token(&token).unwrap();
+    let latecomer = gavel_sdk::Admin::with_credentials(&cluster.http("replica-3").0, PATIENCE, &credentials).unwrap();
+    until("the replica that was down refuses it too", async || {
+        latecomer.status().await.is_err_and(|problem| problem.code() == Code::Unauthenticated)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn expiry_ends_streams_and_waiting_calls() {
+    let cluster = Cluster::start("--secure --replicas 1 --shards 0 --workers 0").await;
+    let token = cluster.authority().sign_token(Role::Client, "brief", Some(Duration::from_secs(6))).unwrap().text;
+    let client = cluster.client_with(&token);
+    let (on_stream, (status, answer)) = tokio::join!(
+        client.submit_job(job("a"), JobWait::Finished),
+        cluster.curl("PUT", "/v1/jobs/b?wait=finished", Some(&token), r#"{"queue": "q", "payload": 1}"#),
+    );
+    // Both jobs were saved, so neither call may say that it was refused.
+    assert_problem(&on_stream.unwrap_err().problem, Code::OutcomeUnknown, &["expired"]);
+    assert!(status == 504 && answer.contains("expired"), "{answer}");
+    until_refused(client.connection(), "expired").await;
+}
+
+#[tokio::test]
+async fn the_token_key_is_replaced_under_a_running_shard() {
+    let cluster = Cluster::start("--secure --replicas 1 --shards 1 --workers 0").await;
+    let old = cluster.connect_with(&cluster.token(Role::Client, "old"));
+    old.ready().await.unwrap();
+
+    cluster.authority().rotate(Signer::TokenKey).unwrap();
+    let new = cluster.token(Role::Client, "new");
+    until("the new key is trusted", async || cluster.curl("GET", "/v1/status", Some(&new), "").await.0 == 200).await;
+    Client::new(old.clone()).enqueue(job("meanwhile")).await.unwrap();
+    let file = cluster.site.arg("dev/tokens/shard-0");
+    cluster.cli(&format!("token create --role shard --name shard-0 --out {file}")).await.exits(0);
+    cluster.cli("certs retire token-key").await.exits(0);
+
+    until_refused(&old, "signed by a key").await;
+    let outcome = cluster.client_with(&new).transact(movement("after", &[(0, 1)])).await.unwrap();
+    assert_eq!(outcome.state(), gavel_sdk::TransactionState::Committed);
+}

@@ -1,0 +1,101 @@
+//! How one replica is reached: its address, and TLS if the cluster is secured.
+
+use std::{error::Error, net::IpAddr, time::Duration};
+
+use gavel_proto::{Code, Problem, TLS_NAME, gavel_client::GavelClient};
+use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use tonic::{
+    service::interceptor::InterceptedService,
+    transport::{self, Channel, Uri},
+};
+use tower::{ServiceExt, service_fn, util::BoxService};
+
+use crate::Credentials;
+
+const WINDOW_BYTES: u32 = 4 << 20;
+/// An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(60);
+const PROBE_EVERY: Duration = Duration::from_secs(5);
+const PROBES: u32 = 4;
+
+/// The generated gRPC client, with the credentials in place.
+pub type Grpc = GavelClient<InterceptedService<Channel, Credentials>>;
+
+type Connector = BoxService<Uri, TokioIo<TlsStream<TcpStream>>, Box<dyn Error + Send + Sync>>;
+
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    transport: transport::Endpoint,
+    local_address: Option<IpAddr>,
+    credentials: Credentials,
+}
+
+impl Endpoint {
+    pub(crate) fn new(
+        address: &str,
+        local_address: Option<IpAddr>,
+        credentials: &Credentials,
+    ) -> Result<Self, Problem> {
+        let invalid = |why: &str| Problem::new(Code::Invalid, format!("{address:?} {why}"));
+        let authority = match address.split_once("://") {
+            Some(("https", _)) if !credentials.has_tls() => {
+                return Err(invalid("needs TLS; give the cluster's CA file"));
+            }
+            Some(("http" | "https", authority)) => authority,
+            _ => address,
+        };
+        let transport = transport::Endpoint::from_shared(format!("http://{authority}")).ok();
+        let transport = (transport.filter(|transport| transport.uri().port().is_some()))
+            .ok_or_else(|| invalid("is not an address; write it as host:port"))?
+            .local_address(local_address)
+            .tcp_keepalive(Some(KEEP_ALIVE_AFTER))
+            .tcp_keepalive_interval(Some(PROBE_EVERY))
+            .tcp_keepalive_retries(Some(PROBES))
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES);
+        Ok(Self { transport, local_address, credentials: credentials.clone() })
+    }
+
+    pub(super) fn uri(&self) -> &Uri {
+        self.transport.uri()
+    }
+
+    pub(super) async fn connect(&self) -> Result<Grpc, transport::Error> {
+        let channel = if self.credentials.has_tls() {
+            self.transport.connect_with_connector(self.tls_connector()).await?
+        } else {
+            self.transport.connect().await?
+        };
+        Ok(GavelClient::with_interceptor(channel, self.credentials.clone()))
+    }
+
+    /// Connects when first used. Each call takes at most `timeout`.
+    pub(crate) fn connect_lazily(&self, timeout: Duration) -> Grpc {
+        let transport = self.transport.clone().connect_timeout(timeout).timeout(timeout);
+        let channel = if self.credentials.has_tls() {
+            transport.connect_with_connector_lazy(self.tls_connector())
+        } else {
+            transport.connect_lazy()
+        };
+        GavelClient::with_interceptor(channel, self.credentials.clone())
+    }
+
+    /// Tonic's own would build the TLS settings anew for each endpoint, and never read the CA file again.
+    fn tls_connector(&self) -> Connector {
+        let (mut tcp, credentials) = (HttpConnector::new(), self.credentials.clone());
+        tcp.set_nodelay(true);
+        tcp.set_local_address(self.local_address);
+        tcp.set_keepalive(Some(KEEP_ALIVE_AFTER));
+        tcp.set_keepalive_interval(Some(PROBE_EVERY));
+        tcp.set_keepalive_retries(Some(PROBES));
+        BoxService::new(service_fn(move |uri| {
+            let (socket, config) = (tcp.clone().oneshot(uri), credentials.tls().expect("it has TLS"));
+            async move {
+                let socket = socket.await?.into_inner();
+                Ok(TokioIo::new(TlsConnector::from(config).connect(TLS_NAME.try_into()?, socket).await?))
+            }
+        }))
+    }
+}

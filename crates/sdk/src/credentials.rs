@@ -1,0 +1,165 @@
+//! What it takes to reach a secured cluster.
+
+use std::{
+    env, fmt, fs,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+
+use gavel_proto::{Code, Problem};
+use rustls::{
+    ClientConfig, RootCertStore,
+    client::Resumption,
+    crypto::{CryptoProvider, aws_lc_rs},
+    pki_types::{CertificateDer, pem::PemObject},
+    version::TLS13,
+};
+use tonic::{metadata::AsciiMetadataValue, service::Interceptor};
+
+/// The cluster's CA, which shows that a replica is genuine, and a token, which shows the replica who is calling.
+///
+/// Files are read again at each connection, so they can be replaced while the program runs. Clones share their TLS
+/// settings. The default is for a cluster without security.
+///
+/// ```no_run
+/// use gavel_sdk::{Connection, Credentials, Options};
+///
+/// # fn connect() -> Result<Connection, gavel_sdk::Problem> {
+/// let credentials = Credentials::trusting("ca.pem")?.token_file("shop.token")?;
+/// Connection::with_options(Options { credentials, ..Options::new(["10.0.0.1:7401", "10.0.0.2:7401"]) })
+/// # }
+/// ```
+#[derive(Clone, Default)]
+pub struct Credentials {
+    ca: Option<Arc<Watched<Arc<ClientConfig>>>>,
+    token: Option<Token>,
+}
+
+#[derive(Clone)]
+enum Token {
+    Fixed(AsciiMetadataValue),
+    File(Arc<Watched<AsciiMetadataValue>>),
+}
+
+impl Credentials {
+    /// From `GAVEL_CA_FILE`, and `GAVEL_TOKEN_FILE` or else `GAVEL_TOKEN`, as far as they are set.
+    pub fn from_env() -> Result<Self, Problem> {
+        let path = |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
+        Self::from_files(path("GAVEL_CA_FILE").as_deref(), path("GAVEL_TOKEN_FILE").as_deref())
+    }
+
+    /// For a program's own options. With no token file, it takes `GAVEL_TOKEN` if that is set.
+    pub fn from_files(ca_file: Option<&Path>, token_file: Option<&Path>) -> Result<Self, Problem> {
+        let trusting = ca_file.map_or(Ok(Self::default()), Self::trusting)?;
+        match (token_file, env::var("GAVEL_TOKEN")) {
+            (Some(file), _) => trusting.token_file(file),
+            (None, Ok(token)) if !token.is_empty() => trusting.token(&token),
+            (None, _) => Ok(trusting),
+        }
+    }
+
+    /// Uses TLS, and talks only to replicas that have a certificate from a CA in this file.
+    pub fn trusting(ca_file: impl AsRef<Path>) -> Result<Self, Problem> {
+        let ca = Watched::open(ca_file.as_ref(), tls_config).map_err(|why| {
+            invalid(format!("cannot use the CA file {}: {why}; name the cluster's ca.pem", ca_file.as_ref().display()))
+        })?;
+        Ok(Self { ca: Some(Arc::new(ca)), token: None })
+    }
+
+    pub fn token(&self, token: &str) -> Result<Self, Problem> {
+        let header =
+            header(token.as_bytes()).ok_or_else(|| invalid("that is no token; get one from `gavel token create`"));
+        self.presenting(Token::Fixed(header?))
+    }
+
+    pub fn token_file(&self, file: impl AsRef<Path>) -> Result<Self, Problem> {
+        // The path is not quoted, in case it is the token itself.
+        let token = Watched::open(file.as_ref(), header).map_err(|why| {
+            invalid(format!("cannot use the token file: {why}; name one that `gavel token create` wrote"))
+        })?;
+        self.presenting(Token::File(Arc::new(token)))
+    }
+
+    fn presenting(&self, token: Token) -> Result<Self, Problem> {
+        let ca = self.ca.clone().ok_or_else(|| invalid("a token is never sent without TLS; give the CA file too"))?;
+        Ok(Self { ca: Some(ca), token: Some(token) })
+    }
+
+    pub(crate) fn has_tls(&self) -> bool {
+        self.ca.is_some()
+    }
+
+    pub(crate) fn tls(&self) -> Option<Arc<ClientConfig>> {
+        self.ca.as_ref().map(|ca| ca.latest())
+    }
+}
+
+impl Interceptor for Credentials {
+    fn call(&mut self, mut request: tonic::Request<()>) -> Result<tonic::Request<()>, tonic::Status> {
+        let header = match &self.token {
+            None => return Ok(request),
+            Some(Token::Fixed(header)) => header.clone(),
+            Some(Token::File(file)) => file.latest(),
+        };
+        request.metadata_mut().insert("authorization", header);
+        Ok(request)
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Credentials").field("ca_file", &self.ca.as_ref().map(|ca| &ca.path)).finish_non_exhaustive()
+    }
+}
+
+fn invalid(detail: impl Into<String>) -> Problem {
+    Problem::new(Code::Invalid, detail)
+}
+
+fn header(token: &[u8]) -> Option<AsciiMetadataValue> {
+    let token = Some(token.trim_ascii()).filter(|token| !token.is_empty() && token.iter().all(u8::is_ascii_graphic))?;
+    let mut header = AsciiMetadataValue::try_from([b"Bearer ", token].concat()).ok()?;
+    header.set_sensitive(true);
+    Some(header)
+}
+
+fn tls_config(pem: &[u8]) -> Option<Arc<ClientConfig>> {
+    let mut roots = RootCertStore::empty();
+    for ca in CertificateDer::pem_slice_iter(pem) {
+        roots.add(ca.ok()?).ok()?;
+    }
+    let roots = Some(roots).filter(|roots| !roots.is_empty())?;
+    // The cheapest exchange of keys, since thousands of connections are made at once when a replica fails.
+    let provider = CryptoProvider { kx_groups: vec![aws_lc_rs::kx_group::X25519], ..aws_lc_rs::default_provider() };
+    let builder = ClientConfig::builder_with_provider(Arc::new(provider)).with_protocol_versions(&[&TLS13]).ok()?;
+    let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+    (config.alpn_protocols, config.resumption) = (vec![b"h2".into()], Resumption::disabled());
+    Some(Arc::new(config))
+}
+
+/// What a file holds. While it is missing or makes no sense, as when half written, its last good contents stand.
+struct Watched<T> {
+    path: PathBuf,
+    parse: fn(&[u8]) -> Option<T>,
+    last: Mutex<(Vec<u8>, T)>,
+}
+
+impl<T: Clone> Watched<T> {
+    fn open(path: &Path, parse: fn(&[u8]) -> Option<T>) -> std::io::Result<Self> {
+        let bytes = fs::read(path)?;
+        let value = parse(&bytes).ok_or_else(|| std::io::Error::other("it holds something else"))?;
+        Ok(Self { path: std::path::absolute(path)?, parse, last: Mutex::new((bytes, value)) })
+    }
+
+    fn latest(&self) -> T {
+        let bytes = fs::read(&self.path);
+        let mut last = self.last.lock().expect("nothing panics under this lock");
+        if let Ok(bytes) = bytes
+            && bytes != last.0
+            && let Some(value) = (self.parse)(&bytes)
+        {
+            *last = (bytes, value);
+        }
+        last.1.clone()
+    }
+}

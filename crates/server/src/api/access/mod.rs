@@ -1,0 +1,128 @@
+//! Stands before every call and route: finds out who is calling, and holds them to the `rules`.
+
+mod passes;
+mod prompt;
+mod rules;
+
+use std::sync::Arc;
+
+use axum::{
+    body::Body,
+    extract::{MatchedPath, Request, State},
+    http::{HeaderMap, header},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use gavel_core::front;
+use gavel_proto::{Code, Problem, request};
+use gavel_trust::token::Role;
+
+pub(super) use passes::Passes;
+use passes::{Pass, unauthenticated};
+use rules::Need;
+
+use super::{gate::Visit, http};
+use crate::wire;
+
+/// Whose request it is. It is among the extensions of each one that needs a token.
+#[derive(Clone)]
+pub(super) struct Caller(Option<Arc<Pass>>);
+
+impl Caller {
+    /// Every caller of a replica that runs without security, and the replica itself.
+    pub(super) const UNRESTRICTED: Self = Self(None);
+
+    /// Checks a request, and translates it for the core.
+    pub(super) fn request(&self, body: Option<request::Body>, cluster: &str) -> Result<front::Request, Problem> {
+        let Some((pass, item)) = self.0.as_ref().zip(body.as_ref()) else { return wire::request(body, cluster) };
+        let (need, claimed) = rules::for_item(item);
+        self.allow(need)?;
+        if let Some(name) = claimed.filter(|name| !pass.names.include(name)) {
+            let (role, own) = (pass.claims.role, &pass.claims.name);
+            let detail =
+                format!("this token is for the {role} {own:?}, not {name:.200}; use that name, or another token");
+            return Err(Problem::new(Code::Forbidden, detail));
+        }
+        let mut request = wire::request(body, cluster)?;
+        if let (Need::BeWorker, front::Request::Call(call)) = (need, &mut request) {
+            // Whose attempt it is can be told only when the transaction is applied.
+            call.on_behalf_of = Some(pass.names.clone());
+        }
+        Ok(request)
+    }
+
+    fn allow(&self, need: Need) -> Result<(), Problem> {
+        let Some(pass) = self.0.as_ref().filter(|pass| !need.roles().contains(&pass.claims.role)) else {
+            return Ok(());
+        };
+        let (role, allowed) = (pass.claims.role, Vec::from_iter(need.roles().iter().map(Role::to_string)).join(" or "));
+        Err(Problem::new(Code::Forbidden, format!("the role {role} may not do this; use a token for {allowed}")))
+    }
+
+    pub(super) fn has_lapsed(&self) -> bool {
+        self.0.as_ref().is_some_and(|pass| pass.lapsed.is_cancelled())
+    }
+
+    /// Waits until its token is no longer good, and says why.
+    pub(super) async fn lapse(&self) -> Problem {
+        let Some(pass) = &self.0 else { return std::future::pending().await };
+        // A child of its own, or each poll would take a lock that the token's thousands of streams share.
+        pass.lapsed.child_token().cancelled().await;
+        pass.why_lapsed.get().expect("it is set first").clone()
+    }
+}
+
+pub(super) async fn guard(State(passes): State<Option<Arc<Passes>>>, mut request: Request, next: Next) -> Response {
+    let path = request.uri().path();
+    let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
+    let is_grpc =
+        request.headers().get(header::CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"));
+    let Some(need) = rules::for_http(request.method().as_str(), route).or_else(|| rules::for_grpc(path)) else {
+        return match (request.method(), request.uri()) {
+            _ if is_grpc => tonic::Status::unimplemented("this replica has no such call").into_http::<Body>(),
+            (method, uri) if rules::has_route(route) => http::no_such_method(method, uri).into_response(),
+            (_, uri) => http::no_such_path(uri).into_response(),
+        };
+    };
+    if !rules::is_streaming(path) {
+        request = request.map(prompt::require);
+    }
+    let caller = match passes {
+        None => Ok(Caller::UNRESTRICTED),
+        Some(_) if need == Need::Nothing => return next.run(request).await,
+        Some(passes) => bearer(request.headers()).and_then(|token| passes.check(token)).map(|pass| Caller(Some(pass))),
+    };
+    let admitted = caller.and_then(|caller| {
+        request.extensions().get::<Visit>().expect("the gate adds it").introduce(caller.clone());
+        caller.allow(need).map(|()| caller)
+    });
+    let problem = match admitted {
+        Ok(caller) => {
+            request.extensions_mut().insert(caller.clone());
+            tokio::select! {
+                biased;
+                response = next.run(request) => return response,
+                why = caller.lapse() => Problem::new(Code::OutcomeUnknown, format!("the call was cut short: {}", why.detail)),
+            }
+        }
+        Err(problem) => {
+            if !is_grpc {
+                prompt::discard(request.into_body()).await;
+            }
+            problem
+        }
+    };
+    if is_grpc {
+        tonic::Status::from(problem).into_http::<Body>()
+    } else {
+        http::Failure::from(problem).into_response()
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Result<&str, Problem> {
+    let parts = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let token = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
+    token.ok_or_else(|| {
+        unauthenticated("this cluster needs a token from `gavel token create`; give it as --token-file, or as `Authorization: Bearer TOKEN`")
+    })
+}

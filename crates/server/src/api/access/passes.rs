@@ -1,0 +1,138 @@
+//! The tokens that have been checked, and when they stop being good.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
+    time::Duration,
+};
+
+use foldhash::HashMap;
+use gavel_core::{Name, Names};
+use gavel_proto::{Code, Problem};
+use gavel_trust::token::{self, Claims, PublicKey};
+use tokio_util::sync::CancellationToken;
+
+use crate::{host::Handle, trust::Trust};
+
+/// Beyond this many, those that nobody is using are forgotten.
+const REMEMBERED: usize = 1 << 14;
+const ASK_EVERY: Duration = Duration::from_millis(50);
+/// A revocation is acted on at once. Expiry and retired keys wait for a sweep.
+const ASKS_PER_SWEEP: u32 = 10;
+
+/// A genuine token, shared by all who present it.
+pub(super) struct Pass {
+    pub(super) claims: Claims,
+    pub(super) names: Names,
+    signed_by: PublicKey,
+    pub(super) why_lapsed: OnceLock<Problem>,
+    pub(super) lapsed: CancellationToken,
+}
+
+pub(crate) struct Passes {
+    cluster: String,
+    trust: Trust,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// By a digest of the token, so that how long a look-up takes says nothing about any.
+    passes: HashMap<blake3::Hash, Arc<Pass>>,
+    revoked: BTreeSet<Name>,
+}
+
+pub(super) fn unauthenticated(detail: impl Into<String>) -> Problem {
+    Problem::new(Code::Unauthenticated, detail)
+}
+
+impl Passes {
+    pub(crate) fn new(cluster: String, trust: Trust) -> Self {
+        Self { cluster, trust, known: Mutex::default() }
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("nothing panics under this lock")
+    }
+
+    pub(super) fn check(&self, text: &str) -> Result<Arc<Pass>, Problem> {
+        let (digest, identity) = (blake3::hash(text.as_bytes()), self.trust.current());
+        let remembered = self.known().passes.get(&digest).cloned();
+        let pass = remembered.map_or_else(|| self.verify(text, &identity.token_keys), Ok)?;
+        let mut known = self.known();
+        if let Some(why) = why_not(&pass, &known.revoked, &identity.token_keys) {
+            return Err(why);
+        }
+        Ok(known.passes.entry(digest).or_insert(pass).clone())
+    }
+
+    fn verify(&self, text: &str, keys: &[PublicKey]) -> Result<Arc<Pass>, Problem> {
+        let (claims, signed_by) = token::verify(text, keys).map_err(|flaw| unauthenticated(flaw.to_string()))?;
+        if claims.cluster != self.cluster {
+            let Claims { id, cluster, .. } = claims;
+            return Err(unauthenticated(format!(
+                "token {id} is for cluster {cluster:?}, and this is {:?}; check the endpoints",
+                self.cluster
+            )));
+        }
+        let names = Names(claims.name.as_str().into());
+        Ok(Arc::new(Pass { claims, names, signed_by, why_lapsed: OnceLock::new(), lapsed: CancellationToken::new() }))
+    }
+
+    /// Returns once it knows the revocations that the replica has applied, and follows them from then on.
+    pub(crate) async fn keep_current(self: Arc<Self>, core: Handle) {
+        self.learn_revocations(&core).await;
+        tokio::spawn(async move {
+            for ask in (0..ASKS_PER_SWEEP).cycle() {
+                tokio::time::sleep(ASK_EVERY).await;
+                if self.learn_revocations(&core).await || ask == 0 {
+                    self.sweep();
+                }
+            }
+        });
+    }
+
+    /// Returns whether there were any new ones.
+    async fn learn_revocations(&self, core: &Handle) -> bool {
+        let count = self.known().revoked.len();
+        let more =
+            core.inspect(move |replica| Some(replica.state().revoked()).filter(|ids| ids.len() > count).cloned());
+        more.await.flatten().map(|ids| self.known().revoked = ids).is_some()
+    }
+
+    /// Ends the calls and streams of the tokens that are no longer good.
+    fn sweep(&self) {
+        let (identity, mut ended) = (self.trust.current(), Vec::new());
+        {
+            let Known { passes, revoked } = &mut *self.known();
+            let has_room = passes.len() <= REMEMBERED;
+            passes.retain(|_, pass| match why_not(pass, revoked, &identity.token_keys) {
+                None => has_room || Arc::strong_count(pass) > 1,
+                Some(why) => {
+                    ended.push((pass.clone(), why));
+                    false
+                }
+            });
+        }
+        for (pass, why) in ended {
+            if Arc::strong_count(&pass) > 1 {
+                tracing::info!(role = %pass.claims.role, name = pass.claims.name, why = why.detail, "ending a token's calls");
+            }
+            pass.why_lapsed.get_or_init(|| why);
+            pass.lapsed.cancel();
+        }
+    }
+}
+
+fn why_not(Pass { claims, signed_by, .. }: &Pass, revoked: &BTreeSet<Name>, keys: &[PublicKey]) -> Option<Problem> {
+    let what = if revoked.contains(claims.id.as_str()) {
+        "has been revoked"
+    } else if claims.has_expired() {
+        "has expired"
+    } else if !keys.contains(signed_by) {
+        "was signed by a key that has been retired"
+    } else {
+        return None;
+    };
+    Some(unauthenticated(format!("token {} {what}; get another from `gavel token create`", claims.id)))
+}

@@ -1,0 +1,153 @@
+//! Who may do what. Nothing is served unless it is listed here, with or without security.
+
+use gavel_proto::request::Body;
+use gavel_trust::token::Role;
+
+/// What a caller must be allowed to do.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Need {
+    /// Not even a token.
+    Nothing,
+    AnyToken,
+    Submit,
+    /// Read the transaction or job under a key that it knows.
+    Read,
+    /// Cancel or retry any job.
+    Steer,
+    /// See lists, histories and metrics.
+    View,
+    /// Change the cluster, or copy all that it holds.
+    Operate,
+    BeShard,
+    /// This includes completing an attempt with a transaction.
+    BeWorker,
+}
+
+impl Need {
+    pub(super) fn roles(self) -> &'static [Role] {
+        use Role::*;
+        match self {
+            Self::Nothing | Self::AnyToken => &Role::ALL,
+            Self::Submit => &[Client, Worker, Admin],
+            Self::Read => &[Client, Worker, Viewer, Admin],
+            Self::Steer => &[Client, Admin],
+            Self::View => &[Viewer, Admin],
+            Self::Operate => &[Admin],
+            Self::BeShard => &[Shard],
+            Self::BeWorker => &[Worker],
+        }
+    }
+}
+
+/// Each method and path as the router has it.
+const HTTP: &[(&str, &str, Need)] = &[
+    ("GET", "/", Need::Nothing),
+    ("GET", "/healthz", Need::Nothing),
+    ("GET", "/readyz", Need::Nothing),
+    ("GET", "/openapi.json", Need::Nothing),
+    ("GET", "/v1/status", Need::AnyToken),
+    ("PUT", "/v1/transactions/{key}", Need::Submit),
+    ("GET", "/v1/transactions/{key}", Need::Read),
+    ("PUT", "/v1/jobs/{key}", Need::Submit),
+    ("GET", "/v1/jobs/{key}", Need::Read),
+    ("POST", "/v1/jobs/{key}/cancel", Need::Steer),
+    ("POST", "/v1/jobs/{key}/retry", Need::Steer),
+    ("GET", "/v1/jobs", Need::View),
+    ("GET", "/v1/queues", Need::View),
+    ("GET", "/v1/shards", Need::View),
+    ("GET", "/metrics", Need::View),
+];
+
+/// The calls that go on sending. Any other must send its whole request promptly.
+const STREAMING: &[(&str, Need)] = &[
+    // Each item on it is judged too.
+    ("/gavel.v1.Gavel/Exchange", Need::AnyToken),
+    ("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", Need::AnyToken),
+    ("/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo", Need::AnyToken),
+];
+
+const GRPC: &[(&str, Need)] = &[
+    ("/grpc.health.v1.Health/Check", Need::Nothing),
+    ("/grpc.health.v1.Health/Watch", Need::AnyToken),
+    ("/gavel.v1.Gavel/GetStatus", Need::AnyToken),
+    ("/gavel.v1.Gavel/SubmitTransaction", Need::Submit),
+    ("/gavel.v1.Gavel/GetTransaction", Need::Read),
+    ("/gavel.v1.Gavel/SubmitJob", Need::Submit),
+    ("/gavel.v1.Gavel/GetJob", Need::Read),
+    ("/gavel.v1.Gavel/CancelJob", Need::Steer),
+    ("/gavel.v1.Gavel/RetryJob", Need::Steer),
+    ("/gavel.v1.Gavel/ListJobs", Need::View),
+    ("/gavel.v1.Gavel/ListQueues", Need::View),
+    ("/gavel.v1.Gavel/ListShards", Need::View),
+    ("/gavel.v1.Gavel/ListDoubts", Need::View),
+    ("/gavel.v1.Gavel/RevokeToken", Need::Operate),
+    ("/gavel.v1.Gavel/AddReplica", Need::Operate),
+    ("/gavel.v1.Gavel/RemoveReplica", Need::Operate),
+    ("/gavel.v1.Gavel/MoveLeadership", Need::Operate),
+    ("/gavel.v1.Gavel/Backup", Need::Operate),
+    ("/gavel.v1.Gavel/Settle", Need::Operate),
+    ("/gavel.v1.Gavel/Audit", Need::Operate),
+    ("/gavel.v1.Gavel/TrustDisk", Need::Operate),
+];
+
+pub(super) fn for_http(method: &str, route: &str) -> Option<Need> {
+    let method = if method == "HEAD" { "GET" } else { method };
+    HTTP.iter().find(|rule| (rule.0, rule.1) == (method, route)).map(|rule| rule.2)
+}
+
+pub(super) fn has_route(route: &str) -> bool {
+    HTTP.iter().any(|rule| rule.1 == route)
+}
+
+pub(super) fn for_grpc(path: &str) -> Option<Need> {
+    STREAMING.iter().chain(GRPC).find(|rule| rule.0 == path).map(|rule| rule.1)
+}
+
+pub(super) fn is_streaming(path: &str) -> bool {
+    STREAMING.iter().any(|rule| rule.0 == path)
+}
+
+/// What an item needs, and the shard's or worker's name that it lays claim to.
+pub(super) fn for_item(item: &Body) -> (Need, Option<&str>) {
+    match item {
+        Body::Hello(_) => (Need::AnyToken, None),
+        Body::SubmitTransaction(submit) if submit.transaction.as_ref().is_some_and(|it| it.completes.is_some()) => {
+            (Need::BeWorker, None)
+        }
+        Body::SubmitTransaction(_) | Body::SubmitJob(_) => (Need::Submit, None),
+        Body::GetTransaction(_) | Body::GetJob(_) => (Need::Read, None),
+        Body::CancelJob(_) => (Need::Steer, None),
+        Body::OpenShard(open) => (Need::BeShard, open.claim.as_ref().map(|claim| claim.name.as_str())),
+        Body::OpenWorker(open) => (Need::BeWorker, open.claim.as_ref().map(|claim| claim.name.as_str())),
+        // A report counts only for the session that was opened on the same stream.
+        Body::ShardReport(_) | Body::Inventory(_) => (Need::BeShard, None),
+        Body::WorkerReport(_) => (Need::BeWorker, None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_call_and_route_says_what_it_needs() {
+        let service = include_str!("../../../../../proto/gavel/v1/gavel.proto");
+        let calls =
+            Vec::from_iter(service.lines().filter_map(|line| line.trim().strip_prefix("rpc ")?.split_once('(')));
+        assert!(!calls.is_empty());
+        for (name, rest) in calls {
+            let path = format!("/gavel.v1.Gavel/{name}");
+            assert!(for_grpc(&path).is_some(), "{path} is refused until it has a rule");
+            assert_eq!(is_streaming(&path), rest.starts_with("stream "), "{path}");
+        }
+        let schema: serde_json::Value = serde_json::from_str(include_str!("../http/openapi.json")).unwrap();
+        for (route, operations) in schema["paths"].as_object().unwrap() {
+            for method in operations.as_object().unwrap().keys().filter(|key| *key != "parameters") {
+                assert!(
+                    for_http(&method.to_uppercase(), route).is_some(),
+                    "{method} {route} is refused until it has a rule"
+                );
+            }
+        }
+    }
+}

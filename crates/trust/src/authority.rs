@@ -1,0 +1,222 @@
+//! The keys that sign a cluster's certificates and tokens, and the folder that they are kept in.
+//!
+//! ```text
+//! authority.json   every signing key, and a list of what has been issued
+//! ca.pem           for clients, shards and workers
+//! NAME/            for the replica of that name: ca.pem, token-keys.pem and replica.pem
+//! ```
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, DirBuilder, File},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use gavel_proto::{TLS_NAME, limits};
+use rcgen::{KeyPair, PKCS_ED25519};
+use rustls::pki_types::ServerName;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CA_FILE, REPLICA_FILE, TOKEN_KEYS_FILE,
+    certificate::Ca,
+    token::{Claims, Role, Token},
+    write, write_secret,
+};
+
+const RECORD_FILE: &str = "authority.json";
+
+/// One of an authority's two kinds of key. They are apart, so that changing one leaves what the other signed alone.
+#[derive(Clone, Copy, Debug)]
+pub enum Signer {
+    Ca,
+    TokenKey,
+}
+
+/// Of each kind of key, all are trusted and the last one signs.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    cluster: String,
+    cas: Vec<Ca>,
+    token_keys: Vec<String>,
+    replicas: BTreeMap<String, Replica>,
+    tokens: Vec<Claims>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Replica {
+    hosts: Vec<String>,
+    /// Its certificate is from an older CA than the last.
+    is_outdated: bool,
+}
+
+pub struct Authority {
+    folder: PathBuf,
+    record: Record,
+}
+
+impl Authority {
+    pub fn exists(folder: &Path) -> bool {
+        folder.join(RECORD_FILE).exists()
+    }
+
+    pub fn create(folder: &Path, cluster: &str) -> Result<Self> {
+        create_folder(folder)?;
+        let _lock = lock(folder)?;
+        ensure!(!Self::exists(folder), "{} already holds an authority; choose another folder", folder.display());
+        let (cas, token_keys) = (vec![Ca::new(cluster)?], vec![new_token_key()?]);
+        let record = Record { cluster: cluster.into(), cas, token_keys, replicas: BTreeMap::new(), tokens: Vec::new() };
+        let authority = Self { folder: folder.into(), record };
+        authority.save()?;
+        authority.publish()?;
+        Ok(authority)
+    }
+
+    pub fn open(folder: &Path) -> Result<Self> {
+        let path = folder.join(RECORD_FILE);
+        let text = fs::read(&path)
+            .with_context(|| format!("cannot read {}; name the folder that `gavel certs init` made", path.display()))?;
+        // The parser's own words could quote a key.
+        let damaged = |error: serde_json::Error| anyhow!("{} is damaged at line {}", path.display(), error.line());
+        Ok(Self { folder: folder.into(), record: serde_json::from_slice(&text).map_err(damaged)? })
+    }
+
+    pub fn cluster(&self) -> &str {
+        &self.record.cluster
+    }
+
+    pub fn ca_file(&self) -> PathBuf {
+        self.folder.join(CA_FILE)
+    }
+
+    /// What `gavel server --certs` takes.
+    pub fn folder_of(&self, replica: &str) -> PathBuf {
+        self.folder.join(replica)
+    }
+
+    pub fn replicas(&self) -> Vec<String> {
+        self.record.replicas.keys().cloned().collect()
+    }
+
+    /// Those from [`Authority::issue_token`], oldest first.
+    pub fn tokens(&self) -> &[Claims] {
+        &self.record.tokens
+    }
+
+    /// Gives a replica a new key and certificate. `hosts` are for browsers and curl; with none, it keeps those it had.
+    pub fn issue_certificate(&mut self, replica: &str, hosts: &[String], lifetime: Duration) -> Result<()> {
+        let is_plain = !replica.is_empty() && !replica.starts_with('.') && !replica.contains('/');
+        ensure!(is_plain, "{replica:?} cannot name a folder; give the replica another name");
+        for host in hosts {
+            let is_host = ServerName::try_from(host.as_str()).is_ok() && !host.to_lowercase().contains(TLS_NAME);
+            ensure!(is_host, "{host:?} is not a host name or an IP address; leave out any port");
+        }
+        let folder = self.folder_of(replica);
+        self.change(|record| {
+            let known = record.replicas.get(replica).map(|known| &known.hosts[..]);
+            let hosts = known.filter(|_| hosts.is_empty()).unwrap_or(hosts).to_vec();
+            let pem = record.cas.last().context("the authority has no CA")?.issue(replica, &hosts, lifetime)?;
+            create_folder(&folder)?;
+            write_secret(&folder.join(REPLICA_FILE), &pem)?;
+            record.replicas.insert(replica.into(), Replica { hosts, is_outdated: false });
+            Ok(())
+        })?;
+        self.publish()
+    }
+
+    /// Makes a token, and keeps what it says, so that its id can be found when the token itself is lost.
+    pub fn issue_token(&mut self, role: Role, name: &str, lifetime: Option<Duration>) -> Result<Token> {
+        let token = self.sign_token(role, name, lifetime)?;
+        self.change(|record| {
+            record.tokens.push(token.claims.clone());
+            Ok(token)
+        })
+    }
+
+    /// Makes a token without a record of it.
+    pub fn sign_token(&self, role: Role, name: &str, lifetime: Option<Duration>) -> Result<Token> {
+        let stem = name.strip_suffix('*').unwrap_or(name);
+        let fits = (1..=limits::NAME_BYTES).contains(&name.len());
+        ensure!(
+            fits && !stem.contains(|c: char| c == '*' || c.is_control()),
+            "a token's name must be 1 to {} bytes of text, with no * but at its end",
+            limits::NAME_BYTES
+        );
+        let key = KeyPair::from_pem(self.record.token_keys.last().context("the authority has no token key")?)?;
+        Claims::new(self.cluster(), role, name, lifetime).sign(&key)
+    }
+
+    /// Adds a key, which signs from now on. What the older ones signed stays good until they are retired.
+    pub fn rotate(&mut self, signer: Signer) -> Result<()> {
+        self.change(|record| {
+            match signer {
+                Signer::Ca => {
+                    record.cas.push(Ca::new(&record.cluster)?);
+                    record.replicas.values_mut().for_each(|replica| replica.is_outdated = true);
+                }
+                Signer::TokenKey => record.token_keys.push(new_token_key()?),
+            }
+            Ok(())
+        })?;
+        self.publish()
+    }
+
+    /// Drops every key of a kind but the newest.
+    pub fn retire(&mut self, signer: Signer) -> Result<()> {
+        fn keep_last<T>(keys: &mut Vec<T>) -> Result<()> {
+            ensure!(keys.len() > 1, "there is no older key to retire; run `gavel certs rotate` first");
+            keys.drain(..keys.len() - 1);
+            Ok(())
+        }
+        self.change(|record| match signer {
+            Signer::Ca => match record.replicas.iter().find(|(_, replica)| replica.is_outdated) {
+                Some((name, _)) => Err(anyhow!("that would shut {name} out; run `gavel certs renew` first")),
+                None => keep_last(&mut record.cas),
+            },
+            Signer::TokenKey => keep_last(&mut record.token_keys),
+        })?;
+        self.publish()
+    }
+
+    /// Starts from what is on the disk, so that two commands at once lose nothing.
+    fn change<T>(&mut self, change: impl FnOnce(&mut Record) -> Result<T>) -> Result<T> {
+        let _lock = lock(&self.folder)?;
+        *self = Self::open(&self.folder)?;
+        let changed = change(&mut self.record)?;
+        self.save().map(|()| changed)
+    }
+
+    fn save(&self) -> Result<()> {
+        write_secret(&self.folder.join(RECORD_FILE), &serde_json::to_string_pretty(&self.record)?)
+    }
+
+    /// Writes the public halves, wherever they are wanted.
+    fn publish(&self) -> Result<()> {
+        let cas: String = self.record.cas.iter().map(|ca| ca.certificate.as_str()).collect();
+        let public = |key: &String| Ok(KeyPair::from_pem(key)?.public_key_pem());
+        let token_keys = self.record.token_keys.iter().map(public).collect::<Result<String>>()?;
+        write(&self.ca_file(), &cas, 0o644)?;
+        for folder in self.record.replicas.keys().map(|name| self.folder_of(name)).filter(|folder| folder.exists()) {
+            write(&folder.join(CA_FILE), &cas, 0o644)?;
+            write(&folder.join(TOKEN_KEYS_FILE), &token_keys, 0o644)?;
+        }
+        Ok(())
+    }
+}
+
+fn new_token_key() -> Result<String> {
+    Ok(KeyPair::generate_for(&PKCS_ED25519)?.serialize_pem())
+}
+
+fn create_folder(folder: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    created.with_context(|| format!("cannot create {}", folder.display()))
+}
+
+fn lock(folder: &Path) -> Result<File> {
+    let locked = File::open(folder).and_then(|file| file.lock().map(|()| file));
+    locked.with_context(|| format!("cannot lock {}", folder.display()))
+}

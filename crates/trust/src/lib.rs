@@ -1,0 +1,50 @@
+//! Makes and checks a cluster's certificates and tokens.
+//!
+//! Replicas, and nobody else, hold certificates. Everybody else presents a signed [`token`]. An [`Authority`] holds the
+//! keys that sign both, and stays with the operator. An [`Identity`] is what it hands to one replica.
+
+mod authority;
+mod certificate;
+mod identity;
+pub mod token;
+
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Context;
+
+pub use authority::{Authority, Signer};
+pub use identity::{Files, Identity};
+
+/// The certificate authorities that a replica's certificate may come from. Everybody needs it, and it is no secret.
+pub const CA_FILE: &str = "ca.pem";
+/// The public keys that a token may be signed with.
+pub const TOKEN_KEYS_FILE: &str = "token-keys.pem";
+/// A replica's certificate and its private key, in one file so that they are replaced together.
+pub const REPLICA_FILE: &str = "replica.pem";
+
+fn since_1970() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Writes a file that only its owner can read. Whoever is watching it sees the old text or the new, never a part.
+pub fn write_secret(path: &Path, text: &str) -> anyhow::Result<()> {
+    write(path, text, 0o600)
+}
+
+fn write(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    let replace = || {
+        let path = std::path::absolute(path)?;
+        let mut draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
+        draft.as_file().sync_all()?;
+        draft.persist(path).map(drop).map_err(|failed| failed.error)
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}

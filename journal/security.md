@@ -1,0 +1,74 @@
+# Security
+
+The aims: nobody acts as another, anything can be withdrawn while the cluster runs, and a failover is no slower. [docs/security.md](../docs/security.md) has the result.
+
+## Decisions
+
+**Certificates for replicas, tokens for the rest.** With client certificates, every credential is one slip away from passing as a replica's, and curl, browsers and
+Prometheus are harder to set up. A token is checked once for a stream. After that, an item costs a look at the role, and a claim a comparison of names.
+
+**One name in every certificate.** Participants learn addresses from the cluster, which no certificate made earlier could list. So they check `replica.gavel.internal`, under a CA
+that signs nothing else. Replicas check a second name, a digest of the replica's own: host names ignore case, and `a` and `A` are different replicas.
+
+**Two signing keys.** With one, shutting out a stolen replica would have voided every token too.
+
+**A table, before the router.** A check inside each handler fails open when somebody forgets it. The table also applies without security, so a call that lacks a line fails its author's first test.
+
+**Whose attempt it is, is judged when the entry is applied.** Attempts' tokens can be guessed, and a front may lag. The worker's name rides in a command of its own, `BeginFor`, beside the
+body. Inside the body it would have changed the fingerprint, and a retry under a renewed token would have been `key_reused`.
+
+**A refused token is final when most endpoints say so.** "All of them", the rule for other refusals, retries for ever while one replica is down. "Any" lets one replica with a stale key file stop a fleet.
+
+**Strangers are ousted, not refused.** A cap that refuses newcomers is one that an attacker can fill. This meant taking connections with hyper ourselves, as tonic's server cannot close one on demand.
+
+## What a handshake costs
+
+In memory, the median of 2,000:
+
+| | replica, µs | client, µs | bytes up, down |
+| --- | --: | --: | --- |
+| X25519, which the Rust and Go SDKs offer | 74 | 191 | 313, 862 |
+| resumed | 61 | 59 | 504, 418 |
+| X25519 with ML-KEM, which replicas use among themselves | 94 | 230 | 1,497, 1,951 |
+| checking a token that has not been seen | 40 | | |
+
+Resumption is off. It would save a replica 13 µs, only if all replicas shared a ticket key, since a failover goes to *another* one; and a ticket would outlive a retired CA.
+The hybrid exchange needs a second packet each way. A process's first handshake took 30 ms.
+
+6,000 streams opened at once to one replica, with both ends on the same eight cores, three times each:
+
+| | all welcomed, s | replica's CPU, µs each | replica's memory, KiB each |
+| --- | --- | --- | --- |
+| plain | 0.40, 0.42, 0.42 | 130, 127, 118 | 74 |
+| TLS, one token | 0.82, 0.86, 0.88 | 268, 267, 282 | 82 |
+| TLS, a token each | 0.92, 0.95, 1.18 | 327, 325, 435 | 82 |
+
+So 5,000 reconnections cost the survivors about one core-second more between them, none of it on a thread that consensus uses.
+
+## Under load
+
+**These do not settle what TLS costs at the peak.** The machine was running builds at a load of about 100 throughout. Shards did not sync. Times are in ms, and each secured connection had its own token.
+
+| `tallowbrook-peak`, to decided: p50, p99 | plain | TLS |
+| --- | --- | --- |
+| full size | 5,876, 21,773; it overloaded, and 363 jobs were rerun | 90, 3,776 |
+| at 0.3 | 7.3, 62 | 62, 156 |
+| at 0.15, on eight cores of its own | 7.9, 52 | 27, 80 |
+| the same for 6 s, on a disk in memory: plain, TLS, TLS, plain | 13.3, 77 and 5.1, 20 | 7.1, 41 and 5.8, 19 |
+
+The middle rows looked like a fault in TLS, and the last was run to find it. There, two plain runs differ by more than either does from TLS.
+
+| `tallowbrook-failover` at 0.15, in two parts: `p99_next_5s` | kill | pause | isolate | split | deafen |
+| --- | --: | --: | --: | --: | --: |
+| plain | 67 | 259 | 194 | 238 | 200 |
+| TLS | 32 | 228 | 354 | 258 | 227 |
+
+No other run in these tables broke a promise.
+
+## What went wrong
+
+- **A worker could keep a dead one's lease going,** by claiming to resume its session under its own name. The front counted that as a sign of life before the log had judged it. Harmless until names meant something.
+- **A renewed link must outlive its successor's greeting.** Followers take a closed link for a dead leader. Without the wait, the test that replaces the CA sees an election.
+- **curl lost a 401** over HTTP/2 when it came before the body had been sent. A refused body is now read and thrown away first.
+- The first choice was `ring`, whose provider rustls has deprecated. aws-lc also builds with a C compiler alone.
+- The first test of the peer port replayed only the first 64 bytes of a greeting, which any replica would have refused.
