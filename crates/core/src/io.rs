@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -39,6 +40,8 @@ pub enum Input {
     SnapshotSaved(Index),
     /// Answers [`Output::FetchSnapshot`]. The snapshot, and the keys that it leaves out, are on this replica's disk.
     SnapshotFetched(ReplicaId, Option<Box<Snapshot>>),
+    /// To be passed to every peer's host. See [`Replica::bulletins`](crate::Replica::bulletins).
+    Announce(Bytes),
     /// An operator's word that the disk is current.
     TrustDisk,
     /// Hand over and finish, until [`Replica::has_stopped`](crate::Replica::has_stopped).
@@ -126,6 +129,8 @@ pub enum Message {
     Resend(Epoch, u64),
     /// Your removal from the group is committed.
     Removed,
+    /// What the sender's host says of itself.
+    Bulletin(Bytes),
 }
 
 /// What fronts tell each other.

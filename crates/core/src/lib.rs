@@ -19,14 +19,16 @@ mod sequencer;
 mod settings;
 pub mod state;
 mod steward;
+mod times;
 
 pub use detail::Detail;
 pub use ids::*;
 pub use io::*;
 pub use key::*;
 pub use model::*;
-pub use replica::{Replica, ReplicaStatus, Role};
+pub use replica::{Bulletin, Load, Replica, ReplicaStatus, Role};
 pub use settings::Settings;
+pub use times::{PackedTimes, Times};
 
 // A fixed hasher, so that iteration order, and with it a whole simulated run, follows from the seed.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Detail, Epoch, Fingerprint, Index, Key, KeyId, Kind, Token, UnixMillis};
+use crate::{Detail, Epoch, Fingerprint, Index, Key, KeyId, Kind, PackedTimes, Times, Token, UnixMillis};
 
 /// The name of a shard, worker or queue.
 pub type Name = SmolStr;
@@ -165,6 +165,7 @@ pub struct Record {
     pub finished_at: Index,
     pub fingerprint: Fingerprint,
     pub status: Status,
+    pub times: PackedTimes,
 }
 
 impl Status {
@@ -182,6 +183,10 @@ impl Status {
 }
 
 impl Record {
+    pub fn times(&self) -> Times {
+        self.times.unpack(self.expires)
+    }
+
     pub fn has_expired(&self, horizon: UnixMillis) -> bool {
         self.expires.is_some_and(|expires| expires < horizon)
     }

@@ -51,7 +51,11 @@ impl Sequencer {
             parcels: VecDeque::new(),
             parcel_bytes: 0,
             expected: HashMap::default(),
-            directives: vec![Directive::RestartDeadlines, Directive::KeepRecentKeys(settings.recent_keys)],
+            directives: vec![
+                Directive::Introduce(settings.name.clone()),
+                Directive::RestartDeadlines,
+                Directive::KeepRecentKeys(settings.recent_keys),
+            ],
             last_entry: origin.0,
             last_check: LogTime(0),
             strained_at: None,
@@ -170,7 +174,8 @@ impl Sequencer {
         for session in state.worker_sessions() {
             let mut heard = self.leases.get(&session).copied().unwrap_or(Some(time));
             if heard.take_if(|heard| time.since(*heard) > lease).is_some() {
-                tracing::info!(session = session.0, "a worker's lease has run out");
+                let worker = state.worker_name(session).map(|name| name.as_str());
+                tracing::warn!(worker, "a worker has fallen silent, so its jobs move on");
                 self.directives.push(Directive::ExpireWorker(session));
             }
             renewed.insert(session, heard);

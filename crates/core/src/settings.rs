@@ -6,6 +6,8 @@ use crate::Name;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// What people call this replica.
+    pub name: Name,
     /// Where clients reach this replica, for the others to send them here.
     pub address: Name,
     /// How long a replica may be silent before the others act without it.
@@ -33,6 +35,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            name: Name::default(),
             address: Name::default(),
             failure_timeout: Duration::from_millis(200),
             worker_lease: Duration::from_secs(4),

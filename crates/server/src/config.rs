@@ -178,7 +178,7 @@ impl Config {
             (None, Some((host, _))) if self.listen.ip().is_unspecified() => format!("{host}:{}", self.listen.port()),
             (None, _) => self.listen.to_string(),
         };
-        Settings { address: address.into(), ..self.tuning.settings() }
+        Settings { name: self.name.as_str().into(), address: address.into(), ..self.tuning.settings() }
     }
 
     pub(crate) fn witness(&self) -> PathBuf {

@@ -60,10 +60,7 @@ impl Consensus {
     pub(crate) fn tick(&mut self) -> bool {
         match self.leader() {
             Some(_) if self.is_leader() => self.check_fitness(),
-            Some(leader) if !self.hears(leader) => {
-                tracing::info!(epoch = self.term().0, "the leader has fallen silent");
-                self.forget_leader();
-            }
+            Some(leader) if !self.hears(leader) => self.forget_leader(),
             _ => {}
         }
         if self.leader().is_none() && self.now >= self.timers.campaign_at {
@@ -123,7 +120,8 @@ impl Consensus {
     fn check_fitness(&mut self) {
         let disk_stalled = self.is_disk_stalled();
         if !self.has_majority() || (disk_stalled && !self.is_alone()) {
-            tracing::warn!(epoch = self.term().0, disk_stalled, "stepping down");
+            let why = if disk_stalled { "its disk has stalled" } else { "it cannot reach a majority" };
+            tracing::warn!(epoch = self.term().0, why, "stepping down");
             self.forget_leader();
             self.timers.wait_for_election(self.now);
         } else if self.now >= self.timers.handover_until {

@@ -130,6 +130,10 @@ fn in_messages<T>(items: Vec<T>, payload_bytes: impl Fn(&T) -> usize) -> Vec<Vec
 }
 
 impl Front {
+    pub(crate) fn attached(&self) -> Vec<SessionId> {
+        self.participants.by_address.values().copied().collect()
+    }
+
     pub(super) fn take_claim(&mut self, from: Address, command: &Outgoing, state: &State) {
         if let Outgoing::OpenWorker(OpenWorker { claim, .. }) = command
             && let Intent::Resume(session) = claim.intent

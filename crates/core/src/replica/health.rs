@@ -173,7 +173,7 @@ impl Replica {
             }
             Some(trouble) if Some(trouble) != self.health.trouble => {
                 if self.front.is_open() {
-                    tracing::warn!(why = ?trouble, "refusing requests");
+                    tracing::warn!(why = trouble.refusal().detail, "refusing requests");
                 }
                 self.close_front(trouble.refusal());
             }

@@ -1,11 +1,16 @@
 //! One replica: consensus, the state, the front and, while it leads, the sequencer.
 
+mod bulletins;
 mod group;
 mod health;
 mod snapshots;
+mod story;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
+
+pub use bulletins::{Bulletin, Load};
 pub use health::{ReplicaStatus, Role};
 
 use crate::{
@@ -35,6 +40,8 @@ pub struct Replica {
     sequencer: Option<Sequencer>,
     health: health::Health,
     snapshots: snapshots::Snapshots,
+    story: story::Story,
+    bulletins: BTreeMap<ReplicaId, Bytes>,
 
     now: Now,
     /// Time that passes only while this process runs. Every timeout uses it.
@@ -68,6 +75,8 @@ impl Replica {
             front: Front::new(identity.boot, settings.clone()),
             sequencer: None,
             health: health::Health::default(),
+            story: story::Story::default(),
+            bulletins: BTreeMap::new(),
             now,
             uptime: Duration::ZERO,
             log_time: (state.time(), now.monotonic),
@@ -100,7 +109,10 @@ impl Replica {
     pub fn handle(&mut self, input: Input) {
         match input {
             Input::Peer(envelope) => self.take_envelope(envelope),
-            Input::PeerLost(peer) => self.consensus.lose(peer),
+            Input::PeerLost(peer) => {
+                self.story.hung_up = Some(peer);
+                self.consensus.lose(peer);
+            }
             Input::Requests(stream, requests) => self.front.take_requests(stream, requests, &self.state),
             Input::StreamClosed(stream) => self.front.close_stream(stream),
             Input::Written(number) => self.consensus.written(number),
@@ -110,6 +122,7 @@ impl Replica {
             Input::Found(found) => found.into_iter().for_each(|found| self.front.take_found(found, &self.state)),
             Input::SnapshotSaved(index) => self.snapshot_saved(index),
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
+            Input::Announce(contents) => self.announce(&contents),
             Input::TrustDisk => {
                 tracing::warn!("an operator has vouched for this replica's disk");
                 self.consensus.confirm();
@@ -141,6 +154,7 @@ impl Replica {
             Message::Resend(epoch, from) if epoch == self.state.epoch() => self.front.resend_from(from),
             Message::Resend(..) => {}
             Message::Removed => self.take_removal(),
+            Message::Bulletin(contents) => _ = self.bulletins.insert(header.from, contents),
         }
     }
 
@@ -173,6 +187,7 @@ impl Replica {
         self.sequence(out);
         self.apply(out);
         self.check_health();
+        self.tell_story();
         self.sequence(out);
         self.front.flush(&self.state, out);
         self.tend_snapshots(out);
@@ -233,20 +248,12 @@ impl Replica {
             && let Some(entry) = self.consensus.next_committed()
         {
             bytes += entry.bytes();
-            let epoch = self.state.epoch();
             self.state.apply(&entry, self.boot, &mut self.applied);
             self.front.take_applied(&mut self.applied, &self.state);
             if !self.applied.finished.is_empty() {
                 let room = Vec::with_capacity(self.applied.finished.len() * 3 / 2);
                 self.unstored_keys += self.applied.finished.len();
                 out(Output::StoreKeys(std::mem::replace(&mut self.applied.finished, room)));
-            }
-            if self.state.epoch() > epoch && self.settled_leader().is_some() {
-                tracing::info!(
-                    epoch = self.state.epoch().0,
-                    leading = self.consensus.is_leader(),
-                    "a new epoch has opened"
-                );
             }
         }
         self.has_more = bytes >= APPLY_BYTES_PER_STEP;

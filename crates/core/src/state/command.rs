@@ -49,6 +49,8 @@ pub enum Directive {
     /// Confirms a replica's run once that run has applied this.
     Admit(ReplicaId, BootId),
     ExpireWorker(SessionId),
+    /// Names the leader, in its first batch.
+    Introduce(Name),
 }
 
 /// Commands from one front, encoded there and not opened until they are applied.

@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{
-    Dispatch, Effect, Ending, KeyCheck, Open, ROW_BYTES, State, Verdict,
+    Dispatch, Effect, Ending, KeyCheck, Open, ROW_BYTES, Saved, State, Verdict,
     table::{Slot, Table},
 };
 use crate::{
     Completion, HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Names, Retries, Sequence,
-    SessionId, Status, Token,
+    SessionId, Status, Token, UnixMillis,
 };
 
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
@@ -21,7 +21,10 @@ pub(super) struct Job {
     /// Its place in the order of arrival.
     pub(super) serial: u64,
     pub(super) submission: Keyed<JobSpec>,
+    pub(super) saved: Saved,
     attempts: u32,
+    /// When the latest attempt started or, until one has, when the job was saved.
+    pub(super) started: UnixMillis,
     /// Why the latest attempt failed.
     error: Option<SmolStr>,
     pub(super) phase: Phase,
@@ -36,8 +39,8 @@ pub(super) enum Phase {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Attempt {
-    token: Token,
-    worker: SessionId,
+    pub(super) token: Token,
+    pub(super) worker: SessionId,
     dispatch: Sequence,
     deadline: Option<LogTime>,
     pin: Option<Pin>,
@@ -64,7 +67,7 @@ pub(super) enum Pinning {
 #[derive(Debug, Default)]
 pub(super) struct Jobs {
     pub(super) rows: Table<Job>,
-    by_key: HashMap<KeyId, Slot>,
+    pub(super) by_key: HashMap<KeyId, Slot>,
     /// The ends of delays, and the deadlines of attempts.
     timers: BTreeSet<(LogTime, u64, Slot)>,
     bytes: usize,
@@ -164,7 +167,16 @@ impl State {
 
     pub(super) fn add_job(&mut self, submission: Keyed<JobSpec>) -> Slot {
         let phase = self.waiting(submission.spec.delay);
-        let job = Job { serial: self.next_operation(), submission, attempts: 0, error: None, phase };
+        let saved = self.saved_now();
+        let job = Job {
+            serial: self.next_operation(),
+            submission,
+            saved,
+            attempts: 0,
+            started: saved.at,
+            error: None,
+            phase,
+        };
         let slot = self.jobs.rows.insert(job);
         self.index_job(slot);
         slot
@@ -247,7 +259,8 @@ impl State {
         self.jobs.by_key.remove(id);
         self.jobs.bytes -= job.bytes();
         self.queues.drop_if_empty(&spec.queue);
-        self.finish(*id, *fingerprint, Status::Job(job.status(state)));
+        self.head.annals.tally.count_job(&state);
+        self.finish(*id, *fingerprint, Status::Job(job.status(state)), job.saved, job.started);
     }
 
     pub(super) fn start_attempt(&mut self, slot: Slot, worker: SessionId) {
@@ -255,7 +268,9 @@ impl State {
         self.head.counters.token = token;
         let dispatch = self.workers.next_dispatch(worker, token);
         let job = &mut self.jobs.rows[slot];
+        self.head.annals.tally.retries += u64::from(job.attempts > 0);
         job.attempts += 1;
+        job.started = self.head.wall;
         let deadline = job.submission.spec.timeout.map(|timeout| self.head.time + timeout);
         self.set_phase(slot, Phase::Running(Attempt { token, worker, dispatch, deadline, pin: None }));
 

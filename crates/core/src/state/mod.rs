@@ -6,6 +6,7 @@
 //!
 //! Each component keeps rows, which go into an [`Image`], and indexes, which are rebuilt from the rows.
 
+mod annals;
 mod command;
 mod effect;
 mod image;
@@ -17,6 +18,7 @@ mod queues;
 mod restoration;
 mod session;
 mod shards;
+mod survey;
 mod table;
 mod transactions;
 mod workers;
@@ -28,6 +30,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
+pub use annals::{Reign, Saved, Tally};
 pub use command::*;
 pub use effect::*;
 pub use image::Image;
@@ -35,11 +38,12 @@ pub use orders::Wish;
 pub use queues::QueueSummary;
 pub use restoration::{Restoration, RestorePlan};
 pub use shards::ShardSummary;
+pub use survey::*;
 pub use transactions::{Doubt, Evidence};
 
 use crate::{
     BootId, Epoch, Fingerprint, Index, KeyId, Kind, LogTime, Milestone, Position, Record, ReplicaId, SessionId, Status,
-    Token, UnixMillis,
+    Times, Token, UnixMillis,
     consensus::{Entry, Roster},
 };
 
@@ -62,6 +66,7 @@ struct Head {
     orders: orders::Orders,
     restoration: Option<Arc<Restoration>>,
     counters: Counters,
+    annals: annals::Annals,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -103,6 +108,7 @@ impl State {
                 self.head.epochs.remove(0);
             }
             self.head.epochs.push(entry.position);
+            self.shards.open_epoch();
             self.out.effects.push(Effect::EpochOpened);
         } else if let Some(roster) = entry.roster() {
             self.take_roster(roster);
@@ -116,6 +122,7 @@ impl State {
         self.keys.move_horizon(batch.horizon, batch.time.since(self.head.time));
         self.head.time = self.head.time.max(batch.time);
         self.head.wall = batch.wall;
+        self.head.annals.note_batch(self.epoch(), batch.wall);
         for directive in batch.directives {
             self.obey(directive);
         }
@@ -139,7 +146,11 @@ impl State {
             Directive::RestartDeadlines => self.head.deadlines_restarted = self.head.time,
             Directive::KeepRecentKeys(count) => self.keys.keep_recent(count),
             Directive::Admit(replica, boot) => _ = self.head.admitted.insert(replica, boot),
-            Directive::ExpireWorker(session) => self.end_worker(session, Dismissal::Expired(session)),
+            Directive::ExpireWorker(session) => {
+                self.head.annals.tally.workers_lost += u64::from(self.workers.holder(session).is_some());
+                self.end_worker(session, Dismissal::Expired(session));
+            }
+            Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
         }
     }
 
@@ -162,11 +173,12 @@ impl State {
     }
 
     /// Hands a finished transaction or job over to the disk.
-    fn finish(&mut self, id: KeyId, fingerprint: Fingerprint, status: Status) {
+    fn finish(&mut self, id: KeyId, fingerprint: Fingerprint, status: Status, saved: Saved, underway: UnixMillis) {
         let finished_at = self.head.applied.index;
         let expires = id.time().map(|made| made.max(self.head.wall));
+        let times = Times { saved_in: saved.epoch, saved: saved.at, underway, finished: self.head.wall }.pack(expires);
         self.keys.note_finished(id, finished_at);
-        self.out.finished.push((id, Record { expires, finished_at, fingerprint, status }));
+        self.out.finished.push((id, Record { expires, finished_at, fingerprint, status, times }));
     }
 
     fn next_operation(&mut self) -> u64 {

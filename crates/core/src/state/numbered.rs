@@ -37,6 +37,11 @@ impl<T: Copy> Numbered<T> {
         self.find(number).ok().map(|place| self.0[place].1)
     }
 
+    /// The first of some run of items that fit, if bisection meets one. It does if the last item fits.
+    pub(super) fn bisect(&self, fits: impl Fn(T) -> bool) -> Option<T> {
+        self.0.get(self.0.partition_point(|&(_, item)| !fits(item))).map(|&(_, item)| item)
+    }
+
     pub(super) fn lowest(&self) -> Option<Sequence> {
         self.0.front().map(|&(number, _)| number)
     }

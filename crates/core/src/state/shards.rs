@@ -11,7 +11,7 @@ use super::{
     session::{Holder, Ruling, judge},
     transactions::PartRef,
 };
-use crate::{HashMap, Name, Sequence, SessionId};
+use crate::{Epoch, HashMap, Name, Sequence, SessionId, UnixMillis};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Shard {
@@ -27,6 +27,17 @@ pub(super) struct Shard {
     inventory: Option<BTreeMap<Sequence, Held>>,
     /// How many deliveries it had seen that the backup did not have.
     lost_deliveries: u64,
+    pub(super) heard: Heard,
+}
+
+/// What its reports have shown. A report does not give the shard's fence, but no delivery carries an epoch older than
+/// the one that made it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Heard {
+    pub(super) at: Option<UnixMillis>,
+    pub(super) fence: Epoch,
+    /// Its latest delivery when the current epoch opened.
+    issued_earlier: Sequence,
 }
 
 #[derive(Debug, Default)]
@@ -103,6 +114,15 @@ impl Shards {
         *issued
     }
 
+    pub(super) fn open_epoch(&mut self) {
+        self.rows.iter_mut().for_each(|shard| shard.heard.issued_earlier = shard.issued);
+    }
+
+    /// Its unfinished parts, oldest first.
+    pub(super) fn parts(&self, shard: ShardId) -> &Numbered<PartRef> {
+        &self.backlogs[shard.0].parts
+    }
+
     pub(super) fn add_part(&mut self, shard: ShardId, number: Sequence, part: PartRef) {
         self.backlogs[shard.0].parts.insert(number, part);
     }
@@ -165,10 +185,10 @@ impl State {
             Err(verdict) => return verdict,
         };
         let id = known.unwrap_or_else(|| {
-            let (name, (issued, position, quarantined, lost_deliveries)) = (open.claim.name, Default::default());
+            let (name, (issued, position, quarantined, lost_deliveries, heard)) = (open.claim.name, Default::default());
             // It may have joined the lost cluster after the backup.
             let inventory = self.restoration().map(|_| BTreeMap::new());
-            self.shards.add(Shard { name, holder, issued, position, quarantined, inventory, lost_deliveries })
+            self.shards.add(Shard { name, holder, issued, position, quarantined, inventory, lost_deliveries, heard })
         });
         let shard = &mut self.shards.rows[id.0];
         (shard.holder, shard.quarantined) = (holder, false);
@@ -221,6 +241,10 @@ impl State {
             return;
         }
         shard.position = shard.position.max(report.position.min(shard.issued));
+        shard.heard.at = Some(self.head.wall);
+        if shard.position > shard.heard.issued_earlier {
+            shard.heard.fence = self.head.applied.epoch;
+        }
         for (number, vote) in report.votes {
             if let Some(part) = self.shards.backlogs[id.0].parts.get(number) {
                 self.take_vote(part, vote);
@@ -247,6 +271,7 @@ impl State {
         let strays = listed.split_off(&shard.issued.next());
         shard.lost_deliveries = highest.0.saturating_sub(shard.issued.0);
         shard.issued = shard.issued.max(highest);
+        shard.heard.issued_earlier = shard.issued;
         // If it accepted a loss when it claimed, nothing could be renumbered yet.
         let written_off = shard.position;
         self.renumber_unanswered(id, written_off);

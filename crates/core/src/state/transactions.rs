@@ -13,42 +13,43 @@ use serde::{Deserialize, Serialize};
 pub use doubts::{Doubt, Evidence};
 
 use super::{
-    Delivery, Effect, KeyCheck, Notice, Open, ROW_BYTES, ShardId, State, Step, Verdict,
+    Delivery, Effect, KeyCheck, Notice, Open, ROW_BYTES, Saved, ShardId, State, Step, Verdict,
     jobs::Pinning,
     keys::NotFree,
     table::{Slot, Table},
 };
 use crate::{
     AbortCause, Code, Completion, Decision, Epoch, Few, Fingerprint, HashMap, HashSet, JobSpec, Key, KeyId, Keyed,
-    LogTime, Milestone, Names, Refusal, Sequence, Status, Trace, TransactionSpec, TransactionStatus, Vote,
+    LogTime, Milestone, Names, Refusal, Sequence, Status, Trace, TransactionSpec, TransactionStatus, UnixMillis, Vote,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Transaction {
     /// Its place in the order of arrival.
     pub(super) serial: u64,
-    key: Key,
+    pub(super) key: Key,
     id: KeyId,
     fingerprint: Fingerprint,
     /// When it was decided or, until then, begun.
     epoch: Epoch,
+    pub(super) saved: Saved,
     bytes: usize,
-    parts: Few<Part>,
+    pub(super) parts: Few<Part>,
     job_keys: Vec<Key>,
-    phase: Phase,
+    pub(super) phase: Phase,
     trace: Option<Box<Trace>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Phase {
+pub(super) enum Phase {
     Voting(Voting),
-    Decided(Decision),
+    Decided(Decision, UnixMillis),
     /// After a restore. These are its jobs.
     InDoubt(Vec<Keyed<JobSpec>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Voting {
+pub(super) struct Voting {
     timeout: Duration,
     deadline: LogTime,
     jobs: Vec<Keyed<JobSpec>>,
@@ -56,8 +57,8 @@ struct Voting {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Part {
-    shard: ShardId,
+pub(super) struct Part {
+    pub(super) shard: ShardId,
     prepare: Sequence,
     /// Kept until the shard has voted or the transaction is decided.
     payload: Option<Bytes>,
@@ -69,21 +70,21 @@ struct Part {
 
 impl Part {
     /// Whether it waits for its own shard.
-    fn is_owed(&self) -> bool {
+    pub(super) fn is_owed(&self) -> bool {
         !self.applied && (self.vote.is_none() || self.decision.is_some())
     }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PartRef {
-    slot: Slot,
-    position: u8,
+    pub(super) slot: Slot,
+    pub(super) position: u8,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Transactions {
     pub(super) rows: Table<Transaction>,
-    by_key: HashMap<KeyId, Slot>,
+    pub(super) by_key: HashMap<KeyId, Slot>,
     /// Those that are voting.
     deadlines: BTreeSet<(LogTime, u64, Slot)>,
     doubts: BTreeMap<Key, Vec<Slot>>,
@@ -95,7 +96,7 @@ impl Transaction {
     fn decision(&self) -> Option<Decision> {
         match self.phase {
             Phase::Voting(_) | Phase::InDoubt(_) => None,
-            Phase::Decided(decision) => Some(decision),
+            Phase::Decided(decision, _) => Some(decision),
         }
     }
 }
@@ -213,6 +214,7 @@ impl State {
             id,
             fingerprint,
             epoch: self.epoch(),
+            saved: self.saved_now(),
             bytes,
             parts,
             job_keys: spec.jobs.iter().map(|job| job.key.clone()).collect(),
@@ -261,7 +263,8 @@ impl State {
             parts: submission.spec.parts.into_iter().map(|part| (part.shard, None)).collect(),
             jobs: submission.spec.jobs.into_iter().map(|job| job.key).collect(),
         };
-        self.finish(submission.id, submission.fingerprint, Status::Transaction(status));
+        self.head.annals.tally.stale_attempt += 1;
+        self.finish(submission.id, submission.fingerprint, Status::Transaction(status), self.saved_now(), self.wall());
     }
 
     pub(super) fn take_vote(&mut self, at: PartRef, vote: Vote) {
@@ -280,9 +283,10 @@ impl State {
     }
 
     fn decide(&mut self, slot: Slot, decision: Decision) {
-        let epoch = self.epoch();
+        let (epoch, decided) = (self.epoch(), Phase::Decided(decision, self.wall()));
+        self.head.annals.tally.count_decision(decision);
         let transaction = &mut self.transactions.rows[slot];
-        let Phase::Voting(voting) = std::mem::replace(&mut transaction.phase, Phase::Decided(decision)) else {
+        let Phase::Voting(voting) = std::mem::replace(&mut transaction.phase, decided) else {
             unreachable!("a transaction is decided once");
         };
         transaction.epoch = epoch;
@@ -326,7 +330,9 @@ impl State {
             let transaction = self.transactions.rows.remove(slot);
             self.transactions.by_key.remove(&transaction.id);
             self.transactions.bytes -= transaction.bytes;
-            self.finish(transaction.id, transaction.fingerprint, Status::Transaction(self.describe(transaction)));
+            let Transaction { id, fingerprint, saved, .. } = transaction;
+            let decided = transaction.waits_since();
+            self.finish(id, fingerprint, Status::Transaction(self.describe(transaction)), saved, decided);
         }
     }
 

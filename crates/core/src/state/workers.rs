@@ -9,7 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReport,
+    Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReport, WorkerReview,
     numbered::Numbered,
     session::{Holder, Ruling, judge},
     table::Slot,
@@ -222,6 +222,22 @@ impl State {
 
     pub(crate) fn worker_session(&self, name: &str) -> Option<SessionId> {
         self.workers.by_name.get(name).copied()
+    }
+
+    pub fn worker_name(&self, session: SessionId) -> Option<&Name> {
+        self.workers.seats.get(&session).map(|seat| &seat.worker.name)
+    }
+
+    pub fn review_workers(&self) -> Vec<WorkerReview> {
+        let review = |Seat { worker, running, .. }: &Seat| WorkerReview {
+            name: worker.name.clone(),
+            session: worker.holder.session,
+            queues: worker.queues.clone(),
+            slots: worker.slots,
+            running: running.len(),
+            started: worker.issued.0,
+        };
+        self.workers.seats.values().map(review).collect()
     }
 
     pub fn worker_sessions(&self) -> impl ExactSizeIterator<Item = SessionId> {

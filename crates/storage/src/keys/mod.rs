@@ -260,7 +260,16 @@ mod tests {
         let status =
             JobStatus { state: JobState::Cancelled, queue: "q".into(), attempts: 0, error: None, retry_of: None };
         let expires = id.time().map(|made| made.max(UnixMillis(finish_ms)));
-        (id, Record { expires, finished_at: Index(1), fingerprint: Fingerprint::of(&key), status: Status::Job(status) })
+        (
+            id,
+            Record {
+                expires,
+                finished_at: Index(1),
+                fingerprint: Fingerprint::of(&key),
+                status: Status::Job(status),
+                times: Default::default(),
+            },
+        )
     }
 
     #[test]

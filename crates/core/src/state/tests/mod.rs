@@ -7,6 +7,7 @@ mod pins;
 mod properties;
 mod restores;
 mod sessions;
+mod survey;
 mod traces;
 mod transactions;
 

@@ -76,6 +76,7 @@ impl State {
             fingerprint: Fingerprint::of(&()),
             key,
             epoch: self.epoch(),
+            saved: self.saved_now(),
             bytes: ROW_BYTES,
             parts: [Part { shard, prepare: part, payload: None, vote, decision: None, applied: false }]
                 .into_iter()
@@ -125,7 +126,9 @@ impl State {
         let transaction = &mut self.transactions.rows[slot];
         let commit = commit && transaction.parts.iter().all(|part| part.applied || part.vote.is_some());
         let decision = if commit { Decision::Commit } else { Decision::Abort(AbortCause::Restored) };
-        let Phase::InDoubt(jobs) = mem::replace(&mut transaction.phase, Phase::Decided(decision)) else {
+        self.head.annals.tally.count_decision(decision);
+        let Phase::InDoubt(jobs) = mem::replace(&mut transaction.phase, Phase::Decided(decision, self.head.wall))
+        else {
             unreachable!("a doubt is settled once");
         };
         transaction.epoch = epoch;

@@ -1,0 +1,70 @@
+//! Lets each replica's host show the whole cluster, by carrying what the hosts say of themselves to one another.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Replica;
+use crate::{Message, SessionId};
+
+/// The latest that a peer's host has said. It means nothing to the core.
+#[derive(Clone, Debug)]
+pub struct Bulletin {
+    pub contents: Bytes,
+    /// Whether messages are getting through in both directions now.
+    pub is_in_touch: bool,
+    /// Whether it takes requests, by word that is fresher than `contents`.
+    pub is_serving: bool,
+}
+
+/// How hard pressed a replica is.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// Until it has, it may still be replaying what its last run had applied.
+    pub has_served: bool,
+    pub calls: usize,
+    pub unstored_keys: usize,
+    /// The memory that open transactions may take, and likewise open jobs.
+    pub backlog_limit: usize,
+    /// How much older its state is than the newest among the peers that it is in touch with, if there are any.
+    pub lag: Option<Duration>,
+}
+
+impl Replica {
+    pub(super) fn announce(&mut self, contents: &Bytes) {
+        let peers: Vec<_> = self.consensus.peers().collect();
+        self.bulletins.retain(|from, _| peers.contains(from));
+        for peer in peers {
+            self.post(peer, Message::Bulletin(contents.clone()));
+        }
+    }
+
+    pub fn bulletins(&self) -> Vec<Bulletin> {
+        let latest = |from| {
+            let contents = self.bulletins.get(&from)?.clone();
+            let is_in_touch = self.consensus.is_in_touch(from);
+            let is_serving = is_in_touch && self.health.gossip.get(&from).is_some_and(|gossip| gossip.load.is_some());
+            Some(Bulletin { contents, is_in_touch, is_serving })
+        };
+        self.consensus.peers().filter_map(latest).collect()
+    }
+
+    /// The sessions of the shards and workers that are attached to this replica.
+    pub fn attached(&self) -> Vec<SessionId> {
+        self.front.attached()
+    }
+
+    pub fn load(&self) -> Load {
+        let in_touch = self.consensus.peers().filter(|&peer| self.consensus.is_in_touch(peer));
+        let newest = in_touch.filter_map(|peer| self.health.gossip.get(&peer)).map(|gossip| gossip.time).max();
+        let alone = self.consensus.peers().next().is_none().then_some(Duration::ZERO);
+        let lag = newest.map(|time| time.since(self.state.time())).or(alone);
+        Load {
+            has_served: self.story.has_served,
+            calls: self.front.calls(),
+            unstored_keys: self.unstored_keys,
+            backlog_limit: self.settings.backlog_bytes,
+            lag,
+        }
+    }
+}
