@@ -6,6 +6,7 @@ mod client;
 mod dev;
 mod endpoints;
 mod exit;
+mod logging;
 mod nodes;
 mod output;
 mod process;
@@ -28,6 +29,17 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Cli {
     #[command(subcommand)]
     command: Command,
+
+    /// How to write the log, which goes to standard error
+    #[arg(
+        long,
+        global = true,
+        env = "GAVEL_LOG_FORMAT",
+        value_name = "FORMAT",
+        default_value = "text",
+        display_order = 900
+    )]
+    log_format: logging::Format,
 }
 
 #[derive(Subcommand)]
@@ -94,11 +106,11 @@ fn grammar() -> clap::Command {
     Cli::command().mut_subcommands(|it| if it.get_name() == "server" { settings::with_variables(it) } else { it })
 }
 
-fn parse() -> Result<Command, clap::Error> {
+fn parse() -> Result<Cli, clap::Error> {
     // Leniently at first, since what is missing may be in the file.
     let lenient = grammar().ignore_errors(true).try_get_matches()?;
     let Some(("server", given)) = lenient.subcommand() else {
-        return Ok(Cli::from_arg_matches(&grammar().try_get_matches()?)?.command);
+        return Cli::from_arg_matches(&grammar().try_get_matches()?);
     };
     let mut grammar = grammar();
     grammar.build();
@@ -107,13 +119,13 @@ fn parse() -> Result<Command, clap::Error> {
     let all = matches.subcommand_matches("server").expect("it has matched before");
     let mut args = nodes::server::Args::from_arg_matches(all)?;
     args.sources = settings::describe(&server, given, all);
-    Ok(Command::Server(Box::new(args)))
+    Ok(Cli { command: Command::Server(Box::new(args)), ..Cli::from_arg_matches(&matches)? })
 }
 
-fn run(command: Command) -> anyhow::Result<Exit> {
+fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
     process::abort_on_panic();
     process::die_with_parent_if_asked()?;
-    process::log_to_stderr()?;
+    logging::start(log_format, matches!(command, Command::Server(_)))?;
     let mut runtime = match command {
         Command::Server(_) => runtime::Builder::new_multi_thread(),
         Command::Shard(ref shard) if shard.is_concurrent() => runtime::Builder::new_multi_thread(),
@@ -129,8 +141,13 @@ fn run(command: Command) -> anyhow::Result<Exit> {
 }
 
 fn main() -> ExitCode {
-    let exit = run(parse().unwrap_or_else(|error| error.exit())).unwrap_or_else(|error| {
-        output::warn(format_args!("error: {error:#}"));
+    let Cli { command, log_format } = parse().unwrap_or_else(|error| error.exit());
+    let exit = run(command, log_format).unwrap_or_else(|error| {
+        if log_format == logging::Format::Json && tracing::enabled!(tracing::Level::ERROR) {
+            tracing::error!("{error:#}");
+        } else {
+            output::warn(format_args!("error: {error:#}"));
+        }
         Exit::of_error(&error)
     });
     ExitCode::from(exit as u8)

@@ -3,6 +3,7 @@
 use std::{
     fmt::Display,
     io::{self, Write},
+    time::{Duration, SystemTime},
 };
 
 use serde::Serialize;
@@ -34,6 +35,20 @@ pub fn cell(bytes: impl AsRef<[u8]>) -> String {
     let mut characters = text.trim().chars().map(|c| if c.is_control() { ' ' } else { c });
     let shown: String = characters.by_ref().take(LONGEST_CELL).collect();
     if characters.next().is_some() { shown + "... (--json shows it all)" } else { shown }
+}
+
+/// A length of time, no more exactly than a person wants it.
+pub fn span(millis: u64) -> String {
+    match millis {
+        ..1000 => format!("{millis}ms"),
+        1000..10_000 => format!("{:.1}s", millis as f64 / 1000.0),
+        _ => humantime::format_duration(Duration::from_secs(millis / 1000)).to_string(),
+    }
+}
+
+/// Milliseconds since 1970, as the log writes a time.
+pub fn moment(millis: u64) -> String {
+    humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(millis)).to_string()
 }
 
 #[derive(Clone, Copy, clap::Args)]

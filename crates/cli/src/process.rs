@@ -1,24 +1,16 @@
-//! How a `gavel` process logs, panics and is told to stop.
+//! How a `gavel` process panics and is told to stop.
 
-use std::{
-    env,
-    io::{self, IsTerminal},
-    os::unix::process::parent_id,
-    panic,
-};
+use std::{env, io, os::unix::process::parent_id, panic};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use nix::sys::{prctl, signal::Signal::SIGKILL};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 /// A parent that sets this variable to its own process id takes the child with it when it dies, however it dies.
 pub const PARENT_VARIABLE: &str = "GAVEL_DIE_WITH_PARENT";
 
 /// Where OpenTelemetry's convention has a process find the trace that it is part of.
 pub const TRACE_VARIABLE: &str = "TRACEPARENT";
-
-const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn";
 
 /// A panic means a broken invariant. Stopping is safe, and carrying on with one task missing is not.
 pub fn abort_on_panic() {
@@ -41,19 +33,6 @@ pub fn die_with_parent_if_asked() -> anyhow::Result<()> {
 /// Empty if there is none.
 pub fn traceparent() -> String {
     env::var(TRACE_VARIABLE).unwrap_or_default()
-}
-
-pub fn log_to_stderr() -> anyhow::Result<()> {
-    let filter = env::var("GAVEL_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    let filter = EnvFilter::try_new(filter).context("GAVEL_LOG is not a filter; try `debug` or `warn`")?;
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .with_target(false)
-        .log_internal_errors(false)
-        .init();
-    Ok(())
 }
 
 /// SIGTERM and Ctrl-C. From the moment this is made, neither ends the process by itself.

@@ -2,6 +2,8 @@
 //!
 //! Payloads pass through as text, never as parsed numbers, so that no digit is lost.
 
+mod monitoring;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -11,7 +13,7 @@ use serde_json::value::RawValue;
 use crate::{
     AbortCause, AuditResponse, Code, Evidence, Job, JobSpec, JobState, ListDoubtsResponse, ListJobsResponse, Member,
     Membership, PartStatus, Problem, Role, Status, Transaction, TransactionState, list_doubts_response,
-    list_queues_response::Queue, list_shards_response::Shard,
+    list_queues_response::Queue,
 };
 
 const MAX_DEPTH: usize = 64;
@@ -201,8 +203,6 @@ object!(Queue, |queue| {
     "running": queue.running,
     "workers": queue.workers,
 });
-
-object!(Shard, |shard| { "name": shard.name, "backlog": shard.backlog, "quarantined": shard.quarantined });
 
 object!(AuditResponse, |audit| {
     "state_digest": audit.state_digest,

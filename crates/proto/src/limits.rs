@@ -22,3 +22,6 @@ pub const FRAME_BYTES: usize = 4 << 20;
 pub const FRAME_ITEMS: usize = 4096;
 /// A sender stops adding items to a frame once it is this big.
 pub const FRAME_TARGET_BYTES: usize = 256 << 10;
+
+/// A transaction that has been open for this long counts as stuck.
+pub const STUCK_AFTER_MS: u64 = 5000;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_proto::{
-    AddReplicaRequest, AuditRequest, AuditResponse, BackupChunk, BackupRequest, GetStatusRequest, Job,
+    self as proto, AddReplicaRequest, AuditRequest, AuditResponse, BackupChunk, BackupRequest, GetStatusRequest, Job,
     ListDoubtsRequest, ListDoubtsResponse, ListJobsRequest, ListJobsResponse, ListQueuesRequest, ListShardsRequest,
     MoveLeadershipRequest, Problem, RemoveReplicaRequest, RetryJobRequest, RevokeTokenRequest, SettleRequest, Status,
     TrustDiskRequest, list_queues_response::Queue, list_shards_response::Shard,
@@ -56,6 +56,39 @@ impl Admin {
     /// Every shard that has ever joined.
     pub async fn shards(&self) -> Result<Vec<Shard>, Problem> {
         Ok(self.0.clone().list_shards(ListShardsRequest {}).await?.into_inner().shards)
+    }
+
+    /// Every replica as this one sees it, and in words how the cluster is.
+    pub async fn cluster(&self) -> Result<proto::ClusterView, Problem> {
+        Ok(self.0.clone().get_cluster(proto::GetClusterRequest {}).await?.into_inner())
+    }
+
+    /// The workers that are in session.
+    pub async fn workers(&self) -> Result<proto::ListWorkersResponse, Problem> {
+        Ok(self.0.clone().list_workers(proto::ListWorkersRequest {}).await?.into_inner())
+    }
+
+    /// Who has led, newest first.
+    pub async fn epochs(&self) -> Result<proto::ListEpochsResponse, Problem> {
+        Ok(self.0.clone().list_epochs(proto::ListEpochsRequest {}).await?.into_inner())
+    }
+
+    /// The oldest open transactions, with the shards that they wait for.
+    pub async fn list_transactions(
+        &self,
+        request: proto::ListTransactionsRequest,
+    ) -> Result<proto::ListTransactionsResponse, Problem> {
+        Ok(self.0.clone().list_transactions(request).await?.into_inner())
+    }
+
+    /// All that the cluster knows of a transaction.
+    pub async fn transaction_history(&self, key: &str) -> Result<proto::History, Problem> {
+        Ok(self.0.clone().get_transaction_history(proto::GetHistoryRequest { key: key.into() }).await?.into_inner())
+    }
+
+    /// All that the cluster knows of a job.
+    pub async fn job_history(&self, key: &str) -> Result<proto::History, Problem> {
+        Ok(self.0.clone().get_job_history(proto::GetHistoryRequest { key: key.into() }).await?.into_inner())
     }
 
     /// One page of failed or lost jobs.

@@ -4,12 +4,14 @@
 //! - `peers` connects it to the other replicas, on threads of their own, so no crowd of clients can delay a heartbeat;
 //! - `api` serves gRPC and HTTP on the caller's Tokio runtime;
 //! - `trust` holds the certificate and the keys that those two check others by;
+//! - `meters` holds what the process counts and times;
 //! - [`wire`] validates the public protocol, and translates it to and from the core's types.
 
 mod api;
 mod config;
 mod group;
 mod host;
+mod meters;
 mod peers;
 mod restore;
 mod tcp;
@@ -76,6 +78,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
         );
     }
     let keys = opened.keys.clone();
+    let monitor = api::Monitor::new(config.settings(&group).address.into(), config.data.clone());
     let (replica, mut ended) = host::start(&directory, opened, config.settings(&group), group.clone(), peer_listener)?;
     let stop = async {
         shutdown.await;
@@ -83,7 +86,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
         replica.send(Input::Stop);
         std::future::pending().await
     };
-    let serve = api::serve(api_listener, replica.clone(), keys, group);
+    let serve = api::serve(api_listener, replica.clone(), keys, group, monitor);
     let mut serve = std::pin::pin!(serve);
     let outcome = tokio::select! {
         outcome = &mut ended => outcome.context("the replica's thread died")?,

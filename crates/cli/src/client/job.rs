@@ -7,7 +7,7 @@ use gavel_sdk::{
     proto::{ListJobsRequest, ListJobsResponse},
 };
 
-use super::{Common, millis, payload::Encoding};
+use super::{Common, listings, millis, payload::Encoding};
 use crate::{
     exit::Exit,
     output::{cell, table},
@@ -33,6 +33,13 @@ pub enum Command {
         /// Wait for this, and exit as `submit` would
         #[arg(long, value_enum)]
         wait: Option<Wait>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Show what has happened to a job, and when
+    History {
+        /// The key it was submitted with
+        key: String,
         #[command(flatten)]
         common: Common,
     },
@@ -153,6 +160,7 @@ impl Command {
         match self {
             Self::Submit { draft, wait, common } => common.conclude(submit(draft, wait, &common).await),
             Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
+            Self::History { key, common } => common.conclude(listings::job_history(&key, &common).await),
             Self::Cancel { key, common } => common.conclude(cancel(&key, &common).await),
             Self::Retry { key, new_key, common } => common.conclude(retry(&key, new_key.as_deref(), &common).await),
             Self::List { filter, common } => common.conclude(list(filter, &common).await),

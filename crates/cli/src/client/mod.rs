@@ -3,9 +3,11 @@
 pub mod cluster;
 mod disaster;
 pub mod job;
+mod listings;
 mod members;
 mod payload;
 pub mod queue;
+mod status;
 mod survey;
 pub mod txn;
 

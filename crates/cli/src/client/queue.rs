@@ -3,13 +3,15 @@
 use gavel_sdk::proto::list_queues_response::Queue;
 use serde::Serialize;
 
-use super::Common;
+use super::{Common, listings};
 use crate::{exit::Exit, output::table};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// List the queues that have jobs or workers
     List(Common),
+    /// List the workers that are in session
+    Workers(Common),
 }
 
 #[derive(Serialize)]
@@ -19,8 +21,10 @@ struct Queues {
 
 impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
-        let Self::List(common) = self;
-        common.conclude(list(&common).await)
+        match self {
+            Self::List(common) => common.conclude(list(&common).await),
+            Self::Workers(common) => common.conclude(listings::workers(&common).await),
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use tokio::{
 use crate::endpoints::Endpoints;
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(750);
+const SLOW_ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Sighting {
@@ -35,9 +36,26 @@ impl Sighting {
 
 /// Asks all at once, until `enough` is said of an answer. The answers are in the order of the endpoints.
 pub async fn survey(endpoints: &Endpoints, enough: fn(&Sighting) -> bool) -> Result<Vec<Sighting>, Problem> {
+    survey_within(ANSWER_WITHIN, endpoints, enough).await
+}
+
+/// Asks again, and waits longer, if none was quick enough. In an overload that says nothing of whether they are alive.
+pub async fn survey_patiently(endpoints: &Endpoints, timeout: Duration) -> Result<Vec<Sighting>, Problem> {
+    let (started, sightings) = (Instant::now(), survey(endpoints, |_| false).await?);
+    if started.elapsed() < ANSWER_WITHIN || sightings.iter().any(|seen| seen.status.is_some()) {
+        return Ok(sightings);
+    }
+    survey_within(SLOW_ANSWER_WITHIN.min(timeout.saturating_sub(started.elapsed())), endpoints, |_| false).await
+}
+
+async fn survey_within(
+    patience: Duration,
+    endpoints: &Endpoints,
+    enough: fn(&Sighting) -> bool,
+) -> Result<Vec<Sighting>, Problem> {
     let mut asking = JoinSet::new();
     for address in endpoints.addresses.iter().cloned() {
-        let admin = endpoints.admin(&address, ANSWER_WITHIN)?;
+        let admin = endpoints.admin(&address, patience)?;
         asking.spawn(async move {
             let answer = admin.status().await;
             let denial = answer.as_ref().err().filter(|problem| problem.code() == Code::Unauthenticated).cloned();
@@ -66,7 +84,7 @@ pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<
     let started = Instant::now();
     loop {
         let asked = Instant::now();
-        let sightings = survey(endpoints, Sighting::leads).await?;
+        let sightings = survey_within(ANSWER_WITHIN.max(retry_for / 2), endpoints, Sighting::leads).await?;
         if let Some(best) = sightings.iter().filter(|seen| seen.takes_writes()).max_by_key(|seen| seen.leads()) {
             return Ok(best.address.clone());
         }

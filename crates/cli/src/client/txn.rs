@@ -8,7 +8,7 @@ use gavel_sdk::{
 };
 
 use super::{
-    Common, millis,
+    Common, listings, millis,
     payload::{Addressed, Encoding},
 };
 use crate::{
@@ -32,6 +32,20 @@ pub enum Command {
         /// What to wait for
         #[arg(long, value_enum, default_value_t = Wait::Decided)]
         wait: Wait,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// List open transactions, oldest first, with the shards that they wait for
+    List {
+        #[command(flatten)]
+        filter: listings::OpenFilter,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Show what has happened to a transaction, and when
+    History {
+        /// The key it was submitted with
+        key: String,
         #[command(flatten)]
         common: Common,
     },
@@ -104,6 +118,8 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
         match self {
             Self::Submit { draft, wait, common } => common.conclude(submit(draft, wait, &common).await),
+            Self::List { filter, common } => common.conclude(listings::transactions(filter, &common).await),
+            Self::History { key, common } => common.conclude(listings::transaction_history(&key, &common).await),
             Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
         }
     }

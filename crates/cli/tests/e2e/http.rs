@@ -43,6 +43,25 @@ async fn answers_have_the_fields_that_the_schema_lists() {
     for (name, answer) in answers {
         assert_eq!(fields(&answer.json), fields(&schema["components"]["schemas"][name]["properties"]), "{name}");
     }
+
+    let _worker = ManualWorker::start(&cluster.connect(), &["other"], 1);
+    cluster.kill("shard-0").await;
+    http.put("/v1/transactions/open?wait=saved", movement_json(&[(0, 1)])).await;
+    let listings = [
+        ("ClusterView", "/v1/cluster", ""),
+        ("ReplicaView", "/v1/cluster", "/replicas/0"),
+        ("Sample", "/v1/activity", "/samples/0"),
+        ("Reign", "/v1/epochs", "/epochs/0"),
+        ("Shard", "/v1/shards", "/shards/0"),
+        ("Worker", "/v1/workers", "/workers/0"),
+        ("OpenTransaction", "/v1/transactions", "/transactions/0"),
+        ("History", "/v1/transactions/k/history", ""),
+        ("Event", "/v1/jobs/k/history", "/events/0"),
+    ];
+    for (name, path, pointer) in listings {
+        let item = until_some(name, async || http.get(path).await.json.pointer(pointer).cloned()).await;
+        assert_eq!(fields(&item), fields(&schema["components"]["schemas"][name]["properties"]), "{name}");
+    }
 }
 
 #[tokio::test]

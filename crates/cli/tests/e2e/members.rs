@@ -5,7 +5,7 @@ use gavel_sdk::{Admin, JobState, JobWait, TransactionState, proto::Role};
 use crate::harness::*;
 
 /// Starts a replica on an empty directory. It is told of nobody else. Returns it, its `NAME=HOST:PORT` and its API.
-async fn start_newcomer(cluster: &Cluster, name: &str, port: u16) -> (Process, String, Admin) {
+pub async fn start_newcomer(cluster: &Cluster, name: &str, port: u16) -> (Process, String, Admin) {
     let (site, id) = (&cluster.site, cluster.until_serving("replica-1").await.cluster);
     let (data, witness) = (site.arg(name), site.arg(&format!("{name}.witness")));
     let (listen, peer) = (site.address(port), format!("{name}={}", site.address(port + 1)));

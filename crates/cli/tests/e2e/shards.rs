@@ -21,7 +21,8 @@ async fn a_dead_shard_delays_only_its_own_transactions_up_to_a_cap() {
     refusal.is_problem(503, "shard_unavailable", &["shard-2"]);
     assert!(client.submit_transaction(stuck(0), TransactionWait::Saved).await.unwrap().duplicate);
     let shards = cluster.cli("cluster shards --json").await.exits(0).json();
-    assert_eq!(shards["shards"][2], json!({"name": "shard-2", "backlog": 10, "quarantined": false}));
+    let listed = ["name", "backlog", "quarantined", "replica"].map(|field| &shards["shards"][2][field]);
+    assert_eq!(json!(listed), json!(["shard-2", 10, false, null]));
     cluster.commit(movement("elsewhere", &[(0, 1)])).await;
 
     cluster.restart("shard-2");

@@ -11,8 +11,11 @@ use prost::Message;
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
-use super::{access::Caller, service::Service};
-use crate::host::{Replies, Stream};
+use super::{access::Caller, service::Service, stopwatches::Stopwatches};
+use crate::{
+    host::{Replies, Stream},
+    meters::METERS,
+};
 
 /// How many answers to bad requests may be unread before the stream's further requests wait.
 const UNREAD_PROBLEMS: usize = 64;
@@ -20,15 +23,16 @@ const UNREAD_PROBLEMS: usize = 64;
 pub(super) fn open(service: Arc<Service>, caller: Caller, requests: Streaming<proto::Requests>) -> Frames {
     let (stream, replies) = service.core.open_stream();
     let (rejections, rejected) = mpsc::channel(UNREAD_PROBLEMS);
-    let reading = service.clone();
+    let stopwatches = Arc::new(Stopwatches::default());
+    let (reading, timing) = (service.clone(), stopwatches.clone());
     let reader = tokio::spawn(async move {
         tokio::select! {
             biased;
             why = caller.lapse() => drop(rejections.try_send(Err(why.into()))),
-            () = read(&reading, &caller, requests, stream, &rejections) => {}
+            () = read(&reading, &caller, requests, stream, &rejections, &timing) => {}
         }
     });
-    Frames { service, replies, rejected, ready: Replies::default(), patience_ms: 0, reader }
+    Frames { service, stopwatches, replies, rejected, ready: Replies::default(), patience_ms: 0, reader }
 }
 
 async fn read(
@@ -37,6 +41,7 @@ async fn read(
     mut requests: Streaming<proto::Requests>,
     stream: Stream,
     rejections: &mpsc::Sender<Result<proto::Reply, Status>>,
+    stopwatches: &Stopwatches,
 ) {
     loop {
         let frame = match requests.message().await {
@@ -56,6 +61,7 @@ async fn read(
             match caller.request(body, &service.sender.cluster) {
                 Ok(request) => accepted.push((id, request)),
                 Err(problem) => {
+                    METERS.note_refusal(&problem);
                     let _ = rejections.send(Ok(proto::Reply { id, body: Some(Body::Problem(problem)) })).await;
                     if is_hello {
                         return;
@@ -63,6 +69,7 @@ async fn read(
                 }
             }
         }
+        stopwatches.start(&accepted);
         if !stream.send(accepted, bytes).await {
             return;
         }
@@ -72,6 +79,7 @@ async fn read(
 /// Sends whatever has queued up as one frame.
 pub(super) struct Frames {
     service: Arc<Service>,
+    stopwatches: Arc<Stopwatches>,
     replies: mpsc::Receiver<Replies>,
     rejected: mpsc::Receiver<Result<proto::Reply, Status>>,
     /// Taken from the core, and left over from the last frame.
@@ -108,6 +116,7 @@ impl tokio_stream::Stream for Frames {
                 break;
             }
         }
+        self.stopwatches.stop(&items);
         self.patience_ms = self.ready.patience.duration().as_millis() as u32;
         if self.ready.items.is_empty() {
             // An idle stream must not keep its share of the allowance for large answers.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gavel_core::Kind;
 use gavel_proto::{gavel_server::Gavel, request::Body, *};
 use tonic::{Request, Response, Streaming};
 
@@ -98,6 +99,34 @@ impl Gavel for Grpc {
 
     async fn list_shards(&self, _: Request<ListShardsRequest>) -> Answer<ListShardsResponse> {
         answer(self.0.shards().await.map(|shards| ListShardsResponse { shards }))
+    }
+
+    async fn list_workers(&self, _: Request<ListWorkersRequest>) -> Answer<ListWorkersResponse> {
+        answer(self.0.workers().await)
+    }
+
+    async fn list_transactions(&self, request: Request<ListTransactionsRequest>) -> Answer<ListTransactionsResponse> {
+        answer(self.0.list_transactions(request.into_inner()).await)
+    }
+
+    async fn list_epochs(&self, _: Request<ListEpochsRequest>) -> Answer<ListEpochsResponse> {
+        answer(self.0.epochs().await)
+    }
+
+    async fn get_cluster(&self, _: Request<GetClusterRequest>) -> Answer<ClusterView> {
+        answer(self.0.cluster().await)
+    }
+
+    async fn get_activity(&self, request: Request<GetActivityRequest>) -> Answer<Activity> {
+        answer(Ok(self.0.activity(request.into_inner())))
+    }
+
+    async fn get_transaction_history(&self, request: Request<GetHistoryRequest>) -> Answer<History> {
+        answer(self.0.history(Kind::Transaction, request.into_inner().key).await)
+    }
+
+    async fn get_job_history(&self, request: Request<GetHistoryRequest>) -> Answer<History> {
+        answer(self.0.history(Kind::Job, request.into_inner().key).await)
     }
 
     async fn audit(&self, _: Request<AuditRequest>) -> Answer<AuditResponse> {

@@ -7,8 +7,9 @@ mod gate;
 mod grpc;
 mod http;
 mod members;
-mod metrics;
+mod monitor;
 mod service;
+mod stopwatches;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -22,6 +23,7 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::{group::Group, host::Handle, tcp};
 use access::Passes;
+pub(crate) use monitor::Monitor;
 use service::Service;
 
 /// When a replica fails, thousands of its clients arrive here at once.
@@ -44,10 +46,11 @@ pub(crate) async fn serve(
     core: Handle,
     keys: KeyStore,
     group: Arc<Group>,
+    monitor: Monitor,
 ) -> anyhow::Result<()> {
     let trust = group.trust.clone();
     let passes = trust.clone().map(|trust| Arc::new(Passes::new(group.cluster.clone(), trust)));
-    let service = Arc::new(Service::new(core, keys, group));
+    let service = Arc::new(Service::new(core, keys, group, monitor));
     let (reporter, health) = tonic_health::server::health_reporter();
     let reflection = || {
         tonic_reflection::server::Builder::configure()
@@ -68,6 +71,7 @@ pub(crate) async fn serve(
     }
     tokio::select! {
         () = gate::serve(listener, routes, trust) => unreachable!("it never completes"),
+        () = service.keep_watch() => unreachable!("it never completes"),
         () = report_health(reporter, &service) => unreachable!("it never completes"),
     }
 }

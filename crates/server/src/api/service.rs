@@ -1,6 +1,6 @@
 //! What the API does, apart from how it is spoken.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use gavel_core::{
     Index, Input, JobState, KeyId, Record, Replica, Role, Status,
@@ -8,16 +8,18 @@ use gavel_core::{
     front::{Reply, Request},
     state::Order,
 };
-use gavel_proto::{
-    self as proto, Code, Problem, limits, list_queues_response::Queue, list_shards_response::Shard, reply,
-    request::Body,
-};
+use gavel_proto::{self as proto, Code, Problem, limits, reply, request::Body};
 use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
 use tokio::sync::Semaphore;
 
-use super::access::Caller;
-use crate::{group::Group, host::Handle, wire};
+use super::{access::Caller, monitor::Monitor};
+use crate::{
+    group::Group,
+    host::Handle,
+    meters::{METERS, Operation},
+    wire,
+};
 
 const DEFAULT_PAGE: u32 = 100;
 const LARGEST_PAGE: u32 = 1000;
@@ -27,6 +29,7 @@ pub(super) type Result<T> = std::result::Result<T, Problem>;
 pub(super) struct Service {
     pub(super) core: Handle,
     pub(super) sender: wire::Sender,
+    pub(super) monitor: Monitor,
     pub(super) keys: KeyStore,
     pub(super) backups: Arc<Semaphore>,
     group: Arc<Group>,
@@ -36,10 +39,15 @@ pub(super) fn stopped() -> Problem {
     Problem::new(Code::Recovering, "this replica has stopped; try another")
 }
 
+pub(super) fn page_size(limit: Option<u32>) -> Result<usize> {
+    let limit = Some(limit.unwrap_or(DEFAULT_PAGE)).filter(|limit| (1..=LARGEST_PAGE).contains(limit));
+    Ok(limit.ok_or_else(|| Problem::new(Code::Invalid, "limit must be from 1 to 1000"))? as usize)
+}
+
 impl Service {
-    pub(super) fn new(core: Handle, keys: KeyStore, group: Arc<Group>) -> Self {
+    pub(super) fn new(core: Handle, keys: KeyStore, group: Arc<Group>, monitor: Monitor) -> Self {
         let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.own.name.to_string() };
-        Self { core, sender, keys, backups: Arc::new(Semaphore::new(1)), group }
+        Self { core, sender, monitor, keys, backups: Arc::new(Semaphore::new(1)), group }
     }
 
     /// Puts one request to the front, on a stream of its own.
@@ -66,23 +74,33 @@ impl Service {
         self.order(Order::Revoke(id.into())).await.inspect(|()| tracing::info!(id, "revoked a token"))
     }
 
-    async fn call(&self, caller: &Caller, body: Body) -> Result<Reply> {
+    pub(super) async fn call(&self, caller: &Caller, body: Body) -> Result<Reply> {
         let bytes = body.encoded_len();
         self.ask(caller.request(Some(body), &self.group.cluster)?, bytes).await
     }
 
+    /// For a client's own request, which is timed, or counted as refused.
+    async fn metered_call(&self, caller: &Caller, body: Body) -> Result<Reply> {
+        let (started, bytes) = (Instant::now(), body.encoded_len());
+        let request = caller.request(Some(body), &self.group.cluster).inspect_err(|why| METERS.note_refusal(why))?;
+        let operation = Operation::of(&request);
+        let reply = self.ask(request, bytes).await.inspect_err(|why| METERS.note_refusal(why))?;
+        operation.inspect(|&operation| METERS.requests(operation).observe(started.elapsed()));
+        Ok(reply)
+    }
+
     pub(super) async fn transaction(&self, caller: &Caller, body: Body) -> Result<proto::Transaction> {
-        match self.sender.reply(self.call(caller, body).await?) {
+        match self.sender.reply(self.metered_call(caller, body).await?) {
             reply::Body::Transaction(transaction) => Ok(transaction),
             other => unreachable!("a transaction's key was answered with {other:?}"),
         }
     }
 
     pub(super) async fn job(&self, caller: &Caller, body: Body) -> Result<proto::Job> {
-        Ok(self.as_job(self.call(caller, body).await?))
+        Ok(self.as_job(self.metered_call(caller, body).await?))
     }
 
-    fn as_job(&self, reply: Reply) -> proto::Job {
+    pub(super) fn as_job(&self, reply: Reply) -> proto::Job {
         match self.sender.reply(reply) {
             reply::Body::Job(job) => job,
             other => unreachable!("a job's key was answered with {other:?}"),
@@ -114,8 +132,7 @@ impl Service {
             proto::JobState::Lost => Attention::Lost,
             _ => return Err(invalid("state must be failed or lost")),
         };
-        let limit = Some(list.limit.unwrap_or(DEFAULT_PAGE)).filter(|limit| (1..=LARGEST_PAGE).contains(limit));
-        let limit = limit.ok_or_else(|| invalid("limit must be from 1 to 1000"))? as usize;
+        let limit = page_size(list.limit)?;
         let page = match list.page.as_str() {
             "" => None,
             text => Some(parse_page(text).ok_or_else(|| invalid("page must be the next_page of an earlier answer"))?),
@@ -162,7 +179,7 @@ impl Service {
         self.core.inspect(look).await.ok_or_else(stopped)
     }
 
-    async fn read_keys<T: Send + 'static>(
+    pub(super) async fn read_keys<T: Send + 'static>(
         &self,
         read: impl FnOnce(&KeyStore) -> gavel_storage::Result<T> + Send + 'static,
     ) -> Result<T> {
@@ -175,30 +192,12 @@ impl Service {
     }
 
     pub(super) async fn status(&self) -> Result<proto::Status> {
+        self.inspect(self.describer()).await
+    }
+
+    pub(super) fn describer(&self) -> impl FnOnce(&Replica) -> proto::Status + use<> {
         let group = self.group.clone();
-        self.inspect(move |replica| describe(replica, &group)).await
-    }
-
-    pub(super) async fn queues(&self) -> Result<Vec<Queue>> {
-        let queues = self.inspect(|replica| replica.state().queues()).await?.into_iter().map(|(name, queue)| Queue {
-            name: name.into(),
-            ready: queue.ready as u64,
-            delayed: queue.delayed as u64,
-            running: queue.running as u64,
-            workers: queue.workers as u64,
-        });
-        Ok(queues.collect())
-    }
-
-    pub(super) async fn shards(&self) -> Result<Vec<Shard>> {
-        let mut shards = self.inspect(|replica| replica.state().shards().collect::<Vec<_>>()).await?;
-        shards.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-        let shards = shards.into_iter().map(|shard| Shard {
-            name: shard.name.into(),
-            backlog: shard.parts as u64,
-            quarantined: shard.quarantined,
-        });
-        Ok(shards.collect())
+        move |replica| describe(replica, &group)
     }
 
     pub(super) async fn audit(&self) -> Result<proto::AuditResponse> {

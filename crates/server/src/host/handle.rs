@@ -19,6 +19,7 @@ const REQUEST_BYTES: usize = 512;
 /// How many batches of replies a stream may leave unread.
 const UNREAD_REPLIES: usize = 8192;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every event is the large one")]
 pub(super) enum Event {
     Input(Input, Option<OwnedSemaphorePermit>),
     StreamOpened(StreamId, mpsc::Sender<Replies>),
@@ -77,6 +78,11 @@ impl Handle {
         let (reached, wait) = oneshot::channel();
         self.post(Event::AfterKeys(reached));
         wait.await.ok()
+    }
+
+    /// How many events the core has yet to take.
+    pub(crate) fn waiting(&self) -> usize {
+        self.events.len()
     }
 
     /// Blocks until the core has taken everything sent before.

@@ -8,6 +8,7 @@ use gavel_storage::{Folder, KeyStore, Result, snapshot};
 use tokio::sync::oneshot;
 
 use super::{Handle, hurry, spawn};
+use crate::meters::METERS;
 
 /// Each sweep starts from the oldest key, and must step over what the last one deleted.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
@@ -85,7 +86,7 @@ impl KeyKeeper {
                     self.store.store(&records)?;
                     core.send(Input::KeysStored(records.len()));
                 }
-                Task::LookUp(look_ups) => self.answer(&look_ups, core)?,
+                Task::LookUp(look_ups) => METERS.key_look_ups.time(|| self.answer(&look_ups, core))?,
                 Task::Mark(reached) => _ = reached.send(()),
                 Task::Save(save) => _ = saves.send(save),
             }
@@ -119,8 +120,10 @@ impl KeyKeeper {
         for Save { snapshot, fetched_from } in saves {
             let index = snapshot.image.position().index;
             if index > saved {
-                self.store.checkpoint(index)?;
-                snapshot::save(&self.folder, &snapshot)?;
+                METERS.snapshot_saves.time(|| {
+                    self.store.checkpoint(index)?;
+                    snapshot::save(&self.folder, &snapshot)
+                })?;
                 saved = index;
                 // If the sweeper is busy, it will get a later one.
                 let _ = horizons.try_send(snapshot.image.horizon());

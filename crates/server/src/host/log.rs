@@ -8,6 +8,7 @@ use gavel_storage::{
 };
 
 use super::{Handle, hurry, spawn};
+use crate::meters::METERS;
 
 pub(super) enum Task {
     Write(WriteNumber, Write),
@@ -63,7 +64,7 @@ fn write(
             }
         }
         if let Some(number) = unsynced {
-            log.sync()?;
+            METERS.log_syncs.time(|| log.sync())?;
             core.send(Input::Written(number));
         }
     }

@@ -110,7 +110,7 @@ impl Shared {
             let pause = match dialled {
                 Ok(link) => {
                     let Err(error) = send_all(link, queued) else { return };
-                    tracing::info!(peer = name, %error, "lost the connection to a replica");
+                    tracing::debug!(peer = name, %error, "lost the connection to a replica");
                     wanted_at = Instant::now();
                     Duration::ZERO
                 }

@@ -1,5 +1,6 @@
 //! What the tests share.
 
+mod browser;
 mod cluster;
 mod http;
 mod manual_worker;
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 use gavel_sdk::{Connection, JobSpec, Options, TransactionSpec};
 use serde_json::{Value, json};
 
+pub use browser::Browser;
 pub use cluster::{Cluster, SMALL_LOG};
 pub use http::Http;
 pub use manual_worker::ManualWorker;

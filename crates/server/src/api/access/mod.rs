@@ -22,7 +22,7 @@ use passes::{Pass, unauthenticated};
 use rules::Need;
 
 use super::{gate::Visit, http};
-use crate::wire;
+use crate::{meters::METERS, wire};
 
 /// Whose request it is. It is among the extensions of each one that needs a token.
 #[derive(Clone)]
@@ -106,6 +106,7 @@ pub(super) async fn guard(State(passes): State<Option<Arc<Passes>>>, mut request
             }
         }
         Err(problem) => {
+            METERS.note_refusal(&problem);
             if !is_grpc {
                 prompt::discard(request.into_body()).await;
             }

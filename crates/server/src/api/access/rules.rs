@@ -42,6 +42,7 @@ impl Need {
 /// Each method and path as the router has it.
 const HTTP: &[(&str, &str, Need)] = &[
     ("GET", "/", Need::Nothing),
+    ("GET", "/console/{*file}", Need::Nothing),
     ("GET", "/healthz", Need::Nothing),
     ("GET", "/readyz", Need::Nothing),
     ("GET", "/openapi.json", Need::Nothing),
@@ -55,6 +56,13 @@ const HTTP: &[(&str, &str, Need)] = &[
     ("GET", "/v1/jobs", Need::View),
     ("GET", "/v1/queues", Need::View),
     ("GET", "/v1/shards", Need::View),
+    ("GET", "/v1/workers", Need::View),
+    ("GET", "/v1/transactions", Need::View),
+    ("GET", "/v1/transactions/{key}/history", Need::View),
+    ("GET", "/v1/jobs/{key}/history", Need::View),
+    ("GET", "/v1/epochs", Need::View),
+    ("GET", "/v1/cluster", Need::View),
+    ("GET", "/v1/activity", Need::View),
     ("GET", "/metrics", Need::View),
 ];
 
@@ -79,6 +87,13 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/ListJobs", Need::View),
     ("/gavel.v1.Gavel/ListQueues", Need::View),
     ("/gavel.v1.Gavel/ListShards", Need::View),
+    ("/gavel.v1.Gavel/ListWorkers", Need::View),
+    ("/gavel.v1.Gavel/ListTransactions", Need::View),
+    ("/gavel.v1.Gavel/GetTransactionHistory", Need::View),
+    ("/gavel.v1.Gavel/GetJobHistory", Need::View),
+    ("/gavel.v1.Gavel/ListEpochs", Need::View),
+    ("/gavel.v1.Gavel/GetCluster", Need::View),
+    ("/gavel.v1.Gavel/GetActivity", Need::View),
     ("/gavel.v1.Gavel/ListDoubts", Need::View),
     ("/gavel.v1.Gavel/RevokeToken", Need::Operate),
     ("/gavel.v1.Gavel/AddReplica", Need::Operate),

@@ -1,6 +1,8 @@
 //! The HTTP/JSON API. `openapi.json` describes it.
 
 mod body;
+mod console;
+mod monitor;
 mod problem;
 
 use std::sync::Arc;
@@ -9,7 +11,7 @@ use axum::{
     Extension, Json, Router,
     extract::State,
     http::{StatusCode, header},
-    response::{Html, IntoResponse, Response},
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
 use gavel_proto::{
@@ -22,7 +24,7 @@ use serde_json::json;
 pub(super) use problem::{Failure, no_such_method, no_such_path};
 use problem::{JsonBody, Key, Params, Traceparent};
 
-use super::{access::Caller, metrics, service::Service};
+use super::{access::Caller, service::Service};
 
 type Api = State<Arc<Service>>;
 type Who = Extension<Caller>;
@@ -39,11 +41,11 @@ pub(super) fn router(service: Arc<Service>) -> Router {
         .route("/v1/queues", get(async |State(api): Api| ok(json!({ "queues": api.queues().await? }))))
         .route("/v1/shards", get(async |State(api): Api| ok(json!({ "shards": api.shards().await? }))))
         .route("/v1/status", get(async |State(api): Api| ok(api.status().await?)))
-        .route("/metrics", get(get_metrics))
         .route("/healthz", get(async |State(api): Api| api.status().await.map(|_| "ok\n").map_err(Failure::from)))
         .route("/readyz", get(async |State(api): Api| api.check_ready().await.map(|()| "ok\n").map_err(Failure::from)))
         .route("/openapi.json", get((json, include_str!("openapi.json"))))
-        .route("/", get(Html(include_str!("index.html"))))
+        .merge(monitor::router())
+        .merge(console::router())
         .with_state(service)
 }
 
@@ -195,8 +197,4 @@ struct Listing {
 async fn list_jobs(State(api): Api, Params(Listing { state, queue, limit, page }): Params<Listing>) -> Answer {
     let state = [JobState::Failed, JobState::Lost].into_iter().find(|known| known.name() == state).unwrap_or_default();
     ok(api.list_jobs(ListJobsRequest { state: state.into(), queue, limit, page }).await?)
-}
-
-async fn get_metrics(State(api): Api) -> Answer {
-    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::render(&api.status().await?)).into_response())
 }

@@ -1,0 +1,123 @@
+//! `gavel cluster status`: how each replica is, and why writes are refused if they are.
+
+use gavel_sdk::{
+    Code, Problem,
+    proto::{ClusterView, Condition, ReplicaView, Status},
+};
+use serde::Serialize;
+
+use super::{
+    Common,
+    survey::{Sighting, survey_patiently, trouble},
+};
+use crate::{
+    exit::Exit,
+    output::{span, table},
+};
+
+#[derive(Serialize)]
+struct Overview<'a> {
+    takes_writes: bool,
+    /// Those that answered, in their own words.
+    replicas: Vec<Replica<'a>>,
+    /// Members of the cluster that answered at none of the endpoints.
+    missing: Vec<&'a str>,
+    /// The whole cluster, as the best placed of them sees it.
+    view: &'a ClusterView,
+}
+
+#[derive(Serialize)]
+struct Replica<'a> {
+    endpoint: &'a str,
+    #[serde(flatten)]
+    status: &'a Status,
+}
+
+pub async fn run(common: &Common) -> anyhow::Result<Exit> {
+    let sightings = survey_patiently(&common.endpoints, common.timeout).await?;
+    let replicas: Vec<_> = (sightings.iter())
+        .filter_map(|seen| Some(Replica { endpoint: &seen.address, status: seen.status.as_ref()? }))
+        .collect();
+    let best =
+        replicas.iter().max_by_key(|replica| (replica.status.unavailable.is_none(), replica.status.applied_index));
+    let best = best.ok_or_else(|| trouble(&sightings))?;
+    let view = &match common.endpoints.admin(best.endpoint, common.timeout)?.cluster().await {
+        Err(problem) if problem.code() == Code::Forbidden => bare_view(best.status),
+        answer => answer?,
+    };
+    let answered = |name: &str| replicas.iter().any(|replica| replica.status.name == name);
+    let missing = best.status.replicas.iter().map(String::as_str).filter(|name| !answered(name)).collect();
+    let takes_writes = view.takes_writes || sightings.iter().any(Sighting::takes_writes);
+    common.format.print(&Overview { takes_writes, replicas, missing, view }, describe);
+    Ok(if takes_writes { Exit::Success } else { Exit::Unavailable })
+}
+
+/// For a token that may read each replica's own status, and no more.
+fn bare_view(status: &Status) -> ClusterView {
+    let &Status { open_transactions, open_jobs, shards, workers, .. } = status;
+    ClusterView {
+        cluster: status.cluster.clone(),
+        summary: "A viewer's token would show more.".into(),
+        replicas: status.replicas.iter().map(|name| ReplicaView { name: name.clone(), ..Default::default() }).collect(),
+        open_transactions,
+        open_jobs,
+        shards,
+        workers,
+        ..Default::default()
+    }
+}
+
+fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String {
+    let ClusterView { cluster, summary, shards, workers, open_transactions, open_jobs, .. } = view;
+    let oldest = view.oldest_open_ms.map(|millis| format!(" (oldest {})", span(millis))).unwrap_or_default();
+    let mut rows = vec![
+        format!("cluster {cluster}: {}", if *takes_writes { "taking writes" } else { "NOT taking writes" }),
+        summary.clone(),
+        format!(
+            "shards {shards}, workers {workers}, open transactions {open_transactions}{oldest}, open jobs {open_jobs}"
+        ),
+        String::new(),
+        "REPLICA\tENDPOINT\tROLE\tEPOCH\tAPPLIED\tLAG\tSTREAMS".into(),
+    ];
+    let mut remarks = Vec::new();
+    for seen in &view.replicas {
+        let (row, remark) = match replicas.iter().find(|replica| replica.status.name == seen.name) {
+            Some(replica) if seen.condition() == Condition::Silent => {
+                let (row, refusal) = in_its_own_words(replica);
+                let refusal = refusal.map(|why| format!("; {why}")).unwrap_or_default();
+                (row, Some(format!("running, but out of touch with {}{refusal}", view.seen_by)))
+            }
+            Some(replica) if seen.condition() == Condition::Unspecified => in_its_own_words(replica),
+            answered => as_seen(seen, answered.map(|replica| replica.endpoint)),
+        };
+        rows.push(format!("{}\t{row}", seen.name));
+        remarks.extend(remark.map(|remark| format!("{}: {remark}", seen.name)));
+    }
+    remarks.extend(view.warnings.iter().cloned());
+    format!("{}\n\n{}", table(rows), remarks.join("\n")).trim_end().into()
+}
+
+fn as_seen(seen: &ReplicaView, endpoint: Option<&str>) -> (String, Option<String>) {
+    let ReplicaView { epoch, applied_index, streams, .. } = seen;
+    let endpoint = endpoint.or(seen.address.as_deref()).unwrap_or("-");
+    let lag = seen.lag_ms.map_or("-".into(), span);
+    match seen.condition() {
+        Condition::Silent => {
+            let joining = if seen.votes { "" } else { "; it has been added, and will join once it is started" };
+            let remark = format!("out of touch for {}{joining}", span(seen.condition_for_ms));
+            (format!("{endpoint}\tno answer\t-\t-\t-\t-"), Some(remark))
+        }
+        Condition::Unspecified => (format!("{endpoint}\tno answer\t-\t-\t-\t-"), None),
+        Condition::Removed => (format!("{endpoint}\tremoved\t-\t-\t-\t-"), None),
+        condition => (
+            format!("{endpoint}\t{}\t{epoch}\t{applied_index}\t{lag}\t{streams}", condition.name()),
+            seen.unavailable.as_ref().map(Problem::to_string),
+        ),
+    }
+}
+
+fn in_its_own_words(Replica { endpoint, status }: &Replica) -> (String, Option<String>) {
+    let Status { epoch, applied_index, streams, .. } = status;
+    let row = format!("{endpoint}\t{}\t{epoch}\t{applied_index}\t-\t{streams}", status.role().name());
+    (row, status.unavailable.as_ref().map(Problem::to_string))
+}

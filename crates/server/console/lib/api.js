@@ -1,0 +1,41 @@
+// Calls the replica that served this page, and no other.
+
+const ANSWER_WITHIN_MS = 3000;
+const TOKEN = "gavel-token";
+
+/** The replica said no. `code` is the protocol's. */
+export class Problem extends Error {
+  constructor(code, detail) {
+    super(detail);
+    this.code = code;
+  }
+}
+
+export const hasToken = () => sessionStorage.getItem(TOKEN) != null;
+export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
+
+/** Keeps every digit of the long numbers that a payload may hold. */
+const exactly = (_, value, context) =>
+  typeof value === "number" && context && !Number.isSafeInteger(value) && context.source.length > 15
+    ? JSON.rawJSON(context.source)
+    : value;
+
+export async function call(path, { method = "GET", query = {}, hasPayloads = false } = {}) {
+  const headers = hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
+  const signal = AbortSignal.timeout(ANSWER_WITHIN_MS);
+  let response, body;
+  try {
+    response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, { method, headers, signal, cache: "no-store" });
+    body = JSON.parse(await response.text(), hasPayloads ? exactly : undefined);
+  } catch {
+    throw new Problem("unreachable", "this replica did not answer");
+  }
+  if (!response.ok) throw new Problem(body.code, body.detail);
+  return body;
+}
+
+export function segment(key) {
+  // A browser takes these for steps in the path, however they are escaped.
+  if (key === "." || key === "..") throw new Problem("invalid", "a browser cannot ask for this key; use the gavel command");
+  return encodeURIComponent(key);
+}

@@ -1,0 +1,50 @@
+//! The HTTP paths that only look.
+
+use std::sync::Arc;
+
+use axum::{Router, extract::State, http::header, response::IntoResponse, routing::get};
+use gavel_core::Kind;
+use gavel_proto::{GetActivityRequest, ListTransactionsRequest};
+use serde::Deserialize;
+
+use super::{Answer, Api, Key, Params, ok};
+use crate::api::{monitor::metrics, service::Service};
+
+pub(super) fn router() -> Router<Arc<Service>> {
+    let history = |kind| get(async move |State(api): Api, Key(key)| ok(api.history(kind, key).await?));
+    Router::new()
+        .route("/v1/cluster", get(async |State(api): Api| ok(api.cluster().await?)))
+        .route("/v1/activity", get(get_activity))
+        .route("/v1/epochs", get(async |State(api): Api| ok(api.epochs().await?)))
+        .route("/v1/workers", get(async |State(api): Api| ok(api.workers().await?)))
+        .route("/v1/transactions", get(list_transactions))
+        .route("/v1/transactions/{key}/history", history(Kind::Transaction))
+        .route("/v1/jobs/{key}/history", history(Kind::Job))
+        .route("/metrics", get(get_metrics))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct After {
+    after_ms: u64,
+}
+
+async fn get_activity(State(api): Api, Params(After { after_ms }): Params<After>) -> Answer {
+    ok(api.activity(GetActivityRequest { after_ms }))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Open {
+    older_than_ms: u64,
+    shard: String,
+    limit: Option<u32>,
+}
+
+async fn list_transactions(State(api): Api, Params(Open { older_than_ms, shard, limit }): Params<Open>) -> Answer {
+    ok(api.list_transactions(ListTransactionsRequest { older_than_ms, shard, limit }).await?)
+}
+
+async fn get_metrics(State(api): Api) -> Answer {
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], api.metrics().await?).into_response())
+}

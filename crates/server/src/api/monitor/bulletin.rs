@@ -1,0 +1,80 @@
+//! What each replica tells the others of itself.
+
+use gavel_proto::{Condition, ReplicaView, Role};
+use prost::Message;
+
+use super::{Glance, Monitor};
+use crate::meters::{METERS, Operation};
+
+/// Protobuf, so that replicas of different versions can show one another during an upgrade.
+#[derive(Clone, Message)]
+pub(super) struct Bulletin {
+    #[prost(message, required, tag = "1")]
+    pub(super) replica: ReplicaView,
+    /// Of the shards and workers that are attached to it.
+    #[prost(uint64, repeated, tag = "2")]
+    pub(super) sessions: Vec<u64>,
+    #[prost(message, required, tag = "3")]
+    pub(super) counts: Counts,
+}
+
+/// Since the replica started, so that a lost bulletin loses nothing.
+#[derive(Clone, Message)]
+pub(super) struct Counts {
+    #[prost(uint64, tag = "1")]
+    pub(super) refusals: u64,
+    /// The buckets of two histograms.
+    #[prost(uint64, repeated, tag = "2")]
+    pub(super) decided: Vec<u64>,
+    #[prost(uint64, repeated, tag = "3")]
+    pub(super) job_saved: Vec<u64>,
+}
+
+pub(super) struct Heard {
+    pub(super) bulletin: Bulletin,
+    pub(super) is_in_touch: bool,
+    pub(super) is_serving: bool,
+}
+
+impl Bulletin {
+    pub(super) fn new(Glance { status, load, attached, .. }: &Glance, monitor: &Monitor) -> Self {
+        let condition = match status.role() {
+            Role::Recovering => Condition::Recovering,
+            _ if status.unavailable.is_some() => Condition::Refusing,
+            Role::Leader => Condition::Leader,
+            Role::Candidate => Condition::Candidate,
+            Role::Follower | Role::Unspecified => Condition::Follower,
+        };
+        let space = monitor.memory().space;
+        let replica = ReplicaView {
+            name: status.name.clone(),
+            address: Some(monitor.address.clone()),
+            condition: condition.into(),
+            unavailable: status.unavailable.clone(),
+            epoch: status.epoch,
+            applied_index: status.applied_index,
+            lag_ms: load.lag.map(|lag| lag.as_millis() as u64),
+            streams: status.streams,
+            version: Some(env!("CARGO_PKG_VERSION").into()),
+            started_at_ms: Some(monitor.started_at_ms),
+            disk_free_bytes: space.map(|space| space.free_bytes),
+            disk_size_bytes: space.map(|space| space.size_bytes),
+            shedding: METERS.shedding(),
+            // The rest is for whoever reads it to say.
+            ..ReplicaView::default()
+        };
+        let counts = Counts {
+            refusals: METERS.refusals().filter(|(code, _)| code.is_retryable()).map(|(_, count)| count).sum(),
+            decided: METERS.requests(Operation::TransactionDecided).counts(),
+            job_saved: METERS.requests(Operation::JobSaved).counts(),
+        };
+        Self { replica, sessions: attached.iter().map(|session| session.0).collect(), counts }
+    }
+}
+
+impl Heard {
+    pub(super) fn decode(carried: &gavel_core::Bulletin) -> Option<Self> {
+        let bulletin = Bulletin::decode(carried.contents.clone()).ok()?;
+        Some(Self { bulletin, is_in_touch: carried.is_in_touch, is_serving: carried.is_serving })
+    }
+}

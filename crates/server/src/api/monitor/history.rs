@@ -1,0 +1,182 @@
+//! One transaction's or job's history, from its row while it is open and from its record afterwards.
+//!
+//! It tells only what is kept. A vote has no time, and of a job's attempts only the latest is known.
+
+use std::time::{Duration, SystemTime};
+
+use gavel_core::{
+    Epoch, KeyId, Kind, Record, Status, UnixMillis,
+    front::Reply,
+    state::{Awaited, Progress, Saved},
+};
+use gavel_proto::{self as proto, Code, Event, History, JobState, Problem, TransactionState, reply, request::Body};
+
+use super::words::list;
+use crate::api::{
+    access::Caller,
+    service::{Result, Service, stopped},
+};
+
+struct Known {
+    status: Status,
+    saved: Saved,
+    underway: UnixMillis,
+    end: End,
+}
+
+enum End {
+    Awaits(Awaited),
+    Finished(UnixMillis, Option<Epoch>),
+}
+
+fn event(kind: &str, text: impl Into<String>) -> Event {
+    Event { kind: kind.into(), text: text.into(), ..Event::default() }
+}
+
+fn timed(kind: &str, text: impl Into<String>, at: UnixMillis, epoch: Option<Epoch>) -> Event {
+    Event { at_ms: Some(at.0), epoch: epoch.map(|epoch| epoch.0), ..event(kind, text) }
+}
+
+fn about_job(kind: &str, text: &str, key: &str) -> Event {
+    Event { job: Some(key.into()), ..event(kind, text) }
+}
+
+impl Service {
+    pub(in crate::api) async fn history(&self, kind: Kind, key: String) -> Result<History> {
+        let known = self.find(kind, &key).await?;
+        let status = Reply::Status { key: key.as_str().into(), status: known.status.clone(), duplicate: false };
+        let mut events = vec![timed("saved", "Saved in the log", known.saved.at, Some(known.saved.epoch))];
+        let mut history = History::default();
+        match self.sender.reply(status) {
+            reply::Body::Transaction(transaction) => {
+                tell_transaction(&transaction, &known, &mut events);
+                history.transaction = Some(transaction);
+            }
+            reply::Body::Job(job) => {
+                tell_job(&job, &known, &mut events);
+                events.extend(self.find_retry(&job).await?);
+                history.job = Some(job);
+            }
+            other => unreachable!("a status became {other:?}"),
+        }
+        let is_decided = history.transaction.as_ref().is_some_and(|it| it.state() != TransactionState::Pending);
+        Ok(History { events, waiting: waiting(&known.end, is_decided), ..history })
+    }
+
+    /// An ordinary read, which is linearizable.
+    async fn read(&self, kind: Kind, key: &str) -> Result<Reply> {
+        self.call(
+            &Caller::UNRESTRICTED,
+            match kind {
+                Kind::Transaction => {
+                    Body::GetTransaction(proto::GetTransactionRequest { key: key.into(), ..Default::default() })
+                }
+                Kind::Job => Body::GetJob(proto::GetJobRequest { key: key.into(), ..Default::default() }),
+            },
+        )
+        .await
+    }
+
+    async fn find(&self, kind: Kind, key: &str) -> Result<Known> {
+        let id = KeyId::new(kind, key);
+        self.read(kind, key).await?;
+        if let Some(Progress { status, saved, underway, waits_for }) =
+            self.inspect(move |replica| replica.state().progress(id)).await?
+        {
+            return Ok(Known { status, saved, underway, end: End::Awaits(waits_for) });
+        }
+        // It may have finished only since it was read.
+        self.core.wait_for_keys().await.ok_or_else(stopped)?;
+        let expired = || Problem::new(Code::KeyExpired, format!("key {key:?} has just passed the retention period"));
+        let record = self.read_keys(move |keys| keys.get(id)).await?.ok_or_else(expired)?;
+        let (times, Record { finished_at, status, .. }) = (record.times(), record);
+        let epoch = self.inspect(move |replica| replica.state().epoch_at(finished_at)).await?;
+        let saved = Saved { epoch: times.saved_in, at: times.saved };
+        Ok(Known { status, saved, underway: times.underway, end: End::Finished(times.finished, epoch) })
+    }
+
+    /// A record never changes, so it cannot point to its retry. One under the usual key can be found all the same.
+    async fn find_retry(&self, job: &proto::Job) -> Result<Option<Event>> {
+        if !matches!(job.state(), JobState::Failed | JobState::Lost) {
+            return Ok(None);
+        }
+        let retry = match self.read(Kind::Job, &format!("{}.retry", job.key)).await {
+            Ok(reply) => Some(self.as_job(reply)).filter(|retry| retry.retry_of == job.key),
+            Err(problem) if problem.code().is_retryable() => return Err(problem),
+            Err(_) => None,
+        };
+        Ok(retry
+            .map(|retry| about_job("retried", &format!("Retried by hand ({}) as", retry.state().name()), &retry.key)))
+    }
+}
+
+fn tell_transaction(transaction: &proto::Transaction, known: &Known, events: &mut Vec<Event>) {
+    for proto::PartStatus { shard, vote } in &transaction.parts {
+        events.extend(vote.as_ref().map(|vote| {
+            let (word, detail) = (if vote.yes { "yes" } else { "no" }, String::from_utf8_lossy(&vote.detail));
+            event("vote", format!("{shard} voted {word}{}{detail}", if detail.is_empty() { "" } else { ": " }))
+        }));
+    }
+    let decided = |text| timed("decided", text, known.underway, Some(Epoch(transaction.epoch)));
+    match transaction.state() {
+        TransactionState::Committed => {
+            events.push(decided("Committed".into()));
+            events.extend(transaction.jobs.iter().map(|key| about_job("enqueued", "Enqueued the job", key)));
+        }
+        TransactionState::Aborted => {
+            events.push(decided(format!("Aborted: {}", transaction.reason().unwrap_or_default())))
+        }
+        TransactionState::Pending | TransactionState::Unspecified => {}
+    }
+    // No shard hears of a transaction that is stale from the start.
+    if let End::Finished(at, epoch) = known.end
+        && transaction.abort_cause() != proto::AbortCause::StaleAttempt
+    {
+        events.push(timed("applied", "Applied by every shard", at, epoch));
+    }
+}
+
+fn tell_job(job: &proto::Job, known: &Known, events: &mut Vec<Event>) {
+    if !job.retry_of.is_empty() {
+        events.push(about_job("retry_of", "As a retry of", &job.retry_of));
+    }
+    let is_running = job.state() == JobState::Running;
+    if job.attempts > 1 {
+        let earlier = job.attempts - 1;
+        let text = if earlier == 1 { "Attempt 1 failed".into() } else { format!("Attempts 1 to {earlier} failed") };
+        events.push(event("attempts", if is_running { format!("{text}, most recently: {}", job.error) } else { text }));
+    }
+    if job.attempts > 0 {
+        events.push(timed("started", format!("Attempt {} was given to a worker", job.attempts), known.underway, None));
+    }
+    if !job.error.is_empty() && !is_running {
+        events.push(event("error", format!("Last error: {}", job.error)));
+    }
+    if let End::Finished(at, epoch) = known.end {
+        let text = match job.state() {
+            JobState::Succeeded => "Succeeded",
+            JobState::Failed => "Failed for good",
+            JobState::Lost => "Lost: it may or may not have run, and will not be started again",
+            _ => "Cancelled",
+        };
+        events.push(timed("finished", text, at, epoch));
+    }
+}
+
+fn waiting(end: &End, is_decided: bool) -> Option<String> {
+    let End::Awaits(awaited) = end else { return None };
+    Some(match awaited {
+        Awaited::Shards(shards) if is_decided => format!("Waiting for {} to apply the decision", list(shards)),
+        Awaited::Shards(shards) => format!("Waiting for {} to vote", list(shards)),
+        Awaited::Time(due) => {
+            let due = SystemTime::UNIX_EPOCH + Duration::from_millis(due.0);
+            format!("Not due to start until {}", humantime::format_rfc3339_seconds(due))
+        }
+        Awaited::Settlement => "In doubt since the cluster was restored; see `gavel cluster doubts`".into(),
+        Awaited::FreeSlot => "Waiting for a worker with a free slot".into(),
+        Awaited::Attempt(Some(worker), token) => format!("Running on {worker}, with the fencing token {token}"),
+        Awaited::Attempt(None, _) => {
+            "Its worker has gone, and a transaction that would complete it is undecided".into()
+        }
+    })
+}

@@ -1,0 +1,146 @@
+//! Lists of queues, shards, workers, open transactions and epochs.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use foldhash::HashMap;
+use gavel_core::{
+    Decision, Name, Replica, UnixMillis,
+    state::{OpenTransaction, QueueSummary, Reign, ShardReview, WorkerReview},
+};
+use gavel_proto::{self as proto, TransactionState, list_queues_response::Queue, list_shards_response::Shard};
+
+use super::{bulletin::Heard, survey::Survey, words::owed_for_ms};
+use crate::api::service::{Result, Service, page_size};
+
+#[derive(Default)]
+pub(super) struct Surveys {
+    queues: Survey<BTreeMap<Name, QueueSummary>>,
+    shards: Survey<Shards>,
+    workers: Survey<Vec<WorkerReview>>,
+    transactions: Survey<(Vec<OpenTransaction>, UnixMillis), proto::ListTransactionsRequest>,
+    epochs: Survey<Vec<Reign>>,
+}
+
+#[derive(Default)]
+pub(super) struct Shards {
+    pub(super) reviews: Vec<ShardReview>,
+    pub(super) oldest_open_ms: Option<u64>,
+    pub(super) as_of: UnixMillis,
+}
+
+/// Puts shard-9 before shard-10.
+fn natural(name: &str) -> (usize, &str) {
+    (name.len(), name)
+}
+
+/// The name of the replica that each session is attached to.
+pub(super) fn attachments(heard: &[Heard]) -> HashMap<u64, Name> {
+    let mut attachments = HashMap::default();
+    for Heard { bulletin, .. } in heard.iter().filter(|heard| heard.is_in_touch) {
+        let replica = Name::from(&bulletin.replica.name);
+        attachments.extend(bulletin.sessions.iter().map(|&session| (session, replica.clone())));
+    }
+    attachments
+}
+
+impl Service {
+    pub(in crate::api) async fn queues(&self) -> Result<Vec<Queue>> {
+        let queues = self.monitor.listings.queues.take(&self.core, (), |replica| replica.state().queues()).await?;
+        let queues = queues.iter().map(|(name, queue)| Queue {
+            name: name.to_string(),
+            ready: queue.ready as u64,
+            delayed: queue.delayed as u64,
+            running: queue.running as u64,
+            workers: queue.workers as u64,
+        });
+        Ok(queues.collect())
+    }
+
+    pub(super) async fn survey_shards(&self) -> Result<Arc<Shards>> {
+        let look = |replica: &Replica| {
+            let (state, as_of) = (replica.state(), replica.state().wall());
+            let oldest = state.open_transactions_by_age(None, UnixMillis(u64::MAX)).next();
+            let oldest_open_ms = oldest.map(|oldest| as_of.0.saturating_sub(oldest.saved.at.0));
+            Shards { reviews: state.review_shards(), oldest_open_ms, as_of }
+        };
+        self.monitor.listings.shards.take(&self.core, (), look).await
+    }
+
+    async fn attachments(&self) -> Result<HashMap<u64, Name>> {
+        Ok(attachments(&self.monitor.bulletins(&*self.glance().await?)))
+    }
+
+    pub(in crate::api) async fn shards(&self) -> Result<Vec<Shard>> {
+        let (surveyed, attachments) = tokio::try_join!(self.survey_shards(), self.attachments())?;
+        let shard = |shard: &ShardReview| Shard {
+            name: shard.summary.name.to_string(),
+            backlog: shard.summary.parts as u64,
+            quarantined: shard.summary.quarantined,
+            replica: attachments.get(&shard.session.0).map(Name::to_string),
+            fence: shard.reported.map(|_| shard.fence.0),
+            owed_for_ms: owed_for_ms(shard, surveyed.as_of),
+            reported_ago_ms: shard.reported.map(|at| surveyed.as_of.0.saturating_sub(at.0)),
+        };
+        let mut shards: Vec<_> = surveyed.reviews.iter().map(shard).collect();
+        shards.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
+        Ok(shards)
+    }
+
+    pub(in crate::api) async fn workers(&self) -> Result<proto::ListWorkersResponse> {
+        let survey = self.monitor.listings.workers.take(&self.core, (), |replica| replica.state().review_workers());
+        let (reviews, attachments) = tokio::try_join!(survey, self.attachments())?;
+        let worker = |worker: &WorkerReview| proto::WorkerView {
+            name: worker.name.to_string(),
+            queues: worker.queues.iter().map(Name::to_string).collect(),
+            slots: worker.slots,
+            running: worker.running as u64,
+            started: worker.started,
+            replica: attachments.get(&worker.session.0).map(Name::to_string),
+        };
+        let mut workers: Vec<_> = reviews.iter().map(worker).collect();
+        workers.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
+        Ok(proto::ListWorkersResponse { workers })
+    }
+
+    pub(in crate::api) async fn list_transactions(
+        &self,
+        request: proto::ListTransactionsRequest,
+    ) -> Result<proto::ListTransactionsResponse> {
+        let (limit, query) = (page_size(request.limit)?, request.clone());
+        let look = move |replica: &Replica| {
+            let (state, shard) = (replica.state(), Some(&*request.shard).filter(|name| !name.is_empty()));
+            let saved_by = UnixMillis(state.wall().0.saturating_sub(request.older_than_ms));
+            (state.open_transactions_by_age(shard, saved_by).take(limit + 1).collect(), state.wall())
+        };
+        let (found, as_of) = &*self.monitor.listings.transactions.take(&self.core, query, look).await?;
+        let transaction = |open: &OpenTransaction| {
+            let (state, since) = match open.decided {
+                None => (TransactionState::Pending, open.saved.at),
+                Some((Decision::Commit, at)) => (TransactionState::Committed, at),
+                Some((Decision::Abort(_), at)) => (TransactionState::Aborted, at),
+            };
+            proto::OpenTransaction {
+                key: open.key.to_string(),
+                state: state.into(),
+                in_doubt: open.is_in_doubt,
+                saved_at_ms: open.saved.at.0,
+                waits_for: open.waits_for.iter().map(Name::to_string).collect(),
+                waits_since_at_ms: since.0,
+                waited_ms: as_of.0.saturating_sub(since.0),
+            }
+        };
+        let transactions = found.iter().take(limit).map(transaction).collect();
+        Ok(proto::ListTransactionsResponse { transactions, more: found.len() > limit })
+    }
+
+    pub(in crate::api) async fn epochs(&self) -> Result<proto::ListEpochsResponse> {
+        let survey = self.monitor.listings.epochs.take(&self.core, (), |replica| replica.state().reigns().to_vec());
+        let reign = |reign: &Reign| proto::Reign {
+            epoch: reign.epoch.0,
+            leader: reign.leader.to_string(),
+            first_at_ms: reign.from.0,
+            last_at_ms: reign.until.0,
+        };
+        Ok(proto::ListEpochsResponse { epochs: survey.await?.iter().rev().map(reign).collect() })
+    }
+}

@@ -1,0 +1,277 @@
+//! Prometheus metrics. docs/monitoring.md lists them.
+
+use std::{cmp::Reverse, fmt, sync::Arc};
+
+use gavel_proto::{Condition, ReplicaView, Role, list_queues_response::Queue};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeCounterValue, EncodeGaugeValue, MetricEncoder, NoLabelSet, text},
+    metrics::MetricType,
+    registry::Registry,
+};
+
+use super::{
+    Glance,
+    listings::{Shards, attachments},
+    words::{Quorum, is_stalled, owed_for_ms},
+};
+use crate::{
+    api::service::{Result, Service, stopped},
+    meters::{
+        METERS, Operation,
+        histogram::{BOUNDS, Histogram},
+        system::{self, Space, Usage},
+    },
+};
+
+pub(in crate::api) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Users choose the names of queues and shards, so only this many of each get series of their own.
+const NAMED_QUEUES: usize = 100;
+const NAMED_SHARDS: usize = 10;
+
+struct Scrape {
+    glance: Arc<Glance>,
+    replicas: Vec<ReplicaView>,
+    shards: Arc<Shards>,
+    detached_shards: usize,
+    queues: Vec<Queue>,
+    usage: Usage,
+    space: Option<Space>,
+    started_at_ms: u64,
+    core_inputs: usize,
+}
+
+impl Service {
+    pub(in crate::api) async fn metrics(&self) -> Result<String> {
+        let (core_inputs, data) = (self.core.waiting(), self.monitor.data.clone());
+        let usage = async { tokio::task::spawn_blocking(move || system::usage(&data)).await.map_err(|_| stopped()) };
+        let (glance, shards, queues, usage) =
+            tokio::try_join!(self.glance(), self.survey_shards(), self.queues(), usage)?;
+        let heard = self.monitor.bulletins(&glance);
+        let attached = attachments(&heard);
+        let mut memory = self.monitor.memory();
+        let scrape = Scrape {
+            replicas: memory.roster.update(&glance, &heard),
+            detached_shards: shards.reviews.iter().filter(|shard| !attached.contains_key(&shard.session.0)).count(),
+            queues: deepest(queues),
+            space: memory.space,
+            started_at_ms: self.monitor.started_at_ms,
+            glance,
+            shards,
+            usage,
+            core_inputs,
+        };
+        drop(memory);
+        let (mut registry, mut rendered) = (Registry::default(), String::new());
+        registry.register_collector(Box::new(scrape));
+        text::encode(&mut rendered, &registry).expect("writing to a string cannot fail");
+        Ok(rendered)
+    }
+}
+
+/// The rest are added up under the empty name, which no queue can have.
+fn deepest(mut queues: Vec<Queue>) -> Vec<Queue> {
+    if queues.len() > NAMED_QUEUES {
+        queues.sort_by_key(|queue| Reverse(queue.ready + queue.delayed + queue.running));
+        let rest = queues.split_off(NAMED_QUEUES).into_iter().fold(Queue::default(), |sum, queue| Queue {
+            ready: sum.ready + queue.ready,
+            delayed: sum.delayed + queue.delayed,
+            running: sum.running + queue.running,
+            workers: sum.workers.max(queue.workers),
+            ..sum
+        });
+        queues.push(rest);
+    }
+    queues
+}
+
+fn seconds(millis: u64) -> f64 {
+    millis as f64 / 1000.0
+}
+
+impl fmt::Debug for Scrape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Scrape")
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        self.requests(&mut page)?;
+        self.replica(&mut page)?;
+        self.open_work(&mut page)?;
+        self.shards(&mut page)?;
+        // Replaying the log would look like a counter that was reset, and then like all of history happening again.
+        if self.glance.load.has_served {
+            self.outcomes(&mut page)?;
+        }
+        self.machine(&mut page)
+    }
+}
+
+#[rustfmt::skip]
+impl Scrape {
+    fn requests(&self, page: &mut Page) -> fmt::Result {
+        let help = "From a request's arrival to its answer, if it was not refused.";
+        let mut family = page.0.encode_descriptor("gavel_request_duration_seconds", help, None, MetricType::Histogram)?;
+        for (operation, name) in Operation::ALL {
+            encode_histogram(&mut family.encode_family(&[("operation", name)])?, METERS.requests(operation))?;
+        }
+        let refusals = METERS.refusals().map(|(code, count)| (code.name(), count));
+        page.counters("gavel_refusals", "Requests that this replica answered with an error.", "code", refusals)?;
+        page.gauge("gavel_streams", "Streams connected to this replica.", self.glance.status.streams)?;
+        let load = &self.glance.load;
+        page.gauge("gavel_requests_in_flight", "Requests that this replica is working on.", load.calls as u64)?;
+        page.gauge("gavel_core_inputs_waiting", "Messages waiting for the core's thread.", self.core_inputs as u64)?;
+        page.gauge("gavel_keys_unstored", "Finished keys waiting for the key store.", load.unstored_keys as u64)
+    }
+
+    fn replica(&self, page: &mut Page) -> fmt::Result {
+        let status = &self.glance.status;
+        let identity = [("cluster_id", &*status.cluster), ("replica", &status.name), ("version", env!("CARGO_PKG_VERSION"))];
+        let mut info = page.0.encode_descriptor("gavel_build_info", "Who this is. Always 1.", None, MetricType::Gauge)?;
+        info.encode_family(&identity)?.encode_gauge(&1u64)?;
+        page.gauge("gavel_leader", "Whether this replica leads.", u64::from(status.role() == Role::Leader))?;
+        page.gauge("gavel_serving", "Whether this replica takes requests.", u64::from(status.unavailable.is_none()))?;
+        let count = |condition| self.replicas.iter().filter(|replica| replica.condition() == condition).count() as u64;
+        let conditions = (1..).map_while(|number| Condition::try_from(number).ok()).map(|it| (it.name(), count(it)));
+        page.gauges("gavel_replicas", "Replicas, by how this one sees them.", "condition", conditions)?;
+        let Quorum { voters, counted, needed, .. } = Quorum::among(&self.replicas);
+        page.gauge("gavel_voting_replicas", "Members that vote.", voters as u64)?;
+        page.gauge("gavel_spare_replicas", "How many more can be lost. Negative without a majority.", counted as i64 - needed as i64)?;
+        page.gauge("gavel_epoch", "The newest epoch applied.", status.epoch)?;
+        if let Some(lag) = self.glance.load.lag {
+            page.gauge("gavel_lag_seconds", "How much older its state is than the newest of its peers'.", lag.as_secs_f64())?;
+        }
+        page.gauge("gavel_log_last_index", "The last entry in the log.", status.last_index)?;
+        page.gauge("gavel_log_commit_index", "The last entry known to be committed.", status.commit_index)?;
+        page.gauge("gavel_log_applied_index", "The last entry applied.", status.applied_index)?;
+        page.gauge("gavel_snapshot_index", "The last entry in the snapshot.", status.snapshot_index)?;
+        page.counter("gavel_truncated_operations", "Uncommitted operations cut from its log.", status.truncated_operations)?;
+        page.histogram("gavel_log_sync_duration_seconds", "Writing and syncing a batch of entries.", &METERS.log_syncs)?;
+        page.histogram("gavel_key_look_up_duration_seconds", "Looking up a batch of keys.", &METERS.key_look_ups)?;
+        page.histogram("gavel_snapshot_save_duration_seconds", "Saving a snapshot.", &METERS.snapshot_saves)
+    }
+
+    fn open_work(&self, page: &mut Page) -> fmt::Result {
+        let Glance { status, backlog_bytes: [transactions, jobs], .. } = &*self.glance;
+        page.gauge("gavel_open_transactions", "Transactions not yet applied by every shard.", status.open_transactions)?;
+        page.gauge("gavel_undelivered_decisions", "Those of them that are decided.", status.undelivered_decisions)?;
+        let oldest = seconds(self.shards.oldest_open_ms.unwrap_or(0));
+        page.gauge("gavel_oldest_open_transaction_age_seconds", "The age of the oldest of them, or 0.", oldest)?;
+        page.gauge("gavel_open_jobs", "Jobs that are waiting or running.", status.open_jobs)?;
+        let bytes = [("transactions", *transactions as u64), ("jobs", *jobs as u64)];
+        page.gauges("gavel_backlog_bytes", "Memory that open work holds.", "kind", bytes)?;
+        page.gauge("gavel_backlog_limit_bytes", "The most that each kind may hold.", self.glance.load.backlog_limit as u64)?;
+        page.gauge("gavel_workers", "Open worker sessions.", status.workers)?;
+        let by_queue = |count: fn(&Queue) -> u64| self.queues.iter().map(move |queue| (&queue.name, count(queue)));
+        page.gauges("gavel_queue_ready_jobs", "Jobs waiting for a free slot.", "queue", by_queue(|it| it.ready))?;
+        page.gauges("gavel_queue_delayed_jobs", "Jobs waiting out a delay or backoff.", "queue", by_queue(|it| it.delayed))?;
+        page.gauges("gavel_queue_running_jobs", "Jobs that are running.", "queue", by_queue(|it| it.running))?;
+        page.gauges("gavel_queue_workers", "Workers that serve the queue.", "queue", by_queue(|it| it.workers))
+    }
+
+    fn shards(&self, page: &mut Page) -> fmt::Result {
+        let Shards { reviews, as_of, .. } = &*self.shards;
+        page.gauge("gavel_shards", "Shards that have ever joined.", reviews.len() as u64)?;
+        page.gauge("gavel_shards_detached", "Shards attached to no replica in touch.", self.detached_shards as u64)?;
+        let quarantined = reviews.iter().filter(|shard| shard.summary.quarantined).count();
+        page.gauge("gavel_shards_quarantined", "Shards that have lost what they acknowledged.", quarantined as u64)?;
+        let largest = reviews.iter().map(|shard| shard.summary.parts).max().unwrap_or(0);
+        page.gauge("gavel_shard_largest_backlog_parts", "The most parts that wait for any one shard.", largest as u64)?;
+        let mut stalled: Vec<_> = reviews.iter().filter(|shard| is_stalled(shard, *as_of)).collect();
+        page.gauge("gavel_shards_stalled", "Shards that have kept a part waiting for 5 s.", stalled.len() as u64)?;
+        stalled.sort_by_key(|shard| shard.owes_since);
+        let worst = stalled.iter().take(NAMED_SHARDS);
+        let waits = worst.filter_map(|shard| Some((&shard.summary.name, seconds(owed_for_ms(shard, *as_of)?))));
+        page.gauges("gavel_shard_stall_seconds", "How long, for the worst ten of them.", "shard", waits)
+    }
+
+    fn outcomes(&self, page: &mut Page) -> fmt::Result {
+        let Glance { status, tally, .. } = &*self.glance;
+        page.counter("gavel_operations", "Transactions and jobs that the cluster has accepted.", status.applied_operations)?;
+        let decided = [
+            ("committed", tally.committed),
+            ("refused", tally.refused),
+            ("timed_out", tally.timed_out),
+            ("stale_attempt", tally.stale_attempt),
+            ("restored", tally.restored),
+        ];
+        page.counters("gavel_transactions_decided", "Transactions that the cluster has decided.", "outcome", decided)?;
+        let finished =
+            [("succeeded", tally.succeeded), ("failed", tally.failed), ("cancelled", tally.cancelled), ("lost", tally.lost)];
+        page.counters("gavel_jobs_finished", "Jobs that have reached a final state.", "outcome", finished)?;
+        page.counter("gavel_job_retries", "Attempts after a job's first.", tally.retries)?;
+        page.counter("gavel_workers_lost", "Workers whose leases ran out.", tally.workers_lost)?;
+        page.counter("gavel_elections", "Elections that gave the cluster a working leader.", tally.reigns)
+    }
+
+    fn machine(&self, page: &mut Page) -> fmt::Result {
+        let usage = &self.usage;
+        page.gauges("gavel_data_bytes", "Disk that the data directory takes.", "part", usage.data_bytes)?;
+        if let Some(space) = self.space {
+            page.gauge("gavel_disk_free_bytes", "Free space on the data's file system.", space.free_bytes)?;
+            page.gauge("gavel_disk_size_bytes", "The size of that file system.", space.size_bytes)?;
+        }
+        page.counter("gavel_core_cpu_seconds", "Processor time of the one thread that applies the log.", usage.core_cpu_seconds)?;
+        page.counter("process_cpu_seconds", "User and system processor time.", usage.cpu_seconds)?;
+        page.gauge("process_resident_memory_bytes", "Resident memory.", usage.resident_bytes)?;
+        page.gauge("process_virtual_memory_bytes", "Virtual memory.", usage.virtual_bytes)?;
+        page.gauge("process_threads", "Threads.", usage.threads)?;
+        page.gauge("process_open_fds", "Open files and sockets.", usage.open_files)?;
+        page.gauge("process_max_fds", "The limit on them.", usage.max_files)?;
+        page.gauge("process_start_time_seconds", "When it started, since 1970.", seconds(self.started_at_ms))
+    }
+}
+
+/// Writes whole metrics. A counter's name gains `_total`.
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn gauge(&mut self, name: &str, help: &str, value: impl EncodeGaugeValue) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        series: impl IntoIterator<Item = (impl AsRef<str>, impl EncodeGaugeValue)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        series
+            .into_iter()
+            .try_for_each(|(of, value)| family.encode_family(&[(label, of.as_ref())])?.encode_gauge(&value))
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: impl EncodeCounterValue) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        metric.encode_counter::<NoLabelSet, _, u64>(&value, None)
+    }
+
+    fn counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        series: impl IntoIterator<Item = (impl AsRef<str>, u64)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        series.into_iter().try_for_each(|(of, value)| {
+            family.encode_family(&[(label, of.as_ref())])?.encode_counter::<NoLabelSet, _, u64>(&value, None)
+        })
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) -> fmt::Result {
+        encode_histogram(&mut self.0.encode_descriptor(name, help, None, MetricType::Histogram)?, histogram)
+    }
+}
+
+fn encode_histogram(encoder: &mut MetricEncoder, histogram: &Histogram) -> fmt::Result {
+    let buckets: Vec<_> = BOUNDS.into_iter().chain([f64::INFINITY]).zip(histogram.counts()).collect();
+    let count = buckets.iter().map(|(_, count)| count).sum();
+    encoder.encode_histogram::<NoLabelSet>(histogram.sum().as_secs_f64(), count, &buckets, None)
+}

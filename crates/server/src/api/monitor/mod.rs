@@ -1,0 +1,170 @@
+//! What lets an operator see in: the whole cluster from this replica, its recent activity, listings and metrics.
+//!
+//! Four times a second it glances at the core, and sends the other replicas a bulletin. The core's thread limits the
+//! whole system, so it is only ever asked to copy a little out; all else is worked out here.
+
+mod activity;
+mod bulletin;
+mod history;
+mod listings;
+pub(super) mod metrics;
+mod roster;
+mod survey;
+mod words;
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, SystemTime},
+};
+
+use gavel_core::{Input, Load, Replica, SessionId, state::Tally};
+use gavel_proto as proto;
+use prost::Message;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::service::{Result, Service};
+use crate::meters::system::{self, Space};
+use bulletin::{Bulletin, Heard};
+use survey::Survey;
+
+const GLANCE_EVERY: Duration = Duration::from_millis(250);
+const GLANCES_PER_SAMPLE: u64 = 4;
+const CHECK_SPACE_EVERY: Duration = Duration::from_secs(5);
+
+pub(crate) struct Monitor {
+    /// Where clients reach this replica.
+    address: String,
+    data: PathBuf,
+    started_at_ms: u64,
+    glance: Survey<Glance>,
+    listings: listings::Surveys,
+    memory: Mutex<Memory>,
+}
+
+/// What is kept from one glance to the next.
+#[derive(Default)]
+struct Memory {
+    roster: roster::Roster,
+    activity: activity::Recorder,
+    /// As of the last sample.
+    shards: Arc<listings::Shards>,
+    shard_warnings: words::ShardWarnings,
+    space: Option<Space>,
+}
+
+struct Glance {
+    status: proto::Status,
+    load: Load,
+    tally: Tally,
+    backlog_bytes: [usize; 2],
+    attached: Vec<SessionId>,
+    bulletins: Vec<gavel_core::Bulletin>,
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+impl Monitor {
+    pub(crate) fn new(address: String, data: PathBuf) -> Self {
+        let (glance, listings, memory) = Default::default();
+        Self { address, data, started_at_ms: now_ms(), glance, listings, memory }
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("nothing panics under this lock")
+    }
+
+    /// This replica's own bulletin, and then its peers'.
+    fn bulletins(&self, glance: &Glance) -> Vec<Heard> {
+        let bulletin = Bulletin::new(glance, self);
+        let own = Heard { bulletin, is_in_touch: true, is_serving: glance.status.unavailable.is_none() };
+        [own].into_iter().chain(glance.bulletins.iter().filter_map(Heard::decode)).collect()
+    }
+}
+
+impl Service {
+    async fn glance(&self) -> Result<Arc<Glance>> {
+        let describe = self.describer();
+        let look = move |replica: &Replica| Glance {
+            status: describe(replica),
+            load: replica.load(),
+            tally: replica.state().tally(),
+            backlog_bytes: [replica.state().transaction_bytes(), replica.state().job_bytes()],
+            attached: replica.attached(),
+            bulletins: replica.bulletins(),
+        };
+        self.monitor.glance.take(&self.core, (), look).await
+    }
+
+    /// Never completes.
+    pub(super) async fn keep_watch(&self) {
+        let watch_core = async {
+            let mut ticks = interval(GLANCE_EVERY);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            for tick in 1.. {
+                ticks.tick().await;
+                // It fails only once the core has stopped, and then the process is about to end.
+                let _ = self.watch(tick % GLANCES_PER_SAMPLE == 0).await;
+            }
+        };
+        // Apart from the rest, because a sick disk can block it.
+        let watch_disk = async {
+            loop {
+                let data = self.monitor.data.clone();
+                let space = tokio::task::spawn_blocking(move || system::space(&data)).await;
+                self.monitor.memory().space = space.ok().flatten();
+                sleep(CHECK_SPACE_EVERY).await;
+            }
+        };
+        tokio::join!(watch_core, watch_disk);
+    }
+
+    async fn watch(&self, is_sampled: bool) -> Result<()> {
+        let glance = self.glance().await?;
+        let heard = self.monitor.bulletins(&glance);
+        self.core.send(Input::Announce(heard[0].bulletin.encode_to_vec().into()));
+        self.monitor.memory().roster.update(&glance, &heard);
+        if is_sampled {
+            let conditions = self.monitor.memory().roster.sample().collect();
+            self.monitor.memory().activity.sample(now_ms(), &glance, &heard, conditions);
+            let shards = self.survey_shards().await?;
+            let mut memory = self.monitor.memory();
+            // A replica that is behind would tell of troubles that are over.
+            if heard[0].is_serving {
+                memory.shard_warnings.update(&shards.reviews, shards.as_of);
+            } else {
+                memory.shard_warnings = words::ShardWarnings::default();
+            }
+            memory.shards = shards;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn cluster(&self) -> Result<proto::ClusterView> {
+        let glance = self.glance().await?;
+        let (status, heard) = (&glance.status, self.monitor.bulletins(&glance));
+        let mut memory = self.monitor.memory();
+        let replicas = memory.roster.update(&glance, &heard);
+        let takes_writes = heard.iter().any(|replica| replica.is_serving);
+        Ok(proto::ClusterView {
+            cluster: status.cluster.clone(),
+            seen_by: status.name.clone(),
+            seen_at_ms: now_ms(),
+            takes_writes,
+            summary: words::summary(&status.name, &replicas, takes_writes),
+            warnings: words::replica_warnings(&replicas).chain(memory.shard_warnings.sentences()).collect(),
+            open_transactions: status.open_transactions,
+            open_jobs: status.open_jobs,
+            shards: status.shards,
+            workers: status.workers,
+            oldest_open_ms: memory.shards.oldest_open_ms,
+            replicas,
+        })
+    }
+
+    pub(super) fn activity(&self, request: proto::GetActivityRequest) -> proto::Activity {
+        proto::Activity { samples: self.monitor.memory().activity.after(request.after_ms) }
+    }
+}

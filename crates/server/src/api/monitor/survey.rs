@@ -1,0 +1,47 @@
+//! Shares one look at the core among everybody who asks at about the same time.
+
+use std::{sync::Arc, time::Duration};
+
+use gavel_core::Replica;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    api::service::{Result, stopped},
+    host::Handle,
+};
+
+/// However many are watching, the core is asked each kind of question no more often than this.
+const GAP: Duration = Duration::from_millis(100);
+
+pub(super) struct Survey<T, Query = ()>(Mutex<Option<(Query, Instant, Arc<T>)>>);
+
+impl<T, Query> Default for Survey<T, Query> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T: Send + 'static, Query: PartialEq> Survey<T, Query> {
+    /// The answer is from a look that began after this call did, so it is never stale.
+    pub(super) async fn take(
+        &self,
+        core: &Handle,
+        query: Query,
+        look: impl FnOnce(&Replica) -> T + Send + 'static,
+    ) -> Result<Arc<T>> {
+        let asked = Instant::now();
+        let mut latest = self.0.lock().await;
+        match &*latest {
+            Some((answered, began, answer)) if *answered == query && *began >= asked => return Ok(answer.clone()),
+            Some((_, began, _)) => sleep_until(*began + GAP).await,
+            None => {}
+        }
+        let began = Instant::now();
+        let answer = Arc::new(core.inspect(look).await.ok_or_else(stopped)?);
+        *latest = Some((query, began, answer.clone()));
+        Ok(answer)
+    }
+}

@@ -1,0 +1,194 @@
+//! Says how the cluster is, and what to do about it, in sentences that the command line and the console share.
+
+use std::collections::BTreeSet;
+
+use gavel_core::{Name, UnixMillis, state::ShardReview};
+use gavel_proto::{Condition, ReplicaView, limits::STUCK_AFTER_MS};
+
+const MOST_NAMED: usize = 4;
+/// A disk with less than one part in this many free is nearly full.
+const NEARLY_FULL: u64 = 10;
+
+/// Such as "a, b and c", or "a, b, c, d and 596 more".
+pub(super) fn list<T: AsRef<str>>(names: impl IntoIterator<Item = T>) -> String {
+    let mut names: Vec<_> = names.into_iter().map(|name| name.as_ref().to_owned()).collect();
+    if names.len() > MOST_NAMED + 1 {
+        let rest = names.split_off(MOST_NAMED).len();
+        names.push(format!("{rest} more"));
+    }
+    match names.split_last() {
+        Some((last, others)) if !others.is_empty() => format!("{} and {last}", others.join(", ")),
+        _ => names.concat(),
+    }
+}
+
+pub(super) struct Quorum {
+    pub(super) voters: usize,
+    in_touch: usize,
+    /// In touch, and sure of their disks.
+    pub(super) counted: usize,
+    pub(super) needed: usize,
+}
+
+impl Quorum {
+    pub(super) fn among(replicas: &[ReplicaView]) -> Self {
+        let voters = replicas.iter().filter(|replica| replica.votes);
+        let in_touch = voters.clone().filter(|replica| replica.condition() != Condition::Silent);
+        let counted = in_touch.clone().filter(|replica| replica.condition() != Condition::Recovering).count();
+        let voters = voters.count();
+        Self { voters, in_touch: in_touch.count(), counted, needed: voters / 2 + 1 }
+    }
+}
+
+/// How much more the cluster can lose or, if it refuses writes, why. `own` is the replica that is looking.
+pub(super) fn summary(own: &str, replicas: &[ReplicaView], takes_writes: bool) -> String {
+    let that_are = |condition| replicas.iter().filter(move |it| it.votes && it.condition() == condition);
+    let names = |condition| list(that_are(condition).map(|replica| &replica.name));
+    let Quorum { voters, in_touch, counted, needed } = Quorum::among(replicas);
+
+    if takes_writes {
+        let spare = match counted.saturating_sub(needed) {
+            0 => "Losing one more would stop writes".into(),
+            spare => format!("It can lose {spare} more"),
+        };
+        format!("{counted} of {voters} replicas count towards a majority. {spare}.")
+    } else if in_touch < needed {
+        format!(
+            "There is no majority: {own} is in touch with {in_touch} of {voters} replicas, itself included, and {needed} \
+             are needed. Start {}, or mend the network between them.",
+            names(Condition::Silent)
+        )
+    } else if counted < needed {
+        let why = that_are(Condition::Recovering).find_map(|it| Some((&it.name, &it.unavailable.as_ref()?.detail)));
+        format!(
+            "{in_touch} of {voters} replicas are up, but only {counted} can vouch for a disk, and {needed} are needed. {}",
+            why.map_or_else(String::new, |(name, detail)| format!("{name} says: {detail}."))
+        )
+    } else {
+        let own = replicas.iter().find(|replica| replica.name == own);
+        let why = own.and_then(|own| Some(format!(" {} says: {}.", own.name, own.unavailable.as_ref()?.detail)));
+        format!(
+            "{counted} of {voters} replicas are up, which is enough, but none is serving. If this lasts more than a few \
+             seconds, look for a stalled disk or a broken link in their logs.{}",
+            why.unwrap_or_default()
+        )
+    }
+}
+
+pub(super) fn replica_warnings(replicas: &[ReplicaView]) -> impl Iterator<Item = String> {
+    let present = replicas.iter().filter(|it| !matches!(it.condition(), Condition::Silent | Condition::Removed));
+    let shedding: Vec<_> = present.clone().filter_map(|it| Some((&it.name, it.shedding.as_ref()?))).collect();
+    let refused = shedding.first().map(|(_, why)| {
+        format!("Some writes have just been refused by {} ({why}).", list(shedding.iter().map(|(name, _)| name)))
+    });
+    let is_nearly_full = |it: &&ReplicaView| it.disk_free_bytes.map(|free| free * NEARLY_FULL) < it.disk_size_bytes;
+    let full = list(present.filter(is_nearly_full).map(|replica| &replica.name));
+    let full = (!full.is_empty())
+        .then(|| format!("Less than a tenth of the disk is free at {full}. A replica stops when its disk is full."));
+    refused.into_iter().chain(full)
+}
+
+/// The shards that need a person. It logs the news of them in one line, however many they are.
+#[derive(Default)]
+pub(super) struct ShardWarnings {
+    quarantined: BTreeSet<Name>,
+    stalled: BTreeSet<Name>,
+    /// How many were stalled when that was last logged.
+    logged: usize,
+}
+
+pub(super) fn owed_for_ms(shard: &ShardReview, as_of: UnixMillis) -> Option<u64> {
+    shard.owes_since.map(|since| as_of.0.saturating_sub(since.0))
+}
+
+pub(super) fn is_stalled(shard: &ShardReview, as_of: UnixMillis) -> bool {
+    owed_for_ms(shard, as_of) >= Some(STUCK_AFTER_MS)
+}
+
+impl ShardWarnings {
+    pub(super) fn update(&mut self, shards: &[ShardReview], as_of: UnixMillis) {
+        let name = |shard: &ShardReview| shard.summary.name.clone();
+        let quarantined: BTreeSet<_> = shards.iter().filter(|shard| shard.summary.quarantined).map(name).collect();
+        if !quarantined.is_subset(&self.quarantined) {
+            tracing::warn!(
+                shards = list(quarantined.difference(&self.quarantined)),
+                "quarantined; see the shard's own log"
+            );
+        }
+        self.quarantined = quarantined;
+        self.stalled = shards.iter().filter(|shard| is_stalled(shard, as_of)).map(name).collect();
+        // In an overload, which ones they are changes every second.
+        match self.stalled.len() {
+            0 if self.logged > 0 => tracing::info!("every shard is keeping up again"),
+            count if count > 0 && count >= 2 * self.logged => {
+                tracing::warn!(shards = list(&self.stalled), "transactions are stuck, waiting for shards");
+            }
+            _ => return,
+        }
+        self.logged = self.stalled.len();
+    }
+
+    pub(super) fn sentences(&self) -> impl Iterator<Item = String> {
+        let quarantined = (!self.quarantined.is_empty()).then(|| {
+            format!(
+                "Writes to {} are refused: a shard is quarantined when its disk has lost what it acknowledged. See its log.",
+                list(&self.quarantined)
+            )
+        });
+        let stalled = (!self.stalled.is_empty())
+            .then(|| format!("Transactions are stuck, waiting for {}. Check what runs there.", list(&self.stalled)));
+        quarantined.into_iter().chain(stalled)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gavel_proto::{Code, Condition::*, Problem};
+
+    use super::*;
+
+    #[track_caller]
+    fn says(conditions: &[Condition], takes_writes: bool, words: &str) {
+        let replica = |(name, &condition): (char, &Condition)| ReplicaView {
+            name: name.into(),
+            condition: condition.into(),
+            votes: !matches!(condition, Joining | Removed),
+            unavailable: Some(Problem::new(Code::Recovering, format!("{name}'s reason"))),
+            ..ReplicaView::default()
+        };
+        let said = summary("a", &('a'..).zip(conditions).map(replica).collect::<Vec<_>>(), takes_writes);
+        assert!(said.contains(words), "{said}");
+    }
+
+    #[test]
+    fn the_summary_counts_only_those_that_can_vote() {
+        says(
+            &[Leader, Follower, Follower, Follower, Silent],
+            true,
+            "4 of 5 replicas count towards a majority. It can lose 1",
+        );
+        says(
+            &[Leader, Follower, Recovering, Joining, Removed],
+            true,
+            "2 of 3 replicas count towards a majority. Losing one",
+        );
+        says(
+            &[Refusing, Silent, Refusing, Silent, Silent],
+            false,
+            "2 of 5 replicas, itself included, and 3 are needed",
+        );
+        says(&[Refusing, Silent, Refusing, Silent, Silent], false, "Start b, d and e,");
+        says(
+            &[Refusing, Recovering, Silent],
+            false,
+            "only 1 can vouch for a disk, and 2 are needed. b says: b's reason",
+        );
+        says(&[Refusing, Refusing, Silent], false, "which is enough, but none is serving");
+    }
+
+    #[test]
+    fn a_long_list_is_cut_short() {
+        assert_eq!(list(["a"]), "a");
+        assert_eq!(list((0..600).map(|number| number.to_string())), "0, 1, 2, 3 and 596 more");
+    }
+}

@@ -1,0 +1,38 @@
+# Run with `promtool test rules deploy/alerts.test.yml`.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: an election pages nobody, and a lost majority does
+    interval: 15s
+    input_series:
+      - {series: 'gavel_serving{job="gavel", instance="a"}', values: 1 0 1 1 0x10}
+      - {series: 'up{job="gavel", instance="a"}', values: 1x14}
+    promql_expr_test:
+      - {eval_time: 45s, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: []}
+      - eval_time: 2m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="GavelNotTakingWrites"}', value: 1}]
+
+  - name: a cluster that is gone altogether pages
+    interval: 15s
+    input_series:
+      - {series: 'up{job="gavel", instance="a"}', values: 0x10}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="GavelNotTakingWrites"}', value: 1}]
+
+  - name: a stalled shard is named once, and a replica that is behind is not believed
+    interval: 15s
+    input_series:
+      - {series: 'gavel_serving{job="gavel", instance="a"}', values: 1x10}
+      - {series: 'gavel_serving{job="gavel", instance="b"}', values: 1x10}
+      - {series: 'gavel_serving{job="gavel", instance="c"}', values: 0x10}
+      - {series: 'gavel_shard_stall_seconds{job="gavel", instance="a", shard="s1"}', values: 40x10}
+      - {series: 'gavel_shard_stall_seconds{job="gavel", instance="b", shard="s1"}', values: 40x10}
+      - {series: 'gavel_shard_stall_seconds{job="gavel", instance="c", shard="s2"}', values: 40x10}
+    promql_expr_test:
+      - eval_time: 2m
+        expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="GavelShardStalled", shard="s1"}', value: 1}]

@@ -1,0 +1,155 @@
+# Prometheus alert rules for Gavel. docs/monitoring.md says how to scrape it.
+# They take each cluster to be one scrape job, whose name starts with "gavel".
+groups:
+  - name: gavel-cluster
+    rules:
+      - alert: GavelNotTakingWrites
+        # The second part holds when no replica can be scraped at all.
+        expr: max by (job) (gavel_serving) == 0 or max by (job) (up{job=~"gavel.*"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.job }} is refusing writes"
+          description: "`gavel cluster status` says why, and which replicas to start."
+
+      - alert: GavelReplicaDown
+        expr: up{job=~"gavel.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped"
+          description: "Start it again. If its machine is gone, use `gavel cluster replace`."
+
+      - alert: GavelOneFailureFromStopping
+        expr: max by (job) (gavel_spare_replicas) == 0 and max by (job) (gavel_voting_replicas) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.job }} will stop taking writes if it loses another replica"
+          description: "Restart no replica until the missing ones are back. `gavel cluster status` names them."
+
+      - alert: GavelReplicaNotServing
+        expr: gavel_serving == 0 and on (job) max by (job) (gavel_serving) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running, but refuses requests"
+          description: "It is catching up, cut off, or unsure of its disk. `gavel cluster status` says which."
+
+      - alert: GavelReplicaLagging
+        expr: gavel_lag_seconds > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
+          description: "Compare its disk, processor and network with the others'."
+
+      - alert: GavelFrequentElections
+        expr: max by (job) (increase(gavel_elections_total[15m])) > 6
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} keeps changing its leader"
+          description: "`gavel cluster epochs` lists the leaders, and each one's log says why it went."
+
+  - name: gavel-work
+    rules:
+      - alert: GavelTransactionsStuck
+        expr: max by (job) (gavel_oldest_open_transaction_age_seconds and gavel_serving == 1) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A transaction has been open for {{ $value | humanizeDuration }}"
+          description: "`gavel txn list --stuck` names the shards that it waits for."
+
+      - alert: GavelShardStalled
+        expr: max by (job, shard) (gavel_shard_stall_seconds and on (job, instance) gavel_serving == 1) > 30
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.shard }} has kept a transaction waiting for {{ $value | humanizeDuration }}"
+          description: "Check that it is running, and can reach the replicas."
+
+      - alert: GavelShardQuarantined
+        expr: max by (job) (gavel_shards_quarantined and gavel_serving == 1) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have lost what they acknowledged"
+          description: "`gavel cluster shards` names them. Start each on its current disk, or accept the loss."
+
+      - alert: GavelSheddingLoad
+        expr: sum by (job, code) (rate(gavel_refusals_total{code=~"overloaded|shard_unavailable"}[2m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} requests a second are refused as {{ $labels.code }}"
+          description: "`gavel cluster status` quotes the reason."
+
+      - alert: GavelSlowDecisions
+        expr: |
+          histogram_quantile(0.99,
+            sum by (job, le) (rate(gavel_request_duration_seconds_bucket{operation="transaction_decided"}[5m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One transaction in 100 takes {{ $value | humanizeDuration }} or more to decide"
+          description: "If job_saved is slow too, look at the replicas. If not, look at the shards."
+
+      - alert: GavelBacklogFilling
+        expr: max by (job, kind) (gavel_backlog_bytes / ignoring (kind) group_left gavel_backlog_limit_bytes) > 0.4
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Open {{ $labels.kind }} hold {{ $value | humanizePercentage }} of --backlog-mib"
+          description: "A single queue is refused more at half. Add workers, or mend the shards that are behind."
+
+      - alert: GavelQueueHasNoWorkers
+        expr: max by (job, queue) (gavel_queue_ready_jobs) > 0 and max by (job, queue) (gavel_queue_workers) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} jobs wait in {{ $labels.queue }}, which no worker serves"
+          description: "Start a worker for it, or check how its name is spelt."
+
+      - alert: GavelJobsLost
+        expr: max by (job) (increase(gavel_jobs_finished_total{outcome="lost"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "At-most-once jobs have lost their workers, and may or may not have run"
+          description: "Settle each one: `gavel job list --state lost`."
+
+  - name: gavel-machines
+    rules:
+      - alert: GavelDiskFilling
+        expr: |
+          gavel_disk_free_bytes / gavel_disk_size_bytes < 0.1
+          or (predict_linear(gavel_disk_free_bytes[1h], 6 * 3600) < 0 and gavel_disk_free_bytes / gavel_disk_size_bytes < 0.4)
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within six hours"
+          description: "A replica stops when its disk is full, and all of them fill at the same rate."
+
+      - alert: GavelSlowDisk
+        expr: histogram_quantile(0.99, rate(gavel_log_sync_duration_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Syncs take {{ $value | humanizeDuration }} on {{ $labels.instance }}"
+          description: "A leader whose disk stalls for a second steps down."
+
+      - alert: GavelCoreSaturated
+        expr: rate(gavel_core_cpu_seconds_total[5m]) > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The core's thread on {{ $labels.instance }} is {{ $value | humanizePercentage }} busy"
+          description: "One thread applies everything, so more cores or replicas will not help. Send less, or use faster cores."
+
+      - alert: GavelRunningOutOfFiles
+        expr: process_open_fds{job=~"gavel.*"} / process_max_fds > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its open files"
+          description: "It must have room for the connections of a replica that fails. Raise its limit."
