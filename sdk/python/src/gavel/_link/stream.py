@@ -68,7 +68,7 @@ class Stream:
             frame = await self._call.read()
         except grpc.aio.AioRpcError as error:
             # A stream that has been welcomed is only lost: the token's file may hold a new one by now.
-            if error.code() == grpc.StatusCode.UNAUTHENTICATED and not self.cluster:
+            if error.code() == grpc.StatusCode.UNAUTHENTICATED and not self.welcome.cluster:
                 raise Denied("unauthenticated", error.details() or "") from None
             raise unreachable(self.endpoint, error.details()) from None
         if not isinstance(frame, pb.Replies):
