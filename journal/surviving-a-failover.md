@@ -85,3 +85,27 @@ Both overloads began during a laggard's return, when the leader still has a quar
 2. Have a successor pass some of its streams to the three followers, without waiting for the fourth.
 3. Move streams more slowly when commits are slow. Dials at 1,500 a second are a third more packets for their target.
 4. Lengthen workers' leases while any front is under strain, so that an overload costs only time.
+
+## 6. A refusal costs as much as an answer
+
+We did the first, second and fourth, at `b328b16`, on 38 machines. The successor keeps half a share, from two seconds after the election. Three runs gave 1,149, 37,798 and 947, with no
+needless rerun even in the bad one. So that was not the cause either.
+
+In the bad run one *follower* went from 42,000 packets a second to 80,000 and stayed there, with few new connections and few retransmissions. We had only ever counted packets. This
+time we sampled them, and sorted them by the message inside. A front that was offered 13,000 requests a second was receiving 30,000, and sending 22,000 refusals. Its congestion had made it refuse,
+each refusal took three or four packets and brought a retry, and those kept it congested. The SDK's retry budget is for each connection, so across 20,000 quiet ones it never binds.
+
+A front that is short of packets now turns nobody away at the door. Work waits in the lobby, and is refused only after 2 s, which also paces the retries. And the lobby's small window, which is meant
+for a core that is behind, no longer shuts on a burst from the network: with a round trip of 200 ms it had let through 640 KB a second.
+
+| 52,000 operations a second, and two pauses of the leader | refusals a second at a front | worst `p99_next_5s` | most stolen from a replica |
+| --- | --: | --: | --: |
+| before | up to 25,000 | 11,664 | 17% |
+| after | none seen | 4,559 | 35% |
+
+## Tried and removed: sparing a slow front
+
+On those machines the host took up to a third of one replica's time, and the slowest front sets everybody's wait. In `249971d`, a front whose commands took twice as long as the others' counted each of its
+streams twice for a minute, so that balancing halved its share. At the peak, with ten busy loops on one replica, p99 was 1,003 and 600 with it, and 513 and 423 without; stolen time was also higher in the runs with it.
+Three failover runs with it gave 1,772, 3,654 and 3,260, on machines that had grown noisier still. When every front is near its limit, the streams only make the next one slow, and two or three were marked at once.
+It showed no gain, so the commit that adds this paragraph removes it.

@@ -142,10 +142,8 @@ pub struct Gossip {
     pub time: LogTime,
     /// A replica that has applied fewer operations than this would catch up sooner by copying the sender's snapshot.
     pub shortcut_below: u64,
-    /// How many streams it has, if it is serving. One that is slow counts each more than once.
-    pub load: Option<usize>,
-    /// How long its commands take to come back through the log.
-    pub delay: Duration,
+    /// How many streams it has, if it is serving.
+    pub streams: Option<usize>,
     /// It has more to do than its network can carry, so it may not be hearing its workers.
     pub is_strained: bool,
 }

@@ -18,15 +18,13 @@ const MOST_MOVES_PER_S: f64 = 1500.0;
 /// Another front that is serving.
 pub(crate) struct Neighbour<'a> {
     pub(crate) address: &'a Name,
-    /// Its streams, as it counts them.
-    pub(crate) load: usize,
-    pub(crate) delay: Duration,
+    pub(crate) streams: usize,
     pub(crate) leads: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Balance {
-    pub(super) is_crowded: bool,
+    is_crowded: bool,
     share: Option<usize>,
     /// The address of the front with the most room.
     pub(super) roomiest: Name,
@@ -37,17 +35,17 @@ pub(super) struct Balance {
 
 impl Balance {
     pub(super) fn survey(&mut self, own: usize, leads: bool, neighbours: &[Neighbour]) {
-        let all = own + neighbours.iter().map(|front| front.load).sum::<usize>();
+        let all = own + neighbours.iter().map(|front| front.streams).sum::<usize>();
         // Once crowded it stays so for longer, or a number that hovers would empty and fill the leader by turns.
         self.is_crowded = all > CROWD * (neighbours.len() + 1) / if self.is_crowded { 2 } else { 1 };
         let is_crowded = self.is_crowded;
         let hosts = || neighbours.iter().filter(|front| !(is_crowded && front.leads));
-        let Some(roomiest) = hosts().min_by_key(|front| front.load) else {
+        let Some(roomiest) = hosts().min_by_key(|front| front.streams) else {
             self.rest = if is_crowded { REST_AFTER_ELECTION } else { Duration::ZERO };
             return self.share = None;
         };
         self.roomiest.clone_from(roomiest.address);
-        let mean = (own + hosts().map(|front| front.load).sum::<usize>()) / (hosts().count() + 1);
+        let mean = (own + hosts().map(|front| front.streams).sum::<usize>()) / (hosts().count() + 1);
         self.share = Some(match neighbours.len() {
             4.. if leads && is_crowded => 0,
             3 if leads && is_crowded => all / 7,
@@ -73,12 +71,7 @@ mod tests {
         let addresses: [Name; N] = std::array::from_fn(|front| front.to_string().into());
         let mut balances: [Balance; N] = std::array::from_fn(|_| Balance::default());
         for own in (0..N).cycle().take(1000 * N) {
-            let neighbour = |at: usize| Neighbour {
-                address: &addresses[at],
-                load: streams[at],
-                delay: Duration::ZERO,
-                leads: at == 0,
-            };
+            let neighbour = |at: usize| Neighbour { address: &addresses[at], streams: streams[at], leads: at == 0 };
             let neighbours: Vec<_> = (0..N).filter(|&at| at != own).map(neighbour).collect();
             balances[own].survey(streams[own], own == 0, &neighbours);
             let moves = balances[own].moves(streams[own], Duration::from_millis(20));

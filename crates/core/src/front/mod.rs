@@ -9,7 +9,6 @@ mod balance;
 mod calls;
 mod lobby;
 mod outbox;
-mod pace;
 mod participants;
 mod patience;
 mod streams;
@@ -66,7 +65,6 @@ pub(crate) struct Front {
     orders: Vec<Address>,
     outbox: outbox::Outbox,
     balance: balance::Balance,
-    pace: pace::Pace,
     /// How much longer than usual its streams were being asked to wait, at the last sweep.
     strain: Duration,
     sweep_at: Duration,
@@ -97,7 +95,6 @@ impl Front {
             orders: Vec::new(),
             outbox: outbox::Outbox::new(boot),
             balance: Default::default(),
-            pace: Default::default(),
             strain: Duration::ZERO,
             sweep_at: Duration::ZERO,
             report_alive_at: Duration::ZERO,
@@ -208,17 +205,7 @@ impl Front {
     }
 
     pub(crate) fn survey(&mut self, leads: bool, neighbours: &[Neighbour]) {
-        self.balance.survey(self.load(), leads, neighbours);
-        let peers = neighbours.iter().filter(|front| self.balance.is_crowded && !front.leads && front.load > 0);
-        self.pace.compare(peers.map(|front| front.delay).collect(), self.now);
-    }
-
-    pub(crate) fn load(&self) -> usize {
-        self.streams.staying() * self.pace.weight(self.now)
-    }
-
-    pub(crate) fn delay(&self) -> Duration {
-        self.pace.delay
+        self.balance.survey(self.streams.staying(), leads, neighbours);
     }
 
     pub(crate) fn announce(&mut self, addresses: &[Name]) {
@@ -290,8 +277,7 @@ impl Front {
             self.sweep_at = self.now + SWEEP_EVERY;
             self.end_overdue_waits(state);
             self.participants.sweep();
-            let moves = self.leaving.unwrap_or_else(|| self.balance.moves(self.load(), SWEEP_EVERY));
-            self.pace.sample(self.outbox.delay(), SWEEP_EVERY);
+            let moves = self.leaving.unwrap_or_else(|| self.balance.moves(self.streams.staying(), SWEEP_EVERY));
             self.streams.ask_to_move(moves, &self.balance.roomiest);
             self.streams.show_signs_of_life(self.now);
             self.strain = self.streams.strain(self.now);

@@ -72,11 +72,6 @@ impl Outbox {
         self.sealed_bytes + self.draft.commands.len()
     }
 
-    /// How long the oldest parcel has waited for the current epoch's leader.
-    pub(super) fn delay(&self) -> Duration {
-        self.sealed.front().map_or(Duration::ZERO, |oldest| self.now - oldest.since)
-    }
-
     pub(super) fn set_time(&mut self, now: Duration) {
         self.now = now;
     }

@@ -43,7 +43,8 @@ impl Replica {
         let latest = |from| {
             let contents = self.bulletins.get(&from)?.clone();
             let is_in_touch = self.consensus.is_in_touch(from);
-            let is_serving = is_in_touch && self.health.gossip.get(&from).is_some_and(|gossip| gossip.load.is_some());
+            let is_serving =
+                is_in_touch && self.health.gossip.get(&from).is_some_and(|gossip| gossip.streams.is_some());
             Some(Bulletin { contents, is_in_touch, is_serving })
         };
         self.consensus.peers().filter_map(latest).collect()

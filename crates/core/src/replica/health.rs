@@ -147,8 +147,8 @@ impl Replica {
     pub(super) fn survey_fronts(&mut self) {
         let leader = self.consensus.leader();
         let in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
-        let serving = in_touch.filter_map(|(&peer, Gossip { address, load, delay, .. })| {
-            Some(Neighbour { address, load: (*load)?, delay: *delay, leads: leader == Some(peer) })
+        let serving = in_touch.filter_map(|(&peer, Gossip { address, streams, .. })| {
+            Some(Neighbour { address, streams: (*streams)?, leads: leader == Some(peer) })
         });
         // During an election, nobody knows who will want to be spared.
         self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());

@@ -165,8 +165,7 @@ impl Replica {
                 address: self.settings.address.clone(),
                 time: self.state.time(),
                 shortcut_below: self.snapshots.shortcut_below,
-                load: self.front.refusal().is_none().then(|| self.front.load()),
-                delay: self.front.delay(),
+                streams: self.front.refusal().is_none().then(|| self.front.streams()),
                 is_strained: self.front.is_strained(),
             };
             let mut in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
