@@ -21,6 +21,7 @@ mod shards;
 mod survey;
 mod table;
 mod transactions;
+mod warm;
 mod workers;
 
 #[cfg(test)]
@@ -128,7 +129,9 @@ impl State {
         }
         for parcel in batch.parcels {
             let commands = parcel.commands().map(|command| command.expect("a committed parcel is readable"));
-            let verdicts = commands.map(|command| self.execute(command));
+            let commands: Vec<_> = commands.collect();
+            self.warm(&commands);
+            let verdicts = commands.into_iter().map(|command| self.execute(command));
             if parcel.origin == listener {
                 let verdicts = verdicts.collect();
                 self.out.verdicts.push((parcel.number, verdicts));
