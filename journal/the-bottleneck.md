@@ -25,13 +25,15 @@ In the order in which they were found. [docs/performance.md](../docs/performance
 10. **The core thread, still.** A dependent read from 16 MB of memory takes 160 ns here, and independent ones 5 ns each. The profile is flat: copying rows 14%, counting votes 8%, allocating 4%, and then
     nothing over 3%. Sorted lists in place of trees, and pages that are written without an atomic operation, gained too little to measure on a busy machine. Optimising the whole program as one unit saved
     roughly a tenth of the replicas' time in one run, and took the build from one minute to over four, so it is off.
+11. **Overlapping the misses did not help.** In `aefb53d`, each parcel was decoded first, and the rows and key slots that it names were read in tight loops before any was changed. Offered 165,000
+    a second, the cluster carried 125,000, 140,000 and 123,000 with it, and 136,000, 142,000 and 115,000 without, alternately on a noisy machine. The second run with it failed its check after the host had
+    withheld the processors for 182 s; its waits show calls that were unanswered when the drain ended, and its report was not kept. Holding the decoded commands may cost what the overlap saves. The next commit removes it.
 
 Looking at the core's loop also found a bug: an input could be stamped with a time from before it arrived, so a delayed job could start early.
 
 ## What we would try next
 
-- **Overlap the cache misses.** An entry names hundreds of rows, and could ask for all of them before it needs any. A row is about 470 bytes, and could be under 200 if it pointed into the entry
-  instead of copying from it. By arithmetic the two would double the rate, which is still short.
+- **Smaller rows.** A row is about 500 bytes, and could be under 200 if it pointed into the entry instead of copying from it.
 - **Ten times the peak needs more than one thread to apply.** Jobs and transactions share little but the key table, and could be applied side by side. Beyond
   that, shards could be divided among appliers. Either way, five replicas on one machine do that work five times.
 - **A lone client waits for three syncs in a row:** the begin, the vote and the decision. Sending prepares before the begin has committed would save one, and

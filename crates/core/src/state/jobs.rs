@@ -74,12 +74,6 @@ pub(super) struct Jobs {
 }
 
 impl Job {
-    pub(super) fn touch(&self) -> u64 {
-        let Keyed { key, id, spec, .. } = &self.submission;
-        let sizes = key.len() + spec.queue.len() + spec.payload.len() + usize::from(matches!(self.phase, Phase::Ready));
-        self.serial + sizes as u64 + u64::from(id.0[0]) + u64::from(self.attempts)
-    }
-
     pub(super) fn bytes(&self) -> usize {
         self.submission.spec.payload.len() + ROW_BYTES
     }

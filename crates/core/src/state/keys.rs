@@ -63,14 +63,6 @@ impl Keys {
         self.rows.horizon = self.rows.horizon.map(|horizon| horizon.max(Duration::from_millis(to.0)));
     }
 
-    pub(super) fn is_recent(&self, id: KeyId) -> bool {
-        self.newer.contains(&id) | self.older.contains(&id)
-    }
-
-    pub(super) fn is_newer(&self, id: KeyId) -> bool {
-        self.newer.contains(&id)
-    }
-
     pub(super) fn keep_recent(&mut self, count: usize) {
         self.rows.capacity = count;
     }

@@ -21,7 +21,6 @@ mod shards;
 mod survey;
 mod table;
 mod transactions;
-mod warm;
 mod workers;
 
 #[cfg(test)]
@@ -129,9 +128,7 @@ impl State {
         }
         for parcel in batch.parcels {
             let commands = parcel.commands().map(|command| command.expect("a committed parcel is readable"));
-            let commands: Vec<_> = commands.collect();
-            self.warm(&commands);
-            let verdicts = commands.into_iter().map(|command| self.execute(command));
+            let verdicts = commands.map(|command| self.execute(command));
             if parcel.origin == listener {
                 let verdicts = verdicts.collect();
                 self.out.verdicts.push((parcel.number, verdicts));

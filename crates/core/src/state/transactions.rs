@@ -28,7 +28,7 @@ pub(super) struct Transaction {
     /// Its place in the order of arrival.
     pub(super) serial: u64,
     pub(super) key: Key,
-    pub(super) id: KeyId,
+    id: KeyId,
     fingerprint: Fingerprint,
     /// When it was decided or, until then, begun.
     epoch: Epoch,
@@ -93,16 +93,6 @@ pub(super) struct Transactions {
 }
 
 impl Transaction {
-    pub(super) fn touch(&self) -> u64 {
-        let parts =
-            self.parts.iter().map(|part| part.prepare.0 + u64::from(part.applied) + u64::from(part.vote.is_some()));
-        parts.sum::<u64>()
-            + self.serial
-            + self.key.len() as u64
-            + u64::from(self.id.0[0])
-            + u64::from(self.decision().is_some())
-    }
-
     fn decision(&self) -> Option<Decision> {
         match self.phase {
             Phase::Voting(_) | Phase::InDoubt(_) => None,

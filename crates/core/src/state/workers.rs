@@ -126,10 +126,6 @@ impl Workers {
         self.change(session, |seat| seat.running.remove(dispatch));
     }
 
-    pub(super) fn job(&self, session: SessionId, dispatch: Sequence) -> Option<Slot> {
-        self.seats.get(&session)?.running.get(dispatch)
-    }
-
     pub(super) fn holder(&self, session: SessionId) -> Option<Holder> {
         self.seats.get(&session).map(|seat| seat.worker.holder)
     }
