@@ -47,9 +47,9 @@ impl TransactionSpec {
 impl Inventory {
     /// Splits a shard's list into messages that fit in frames. There is always at least one.
     pub fn in_messages(highest: u64, held: &[Held]) -> Vec<Self> {
+        let message = |piece: &[Held]| Self { highest, held: piece.into(), total: held.len() as u64 };
         let pieces = held.chunks(limits::FRAME_TARGET_BYTES / limits::KEY_BYTES);
-        let pieces = pieces.map(|piece| Self { highest, held: piece.into(), more: true });
-        pieces.chain([Self { highest, held: Vec::new(), more: false }]).collect()
+        pieces.chain(held.is_empty().then_some(held)).map(message).collect()
     }
 }
 

@@ -16,6 +16,8 @@ pub const DETAIL_BYTES: usize = 4 << 10;
 pub const WORKER_QUEUES: usize = 1024;
 /// The most jobs that one worker runs at once.
 pub const WORKER_SLOTS: u32 = 10_000;
+/// The most parts that a shard may list to a restored cluster.
+pub const INVENTORY_PARTS: usize = 1 << 20;
 /// One gRPC message or HTTP body.
 pub const FRAME_BYTES: usize = 4 << 20;
 /// The most requests in one frame.

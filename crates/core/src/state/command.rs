@@ -170,8 +170,8 @@ pub struct Inventory {
     /// It has seen no delivery with a higher number.
     pub highest: Sequence,
     pub held: Vec<Held>,
-    /// The list goes on in another message.
-    pub more: bool,
+    /// The length of the whole list. Any of its messages may be lost, and it is then asked for again.
+    pub total: usize,
 }
 
 /// A part that awaits its decision.

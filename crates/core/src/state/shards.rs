@@ -205,6 +205,10 @@ impl State {
             shard.quarantined = doubt.is_some();
             let why = if shard.quarantined { Dismissal::Challenged } else { Dismissal::Replaced };
             self.out.effects.push(Effect::Dismiss(shard.holder.session, why));
+            // What its predecessor has listed may be true of another disk.
+            if let Some(listed) = shard.inventory.as_mut().filter(|_| doubt.is_none()) {
+                listed.clear();
+            }
         }
         if let Some(why) = doubt {
             return Err(Verdict::Dismissed(why));
@@ -261,12 +265,12 @@ impl State {
         &mut self,
         id: ShardId,
         session: SessionId,
-        Inventory { highest, held, more }: Inventory,
+        Inventory { highest, held, total }: Inventory,
     ) {
         let shard = &mut self.shards.rows[id.0];
         let Some(listed) = shard.inventory.as_mut().filter(|_| shard.holder.session == session) else { return };
         listed.extend(held.into_iter().map(|held| (held.part, held)));
-        let Some(mut listed) = shard.inventory.take_if(|_| !more) else { return };
+        let Some(mut listed) = shard.inventory.take_if(|listed| listed.len() >= total) else { return };
         let highest = listed.last_key_value().map_or(highest, |(&last, _)| highest.max(last));
         let strays = listed.split_off(&shard.issued.next());
         shard.lost_deliveries = highest.0.saturating_sub(shard.issued.0);

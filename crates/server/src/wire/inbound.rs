@@ -245,14 +245,16 @@ pub(crate) fn key(key: &str) -> Result<Key> {
     text("key", key, limits::KEY_BYTES)
 }
 
-fn inventory(proto::Inventory { highest, held, more }: proto::Inventory) -> Result<Inventory> {
+fn inventory(proto::Inventory { highest, held, total }: proto::Inventory) -> Result<Inventory> {
     if highest >= 1 << 62 || held.iter().any(|held| held.part > highest) {
         return Err(invalid("an inventory's highest must be the number of a delivery, and no part's is higher"));
+    } else if total > limits::INVENTORY_PARTS as u64 {
+        return Err(invalid(format!("an inventory lists at most {} parts", limits::INVENTORY_PARTS)));
     }
     let held = held.into_iter().map(|proto::inventory::Held { part, transaction_key, voted_yes }| {
         Ok(Held { part: Sequence(part), key: key(&transaction_key)?, voted_yes })
     });
-    Ok(Inventory { highest: Sequence(highest), held: held.collect::<Result<_>>()?, more })
+    Ok(Inventory { highest: Sequence(highest), held: held.collect::<Result<_>>()?, total: total as usize })
 }
 
 fn open_worker(open: proto::OpenWorker) -> Result<OpenWorker> {

@@ -1487,10 +1487,10 @@ type Inventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It has seen no delivery with a higher number.
 	Highest uint64 `protobuf:"varint,1,opt,name=highest,proto3" json:"highest,omitempty"`
-	// Every part that awaits its decision.
+	// Parts that await their decisions. A long list takes several messages.
 	Held []*Inventory_Held `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`
-	// The list goes on in another message.
-	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// How many parts the whole list has. It counts only once they have all arrived.
+	Total         uint64 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,11 +1539,11 @@ func (x *Inventory) GetHeld() []*Inventory_Held {
 	return nil
 }
 
-func (x *Inventory) GetMore() bool {
+func (x *Inventory) GetTotal() uint64 {
 	if x != nil {
-		return x.More
+		return x.Total
 	}
-	return false
+	return 0
 }
 
 // Committed work for one worker. With nothing in it, it announces a new epoch.
@@ -2156,11 +2156,11 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\aapplied\x18\x03 \x03(\x04R\aapplied\x1aB\n" +
 	"\bPartVote\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\x04R\x04part\x12\"\n" +
-	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xc9\x01\n" +
+	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xcb\x01\n" +
 	"\tInventory\x12\x18\n" +
 	"\ahighest\x18\x01 \x01(\x04R\ahighest\x12,\n" +
-	"\x04held\x18\x02 \x03(\v2\x18.gavel.v1.Inventory.HeldR\x04held\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\x1a`\n" +
+	"\x04held\x18\x02 \x03(\v2\x18.gavel.v1.Inventory.HeldR\x04held\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\x1a`\n" +
 	"\x04Held\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\x04R\x04part\x12'\n" +
 	"\x0ftransaction_key\x18\x02 \x01(\tR\x0etransactionKey\x12\x1b\n" +

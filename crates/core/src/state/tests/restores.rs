@@ -13,10 +13,19 @@ fn plan(log: &Log) -> RestorePlan {
 fn report(log: &mut Log, name: &str, highest: u64, held: &[(u64, &str, bool)]) -> Grant {
     let grant = granted(log.run(open_shard(claim(name, 2, 1, Intent::StartIfFree), highest)));
     assert_eq!((log.owed(grant), log.state.floor(shard_id(grant))), (vec![], Sequence(0)), "it is sent nothing yet");
-    let held = held.iter().map(|&(part, key, voted_yes)| Held { part: Sequence(part), key: key.into(), voted_yes });
-    let inventory = Inventory { highest: Sequence(highest), held: held.collect(), more: false };
-    log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
+    list(log, grant, highest, held, held.len());
     grant
+}
+
+/// Sends one message of a list that has `total` parts.
+fn list(log: &mut Log, grant: Grant, highest: u64, held: &[(u64, &str, bool)], total: usize) {
+    let held = held.iter().map(|&(part, key, voted_yes)| Held { part: Sequence(part), key: key.into(), voted_yes });
+    let inventory = Inventory { highest: Sequence(highest), held: held.collect(), total };
+    log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
+}
+
+fn in_doubt(log: &Log) -> Vec<String> {
+    log.state.doubts().map(|doubt| doubt.key.to_string()).collect()
 }
 
 fn settle(log: &mut Log, key: &str, commit: bool) -> Verdict {
@@ -119,7 +128,20 @@ fn a_shard_that_has_lost_data_too_is_owed_nothing_among_what_it_writes_off() {
     log.restore(plan(&log));
     let claim = claim("a", 2, 1, Intent::StartIfFree);
     let a = granted(log.run(Command::OpenShard(OpenShard { claim, position: Sequence(1), accept_data_loss: true })));
-    let held = vec![Held { part: Sequence(1), key: "first".into(), voted_yes: true }];
-    log.run(Command::Inventory(shard_id(a), a.session, Inventory { highest: Sequence(3), held, more: false }));
+    list(&mut log, a, 3, &[(1, "first", true)], 1);
     assert_eq!(log.owed(a), [(4, 3, Step::Commit), (5, 1, Step::Commit)]);
+}
+
+#[test]
+fn a_list_counts_only_when_all_of_it_has_come_from_one_process() {
+    let mut log = Log::new();
+    log.shard("a");
+    log.restore(plan(&log));
+    let first = granted(log.run(open_shard(claim("a", 2, 1, Intent::StartIfFree), 9)));
+    list(&mut log, first, 9, &[(7, "only on the first one's disk", true)], 2);
+    let a = granted(log.run(open_shard(claim("a", 3, 1, Intent::Replace(first.session)), 9)));
+    list(&mut log, a, 9, &[(9, "last", true)], 2);
+    assert!(log.state.owes_inventory(shard_id(a)), "its first message was lost");
+    list(&mut log, a, 9, &[(8, "first", true)], 2);
+    assert_eq!(in_doubt(&log), ["first", "last"]);
 }

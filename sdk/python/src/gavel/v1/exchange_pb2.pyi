@@ -232,7 +232,7 @@ class ShardReport(_message.Message):
     def __init__(self, position: _Optional[int] = ..., votes: _Optional[_Iterable[_Union[ShardReport.PartVote, _Mapping]]] = ..., applied: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Inventory(_message.Message):
-    __slots__ = ("highest", "held", "more")
+    __slots__ = ("highest", "held", "total")
     class Held(_message.Message):
         __slots__ = ("part", "transaction_key", "voted_yes")
         PART_FIELD_NUMBER: _ClassVar[int]
@@ -244,11 +244,11 @@ class Inventory(_message.Message):
         def __init__(self, part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., voted_yes: bool = ...) -> None: ...
     HIGHEST_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
-    MORE_FIELD_NUMBER: _ClassVar[int]
+    TOTAL_FIELD_NUMBER: _ClassVar[int]
     highest: int
     held: _containers.RepeatedCompositeFieldContainer[Inventory.Held]
-    more: bool
-    def __init__(self, highest: _Optional[int] = ..., held: _Optional[_Iterable[_Union[Inventory.Held, _Mapping]]] = ..., more: bool = ...) -> None: ...
+    total: int
+    def __init__(self, highest: _Optional[int] = ..., held: _Optional[_Iterable[_Union[Inventory.Held, _Mapping]]] = ..., total: _Optional[int] = ...) -> None: ...
 
 class Assignments(_message.Message):
     __slots__ = ("cluster", "epoch", "session", "dispatches", "settled", "revoked")
