@@ -1,12 +1,13 @@
 //! Shards: their sessions, the numbering of their deliveries, and what each still owes.
 
-use std::collections::BTreeMap;
+mod inventory;
 
 use serde::{Deserialize, Serialize};
 
+use inventory::Listing;
+
 use super::{
-    Delivery, Dismissal, Effect, Held, Inventory, Notice, OpenShard, Participant, ShardId, ShardReport, State, Step,
-    Verdict,
+    Delivery, Dismissal, Effect, Notice, OpenShard, Participant, ShardId, ShardReport, State, Step, Verdict,
     numbered::Numbered,
     session::{Holder, Ruling, judge},
     transactions::PartRef,
@@ -23,8 +24,8 @@ pub(super) struct Shard {
     position: Sequence,
     /// The latest process to claim the name had a disk that cannot be trusted.
     quarantined: bool,
-    /// After a restore, it is sent nothing until it has listed what it holds. This is its list so far.
-    inventory: Option<BTreeMap<Sequence, Held>>,
+    /// After a restore, it is sent nothing until it has listed what it holds.
+    inventory: Option<Listing>,
     /// How many deliveries it had seen that the backup did not have.
     lost_deliveries: u64,
     pub(super) heard: Heard,
@@ -104,7 +105,7 @@ impl Shards {
 
     pub(super) fn await_inventories(&mut self) {
         for shard in &mut self.rows {
-            (shard.holder, shard.inventory, shard.lost_deliveries) = (Holder::NOBODY, Some(BTreeMap::new()), 0);
+            (shard.holder, shard.inventory, shard.lost_deliveries) = (Holder::NOBODY, Some(Listing::default()), 0);
         }
     }
 
@@ -187,7 +188,7 @@ impl State {
         let id = known.unwrap_or_else(|| {
             let (name, (issued, position, quarantined, lost_deliveries, heard)) = (open.claim.name, Default::default());
             // It may have joined the lost cluster after the backup.
-            let inventory = self.restoration().map(|_| BTreeMap::new());
+            let inventory = self.restoration().map(|_| Listing::default());
             self.shards.add(Shard { name, holder, issued, position, quarantined, inventory, lost_deliveries, heard })
         });
         let shard = &mut self.shards.rows[id.0];
@@ -206,8 +207,9 @@ impl State {
             let why = if shard.quarantined { Dismissal::Challenged } else { Dismissal::Replaced };
             self.out.effects.push(Effect::Dismiss(shard.holder.session, why));
             // What its predecessor has listed may be true of another disk.
-            if let Some(listed) = shard.inventory.as_mut().filter(|_| doubt.is_none()) {
-                listed.clear();
+            if let Some(listing) = shard.inventory.as_mut().filter(|_| doubt.is_none()) {
+                listing.held.clear();
+                listing.has_lost_data |= open.position < acknowledged;
             }
         }
         if let Some(why) = doubt {
@@ -259,47 +261,6 @@ impl State {
                 self.take_acknowledgement(part);
             }
         }
-    }
-
-    pub(super) fn take_inventory(
-        &mut self,
-        id: ShardId,
-        session: SessionId,
-        Inventory { highest, held, total }: Inventory,
-    ) {
-        let shard = &mut self.shards.rows[id.0];
-        let Some(listed) = shard.inventory.as_mut().filter(|_| shard.holder.session == session) else { return };
-        listed.extend(held.into_iter().map(|held| (held.part, held)));
-        let Some(mut listed) = shard.inventory.take_if(|listed| listed.len() >= total) else { return };
-        let highest = listed.last_key_value().map_or(highest, |(&last, _)| highest.max(last));
-        let strays = listed.split_off(&shard.issued.next());
-        shard.lost_deliveries = highest.0.saturating_sub(shard.issued.0);
-        shard.issued = shard.issued.max(highest);
-        shard.heard.issued_earlier = shard.issued;
-        // If it accepted a loss when it claimed, nothing could be renumbered yet.
-        let written_off = shard.position;
-        self.renumber_unanswered(id, written_off);
-        // Its next claim is answered with all that it is owed, in order.
-        self.out.effects.push(Effect::Dismiss(session, Dismissal::Challenged));
-
-        let known: Vec<_> = self.shards.backlogs[id.0].parts.numbered().collect();
-        let keys = known.iter().map(|&(_, part)| self.key_of(part)).chain(strays.values().map(|held| held.key.clone()));
-        let keys = keys.collect();
-        known.into_iter().for_each(|(number, part)| self.weigh_part(part, listed.get(&number), highest));
-        strays.into_values().for_each(|held| self.adopt_stray(id, held));
-        self.settle_the_obvious(keys);
-    }
-
-    pub fn owes_inventory(&self, shard: ShardId) -> bool {
-        self.shards.owes_inventory(shard)
-    }
-
-    pub fn shards_owing_inventories(&self) -> impl Iterator<Item = &Name> {
-        self.shards.rows.iter().filter(|shard| shard.inventory.is_some()).map(|shard| &shard.name)
-    }
-
-    pub fn lost_deliveries(&self) -> u64 {
-        self.shards.rows.iter().fold(0, |sum, shard| sum.saturating_add(shard.lost_deliveries))
     }
 
     /// The delivery, unless it has an answer in the log already.

@@ -10,6 +10,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub(super) use doubts::Finding;
 pub use doubts::{Doubt, Evidence};
 
 use super::{

@@ -1485,7 +1485,7 @@ func (x *ShardReport) GetApplied() []uint64 {
 // The answer is a SessionRefused that challenges it to claim its session again.
 type Inventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It has seen no delivery with a higher number.
+	// Its saved position. It has acted on no delivery with a higher number, and the next will follow this.
 	Highest uint64 `protobuf:"varint,1,opt,name=highest,proto3" json:"highest,omitempty"`
 	// Parts that await their decisions. A long list takes several messages.
 	Held []*Inventory_Held `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`

@@ -65,7 +65,9 @@ fn one_that_a_shard_never_saw_is_aborted_without_a_gap() {
     let b = report(&mut log, "b", 0, &[]);
     let a = report(&mut log, "a", 1, &[(1, "t", true)]);
     assert_eq!(log.transaction("t").decision, Some(Decision::Abort(AbortCause::Restored)));
-    assert_eq!((log.owed(a), log.owed(b)), (vec![(2, 1, Step::Abort)], vec![(1, 1, Step::Skip), (2, 1, Step::Abort)]));
+    assert_eq!((log.owed(a), log.owed(b)), (vec![(2, 1, Step::Abort)], vec![]));
+    log.begin("next", across(&["b"]));
+    assert_eq!(log.owed(b), [(1, 1, prepare())]);
     assert_eq!(log.job("ship"), None);
 }
 
@@ -129,7 +131,7 @@ fn a_shard_that_has_lost_data_too_is_owed_nothing_among_what_it_writes_off() {
     let claim = claim("a", 2, 1, Intent::StartIfFree);
     let a = granted(log.run(Command::OpenShard(OpenShard { claim, position: Sequence(1), accept_data_loss: true })));
     list(&mut log, a, 3, &[(1, "first", true)], 1);
-    assert_eq!(log.owed(a), [(4, 3, Step::Commit), (5, 1, Step::Commit)]);
+    assert_eq!(log.owed(a), [(4, 1, Step::Commit), (5, 3, Step::Commit)]);
 }
 
 #[test]
@@ -144,4 +146,28 @@ fn a_list_counts_only_when_all_of_it_has_come_from_one_process() {
     assert!(log.state.owes_inventory(shard_id(a)), "its first message was lost");
     list(&mut log, a, 9, &[(8, "first", true)], 2);
     assert_eq!(in_doubt(&log), ["first", "last"]);
+}
+
+#[test]
+fn a_part_is_known_by_its_key_as_well_as_its_number() {
+    let mut log = Log::new();
+    let old = log.shard("a");
+    log.begin("timed out", across(&["a"]));
+    log.wait(VOTE_TIMEOUT);
+    assert_eq!(log.owed(old), [(1, 1, Step::Skip), (2, 1, Step::Abort)]);
+    log.restore(plan(&log));
+    // An older backup was restored first, and that cluster used the number again.
+    let a = report(&mut log, "a", 1, &[(1, "another", true)]);
+    assert_eq!((log.owed(a), log.state.floor(shard_id(a))), (vec![], Sequence(1)));
+    assert_eq!(in_doubt(&log), ["another"]);
+}
+
+#[test]
+fn a_disk_that_goes_back_after_its_inventory_is_quarantined() {
+    let mut log = Log::new();
+    log.shard("a");
+    log.restore(plan(&log));
+    let a = report(&mut log, "a", 40, &[]);
+    let verdict = log.run(open_shard(claim("a", 3, 1, Intent::Replace(a.session)), 30));
+    assert!(matches!(verdict, Verdict::Dismissed(Dismissal::Quarantined(_))), "{verdict:?}");
 }

@@ -4,7 +4,7 @@ use std::mem;
 
 use super::{Part, PartRef, Phase, Transaction};
 use crate::{
-    AbortCause, Decision, Detail, Fingerprint, Key, KeyId, Kind, Name, Sequence, Vote,
+    AbortCause, Decision, Detail, Fingerprint, Key, KeyId, Kind, Name, Vote,
     state::{Effect, Held, Notice, ROW_BYTES, ShardId, State, table::Slot},
 };
 
@@ -29,8 +29,31 @@ pub enum Evidence {
     NotPrepared,
 }
 
-fn yes() -> Option<Vote> {
-    Some(Vote { yes: true, detail: Detail::default() })
+/// What an inventory shows of a part that the backup had open.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::state) enum Finding {
+    Held {
+        voted_yes: bool,
+    },
+    NeverAsked,
+    Gone,
+    /// It is gone from a shard that has lost data.
+    MayBeForgotten,
+}
+
+impl Part {
+    /// A part that was never asked counts as a no, and as applied.
+    fn is_no(&self) -> bool {
+        self.vote.as_ref().is_some_and(|vote| !vote.yes)
+    }
+
+    fn holds_a_no(&self) -> bool {
+        self.is_no() && !self.applied
+    }
+}
+
+fn vote(yes: bool) -> Option<Vote> {
+    Some(Vote { yes, detail: Detail::default() })
 }
 
 impl State {
@@ -39,29 +62,35 @@ impl State {
             let transaction = &mut self.transactions.rows[slot];
             let Phase::Voting(voting) = &mut transaction.phase else { unreachable!("it has a deadline") };
             transaction.phase = Phase::InDoubt(mem::take(&mut voting.jobs));
-            // A shard that has not had the prepare is told to skip it.
             transaction.parts.iter_mut().for_each(|part| part.payload = None);
         }
     }
 
-    /// Compares what a shard holds with the parts that the backup knew of. It has seen no number above `highest`.
-    pub(in crate::state) fn weigh_part(&mut self, at: PartRef, held: Option<&Held>, highest: Sequence) {
+    /// Only a part that is held needs its decision, and that gets a number which its shard has not seen.
+    pub(in crate::state) fn weigh_part(&mut self, at: PartRef, finding: Finding) {
         let transaction = &mut self.transactions.rows[at.slot];
         let part = &mut transaction.parts[usize::from(at.position)];
-        if !matches!(transaction.phase, Phase::InDoubt(_)) {
-            return;
+        if part.decision.is_some() {
+            return match finding {
+                // A shard logs the commit of a part that it has forgotten, so that a person can redo it.
+                Finding::Held { .. } | Finding::MayBeForgotten => {
+                    part.decision = Some(self.shards.next_number(part.shard));
+                }
+                Finding::NeverAsked | Finding::Gone => self.take_acknowledgement(at),
+            };
         }
-        let was_owed = part.is_owed();
-        match held {
-            Some(Held { voted_yes: true, .. }) if part.vote.is_none() => part.vote = yes(),
-            None if part.prepare <= highest => {
-                part.applied = true;
-                self.shards.remove_part(part.shard, part.prepare);
-            }
-            _ => {}
-        }
-        if was_owed && !part.is_owed() {
+        if part.is_owed() {
             self.shards.discharge(part.shard, transaction.bytes);
+        }
+        match finding {
+            // The vote in the backup has the shard's result.
+            Finding::Held { voted_yes: true } if part.vote.is_some() => {}
+            Finding::Held { voted_yes } => part.vote = vote(voted_yes),
+            Finding::NeverAsked => (part.vote, part.applied) = (vote(false), true),
+            Finding::Gone | Finding::MayBeForgotten => part.applied = true,
+        }
+        if part.applied {
+            self.shards.remove_part(part.shard, part.prepare);
         }
     }
 
@@ -69,7 +98,7 @@ impl State {
     /// since another shard may report the same transaction at any later time.
     pub(in crate::state) fn adopt_stray(&mut self, shard: ShardId, Held { part, key, voted_yes }: Held) {
         self.strays_mut().entry(KeyId::new(Kind::Transaction, &key)).or_default();
-        let (serial, vote) = (self.next_operation(), yes().filter(|_| voted_yes));
+        let (serial, vote) = (self.next_operation(), vote(voted_yes));
         let slot = self.transactions.rows.insert(Transaction {
             serial,
             id: KeyId::new(Kind::Transaction, &format!("\0{serial}")),
@@ -124,7 +153,7 @@ impl State {
     fn conclude(&mut self, slot: Slot, commit: bool) {
         let epoch = self.epoch();
         let transaction = &mut self.transactions.rows[slot];
-        let commit = commit && transaction.parts.iter().all(|part| part.applied || part.vote.is_some());
+        let commit = commit && !transaction.parts.iter().any(Part::holds_a_no);
         let decision = if commit { Decision::Commit } else { Decision::Abort(AbortCause::Restored) };
         self.head.annals.tally.count_decision(decision);
         let Phase::InDoubt(jobs) = mem::replace(&mut transaction.phase, Phase::Decided(decision, self.head.wall))
@@ -156,10 +185,10 @@ impl State {
     fn doubt(&self, key: &Key) -> Option<Doubt> {
         let rows = self.transactions.doubts.get(key)?.iter().map(|&slot| &self.transactions.rows[slot]);
         let evidence = |part: &Part| match part {
+            _ if !part.applied && self.shards.owes_inventory(part.shard) => Evidence::NotReported,
+            _ if part.is_no() => Evidence::NotPrepared,
             Part { applied: true, .. } => Evidence::Finished,
-            _ if self.shards.owes_inventory(part.shard) => Evidence::NotReported,
-            Part { vote: Some(_), .. } => Evidence::Held,
-            _ => Evidence::NotPrepared,
+            _ => Evidence::Held,
         };
         let parts = rows.flat_map(|row| &row.parts).map(|part| (self.shards.name(part.shard).clone(), evidence(part)));
         let is_in_backup = self.transactions.by_key.contains_key(&KeyId::new(Kind::Transaction, key));
