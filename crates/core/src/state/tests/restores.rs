@@ -171,3 +171,18 @@ fn a_disk_that_goes_back_after_its_inventory_is_quarantined() {
     let verdict = log.run(open_shard(claim("a", 3, 1, Intent::Replace(a.session)), 30));
     assert!(matches!(verdict, Verdict::Dismissed(Dismissal::Quarantined(_))), "{verdict:?}");
 }
+
+#[test]
+fn a_shard_that_never_saw_a_part_proves_nothing_once_another_has_finished() {
+    let mut log = Log::new();
+    ["a", "b", "c"].map(|name| log.shard(name));
+    log.begin("t", across(&["a", "b", "c"]));
+    log.restore(plan(&log));
+    // It was committed, and the same disaster took c back to a copy from before it.
+    report(&mut log, "a", 2, &[]);
+    let b = report(&mut log, "b", 1, &[(1, "t", true)]);
+    report(&mut log, "c", 0, &[]);
+    assert_eq!(in_doubt(&log), ["t"]);
+    assert_eq!(settle(&mut log, "t", true), Verdict::Done);
+    assert_eq!((log.transaction("t").decision, log.owed(b)), (Some(Decision::Commit), vec![(2, 1, Step::Commit)]));
+}

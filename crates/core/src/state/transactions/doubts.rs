@@ -121,7 +121,10 @@ impl State {
     pub(in crate::state) fn settle_the_obvious(&mut self, keys: Vec<Key>) {
         for key in keys {
             let Some(Doubt { parts, .. }) = self.doubt(&key) else { continue };
-            let cannot_commit = parts.iter().any(|&(_, evidence)| evidence == Evidence::NotPrepared);
+            let shows = |wanted| parts.iter().any(|&(_, evidence)| evidence == wanted);
+            let was_refused = self.rows_in_doubt(&key).flat_map(|row| &row.parts).any(Part::holds_a_no);
+            // A shard that the same disaster has set back also says that it was never asked. Another may have committed.
+            let cannot_commit = was_refused || (shows(Evidence::NotPrepared) && !shows(Evidence::Finished));
             if let Some(commit) = self.verdict_on_stray(&key).or(cannot_commit.then_some(false)) {
                 // If a shard has yet to report, this is tried again when it does.
                 let _ = self.settle(&key, commit);
@@ -182,8 +185,14 @@ impl State {
         self.transactions.rows[at.slot].key.clone()
     }
 
+    fn rows_in_doubt(&self, key: &Key) -> impl Iterator<Item = &Transaction> {
+        self.transactions.doubts.get(key).into_iter().flatten().map(|&slot| &self.transactions.rows[slot])
+    }
+
     fn doubt(&self, key: &Key) -> Option<Doubt> {
-        let rows = self.transactions.doubts.get(key)?.iter().map(|&slot| &self.transactions.rows[slot]);
+        // The backup's own row comes before any that a shard has added.
+        let is_in_backup = self.rows_in_doubt(key).next()?.id == KeyId::new(Kind::Transaction, key);
+        let rows = self.rows_in_doubt(key);
         let evidence = |part: &Part| match part {
             _ if !part.applied && self.shards.owes_inventory(part.shard) => Evidence::NotReported,
             _ if part.is_no() => Evidence::NotPrepared,
@@ -191,7 +200,6 @@ impl State {
             _ => Evidence::Held,
         };
         let parts = rows.flat_map(|row| &row.parts).map(|part| (self.shards.name(part.shard).clone(), evidence(part)));
-        let is_in_backup = self.transactions.by_key.contains_key(&KeyId::new(Kind::Transaction, key));
         Some(Doubt { key: key.clone(), is_in_backup, parts: parts.collect() })
     }
 
