@@ -39,8 +39,8 @@ pub struct Restoration {
     pub time: UnixMillis,
     pub lost_jobs: u64,
     newcomers: Vec<ReplicaId>,
-    /// The transactions that only shards knew of, and whether they commit, once that is settled.
-    pub(super) strays: BTreeMap<KeyId, Option<bool>>,
+    /// Whether each doubt that has been settled commits. One that only shards knew of is here from the start.
+    pub(super) verdicts: BTreeMap<KeyId, Option<bool>>,
 }
 
 impl Image {
@@ -72,8 +72,8 @@ impl Image {
         state.head.admitted.clear();
 
         let records = std::mem::take(&mut state.out.finished);
-        let strays = state.restoration().map(|earlier| earlier.strays.clone()).unwrap_or_default();
-        let restoration = Restoration { backup_time, time: now, lost_jobs: records.len() as u64, newcomers, strays };
+        let verdicts = state.restoration().map(|earlier| earlier.verdicts.clone()).unwrap_or_default();
+        let restoration = Restoration { backup_time, time: now, lost_jobs: records.len() as u64, newcomers, verdicts };
         state.head.restoration = Some(Arc::new(restoration));
         (Snapshot { term, image: state.image() }, records)
     }
@@ -84,8 +84,8 @@ impl State {
         self.head.restoration.as_deref()
     }
 
-    pub(super) fn strays_mut(&mut self) -> &mut BTreeMap<KeyId, Option<bool>> {
-        &mut Arc::make_mut(self.head.restoration.as_mut().expect("only a restored cluster has doubts")).strays
+    pub(super) fn verdicts_mut(&mut self) -> &mut BTreeMap<KeyId, Option<bool>> {
+        &mut Arc::make_mut(self.head.restoration.as_mut().expect("only a restored cluster has doubts")).verdicts
     }
 
     /// Whether a restored cluster is still short of the replicas that it was planned with.
@@ -98,6 +98,6 @@ impl State {
     pub fn is_beyond_recall(&self, id: KeyId) -> bool {
         let made_before = |time| id.time().is_some_and(|made| made < time);
         made_before(self.horizon())
-            || self.restoration().is_some_and(|lost| made_before(lost.time) || lost.strays.contains_key(&id))
+            || self.restoration().is_some_and(|lost| made_before(lost.time) || lost.verdicts.contains_key(&id))
     }
 }

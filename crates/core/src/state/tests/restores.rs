@@ -186,3 +186,11 @@ fn a_shard_that_never_saw_a_part_proves_nothing_once_another_has_finished() {
     assert_eq!(settle(&mut log, "t", true), Verdict::Done);
     assert_eq!((log.transaction("t").decision, log.owed(b)), (Some(Decision::Commit), vec![(2, 1, Step::Commit)]));
 }
+
+#[test]
+fn settling_can_be_repeated_and_cannot_be_reversed() {
+    let mut log = restored_with_one_open();
+    ["a", "b"].map(|name| report(&mut log, name, 2, &[]));
+    assert_eq!([settle(&mut log, "t", true), settle(&mut log, "t", true)], [Verdict::Done, Verdict::Done]);
+    assert_eq!(refused(settle(&mut log, "t", false)), Code::Invalid);
+}

@@ -97,7 +97,7 @@ impl State {
     /// Takes in a part of a transaction that began after the backup. Each gets a row of its own, under no client's key,
     /// since another shard may report the same transaction at any later time.
     pub(in crate::state) fn adopt_stray(&mut self, shard: ShardId, Held { part, key, voted_yes }: Held) {
-        self.strays_mut().entry(KeyId::new(Kind::Transaction, &key)).or_default();
+        self.verdicts_mut().entry(KeyId::new(Kind::Transaction, &key)).or_default();
         let (serial, vote) = (self.next_operation(), vote(voted_yes));
         let slot = self.transactions.rows.insert(Transaction {
             serial,
@@ -125,28 +125,29 @@ impl State {
             let was_refused = self.rows_in_doubt(&key).flat_map(|row| &row.parts).any(Part::holds_a_no);
             // A shard that the same disaster has set back also says that it was never asked. Another may have committed.
             let cannot_commit = was_refused || (shows(Evidence::NotPrepared) && !shows(Evidence::Finished));
-            if let Some(commit) = self.verdict_on_stray(&key).or(cannot_commit.then_some(false)) {
+            if let Some(commit) = self.verdict_on(&key).or(cannot_commit.then_some(false)) {
                 // If a shard has yet to report, this is tried again when it does.
                 let _ = self.settle(&key, commit);
             }
         }
     }
 
-    fn verdict_on_stray(&self, key: &str) -> Option<bool> {
-        *self.restoration()?.strays.get(&KeyId::new(Kind::Transaction, key))?
+    fn verdict_on(&self, key: &str) -> Option<bool> {
+        *self.restoration()?.verdicts.get(&KeyId::new(Kind::Transaction, key))?
     }
 
     pub(in crate::state) fn settle(&mut self, key: &Key, commit: bool) -> Result<(), String> {
-        let Some(Doubt { parts, is_in_backup, .. }) = self.doubt(key) else {
-            let is_repeat = self.verdict_on_stray(key) == Some(commit);
-            return is_repeat.then_some(()).ok_or_else(|| format!("{key:?} is not in doubt, or has been settled"));
+        let Some(Doubt { parts, .. }) = self.doubt(key) else {
+            return match self.verdict_on(key) {
+                Some(verdict) if verdict == commit => Ok(()),
+                Some(_) => Err(format!("{key:?} has been settled the other way, which cannot be undone")),
+                None => Err(format!("{key:?} is not in doubt; see `gavel cluster doubts`")),
+            };
         };
         if let Some((shard, _)) = parts.iter().find(|&&(_, evidence)| evidence == Evidence::NotReported) {
             return Err(format!("shard {shard:?} has not said what it holds; start it first"));
         }
-        if !is_in_backup {
-            self.strays_mut().insert(KeyId::new(Kind::Transaction, key), Some(commit));
-        }
+        self.verdicts_mut().insert(KeyId::new(Kind::Transaction, key), Some(commit));
         for slot in self.transactions.doubts.remove(key).expect("it is in doubt") {
             self.conclude(slot, commit);
         }
