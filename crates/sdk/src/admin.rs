@@ -128,8 +128,8 @@ impl Admin {
     }
 
     /// Decides a transaction that is in doubt.
-    pub async fn settle(&self, key: &str, commit: bool) -> Result<(), Problem> {
-        Ok(self.0.clone().settle(SettleRequest { key: key.into(), commit }).await.map(drop)?)
+    pub async fn settle(&self, request: SettleRequest) -> Result<(), Problem> {
+        Ok(self.0.clone().settle(request).await.map(drop)?)
     }
 
     /// Digests of everything the replica holds, to compare with another's. Reads every key.

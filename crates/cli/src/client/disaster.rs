@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Context;
-use gavel_sdk::proto::ListDoubtsResponse;
+use gavel_sdk::proto::{ListDoubtsResponse, SettleRequest};
 use gavel_server::{Contents, Restore, verify_backup};
 use serde_json::json;
 
@@ -51,6 +51,9 @@ pub enum Command {
     Settle {
         key: String,
         outcome: Outcome,
+        /// Abort one that began after the backup although some shards have not reported, and may have committed it
+        #[arg(long)]
+        despite_silent_shards: bool,
         #[command(flatten)]
         common: Common,
     },
@@ -67,7 +70,10 @@ impl Command {
         match self {
             Self::Backup { file, replica, common } => return common.conclude(backup(&file, replica, &common).await),
             Self::Doubts(common) => return common.conclude(doubts(&common).await),
-            Self::Settle { key, outcome, common } => return common.conclude(settle(&key, outcome, &common).await),
+            Self::Settle { key, outcome, despite_silent_shards, common } => {
+                let request = SettleRequest { key, commit: outcome == Outcome::Commit, despite_silent_shards };
+                return common.conclude(settle(request, &common).await);
+            }
             Self::Verify { file, format } => format.print(&verify_backup(&file)?, describe_backup),
             Self::Restore { restore, format } => format.print(&restore.run()?, describe_restore),
         }
@@ -177,9 +183,9 @@ fn describe_doubts(list: &ListDoubtsResponse) -> String {
     table(rows)
 }
 
-async fn settle(key: &str, outcome: Outcome, common: &Common) -> anyhow::Result<Exit> {
-    let commit = outcome == Outcome::Commit;
-    common.admin().await?.settle(key, commit).await?;
+async fn settle(request: SettleRequest, common: &Common) -> anyhow::Result<Exit> {
+    let (key, commit) = (request.key.clone(), request.commit);
+    common.admin().await?.settle(request).await?;
     let state = if commit { "committed" } else { "aborted" };
     common.format.print(&json!({"key": key, "state": state}), |_| format!("{key} is {state}"));
     Ok(Exit::Success)

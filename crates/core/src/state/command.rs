@@ -117,6 +117,7 @@ pub enum Order {
     Settle {
         key: Key,
         commit: bool,
+        despite_silent_shards: bool,
     },
 }
 

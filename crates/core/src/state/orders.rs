@@ -34,7 +34,7 @@ impl State {
             Order::Revoke(credential) => return self.revoke(credential),
             Order::Add { newcomer, replaces } => self.wish_to_add(newcomer, replaces),
             Order::Remove(id) => self.wish_to_remove(id),
-            Order::Settle { key, commit } => self.settle(&key, commit),
+            Order::Settle { key, commit, despite_silent_shards } => self.settle(&key, commit, despite_silent_shards),
             Order::Lead(id) if self.will_stay(id) => return self.name_successor(id),
             Order::Lead(_) => Err("only a replica that votes, and is not leaving, can lead".into()),
         };

@@ -86,7 +86,8 @@ impl Service {
     }
 
     pub(super) async fn settle(&self, settle: proto::SettleRequest) -> Result<proto::SettleResponse> {
-        self.order(Order::Settle { key: wire::key(&settle.key)?, commit: settle.commit }).await?;
+        let proto::SettleRequest { key, commit, despite_silent_shards } = settle;
+        self.order(Order::Settle { key: wire::key(&key)?, commit, despite_silent_shards }).await?;
         Ok(proto::SettleResponse {})
     }
 }

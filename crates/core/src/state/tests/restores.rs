@@ -29,7 +29,7 @@ fn in_doubt(log: &Log) -> Vec<String> {
 }
 
 fn settle(log: &mut Log, key: &str, commit: bool) -> Verdict {
-    log.run(Command::Order(Order::Settle { key: key.into(), commit }))
+    log.run(Command::Order(Order::Settle { key: key.into(), commit, despite_silent_shards: false }))
 }
 
 fn restored_with_one_open() -> Log {
@@ -193,4 +193,16 @@ fn settling_can_be_repeated_and_cannot_be_reversed() {
     ["a", "b"].map(|name| report(&mut log, name, 2, &[]));
     assert_eq!([settle(&mut log, "t", true), settle(&mut log, "t", true)], [Verdict::Done, Verdict::Done]);
     assert_eq!(refused(settle(&mut log, "t", false)), Code::Invalid);
+}
+
+#[test]
+fn a_stray_is_not_aborted_while_a_silent_shard_may_be_committing_it() {
+    let mut log = Log::new();
+    ["a", "silent"].map(|name| log.shard(name));
+    log.restore(plan(&log));
+    let a = report(&mut log, "a", 9, &[(8, "seen to commit", true), (9, "stray", true)]);
+    assert_eq!(refused(settle(&mut log, "stray", false)), Code::Invalid);
+    assert_eq!(settle(&mut log, "seen to commit", true), Verdict::Done);
+    log.run(Command::Order(Order::Settle { key: "stray".into(), commit: false, despite_silent_shards: true }));
+    assert_eq!(log.owed(a), [(10, 8, Step::Commit), (11, 9, Step::Abort)]);
 }

@@ -127,7 +127,7 @@ impl State {
             let cannot_commit = was_refused || (shows(Evidence::NotPrepared) && !shows(Evidence::Finished));
             if let Some(commit) = self.verdict_on(&key).or(cannot_commit.then_some(false)) {
                 // If a shard has yet to report, this is tried again when it does.
-                let _ = self.settle(&key, commit);
+                let _ = self.settle(&key, commit, true);
             }
         }
     }
@@ -136,8 +136,8 @@ impl State {
         *self.restoration()?.verdicts.get(&KeyId::new(Kind::Transaction, key))?
     }
 
-    pub(in crate::state) fn settle(&mut self, key: &Key, commit: bool) -> Result<(), String> {
-        let Some(Doubt { parts, .. }) = self.doubt(key) else {
+    pub(in crate::state) fn settle(&mut self, key: &Key, commit: bool, despite_silence: bool) -> Result<(), String> {
+        let Some(Doubt { parts, is_in_backup, .. }) = self.doubt(key) else {
             return match self.verdict_on(key) {
                 Some(verdict) if verdict == commit => Ok(()),
                 Some(_) => Err(format!("{key:?} has been settled the other way, which cannot be undone")),
@@ -146,6 +146,14 @@ impl State {
         };
         if let Some((shard, _)) = parts.iter().find(|&&(_, evidence)| evidence == Evidence::NotReported) {
             return Err(format!("shard {shard:?} has not said what it holds; start it first"));
+        } else if !(commit || is_in_backup || despite_silence)
+            && let Some(shard) = self.shards_owing_inventories().next()
+        {
+            // It is not fenced yet, so a commit that the lost cluster sent it may still take effect.
+            return Err(format!(
+                "shard {shard:?} has not said what it holds, and may commit {key:?}; start it first or, if it can have \
+                 no part of this, give --despite-silent-shards"
+            ));
         }
         self.verdicts_mut().insert(KeyId::new(Kind::Transaction, key), Some(commit));
         for slot in self.transactions.doubts.remove(key).expect("it is in doubt") {
