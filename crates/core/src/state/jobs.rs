@@ -198,7 +198,10 @@ impl State {
     pub(super) fn lose_open_jobs(&mut self, rerun: bool, safe_after: LogTime) {
         for slot in self.jobs.rows.slots_by(|job| job.serial) {
             let job = &self.jobs.rows[slot];
-            let may_rerun = rerun && job.backoff(&Ending::WorkerLost).is_some();
+            // A job that was waiting may have had an attempt since.
+            let made = job.attempts.saturating_add(u32::from(!matches!(job.phase, Phase::Running(_))));
+            let may_rerun =
+                rerun && matches!(job.submission.spec.retries, Retries::UpTo { attempts, .. } if made < attempts);
             match job.phase {
                 Phase::Delayed { until } if until > safe_after => {}
                 Phase::Delayed { .. } | Phase::Ready if may_rerun => {}

@@ -206,3 +206,11 @@ fn a_stray_is_not_aborted_while_a_silent_shard_may_be_committing_it() {
     log.run(Command::Order(Order::Settle { key: "stray".into(), commit: false, despite_silent_shards: true }));
     assert_eq!(log.owed(a), [(10, 8, Step::Commit), (11, 9, Step::Abort)]);
 }
+
+#[test]
+fn a_waiting_job_with_one_attempt_left_is_not_rerun() {
+    let mut log = Log::new();
+    log.enqueue("last try", JobSpec { retries: Retries::UpTo { attempts: 1, backoff: seconds(1) }, ..job_in("q") });
+    log.restore(RestorePlan { rerun_jobs: true, ..plan(&log) });
+    assert!(matches!(log.job("last try"), Some(JobState::Lost(_))), "that attempt may have been made");
+}
