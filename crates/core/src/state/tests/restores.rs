@@ -175,7 +175,7 @@ fn a_disk_that_goes_back_after_its_inventory_is_quarantined() {
 #[test]
 fn a_shard_that_never_saw_a_part_proves_nothing_once_another_has_finished() {
     let mut log = Log::new();
-    ["a", "b", "c"].map(|name| log.shard(name));
+    _ = ["a", "b", "c"].map(|name| log.shard(name));
     log.begin("t", across(&["a", "b", "c"]));
     log.restore(plan(&log));
     // It was committed, and the same disaster took c back to a copy from before it.
@@ -190,7 +190,7 @@ fn a_shard_that_never_saw_a_part_proves_nothing_once_another_has_finished() {
 #[test]
 fn settling_can_be_repeated_and_cannot_be_reversed() {
     let mut log = restored_with_one_open();
-    ["a", "b"].map(|name| report(&mut log, name, 2, &[]));
+    _ = ["a", "b"].map(|name| report(&mut log, name, 2, &[]));
     assert_eq!([settle(&mut log, "t", true), settle(&mut log, "t", true)], [Verdict::Done, Verdict::Done]);
     assert_eq!(refused(settle(&mut log, "t", false)), Code::Invalid);
 }
@@ -198,7 +198,7 @@ fn settling_can_be_repeated_and_cannot_be_reversed() {
 #[test]
 fn a_stray_is_not_aborted_while_a_silent_shard_may_be_committing_it() {
     let mut log = Log::new();
-    ["a", "silent"].map(|name| log.shard(name));
+    _ = ["a", "silent"].map(|name| log.shard(name));
     log.restore(plan(&log));
     let a = report(&mut log, "a", 9, &[(8, "seen to commit", true), (9, "stray", true)]);
     assert_eq!(refused(settle(&mut log, "stray", false)), Code::Invalid);
