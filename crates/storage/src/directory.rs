@@ -146,16 +146,19 @@ impl DataDirectory {
         crate::format(self.log())
     }
 
-    /// The first step of a restore.
+    /// The first step of a restore. Until the last, these keys must not pass for part of a later restore's history.
     pub fn create_keys(&self) -> Result<KeyStore> {
+        self.note_damage("a restore into it did not finish; empty it, and restore again")?;
         KeyStore::open(&self.path.join(KEYS), Index(0))
     }
 
-    /// The last. The log comes after everything else, since without one a replica knows that it is stale.
+    /// The last.
     pub fn format_from(&self, snapshot: &Snapshot, keys: &KeyStore) -> Result<()> {
         keys.checkpoint(snapshot.image.position().index)?;
         snapshot::save(&self.root(), snapshot)?;
-        self.format()
+        self.format()?;
+        self.root().remove(DAMAGE_NOTE)?;
+        Ok(self.root().sync()?)
     }
 
     /// Reads everything back. After [`Error::Damaged`], call [`DataDirectory::set_aside`] and try again.

@@ -192,3 +192,14 @@ fn any_rot_in_the_key_stores_list_of_tables_is_damage() {
 fn damage_found_while_running_is_acted_on_at_the_next_start() {
     assert_rebuilt_after(|machine, _| machine.lock().unwrap().note_damage("a record is unreadable").unwrap());
 }
+
+#[test]
+fn what_an_interrupted_restore_leaves_is_never_used() {
+    let machine = Machine::formatted();
+    let directory = machine.lock().unwrap();
+    fs::remove_dir_all(directory.log().0).unwrap();
+    drop(directory.create_keys().unwrap());
+    let limits = gavel_storage::log::Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
+    let opened = directory.open(&machine.data().with_extension("witness"), limits, false);
+    assert!(matches!(opened, Err(Error::Damaged(what)) if what.contains("restore")));
+}
