@@ -124,7 +124,15 @@ impl Admin {
 
     /// What a restore has lost, and what it has left for a person to settle.
     pub async fn doubts(&self) -> Result<ListDoubtsResponse, Problem> {
-        Ok(self.0.clone().list_doubts(ListDoubtsRequest {}).await?.into_inner())
+        let mut listed = self.0.clone().list_doubts(ListDoubtsRequest::default()).await?.into_inner();
+        while let Some(after) = listed.doubts.last().map(|doubt| doubt.key.clone()) {
+            let page = self.0.clone().list_doubts(ListDoubtsRequest { after }).await?.into_inner().doubts;
+            if page.is_empty() {
+                break;
+            }
+            listed.doubts.extend(page);
+        }
+        Ok(listed)
     }
 
     /// Decides a transaction that is in doubt.

@@ -9,15 +9,21 @@ use std::{
 };
 
 use anyhow::Context;
-use gavel_sdk::proto::{ListDoubtsResponse, SettleRequest};
+use gavel_sdk::{
+    Code, Problem,
+    proto::{ListDoubtsResponse, SettleRequest},
+};
 use gavel_server::{Contents, Restore, verify_backup};
 use serde_json::json;
+use tokio::task::JoinSet;
 
 use super::Common;
 use crate::{
     exit::Exit,
-    output::{Format, cell, table},
+    output::{Format, cell, table, warn},
 };
+
+const SETTLED_AT_ONCE: usize = 128;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -47,20 +53,27 @@ pub enum Command {
     },
     /// After a restore, say what was lost, and list the transactions that a person must settle
     Doubts(Common),
-    /// Decide a transaction that a restore left in doubt. It must go the way that any shard has taken already
-    Settle {
-        key: String,
-        outcome: Outcome,
-        /// Abort one that began after the backup although some shards have not reported, and may have committed it
-        #[arg(long)]
-        despite_silent_shards: bool,
-        #[command(flatten)]
-        common: Common,
-    },
+    /// Decide a transaction that a restore left in doubt: commit it if any shard has, and otherwise abort it
+    Settle(Settle),
+}
+
+#[derive(clap::Args)]
+pub struct Settle {
+    #[arg(required_unless_present = "from", requires = "outcome")]
+    key: Option<String>,
+    outcome: Option<Outcome>,
+    /// Settle many, from a file whose lines are `commit KEY` or `abort KEY`. It is safe to run again
+    #[arg(long, value_name = "FILE", conflicts_with = "key")]
+    from: Option<PathBuf>,
+    /// Abort one that began after the backup although some shards have not reported, and may have committed it
+    #[arg(long)]
+    despite_silent_shards: bool,
+    #[command(flatten)]
+    common: Common,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum Outcome {
+enum Outcome {
     Commit,
     Abort,
 }
@@ -70,10 +83,7 @@ impl Command {
         match self {
             Self::Backup { file, replica, common } => return common.conclude(backup(&file, replica, &common).await),
             Self::Doubts(common) => return common.conclude(doubts(&common).await),
-            Self::Settle { key, outcome, despite_silent_shards, common } => {
-                let request = SettleRequest { key, commit: outcome == Outcome::Commit, despite_silent_shards };
-                return common.conclude(settle(request, &common).await);
-            }
+            Self::Settle(settle) => return settle.common.conclude(settle.run().await),
             Self::Verify { file, format } => format.print(&verify_backup(&file)?, describe_backup),
             Self::Restore { restore, format } => format.print(&restore.run()?, describe_restore),
         }
@@ -126,7 +136,8 @@ fn describe_backup(contents: &Contents) -> String {
 fn what_is_lost(backup_time_ms: u64, lost_jobs: u64) -> String {
     format!(
         "LOST: all that the cluster was told after {}. Shards and workers may have acted on it.\n\
-         - Jobs submitted since then will not run. Cancellations and revocations since then are undone.\n\
+         - Jobs submitted since then, alone or in a transaction, will not run.\n\
+         - Cancellations and revocations since then are undone.\n\
          - A key from since then that carries its time is refused as expired. ANY OTHER WOULD RUN AGAIN if it were resent.\n\
          - {lost_jobs} jobs that were open may have run, and have ended as lost: see `gavel job list --state lost`.",
         time(backup_time_ms)
@@ -168,7 +179,9 @@ fn describe_doubts(list: &ListDoubtsResponse) -> String {
     rows.push(format!("\n{total} transactions are in doubt"));
     if !doubts.is_empty() {
         rows.push(
-            "Look in the shards' own data for each. If any has committed it, run `gavel cluster settle KEY commit`."
+            "Look in the shards' own data for each. If any has committed it, run `gavel cluster settle KEY commit`;\n\
+             otherwise abort it, although its client may have been told that it committed. `settle --from` takes many.\n\
+             Retry lost jobs only after that, since one of these may have done a job's work."
                 .into(),
         );
         rows.push("\nKEY\tBEGUN\tPARTS".into());
@@ -183,10 +196,48 @@ fn describe_doubts(list: &ListDoubtsResponse) -> String {
     table(rows)
 }
 
-async fn settle(request: SettleRequest, common: &Common) -> anyhow::Result<Exit> {
-    let (key, commit) = (request.key.clone(), request.commit);
-    common.admin().await?.settle(request).await?;
-    let state = if commit { "committed" } else { "aborted" };
-    common.format.print(&json!({"key": key, "state": state}), |_| format!("{key} is {state}"));
-    Ok(Exit::Success)
+impl Settle {
+    async fn run(&self) -> anyhow::Result<Exit> {
+        let (Some(key), Some(outcome)) = (&self.key, self.outcome) else {
+            return self.run_file(self.from.as_ref().expect("clap requires a key or a file")).await;
+        };
+        self.common.admin().await?.settle(self.request(key, outcome)).await?;
+        let state = if outcome == Outcome::Commit { "committed" } else { "aborted" };
+        self.common.format.print(&json!({"key": key, "state": state}), |_| format!("{key} is {state}"));
+        Ok(Exit::Success)
+    }
+
+    fn request(&self, key: &str, outcome: Outcome) -> SettleRequest {
+        let despite_silent_shards = self.despite_silent_shards;
+        SettleRequest { key: key.into(), commit: outcome == Outcome::Commit, despite_silent_shards }
+    }
+
+    /// Nothing is sent unless every line is understood. One that is refused does not hold up the rest.
+    async fn run_file(&self, path: &Path) -> anyhow::Result<Exit> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let request = |line: &str| match line.split_once(' ') {
+            Some(("commit", key)) => Ok(self.request(key, Outcome::Commit)),
+            Some(("abort", key)) => Ok(self.request(key, Outcome::Abort)),
+            _ => Err(Problem::new(Code::Invalid, format!("{line:?} is neither `commit KEY` nor `abort KEY`"))),
+        };
+        let requests: Vec<_> = text.lines().filter(|line| !line.is_empty()).map(request).collect::<Result<_, _>>()?;
+        let (admin, mut refused) = (self.common.admin().await?, 0);
+        for some in requests.chunks(SETTLED_AT_ONCE) {
+            let calls = some.iter().cloned().map(|request| {
+                let admin = admin.clone();
+                async move { admin.settle(request).await }
+            });
+            for problem in JoinSet::from_iter(calls).join_all().await.into_iter().filter_map(Result::err) {
+                if problem.code() != Code::Invalid {
+                    return Err(problem.into());
+                }
+                warn(format_args!("error: {problem}"));
+                refused += 1;
+            }
+        }
+        let settled = requests.len() - refused;
+        let counts = json!({"settled": settled, "refused": refused});
+        self.common.format.print(&counts, |_| format!("{settled} settled, {refused} refused"));
+        Ok(if refused == 0 { Exit::Success } else { Exit::Unsuccessful })
+    }
 }

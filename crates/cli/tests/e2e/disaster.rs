@@ -40,7 +40,7 @@ fn start_load(cluster: &Cluster) -> JoinSet<Vec<String>> {
 }
 
 /// Empties every replica's disk, and starts them again from the backup.
-async fn restore(cluster: &mut Cluster, backup: &str) -> Run {
+pub async fn restore(cluster: &mut Cluster, backup: &str) -> Run {
     let argv = cluster.node("replica-1").argv.clone();
     let option = |name: &str| format!("{name} {}", argv[argv.iter().position(|word| word == name).unwrap() + 1]);
     cluster.replicas().iter().for_each(|name| cluster.wipe(name));
@@ -162,4 +162,42 @@ async fn a_damaged_backup_is_refused() {
     let restore = format!("cluster restore {backup} --data {data} --name a --peers a=127.0.0.1:1");
     cluster.cli(&restore).await.complains(1, &["damaged"]);
     assert!(!fs::exists(data).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn thousands_of_doubts_are_listed_and_settled_in_bulk() {
+    // More than one message of an inventory, and more than one page of doubts.
+    const DOUBTS: usize = 3000;
+    let mut cluster = Cluster::start("--replicas 3 --shards 2 --workers 0").await;
+    let (client, backup) = (cluster.client(), cluster.site.arg("backup"));
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    cluster.kill("shard-1").await;
+    let submit = |nth| {
+        let (client, spec) = (client.clone(), movement(&format!("t {nth}"), &[(0, 1), (1, 1)]));
+        async move { client.submit_transaction(spec.vote_timeout(Duration::from_secs(600)), TransactionWait::Saved).await }
+    };
+    assert!(JoinSet::from_iter((0..DOUBTS).map(submit)).join_all().await.iter().all(Result::is_ok));
+    let prepared =
+        async |cluster: &Cluster| cluster.http("shard-0").get("/status").await.with_status(200)["prepared"].clone();
+    until("shard-0 holds them all", async || prepared(&cluster).await == DOUBTS).await;
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+    }
+
+    restore(&mut cluster, &backup).await;
+    let admin = cluster.admin("replica-1");
+    until("shard-0 has reported", async || admin.doubts().await.is_ok_and(|listed| listed.total > 0)).await;
+    cluster.until_converged().await;
+    let listed = cluster.cli("cluster doubts --json").await.exits(0).json();
+    let lines =
+        listed["doubts"].as_array().unwrap().iter().map(|doubt| format!("abort {}\n", doubt["key"].as_str().unwrap()));
+    fs::write(cluster.site.path("verdicts"), String::from_iter(lines)).unwrap();
+
+    let settle = format!("cluster settle --from {} --json", cluster.site.arg("verdicts"));
+    assert_eq!(cluster.cli(&settle).await.exits(3).json()["refused"], DOUBTS, "shard-1 is silent");
+    for _ in 0..2 {
+        assert_eq!(cluster.cli(&format!("{settle} --despite-silent-shards")).await.exits(0).json()["settled"], DOUBTS);
+    }
+    until("shard-0 has let them go", async || prepared(&cluster).await == 0).await;
+    assert_eq!(cluster.stock(0).await, (0, 0));
 }

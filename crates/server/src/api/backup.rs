@@ -7,7 +7,7 @@ use std::{
 };
 
 use gavel_core::{
-    Replica, Snapshot,
+    Key, Replica, Snapshot,
     state::{Doubt, Evidence, Order},
 };
 use gavel_proto::{self as proto, BackupChunk, Code, Problem, list_doubts_response as listed};
@@ -21,7 +21,8 @@ use crate::wire;
 const CHUNK_BYTES: usize = 256 << 10;
 /// A reader that is slower than this would keep old tables on the disk for good.
 const READ_WITHIN: Duration = Duration::from_secs(30);
-const MOST_DOUBTS: usize = 1000;
+/// A page of doubts is closed at this many parts, which keeps it well within a frame.
+const PAGE_PARTS: usize = 2000;
 
 pub(super) type Chunks = ReceiverStream<std::result::Result<BackupChunk, tonic::Status>>;
 
@@ -80,9 +81,9 @@ impl Service {
         writer.finish(snapshot, Label { cluster: self.sender.cluster.clone(), is_complete, horizon })
     }
 
-    pub(super) async fn doubts(&self) -> Result<proto::ListDoubtsResponse> {
+    pub(super) async fn doubts(&self, after: String) -> Result<proto::ListDoubtsResponse> {
         self.catch_up().await?;
-        self.inspect(list_doubts).await
+        self.inspect(move |replica| list_doubts(replica, after.into())).await
     }
 
     pub(super) async fn settle(&self, settle: proto::SettleRequest) -> Result<proto::SettleResponse> {
@@ -92,9 +93,15 @@ impl Service {
     }
 }
 
-fn list_doubts(replica: &Replica) -> proto::ListDoubtsResponse {
+fn list_doubts(replica: &Replica, after: Key) -> proto::ListDoubtsResponse {
     let state = replica.state();
     let Some(restoration) = state.restoration() else { return proto::ListDoubtsResponse::default() };
+    let mut parts = 0;
+    let page = state.doubts_after(after).take_while(|doubt| {
+        let has_room = parts < PAGE_PARTS;
+        parts += doubt.parts.len();
+        has_room
+    });
     proto::ListDoubtsResponse {
         backup_time_ms: restoration.backup_time.0,
         restore_time_ms: restoration.time.0,
@@ -102,7 +109,7 @@ fn list_doubts(replica: &Replica) -> proto::ListDoubtsResponse {
         lost_deliveries: state.lost_deliveries(),
         silent_shards: state.shards_owing_inventories().map(ToString::to_string).collect(),
         total: state.doubts().len() as u64,
-        doubts: state.doubts().take(MOST_DOUBTS).map(describe).collect(),
+        doubts: page.map(describe).collect(),
     }
 }
 

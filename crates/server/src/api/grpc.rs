@@ -77,8 +77,8 @@ impl Gavel for Grpc {
         answer(self.0.clone().backup(request.get_ref().even_if_behind).await)
     }
 
-    async fn list_doubts(&self, _: Request<ListDoubtsRequest>) -> Answer<ListDoubtsResponse> {
-        answer(self.0.doubts().await)
+    async fn list_doubts(&self, request: Request<ListDoubtsRequest>) -> Answer<ListDoubtsResponse> {
+        answer(self.0.doubts(request.into_inner().after).await)
     }
 
     async fn settle(&self, request: Request<SettleRequest>) -> Answer<SettleResponse> {

@@ -1,6 +1,6 @@
 //! Transactions that a lost cluster may have decided. Only proof, or a person, decides them now.
 
-use std::mem;
+use std::{mem, ops::Bound};
 
 use super::{Part, PartRef, Phase, Transaction};
 use crate::{
@@ -145,7 +145,7 @@ impl State {
             };
         };
         if let Some((shard, _)) = parts.iter().find(|&&(_, evidence)| evidence == Evidence::NotReported) {
-            return Err(format!("shard {shard:?} has not said what it holds; start it first"));
+            return Err(format!("shard {shard:?} has not said what it holds of {key:?}; start it first"));
         } else if !(commit || is_in_backup || despite_silence)
             && let Some(shard) = self.shards_owing_inventories().next()
         {
@@ -215,5 +215,10 @@ impl State {
     /// In the order of their keys.
     pub fn doubts(&self) -> impl ExactSizeIterator<Item = Doubt> {
         self.transactions.doubts.keys().map(|key| self.doubt(key).expect("it is listed"))
+    }
+
+    pub fn doubts_after(&self, key: Key) -> impl Iterator<Item = Doubt> {
+        let later = self.transactions.doubts.range((Bound::Excluded(key), Bound::Unbounded));
+        later.map(|(key, _)| self.doubt(key).expect("it is listed"))
     }
 }
