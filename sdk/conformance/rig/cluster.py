@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -23,6 +24,7 @@ class Cluster:
     """Three replicas, and the stock shards shard-0 and shard-1."""
 
     def __init__(self, program: Path, directory: Path, *flags: str) -> None:
+        self._program = program
         self._log = (directory / "dev.log").open("w")
         self._processes: list[subprocess.Popen[bytes]] = []
         self._claim, port = _claim_ports()
@@ -74,6 +76,30 @@ class Cluster:
         finally:
             replica["pid"] = self._start(replica["argv"]).pid
             self._until_whole()
+
+    def command(self, *arguments: str) -> Any:
+        """Runs `gavel cluster`, and returns its JSON."""
+        argv = [str(self._program), "cluster", *arguments, "--json"]
+        env = os.environ | {"GAVEL_ENDPOINTS": ",".join(self.endpoints)}
+        return json.loads(subprocess.run(argv, env=env, stdout=subprocess.PIPE, check=True).stdout)
+
+    def restore(self, backup: Path) -> None:
+        """Loses every replica with its disk, and starts them again from the backup."""
+
+        def option(replica: Any, name: str) -> list[str]:
+            return [name, replica["argv"][replica["argv"].index(name) + 1]]
+
+        replicas = list(self._replicas.values())
+        for replica in replicas:
+            os.kill(replica["pid"], signal.SIGKILL)
+        until("every replica is gone", lambda: not any(map(_status, self.endpoints)))
+        for replica in replicas:
+            shutil.rmtree(option(replica, "--data")[1])
+        options = [word for name in ("--data", "--name", "--peers", "--witness") for word in option(replicas[0], name)]
+        self.command("restore", str(backup), *options)
+        for replica in replicas:
+            replica["pid"] = self._start(replica["argv"]).pid
+        self._until_whole()
 
     def _until_whole(self) -> None:
         def agree() -> bool:

@@ -21,6 +21,7 @@ const (
 
 	votesPerReport            = 64
 	acknowledgementsPerReport = 1 << 15
+	heldPerInventory          = 1 << 10
 )
 
 // A ledger is the participant's side of two-phase commit. It does no I/O but through its backend, and after any error
@@ -227,4 +228,19 @@ func (l *ledger) save() (reports []*pb.ShardReport, err error) {
 	}
 	l.votesOwed, l.acknowledgementsOwed = nil, nil
 	return reports, nil
+}
+
+// inventory is what a restored cluster asks for, in one message or more. It is true of the backend once save has returned.
+func (l *ledger) inventory() (messages []*pb.Inventory) {
+	var held []*pb.Inventory_Held
+	for _, part := range l.voted {
+		held = append(held, &pb.Inventory_Held{Part: part.Number, TransactionKey: part.TransactionKey, VotedYes: part.Yes})
+	}
+	if len(held) == 0 {
+		return []*pb.Inventory{{Highest: l.head.Position}}
+	}
+	for some := range slices.Chunk(held, heldPerInventory) {
+		messages = append(messages, &pb.Inventory{Highest: l.head.Position, Held: some, Total: uint64(len(held))})
+	}
+	return messages
 }

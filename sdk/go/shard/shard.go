@@ -113,6 +113,7 @@ type clerk struct {
 	claimant       *session.Claimant
 	acceptDataLoss bool
 	mustClaim      bool
+	owesInventory  bool
 }
 
 // process acts on an event and on those that wait behind it, saves the result in one write, and only then answers.
@@ -130,6 +131,12 @@ func (c *clerk) process(first link.Event) error {
 	}
 	for _, report := range reports {
 		c.link.Send(&pb.Request{Body: &pb.Request_ShardReport{ShardReport: report}})
+	}
+	if c.owesInventory {
+		c.owesInventory = false
+		for _, message := range c.ledger.inventory() {
+			c.link.Send(&pb.Request{Body: &pb.Request_Inventory{Inventory: message}})
+		}
 	}
 	if c.mustClaim {
 		c.mustClaim = false
@@ -155,6 +162,7 @@ func (c *clerk) take(event link.Event) (err error) {
 			c.ledger.head.Fence.Admit(opened.Cluster, opened.Epoch)
 		} else {
 			c.claimant.Opened(opened)
+			c.owesInventory = opened.WantsInventory
 			err = c.ledger.openSession(opened, c.acceptDataLoss)
 		}
 	case *pb.Reply_SessionRefused:
