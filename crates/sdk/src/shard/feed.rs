@@ -1,6 +1,6 @@
 //! The fence and the claim without a ledger, for a shard that keeps its own records.
 
-use gavel_proto::{Deliveries, OpenShard, ShardReport, reply, request};
+use gavel_proto::{Deliveries, Inventory, OpenShard, ShardReport, inventory::Held, reply, request};
 
 use crate::{
     Connection,
@@ -14,7 +14,8 @@ pub enum Arrival {
     /// Call [`Feed::claim`].
     MustClaim,
     /// The cluster has accepted a claim. `position` is the highest that this shard has ever reported.
-    Opened { position: u64 },
+    /// If the cluster has been restored, it `wants_inventory`, and sends nothing until [`Feed::list`].
+    Opened { position: u64, wants_inventory: bool },
     /// Work that has passed the fence. It may repeat, or overtake, what came before.
     Deliveries(Deliveries),
 }
@@ -54,8 +55,12 @@ impl Feed {
                 Event::Message(reply::Body::SessionOpened(opened)) => {
                     self.fence.open(&opened)?;
                     self.claimant.opened(&opened);
+                    // What is done for an inventory would harm the work of any later cluster.
+                    if opened.wants_inventory && opened.epoch < self.fence.epoch() {
+                        return Ok(Arrival::MustClaim);
+                    }
                     self.is_open = true;
-                    return Ok(Arrival::Opened { position: opened.position });
+                    return Ok(Arrival::Opened { position: opened.position, wants_inventory: opened.wants_inventory });
                 }
                 Event::Message(reply::Body::SessionRefused(refused)) => {
                     if self.claimant.refused(refused)? {
@@ -78,6 +83,14 @@ impl Feed {
     pub fn claim(&mut self, position: u64, accept_data_loss: bool) {
         let (claim, cluster) = (Some(self.claimant.claim()), self.fence.cluster().unwrap_or_default().into());
         self.line.send(request::Body::OpenShard(OpenShard { claim, position, accept_data_loss, cluster }));
+    }
+
+    /// Says which parts await decisions. The fence must be saved, and `position` with it. No delivery above that may have
+    /// left a trace, and none at or below it is sent again.
+    pub fn list(&self, position: u64, held: &[Held]) {
+        for message in Inventory::in_messages(position, held) {
+            self.line.send(request::Body::Inventory(message));
+        }
     }
 
     pub fn report(&self, report: ShardReport) {

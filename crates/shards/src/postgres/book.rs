@@ -2,6 +2,8 @@
 //!
 //! It holds only unfinished parts, so the cluster's cap on a shard's backlog bounds it.
 
+mod inventory;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -27,6 +29,7 @@ pub struct Hold {
 #[derive(Clone, Debug)]
 pub struct Voted {
     pub part: u64,
+    pub transaction: String,
     pub vote: Vote,
     pub hold: Option<Hold>,
     /// PostgreSQL's id of its prepared transaction.
@@ -35,7 +38,7 @@ pub struct Voted {
 
 #[derive(Debug)]
 pub enum Task {
-    Prepare { part: u64, hold: Hold },
+    Prepare { part: u64, transaction: String, hold: Hold },
     Settle { part: u64, hold: Hold, commit: bool },
 }
 
@@ -51,7 +54,6 @@ pub struct Checkpoint {
 }
 
 struct Part {
-    /// Empty if it was loaded from the database, until its decision arrives.
     transaction: String,
     stage: Stage,
     /// What it holds or, before its vote, asks for.
@@ -90,13 +92,13 @@ impl Book {
     pub fn new(mode: Mode, accept_data_loss: bool, done: RangeSet<u64>, votes: Vec<Voted>) -> Self {
         let (parts, turns, to_prepare, to_settle, prepared, unsaved) = Default::default();
         let mut book = Self { mode, accept_data_loss, done, parts, turns, to_prepare, to_settle, prepared, unsaved };
-        for Voted { part, vote, hold, .. } in votes {
+        for Voted { part, transaction, vote, hold, .. } in votes {
             if let Some(Hold { call, mode: Mode::Prepared }) = &hold {
                 book.turns.join(part, &call.keys);
                 book.prepared.insert(part);
             }
             let stage = Stage::Voted(vote);
-            book.parts.insert(part, Part { transaction: String::new(), stage, hold, decision: None });
+            book.parts.insert(part, Part { transaction, stage, hold, decision: None });
         }
         book
     }
@@ -190,10 +192,7 @@ impl Book {
         }
         match self.parts.get_mut(&number) {
             Some(Part { decision: Some(_), .. }) => {}
-            Some(part) => {
-                part.transaction = transaction;
-                self.decide(number, decision);
-            }
+            Some(_) => self.decide(number, decision),
             None => self.acknowledge(number, decision),
         }
         Ok(())
@@ -254,7 +253,8 @@ impl Book {
         self.prepared.extend(needs_slot.then_some(number));
         let part = self.parts.get_mut(&number).expect("a finished part leaves the queue");
         part.stage = Stage::Preparing;
-        Some(Task::Prepare { part: number, hold: part.hold.clone().expect("only a call is queued") })
+        let hold = part.hold.clone().expect("only a call is queued");
+        Some(Task::Prepare { part: number, transaction: part.transaction.clone(), hold })
     }
 
     pub fn voted(&mut self, number: u64, mut vote: Vote, transaction_id: Option<i64>) {
@@ -274,7 +274,8 @@ impl Book {
             self.release(number, &asked);
         }
         if !is_reserved {
-            self.unsaved.new_votes.push(Voted { part: number, vote: vote.clone(), hold, transaction_id });
+            let transaction = self.parts[&number].transaction.clone();
+            self.unsaved.new_votes.push(Voted { part: number, transaction, vote: vote.clone(), hold, transaction_id });
         }
         match decision {
             Some(decision) => self.decide(number, decision),

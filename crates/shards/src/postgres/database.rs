@@ -18,7 +18,7 @@ use super::{
 /// The first half of this shard's advisory locks: "gave" in ASCII. `schema.sql` has it too.
 const LOCKS: i32 = 1_734_440_549;
 /// That of the tables in `schema.sql`.
-const FORMAT: i32 = 2;
+const FORMAT: i32 = 3;
 /// The first with multiranges.
 const OLDEST_VERSION: i32 = 14;
 const NETWORK_PATIENCE: Duration = Duration::from_secs(5);
@@ -86,7 +86,7 @@ impl Database {
         enter(&self.client, token).await?;
         let head = self.client.query_one("SELECT cluster, epoch, position FROM gavel.shard", &[]).await?;
         let done = self.client.query("SELECT lower(run), upper(run) FROM gavel.shard, unnest(done) run", &[]).await?;
-        let votes = "SELECT part, yes, detail, payload, reserved, prepared FROM gavel.votes";
+        let votes = "SELECT part, yes, detail, payload, reserved, prepared, key FROM gavel.votes";
         let votes = self.client.query(votes, &[]).await?;
         Ok(Saved {
             fence: Fence::new(head.get(0), number(&head, 1)),
@@ -120,6 +120,13 @@ impl Database {
         Ok(())
     }
 
+    /// The parts whose decisions are known to have been carried out, although their votes are still here.
+    pub async fn ended_parts(&self) -> Result<Vec<u64>, Error> {
+        let ended = "SELECT part FROM gavel.settled UNION ALL SELECT part FROM gavel.votes
+            WHERE CASE WHEN xmin = written THEN pg_xact_status(prepared::text::xid8) <> 'in progress' END";
+        Ok(self.client.query(ended, &[]).await?.iter().map(|row| number(row, 0)).collect())
+    }
+
     /// The write-ahead log is one sequence, so this also makes durable all that the runners have done until now.
     pub async fn save(&self, fence: &Fence, checkpoint: &Checkpoint) -> Result<(), Error> {
         let Checkpoint { done, position, new_votes, finished, .. } = checkpoint;
@@ -128,11 +135,12 @@ impl Database {
         let yeses = Vec::from_iter(new_votes.iter().map(|new| new.vote.yes));
         let details = Vec::from_iter(new_votes.iter().map(|new| &new.vote.detail[..]));
         let payloads = Vec::from_iter(new_votes.iter().map(|new| Some(new.hold.as_ref()?.call.json.as_bytes())));
+        let keys = Vec::from_iter(new_votes.iter().map(|new| new.transaction.as_bytes()));
         let transactions = Vec::from_iter(new_votes.iter().map(|new| new.transaction_id));
         let finished = Vec::from_iter(finished.iter().map(|&part| part as i64));
         self.client
             .query_typed(
-                "SELECT gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)",
+                "SELECT gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)",
                 &[
                     (&fence.cluster(), Type::TEXT),
                     (&(fence.epoch() as i64), Type::INT8),
@@ -142,6 +150,7 @@ impl Database {
                     (&yeses, Type::BOOL_ARRAY),
                     (&details, Type::BYTEA_ARRAY),
                     (&payloads, Type::BYTEA_ARRAY),
+                    (&keys, Type::BYTEA_ARRAY),
                     (&transactions, Type::INT8_ARRAY),
                     (&finished, Type::INT8_ARRAY),
                 ],
@@ -196,5 +205,6 @@ fn read_vote(row: &Row) -> Result<Voted, Error> {
     let mode = if row.get(4) { Mode::Reserve } else { Mode::Prepared };
     let vote = Vote { yes: row.get(1), detail: row.get::<_, Vec<u8>>(2).into() };
     let hold = call.map(|call| Hold { call: Arc::new(call), mode });
-    Ok(Voted { part: number(row, 0), vote, hold, transaction_id: row.get(5) })
+    let transaction = String::from_utf8_lossy(row.get(6)).into_owned();
+    Ok(Voted { part: number(row, 0), transaction, vote, hold, transaction_id: row.get(5) })
 }

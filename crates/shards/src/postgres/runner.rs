@@ -51,7 +51,7 @@ impl Action {
         }
     }
 
-    /// Joins a call to the record of it. `$1` is the part, and `$2` its payload.
+    /// Joins a call to the record of it. `$1` is the part, `$2` its payload, and `$3` its transaction's key in hex.
     fn statement(self, call: &str) -> String {
         match self {
             Self::Prepare => format!("SELECT result, pg_current_xact_id() FROM ({call}) call"),
@@ -59,7 +59,7 @@ impl Action {
                 "WITH call AS MATERIALIZED ({call}), record AS (
                     INSERT INTO gavel.votes
                     SELECT $1, true, substr(convert_to(coalesce(result, ''), 'UTF8'), 1, {DETAIL_BYTES}),
-                        convert_to($2, 'UTF8'), true FROM call
+                        convert_to($2, 'UTF8'), true, decode($3, 'hex') FROM call
                 ) SELECT result FROM call"
             ),
             Self::Confirm | Self::Cancel => format!(
@@ -91,7 +91,7 @@ impl Runner {
     /// An error means that the connection is lost, and with it the knowledge of what happened.
     pub async fn run(&mut self, task: Task) -> Result<Outcome, Error> {
         Ok(match task {
-            Task::Prepare { part, hold } => match self.prepare(part, &hold).await {
+            Task::Prepare { part, transaction, hold } => match self.prepare(part, &transaction, &hold).await {
                 Ok((result, transaction_id)) => Outcome::Voted(part, Vote::yes(result), transaction_id),
                 Err(error) => {
                     let was_cancelled = error.code() == Some(&SqlState::QUERY_CANCELED);
@@ -140,18 +140,18 @@ impl Runner {
         Ok(saved.map(|row| Vote::yes(row.get::<_, Vec<u8>>(0))))
     }
 
-    async fn prepare(&mut self, part: u64, Hold { call, mode }: &Hold) -> Attempt<Answer> {
+    async fn prepare(&mut self, part: u64, key: &str, Hold { call, mode }: &Hold) -> Attempt<Answer> {
         match mode {
             Mode::Prepared => {
                 // Only the role that prepares a transaction may end it, and the function may have taken another.
                 let end = format!("RESET ROLE; PREPARE TRANSACTION '{}{part}'", self.gid_prefix);
-                self.transact(Action::Prepare, part, call, &end).await
+                self.transact(Action::Prepare, part, "", call, &end).await
             }
             Mode::Reserve => {
                 // Nothing may be reserved that could not be settled.
                 self.statement(Action::Confirm, call).await?;
                 self.statement(Action::Cancel, call).await?;
-                self.transact(Action::Try, part, call, "COMMIT").await
+                self.transact(Action::Try, part, key, call, "COMMIT").await
             }
         }
     }
@@ -160,7 +160,7 @@ impl Runner {
     async fn settle(&mut self, part: u64, Hold { call, mode }: &Hold, commit: bool) -> Attempt<bool> {
         if *mode == Mode::Reserve {
             let action = if commit { Action::Confirm } else { Action::Cancel };
-            return self.transact(action, part, call, "COMMIT").await.map(|_| true);
+            return self.transact(action, part, "", call, "COMMIT").await.map(|_| true);
         }
         let verb = if commit { "COMMIT" } else { "ROLLBACK" };
         match self.client.batch_execute(&format!("{verb} PREPARED '{}{part}'", self.gid_prefix)).await {
@@ -173,13 +173,15 @@ impl Runner {
         }
     }
 
-    async fn transact(&mut self, action: Action, part: u64, call: &Call, end: &str) -> Attempt<Answer> {
+    /// Only a try records `key`. It goes as hex, since the database's encoding may lack its characters.
+    async fn transact(&mut self, action: Action, part: u64, key: &str, call: &Call, end: &str) -> Attempt<Answer> {
         let (statement, payload) = (self.statement(action, call).await?, escape_literal(&call.json));
         let trace = match call.traceparent.as_str() {
             "" => String::new(),
             traceparent => format!(" SET LOCAL gavel.traceparent = {};", escape_literal(traceparent)),
         };
-        let sql = format!("BEGIN;{trace} EXECUTE call_{statement}({part}, {payload}); {end}");
+        let key = String::from_iter(key.bytes().map(|byte| format!("{byte:02x}")));
+        let sql = format!("BEGIN;{trace} EXECUTE call_{statement}({part}, {payload}, '{key}'); {end}");
         let answer = self.client.simple_query(&sql).await?;
         let column = |index: usize| {
             answer.iter().find_map(|message| match message {
@@ -203,7 +205,7 @@ impl Runner {
         let query =
             self.client.query_one("SELECT gavel.call_query($1, $2, $3)", &[&self.schema, function, args]).await?;
         let statement = action.statement(query.get(0));
-        self.client.batch_execute(&format!("PREPARE call_{number}(bigint, text) AS {statement}")).await?;
+        self.client.batch_execute(&format!("PREPARE call_{number}(bigint, text, text) AS {statement}")).await?;
         self.statements.insert(key, number);
         Ok(number)
     }

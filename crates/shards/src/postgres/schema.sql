@@ -3,7 +3,7 @@ CREATE SCHEMA IF NOT EXISTS gavel;
 
 CREATE TABLE gavel.shard (
     single   boolean PRIMARY KEY DEFAULT true CHECK (single),
-    format   integer NOT NULL DEFAULT 2,
+    format   integer NOT NULL DEFAULT 3,
     name     text,
     -- The one adapter process that may act.
     holder   bigint,
@@ -23,6 +23,8 @@ CREATE TABLE gavel.votes (
     detail   bytea NOT NULL,
     payload  bytea,
     reserved boolean NOT NULL,
+    -- That of its transaction, which a restored cluster asks for.
+    key      bytea NOT NULL,
     -- The id of its prepared transaction, and of the checkpoint that wrote this row.
     prepared bigint,
     written  xid
@@ -65,14 +67,15 @@ END $$;
 -- The tables are nearly empty when analysed and full of dead rows soon after, so a plan to scan them ages badly.
 CREATE FUNCTION gavel.checkpoint(
     new_cluster text, new_epoch bigint, new_done text, new_position bigint,
-    parts bigint[], yeses boolean[], details bytea[], payloads bytea[], transactions bigint[], finished bigint[]
+    parts bigint[], yeses boolean[], details bytea[], payloads bytea[], keys bytea[], transactions bigint[],
+    finished bigint[]
 ) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     UPDATE gavel.shard
     SET cluster = new_cluster, epoch = greatest(epoch, new_epoch), done = new_done::int8multirange, position = new_position
     WHERE single;
-    INSERT INTO gavel.votes (part, yes, detail, payload, prepared, reserved, written)
-    SELECT *, false, xid(pg_current_xact_id()) FROM unnest(parts, yeses, details, payloads, transactions);
+    INSERT INTO gavel.votes (part, yes, detail, payload, key, prepared, reserved, written)
+    SELECT *, false, xid(pg_current_xact_id()) FROM unnest(parts, yeses, details, payloads, keys, transactions);
     DELETE FROM gavel.votes WHERE part = ANY (finished);
     DELETE FROM gavel.settled WHERE part = ANY (finished);
 END $$;

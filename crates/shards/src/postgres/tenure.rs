@@ -6,7 +6,7 @@ use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
 use gavel_sdk::{
     Vote,
-    proto::{ShardReport, limits},
+    proto::{ShardReport, inventory::Held, limits},
     shard::{Arrival, Feed},
 };
 use tokio::{task::JoinSet, time::sleep};
@@ -26,7 +26,7 @@ const ACKNOWLEDGEMENTS_PER_REPORT: usize = limits::FRAME_TARGET_BYTES / size_of:
 enum Finished {
     Task(Runner, Outcome),
     Disconnected { part: u64, error: Error },
-    Checkpoint { saved: Checkpoint, then_claim: bool, was_open: bool },
+    Checkpoint { saved: Checkpoint, inventory: Option<Vec<Held>>, then_claim: bool, was_open: bool },
     Backoff(u64),
 }
 
@@ -47,6 +47,7 @@ pub struct Tenure<'a> {
     is_saving: bool,
     must_save: bool,
     must_claim: bool,
+    owes_inventory: bool,
 }
 
 impl<'a> Tenure<'a> {
@@ -71,6 +72,7 @@ impl<'a> Tenure<'a> {
             is_saving: false,
             must_save: false,
             must_claim: false,
+            owes_inventory: false,
         }
     }
 
@@ -93,13 +95,16 @@ impl<'a> Tenure<'a> {
     async fn take(&mut self, arrival: Arrival) -> Result<(), Error> {
         match arrival {
             Arrival::MustClaim => self.must_claim = true,
-            Arrival::Opened { position } => {
+            Arrival::Opened { position, wants_inventory } => {
                 self.book.open(position)?;
                 // Not sooner, so that a database which is quarantined stays as it was found.
                 if !mem::replace(&mut self.is_open, true) {
                     self.database.roll_back_unvoted().await?;
                 }
-                self.must_save = true;
+                if wants_inventory {
+                    self.book.wind_down(&self.database.ended_parts().await?);
+                }
+                (self.must_save, self.owes_inventory) = (true, wants_inventory);
             }
             Arrival::Deliveries(deliveries) => self.book.receive(deliveries)?,
         }
@@ -144,15 +149,20 @@ impl<'a> Tenure<'a> {
     /// A claim waits for a checkpoint too. That proves that this process still held the database after it learned
     /// which session to replace, so one that has been replaced cannot take the name back from its successor.
     fn start_checkpoint(&mut self, feed: &Feed) {
-        if self.is_saving || !(self.must_save || self.must_claim || self.book.has_unsaved()) {
+        if self.is_saving {
             return;
         }
+        let inventory = self.owes_inventory.then(|| self.book.take_inventory()).flatten();
+        if !(self.must_save || self.must_claim || self.book.has_unsaved() || inventory.is_some()) {
+            return;
+        }
+        self.owes_inventory &= inventory.is_none();
         (self.is_saving, self.must_save) = (true, false);
         let (database, fence) = (self.database.clone(), feed.fence().clone());
         let (saved, then_claim, was_open) = (self.book.checkpoint(), mem::take(&mut self.must_claim), self.is_open);
         self.running.spawn(async move {
             database.save(&fence, &saved).await?;
-            Ok(Finished::Checkpoint { saved, then_claim, was_open })
+            Ok(Finished::Checkpoint { saved, inventory, then_claim, was_open })
         });
     }
 
@@ -167,10 +177,14 @@ impl<'a> Tenure<'a> {
                 return Err(error);
             }
             Finished::Backoff(part) => self.book.settle_again(part),
-            Finished::Checkpoint { saved, then_claim, was_open } => {
+            Finished::Checkpoint { saved, inventory, then_claim, was_open } => {
                 (self.is_saving, self.position) = (false, saved.position);
                 self.suspects.forget(&saved.acknowledgements_owed);
                 report(feed, saved);
+                if let Some(held) = inventory {
+                    tracing::info!(held = held.len(), "the cluster has been restored; telling it what is held");
+                    feed.list(self.position, &held);
+                }
                 if was_open && !mem::replace(&mut self.is_serving, true) {
                     tracing::info!("serving from position {}", self.position);
                 }

@@ -5,6 +5,7 @@ mod faults;
 mod guide;
 mod hostile;
 mod recovery;
+mod restores;
 mod tls;
 mod traces;
 

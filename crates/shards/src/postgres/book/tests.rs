@@ -128,3 +128,28 @@ fn later_transactions_cannot_take_every_place_that_an_earlier_one_needs() {
     start(&mut book);
     assert!(book.prepared.contains(&2) && book.prepared.contains(&3));
 }
+
+#[test]
+fn an_inventory_waits_for_what_is_running_and_leaves_no_gap() {
+    let mut book = book(Mode::Prepared);
+    // Delivery 4 was lost with an earlier tenure, and part 6 waits for part 1.
+    let parts = [prepare(1, &["a"]), prepare(2, &[]), prepare(3, &[]), prepare(5, &[]), prepare(6, &["a"])];
+    assert_eq!(deliver(&mut book, parts), [1, 2, 3, 5]);
+    [1, 2, 3].into_iter().for_each(|part| book.voted(part, Vote::yes(""), None));
+    deliver(&mut book, [decision(7, 2, true)]);
+
+    book.wind_down(&[2, 3]);
+    assert_eq!(book.take_inventory(), None, "part 5 is being prepared");
+    book.voted(5, Vote::yes(""), None);
+    assert_eq!(book.take_inventory(), None, "part 2 is being committed");
+    assert!(matches!(book.next_to_settle(), Some(Task::Settle { part: 2, commit: true, .. })));
+    book.settled(2, true).unwrap();
+
+    let held = book.take_inventory().unwrap();
+    let held = Vec::from_iter(held.iter().map(|held| (held.part, &held.transaction_key[..], held.voted_yes)));
+    assert_eq!(held, [(1, "t1", true), (5, "t5", true), (6, "t6", false)]);
+    assert_eq!(book.checkpoint().position, 7);
+    assert!(deliver(&mut book, [decision(8, 1, false)]).is_empty());
+    book.settled(1, true).unwrap();
+    assert!(deliver(&mut book, []).is_empty(), "part 6 never runs");
+}
