@@ -201,3 +201,55 @@ async fn thousands_of_doubts_are_listed_and_settled_in_bulk() {
     until("shard-0 has let them go", async || prepared(&cluster).await == 0).await;
     assert_eq!(cluster.stock(0).await, (0, 0));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_followers_backup_survives_being_restored_backed_up_in_doubt_and_restored_again() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 2 --workers 0").await;
+    let [first, second] = ["first", "second"].map(|name| cluster.site.arg(name));
+    let load = start_load(&cluster);
+    let acknowledged = Vec::from_iter((0..50).map(|nth| format!("early-{nth}")));
+    for key in &acknowledged {
+        cluster.commit(traceable(key)).await;
+    }
+    cluster.signal("shard-1", SIGSTOP);
+    cluster.client().submit_transaction(traceable("spans"), TransactionWait::Saved).await.unwrap();
+    let (_, followers) = cluster.roles().await;
+    cluster.cli(&format!("cluster backup {first} --replica {}", followers[0])).await.exits(0);
+    cluster.signal("shard-1", SIGCONT);
+    cluster.commit(traceable("spans")).await;
+
+    let (mut load, mut keys, mut epoch) = (Some(load), Vec::new(), 0);
+    for backup in [&first, &first, &second] {
+        for name in cluster.replicas() {
+            cluster.kill(&name).await;
+        }
+        // A client that went on would send its key again, and one that carries no time would run again.
+        if let Some(load) = load.take() {
+            keys = load.join_all().await.concat();
+        }
+        restore(&mut cluster, backup).await;
+        let admin = cluster.admin("replica-1");
+        until("every shard has reported", async || admin.doubts().await.is_ok_and(|it| it.silent_shards.is_empty()))
+            .await;
+        cluster.until_converged().await;
+        let later = cluster.until_serving("replica-1").await.epoch;
+        assert!(later > std::mem::replace(&mut epoch, later));
+        cluster.commit(traceable(&format!("in-{epoch}"))).await;
+        cluster.cli(&format!("cluster backup {second}")).await.exits(0);
+    }
+
+    let doubts = cluster.admin("replica-1").doubts().await.unwrap().doubts;
+    assert!(doubts.iter().any(|doubt| doubt.key == "spans"));
+    for doubt in &doubts {
+        let outcome = if counts(&cluster, &doubt.key).await.contains(&1) { "commit" } else { "abort" };
+        cluster.cli(&format!("cluster settle {} {outcome}", doubt.key)).await.exits(0);
+    }
+    cluster.until_status("replica-1", "has finished everything", |status| status.open_transactions == 0).await;
+    for key in &acknowledged {
+        let again = cluster.client().transact(traceable(key)).await.unwrap();
+        assert!(again.duplicate && again.state() == TransactionState::Committed, "{again:?}");
+    }
+    for key in keys {
+        assert!(matches!(counts(&cluster, &key).await, [0, 0] | [1, 1]), "{key} is on one shard only, or twice");
+    }
+}
