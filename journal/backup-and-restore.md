@@ -16,7 +16,7 @@ We did not copy the data directory. That needs the storage engine to stand still
 | --- | --- | --- |
 | opened epochs, issued tokens and sessions | add a large number; or take them from the clock | The clock. Adding gives the same numbers when one backup is restored twice. |
 | sent deliveries to shards | jump the numbers too; or ask each shard | Ask. It has to be asked what it holds anyway, or the floor would silently release those parts. |
-| decided an open transaction | ask the shards; abort; ask a person | A shard forgets a part once it has applied it, so only its data knows. A no vote, or a prepare that never arrived, proves an abort. The rest go to a person. |
+| decided an open transaction | ask the shards; abort; ask a person | A shard forgets a part once it has applied it, so only its data knows. A no vote proves an abort, and so does a prepare that never arrived, unless another shard has finished. The rest go to a person. |
 | run an open job | run it again; or end it as lost | Lost, which already means "nobody knows" and has its commands. `--rerun-jobs` makes the other choice for jobs that allow retries. |
 | accepted a key | nothing; or refuse what might be one | A key that carries a time before the restore is refused as expired. Others cannot be recognised, and the command says so in capitals. |
 
