@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use super::group::Group;
 use crate::{
     clock::{Micros, SECOND},
     history::Injected,
@@ -25,9 +26,15 @@ pub fn victims(fault: &Injected) -> Set {
     fault.nodes.iter().filter(|node| node.kind == Kind::Replica).fold(0, |set, node| set | 1 << node.index)
 }
 
+pub fn is_majority(set: Set, voters: Set) -> bool {
+    2 * (set & voters).count_ones() > voters.count_ones()
+}
+
 /// The cluster under some faults.
 pub struct Scene {
+    /// Those that may be members, and each set of them that may be the voters.
     pub all: Set,
+    pub voters: Vec<Set>,
     /// For each replica: those with which it can talk both ways, itself included. Empty if it is not running.
     pub links: Vec<Set>,
     pub stalled: Set,
@@ -37,13 +44,14 @@ pub struct Scene {
 }
 
 impl Scene {
-    pub fn new<'a>(replicas: u32, faults: impl Iterator<Item = &'a Injected>) -> Self {
-        let all = (1 << replicas) - 1;
-        let mut scene = Self { all, links: vec![all; replicas as usize], stalled: 0, full: 0, stranded: 0 };
+    pub fn new<'a>(group: &Group, now: Micros, faults: impl Iterator<Item = &'a Injected>) -> Self {
+        let (all, voters) = (group.members(now), group.voters(now));
+        let links = (0..group.machines).map(|replica| if all >> replica & 1 == 1 { all } else { 0 }).collect();
+        let mut scene = Self { all, voters, links, stalled: 0, full: 0, stranded: 0 };
         for fault in faults {
             let hit = victims(fault);
             match fault.action {
-                Action::Lossy => {}
+                Action::Lossy | Action::Replace | Action::Lead => {}
                 Action::StallDisk => scene.stalled |= hit,
                 Action::FullDisk => scene.full |= hit,
                 Action::Strand | Action::Hold => scene.stranded |= hit,
@@ -68,10 +76,6 @@ impl Scene {
         }
     }
 
-    pub fn is_majority(&self, set: Set) -> bool {
-        2 * set.count_ones() > self.all.count_ones()
-    }
-
     /// All that a replica can reach, over any number of hops.
     fn island(&self, replica: usize) -> Set {
         let widen = |set, _| members(set).fold(set, |set, member| set | self.links[member]);
@@ -88,13 +92,14 @@ pub struct Majorities {
 }
 
 impl Majorities {
-    pub fn new(replicas: u32, faults: &[Injected]) -> Self {
+    pub fn new(group: &Group, faults: &[Injected]) -> Self {
         let mut moments: Vec<_> = faults.iter().flat_map(|fault| [fault.bitten, fault.lifting]).collect();
+        moments.extend(group.replacements.iter().flat_map(|it| [it.began, it.ended]));
         moments.sort_unstable();
         moments.dedup();
-        let all = (1 << replicas) - 1;
+        let all = (1 << group.machines) - 1;
         // For each replica that cannot vouch for its disk: those that it has heard from since it started.
-        let mut unconfirmed: Vec<Option<Set>> = vec![None; replicas as usize];
+        let mut unconfirmed: Vec<Option<Set>> = vec![None; group.machines as usize];
         let mut changes = vec![(Micros::MIN, 0)];
         for now in moments {
             let forgets = |fault: &&Injected| {
@@ -104,22 +109,29 @@ impl Majorities {
                 members(victims(fault)).for_each(|replica| unconfirmed[replica] = Some(0));
             }
             let scene =
-                Scene::new(replicas, faults.iter().filter(|fault| (fault.bitten..fault.lifting).contains(&now)));
+                Scene::new(group, now, faults.iter().filter(|fault| (fault.bitten..fault.lifting).contains(&now)));
             for (replica, heard) in unconfirmed.iter_mut().enumerate() {
-                *heard = heard.map(|heard| heard | scene.island(replica)).filter(|&heard| heard != all);
+                let is_short = |heard: &Set| scene.voters.iter().all(|voters| voters & !heard != 0);
+                *heard = heard.map(|heard| heard | scene.island(replica)).filter(is_short);
             }
             let voters = members(all & !scene.stalled).filter(|&replica| unconfirmed[replica].is_none());
             let voters = voters.fold(0, |set, replica| set | 1 << replica);
             let mut without = 0;
             for (replica, heard) in unconfirmed.iter_mut().enumerate() {
-                if scene.is_majority(scene.island(replica) & voters) { *heard = None } else { without |= 1 << replica }
+                let has_one = scene.voters.iter().any(|&of| is_majority(scene.island(replica) & voters, of));
+                if has_one { *heard = None } else { without |= 1 << replica }
             }
             changes.push((now, without));
         }
         let deafening = faults.iter().filter(|f| !matches!(f.action, Action::Split | Action::Deafen | Action::CutLink));
         let absences = deafening
-            .filter(|fault| fault.hits_a(Kind::Replica))
+            .filter(|fault| fault.hits_a(Kind::Replica) && !fault.action.is_order())
             .flat_map(|fault| fault.nodes.iter().map(|&node| (node, fault.began..fault.lifted + START_WITHIN)));
+        let outsiders = group
+            .replacements
+            .iter()
+            .flat_map(|it| [(it.old, it.began..Micros::MAX), (it.new, Micros::MIN..it.began + START_WITHIN)]);
+        let absences = absences.chain(outsiders.map(|(replica, span)| (Node::replica(replica), span)));
         Self { all, changes, absences: absences.collect() }
     }
 

@@ -5,6 +5,7 @@
 //! key's whole trail is judged in one place: by `submission`, and by `transaction` or `job`. A history too large for
 //! memory is replayed several times, each time for a different share of the keys.
 
+mod group;
 mod job;
 mod majority;
 mod replay;
@@ -23,6 +24,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 
 use self::{
+    group::Group,
     majority::Majorities,
     stock::Stock,
     trail::{Event, Trail},
@@ -79,6 +81,7 @@ impl Evidence {
 struct Court<'a> {
     script: &'a Script,
     observations: &'a Observations,
+    group: Group,
     majorities: Majorities,
     stock: Stock,
     began: Micros,
@@ -96,10 +99,12 @@ fn check_in_passes(evidence: &Evidence, events_per_pass: u64) -> Result<Findings
     let workload = &script.workload;
     let (stock, mut tally) = (Stock::new(workload.cluster.shards), Tally::default());
     let survey = Survey::take(evidence, &stock, &mut tally)?;
+    let group = Group::new(workload.cluster.replicas, &observations.faults);
     let court = Court {
         script,
         observations,
-        majorities: Majorities::new(workload.cluster.replicas, &observations.faults),
+        majorities: Majorities::new(&group, &observations.faults),
+        group,
         stock,
         began: survey.began,
         drained_by: survey.began + clock::from_seconds(workload.load_s() + workload.drain_s),
@@ -113,7 +118,7 @@ fn check_in_passes(evidence: &Evidence, events_per_pass: u64) -> Result<Findings
     tally.sort();
     court.stock.check(&mut tally);
     service::check(&court, &mut tally);
-    replicas::check(workload, observations, &mut tally);
+    replicas::check(workload, observations, &court.group, &mut tally);
     Ok(Findings { survey, tally })
 }
 

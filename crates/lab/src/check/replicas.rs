@@ -2,18 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use super::{Promise, Tally};
+use super::{Promise, Tally, group::Group};
 use crate::{
     history::{Audit, Observations},
     workload::{Kind, Workload},
 };
 
-pub fn check(workload: &Workload, observations: &Observations, tally: &mut Tally) {
-    let audits = observations.audits.as_deref().unwrap_or_default();
-    for (replica, audit) in (0..).zip(audits) {
+pub fn check(workload: &Workload, observations: &Observations, group: &Group, tally: &mut Tally) {
+    let mut audits = Vec::from_iter((0..).zip(observations.audits.iter().flatten()));
+    audits.retain(|&(replica, _)| group.replacements.iter().all(|replacement| replacement.old != replica));
+    for &(replica, audit) in &audits {
+        let (first, its) = audits[0];
         let detail = match audit {
             Audit::Failed(why) => format!("it could not be audited: {why}"),
-            _ if *audit != audits[0] => format!("it has {audit:?}, and replica-1 has {:?}", audits[0]),
+            _ if audit != its => format!("it has {audit:?}, and {} has {its:?}", Kind::Replica.name(first)),
             _ => continue,
         };
         tally.violate(Promise::ReplicasAgree, Kind::Replica.name(replica), detail);
@@ -21,7 +23,7 @@ pub fn check(workload: &Workload, observations: &Observations, tally: &mut Tally
 
     // This catches a key that no client knows of. After any other violation, the count would only be an echo of it.
     let keys_may_expire = workload.cluster.server_flags.iter().any(|flag| flag.starts_with("--key-retention"));
-    if let Some(&Audit::Digests { key_count, .. }) = audits.first()
+    if let Some(&(_, &Audit::Digests { key_count, .. })) = audits.first()
         && key_count != tally.counts.keys_on_record
         && tally.violations.is_empty()
         && !keys_may_expire

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::{
     Court, Promise, Tally,
-    majority::{Scene, Set, members, victims},
+    majority::{Scene, Set, is_majority, members, victims},
 };
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
@@ -71,7 +71,7 @@ fn periods_of_service_owed(court: &Court, tally: &Tally) -> Vec<Range<Micros>> {
             faults.iter().filter(|fault| (fault.began..fault.lifted).contains(&stretch[0])).collect();
         let unconfirmed =
             doubts.iter().filter(|(_, span)| span.contains(&stretch[0])).fold(0, |set, (one, _)| set | one);
-        if is_service_owed(court, &in_force, unconfirmed) {
+        if is_service_owed(court, stretch[0], &in_force, unconfirmed) {
             match periods.last_mut() {
                 Some(last) if last.end == stretch[0] => last.end = stretch[1],
                 _ => periods.push(stretch[0]..stretch[1]),
@@ -99,13 +99,13 @@ fn unconfirmed_periods(faults: &[Injected], tally: &Tally) -> Vec<(Set, Range<Mi
     periods
 }
 
-fn is_service_owed(court: &Court, in_force: &[&Injected], unconfirmed: Set) -> bool {
+fn is_service_owed(court: &Court, now: Micros, in_force: &[&Injected], unconfirmed: Set) -> bool {
     let workload = &court.script.workload;
     // Transactions alone can all be held up by their shards, through no fault of the replicas'.
     if workload.jobs.rate == 0.0 && in_force.iter().any(|fault| fault.hits_a(Kind::Shard)) {
         return false;
     }
-    let scene = Scene::new(workload.cluster.replicas, in_force.iter().copied());
+    let scene = Scene::new(&court.group, now, in_force.iter().copied());
     if workload.cluster.connect_to == ConnectTo::Leader && in_force.iter().any(|fault| fault.action == Action::Strand) {
         return false;
     }
@@ -116,5 +116,6 @@ fn is_service_owed(court: &Court, in_force: &[&Injected], unconfirmed: Set) -> b
     };
     // When all of them can talk, a roll call settles whose disks are current.
     let is_trusted = |group: Set| group & unconfirmed == 0 || group == scene.all;
-    (1..=scene.all).any(|group| scene.is_majority(group) && is_trusted(group) && works_together(group))
+    let serves = |voters| (1..=scene.all).any(|it| is_majority(it, voters) && is_trusted(it) && works_together(it));
+    scene.voters.iter().copied().all(serves)
 }

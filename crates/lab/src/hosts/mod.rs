@@ -90,7 +90,7 @@ impl Host {
             let _ = rustix::process::nice(LOAD_NICENESS);
         }
         let workload = Workload::read(&args.workload, &[], 1.0)?;
-        let (processes, replicas) = (workload.processes(kind), workload.cluster.replicas);
+        let (processes, replicas) = (workload.processes(kind), workload.processes(Kind::Replica));
         ensure!(args.process < processes, "this workload has {processes} {kind} processes, numbered from 0");
         ensure!(args.endpoints.len() == replicas as usize, "--endpoints must name all {replicas} replicas");
         ensure!(workload.cluster.tls == args.authority.is_some(), "pass --authority if and only if cluster.tls is set");

@@ -112,7 +112,7 @@ fn memory(report: &Report) -> String {
         let points = samples.map(|(at_s, sample)| (*at_s, (sample.rss_mib > 0.0).then_some(sample.rss_mib)));
         Line { name: Kind::Replica.name(replica), points: points.collect() }
     };
-    plot::lines(report, Scale::Linear, (0..report.workload.cluster.replicas).map(line).collect())
+    plot::lines(report, Scale::Linear, (0..report.replicas.len() as u32).map(line).collect())
 }
 
 fn faults(report: &Report) -> String {

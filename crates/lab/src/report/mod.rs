@@ -111,7 +111,7 @@ impl Report {
         let (workload, observations) = (&evidence.script.workload, &evidence.observations);
         let figures = Figures::new(workload, observations, &survey, &tally);
         let (epochs, measured) = (figures.epochs(), &figures.measured);
-        let replicas: Vec<_> = (0..workload.cluster.replicas).map(|replica| figures.replica(replica)).collect();
+        let replicas: Vec<_> = (0..workload.processes(Kind::Replica)).map(|replica| figures.replica(replica)).collect();
         let starts = Vec::from_iter(measured.clone().step_by(1000));
         let faults = observations.faults.par_iter().enumerate();
         let mut report = Self {

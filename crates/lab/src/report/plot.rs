@@ -78,7 +78,7 @@ pub fn lines(report: &Report, scale: Scale, mut lines: Vec<Line>) -> String {
 /// A lane for each replica, coloured by the role that it claimed.
 pub fn roles(report: &Report) -> String {
     let mut body = String::new();
-    for replica in 0..report.workload.cluster.replicas {
+    for replica in 0..report.replicas.len() as u32 {
         let (y, name) = (TOP + f64::from(replica) * LANE_HEIGHT + 4.0, Kind::Replica.name(replica));
         body += &format!(r#"<text x="{}" y="{}" text-anchor="end">{name}</text>"#, LEFT - 8.0, y + 11.0);
         let mut changes: Vec<_> = report.samples.iter().filter(|(_, sample)| sample.replica == replica).collect();
@@ -92,7 +92,7 @@ pub fn roles(report: &Report) -> String {
     }
     let roles = ["leader", "follower", "candidate", "recovering", "silent"];
     let legend = roles.map(|role| format!(r#"<span class="{role}">{role}</span>"#)).concat();
-    frame(report, f64::from(report.workload.cluster.replicas) * LANE_HEIGHT, &body, &legend)
+    frame(report, report.replicas.len() as f64 * LANE_HEIGHT, &body, &legend)
 }
 
 fn frame(report: &Report, height: f64, body: &str, legend: &str) -> String {

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use gavel_trust::token::Role;
 
 use crate::{
     clock,
@@ -94,6 +95,30 @@ impl Layout {
         Keyring::open(self.authority().as_deref())
     }
 
+    pub fn operator_log(&self) -> PathBuf {
+        self.out.join(LOGS_FOLDER).join("operator.log")
+    }
+
+    pub fn founders(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.workload.cluster.replicas).map(Node::replica)
+    }
+
+    /// As `--peers` lists it.
+    pub fn peer(&self, replica: Node) -> String {
+        format!("{replica}={}:{}", self.address(replica), self.port + 1)
+    }
+
+    pub fn operator_command(&self, arguments: &[String]) -> Result<Command> {
+        let endpoints: Vec<_> = self.nodes(Kind::Replica).map(|replica| self.endpoint(replica)).collect();
+        let mut command = Command::new(&self.gavel);
+        command.arg("cluster").args(arguments).args(["--endpoints", &endpoints.join(",")]);
+        if let Some(authority) = Keyring::open(self.authority().as_deref())?.authority() {
+            let token = authority.sign_token(Role::Admin, "operator", None)?;
+            command.env("GAVEL_CA_FILE", authority.ca_file()).env("GAVEL_TOKEN", token.text);
+        }
+        Ok(command)
+    }
+
     pub fn format_replica(&self, replica: Node) -> Result<()> {
         let mut command = Command::new(&self.gavel);
         command.args(["cluster", "init", "--name", &replica.to_string(), "--cluster", &self.cluster, "--data"]);
@@ -129,8 +154,9 @@ impl Layout {
     }
 
     fn server_command(&self, replica: Node) -> Command {
-        let peer = |peer| format!("{peer}={}:{}", self.address(peer), self.port + 1);
-        let peers: Vec<_> = self.nodes(Kind::Replica).map(peer).collect();
+        // Nobody's list is ever brought up to date.
+        let newcomer = Some(replica).filter(|replica| replica.index >= self.workload.cluster.replicas);
+        let peers: Vec<_> = self.founders().chain(newcomer).map(|peer| self.peer(peer)).collect();
         let mut command = Command::new(&self.gavel);
         command.args(["server", "--name", &replica.to_string(), "--cluster", &self.cluster]);
         command.args(["--listen", &self.endpoint(replica), "--peers", &peers.join(",")]);

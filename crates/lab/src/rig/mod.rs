@@ -47,6 +47,8 @@ pub struct Rig {
     pub monitor: Monitor,
     pub clients: Clients,
     pub exits: Vec<Exit>,
+    /// The replicas that have been started and not replaced, oldest first.
+    pub group: Vec<Node>,
     members: BTreeMap<Node, Member>,
     supervised: Micros,
     /// Last, so that it tidies up after the processes have gone.
@@ -70,11 +72,10 @@ impl Rig {
             let needs_volume = layout.workload.has_fault(node.kind, Action::needs_volume);
             let volume = needs_volume.then(|| Volume::create(layout.disk(node))).transpose()?;
             members.insert(node, Member { volume, ..Member::default() });
-            if node.kind == Kind::Replica {
-                layout.format_replica(node)?;
-            }
         }
+        layout.founders().try_for_each(|founder| layout.format_replica(founder))?;
         Ok(Self {
+            group: layout.founders().collect(),
             layout,
             monitor,
             clients: Clients::default(),
@@ -94,7 +95,12 @@ impl Rig {
     }
 
     pub fn start_all(&mut self, kind: Kind) -> Result<()> {
-        self.layout.nodes(kind).try_for_each(|node| self.start(node, &[]))
+        self.nodes(kind).into_iter().try_for_each(|node| self.start(node, &[]))
+    }
+
+    /// Those that should be running.
+    pub fn nodes(&self, kind: Kind) -> Vec<Node> {
+        if kind == Kind::Replica { self.group.clone() } else { self.layout.nodes(kind).collect() }
     }
 
     pub fn start(&mut self, node: Node, flags: &[&str]) -> Result<()> {
@@ -182,6 +188,9 @@ impl Rig {
         let last_words = format!("{status}: {}", process::last_words(&log));
         if node.kind == Kind::Client {
             ensure!(status.success(), "{node} failed with {last_words}");
+            return Ok(());
+        }
+        if node.kind == Kind::Replica && !self.group.contains(&node) && status.success() {
             return Ok(());
         }
         // A panic, or death by a signal, is never the right answer to a bad disk.

@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 
-use super::partition;
+use super::{order::Order, partition};
 use crate::{
     clock::{self, SECOND},
     history::{HISTORY_FOLDER, Header, Injected, Record, Recorder},
@@ -19,6 +19,7 @@ use crate::{
 pub struct Active {
     pub injected: Injected,
     rules: Option<Rules>,
+    order: Option<Order>,
     /// Told to stop, and not yet seen to have.
     is_stopping: bool,
 }
@@ -27,7 +28,7 @@ pub struct Active {
 pub fn copy_old_disks(rig: &mut Rig) -> Result<()> {
     for kind in [Kind::Replica, Kind::Shard] {
         if rig.layout.workload.has_fault(kind, |action| action == Action::OldDisk) {
-            for node in rig.layout.nodes(kind) {
+            for node in rig.nodes(kind) {
                 rig.signal(node, SIGSTOP)?;
                 rig.await_stopped(node)?;
                 files::replace(&rig.layout.disk(node).with_extension("old"), &rig.layout.data(node))?;
@@ -42,7 +43,7 @@ impl Active {
     pub fn inject(rig: &mut Rig, index: usize, nodes: Vec<Node>, rng: &mut Random) -> Result<Self> {
         let fault = rig.layout.workload.fault[index].clone();
         let (action, began) = (fault.action, clock::now());
-        let (mut evidence, mut rules) = (Vec::new(), None);
+        let (mut evidence, mut rules, mut order) = (Vec::new(), None, None);
         // A process that waits for a frozen disk cannot die, nor can its files be changed, so the stall lets up for a moment.
         let mut stalled = nodes.clone();
         let kills = action.restarts() && action != Action::Stop && nodes[0].kind != Kind::Client;
@@ -62,6 +63,8 @@ impl Active {
                     rig.member(node).downs += 1;
                 }
             }
+            Action::Replace => order = Some(Order::replace(rig, nodes[0])?),
+            Action::Lead => order = Some(Order::lead(rig, nodes[0])?),
             Action::StallDisk => nodes.iter().try_for_each(|&node| rig.volume(node).freeze())?,
             Action::FullDisk => {
                 for &node in &nodes {
@@ -82,7 +85,7 @@ impl Active {
         let reboot = fault.reboot || action == Action::PowerLoss;
         let (name, lifting, lifted) = (fault.name, bitten, bitten);
         let injected = Injected { action, name, nodes, reboot, began, bitten, lifting, lifted, evidence };
-        let active = Self { injected, rules, is_stopping };
+        let active = Self { injected, rules, order, is_stopping };
         active.lose_witnesses(rig)?;
         Ok(active)
     }
@@ -98,15 +101,16 @@ impl Active {
     }
 
     /// SIGTERM bites only when the process has gone.
-    pub fn watch(&mut self, rig: &mut Rig) {
+    pub fn watch(&mut self, rig: &mut Rig) -> Result<()> {
         if self.is_stopping {
             self.injected.bitten = clock::now();
             self.is_stopping = self.injected.nodes.iter().any(|&node| rig.is_running(node));
         }
+        self.order.iter_mut().try_for_each(|order| order.watch(rig).map(drop))
     }
 
     pub fn lift(&mut self, rig: &mut Rig) -> Result<()> {
-        self.undo(rig).with_context(|| format!("cannot undo the {}", self.describe()))
+        self.undo(rig).with_context(|| format!("cannot end the {}", self.describe()))
     }
 
     fn undo(&mut self, rig: &mut Rig) -> Result<()> {
@@ -114,11 +118,16 @@ impl Active {
         if nodes[0].kind == Kind::Client {
             return Ok(());
         }
+        if let Some(order) = self.order.take() {
+            self.injected.evidence.push(order.finish(rig)?);
+            (self.injected.lifting, self.injected.lifted) = (clock::now(), clock::now());
+            return Ok(());
+        }
         if action == Action::Stop {
             for &node in &nodes {
                 self.injected.evidence.push(format!("{node} {}", rig.await_exit(node)?));
             }
-            self.watch(rig);
+            self.watch(rig)?;
             self.lose_witnesses(rig)?;
         }
         self.injected.lifting = clock::now();

@@ -1,6 +1,7 @@
 //! One run from start to end: bring the cluster up, load it and hurt it, let it drain, and take it down.
 
 mod inject;
+mod order;
 mod partition;
 mod progress;
 mod timetable;
@@ -96,6 +97,9 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
     observations.faults = timetable.finish(rig)?;
 
     drain(rig, progress, end + clock::from_seconds(workload.drain_s))?;
+    for replica in rig.layout.nodes(Kind::Replica) {
+        ensure!(rig.group.contains(&replica) || !rig.is_running(replica), "{replica} was replaced, and still runs");
+    }
     progress.stage("comparing the replicas");
     observations.audits = Some(audit(rig)?);
     observations.disk_mib =
@@ -106,7 +110,8 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
 }
 
 fn every_replica(rig: &Rig, holds: impl Fn(&Status) -> bool) -> bool {
-    rig.monitor.statuses().iter().all(|status| status.as_ref().is_some_and(&holds))
+    let statuses = rig.monitor.statuses();
+    rig.group.iter().all(|replica| statuses[replica.index as usize].as_ref().is_some_and(&holds))
 }
 
 fn await_start(rig: &mut Rig, mut is_up: impl FnMut(&mut Rig) -> bool) -> Result<()> {
@@ -154,7 +159,8 @@ fn drain(rig: &mut Rig, progress: &Progress, deadline: Micros) -> Result<()> {
 fn audit(rig: &mut Rig) -> Result<Vec<Audit>> {
     let mut audits = rig.monitor.audit();
     let deadline = clock::now() + AGREE_WITHIN;
-    while audits.iter().any(|audit| *audit != audits[0]) && clock::now() < deadline {
+    let group = Vec::from_iter(rig.group.iter().map(|replica| replica.index as usize));
+    while group.iter().any(|&replica| audits[replica] != audits[group[0]]) && clock::now() < deadline {
         rig.wait(500 * MILLISECOND, |_| false)?;
         audits = rig.monitor.audit();
     }

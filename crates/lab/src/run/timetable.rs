@@ -10,7 +10,7 @@ use crate::{
     hosts::load::control::Command,
     rig::Rig,
     script::Random,
-    workload::{Kind, Node, Workload},
+    workload::{Action, Kind, Node, Workload},
 };
 
 pub struct Timetable<'a> {
@@ -31,7 +31,7 @@ impl<'a> Timetable<'a> {
     /// Does all that is due. A lifting comes before a firing that is due with it.
     pub fn act(&mut self, rig: &mut Rig, progress: &Progress) -> Result<()> {
         loop {
-            self.fired.iter_mut().for_each(|(active, _)| active.watch(rig));
+            self.fired.iter_mut().try_for_each(|(active, _)| active.watch(rig))?;
             let next = self.workload.fault.get(self.fired.len());
             let fire_at = next.map_or(Micros::MAX, |fault| self.zero + clock::from_seconds(fault.at_s));
             let horizon = if self.waiting { clock::now() } else { clock::now().min(fire_at) };
@@ -39,7 +39,8 @@ impl<'a> Timetable<'a> {
             if let Some((active, lift_at)) = liftable.min_by_key(|(_, lift_at)| *lift_at) {
                 *lift_at = None;
                 active.lift(rig)?;
-                progress.event(&format!("undid the {}", active.describe()));
+                let verb = if active.injected.action.is_order() { "finished" } else { "undid" };
+                progress.event(&format!("{verb} the {}", active.describe()));
             } else if fire_at > clock::now() || !self.fire(rig, fire_at, progress)? {
                 return Ok(());
             }
@@ -83,13 +84,14 @@ impl<'a> Timetable<'a> {
             "replica" | "shard" | "worker" | "client" => (None, None),
             name => return Ok(named(name).cloned()),
         };
-        let population =
-            if kind == Kind::Client { self.workload.cluster.clients } else { self.workload.processes(kind) };
         let excepted = fault.except.as_deref().and_then(named).cloned().unwrap_or_default();
-        let mut others: Vec<_> = (0..population).map(|index| Node { kind, index }).collect();
+        let clients = (0..self.workload.cluster.clients).map(|index| Node { kind, index });
+        let mut others = if kind == Kind::Client { clients.collect() } else { rig.nodes(kind) };
         others.retain(|node| Some(*node) != spared && !excepted.contains(node));
         others.shuffle(&mut self.rng);
-        if kind != Kind::Client {
+        if fault.action == Action::Replace {
+            others.sort();
+        } else if kind != Kind::Client {
             let in_force = || self.fired.iter().filter(|(_, lift_at)| lift_at.is_some());
             others.sort_by_cached_key(|&node| in_force().filter(|(active, _)| active.injected.hits(node)).count());
         }

@@ -67,12 +67,19 @@ pub enum Action {
     Hold,
     StallDisk,
     FullDisk,
+    Replace,
+    Lead,
 }
 
 impl Action {
     /// The process ends, and undoing the fault starts another.
     pub fn restarts(self) -> bool {
         matches!(self, Self::Kill | Self::PowerLoss | Self::Wipe | Self::OldDisk | Self::Stop | Self::Corrupt)
+    }
+
+    /// An operator asks for it, and it is never undone.
+    pub fn is_order(self) -> bool {
+        matches!(self, Self::Replace | Self::Lead)
     }
 
     pub fn needs_firewall(self) -> bool {

@@ -160,11 +160,13 @@ impl Workload {
         self.warmup_s + self.duration_s
     }
 
-    /// How many processes there are of a kind. Clients share load processes.
+    /// How many processes there are of a kind. Clients share load processes, and replicas include those yet to join.
     pub fn processes(&self, kind: Kind) -> u32 {
         let cluster = &self.cluster;
         match kind {
-            Kind::Replica => cluster.replicas,
+            Kind::Replica => {
+                cluster.replicas + self.fault.iter().filter(|it| it.action == Action::Replace).count() as u32
+            }
             Kind::Shard => cluster.shards.div_ceil(cluster.shards_per_process),
             Kind::Worker => cluster.workers.div_ceil(cluster.workers_per_process),
             Kind::Client => cluster.load_processes.unwrap_or_else(|| {

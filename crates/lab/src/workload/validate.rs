@@ -47,6 +47,7 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
     }
     ensure!(workload.duration_s.is_finite() && workload.duration_s > 0.0, "duration_s must be above 0");
     ensure!((1..=9).contains(&cluster.replicas), "cluster.replicas must be from 1 to 9");
+    ensure!(workload.processes(Kind::Replica) <= 16, "with their replacements, there can be 16 replicas at most");
     ensure!(workload.rate() > 0.0, "there is no traffic; set transactions.rate or jobs.rate");
     let most = cluster.clients.min(MOST_LOAD_PROCESSES);
     ensure!((1..=most).contains(&workload.processes(Kind::Client)), "cluster.load_processes must be from 1 to {most}");
@@ -79,7 +80,9 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     if let Some(name) = &fault.except {
         ensure!(workload.fault_named(name, index).is_some(), "no earlier fault is named {name:?}");
     }
+    ensure!(!fault.action.is_order() || fault.count == 1, "its count must be 1");
     let applies = match kind {
+        _ if fault.action.is_order() => kind == Kind::Replica,
         Kind::Replica | Kind::Client => true,
         Kind::Shard => !matches!(fault.action, Strand | CutLink | Hold),
         Kind::Worker => !matches!(fault.action, Strand | CutLink | Hold | StallDisk | FullDisk | Corrupt),

@@ -47,6 +47,7 @@ workloads!(
     damaged_files,
     flaky_network,
     follower_returns,
+    group_changes,
     leader_disk_fills,
     leader_disk_stalls,
     leader_partitions,

@@ -223,6 +223,27 @@ fn an_old_disk_makes_no_majority() {
 }
 
 #[test]
+fn majorities_are_those_of_the_group_as_it_then_is() {
+    // The fourth replica replaces the first.
+    let write = |promises, replaced_by_ms, cut: &[u32], through, answered_ms| {
+        breaks(promises, |s| {
+            s.fault(Action::Replace, &replicas(&[0]), 8000, replaced_by_ms);
+            s.fault(Action::Split, &replicas(cut), 10_000, 20_000);
+            s.write(through, 11_000, answered_ms, job(Waiting, 0, 0), true);
+        });
+    };
+    write(&[], 9000, &[0, 1], None, 11_005);
+    write(&[ServiceResumes], 9000, &[0, 1], None, 19_000);
+    write(&[NoWriteWithoutMajority], 9000, &[1, 3], None, 11_005);
+    write(&[NoWriteWithoutMajority], 9000, &[1], Some(0), 11_005);
+    // Until it has finished, either group may be the one that counts.
+    write(&[], 30_000, &[1, 3], None, 11_005);
+    write(&[], 30_000, &[0, 1], None, 19_000);
+    write(&[NoWriteWithoutMajority], 30_000, &[1, 2], None, 11_005);
+    write(&[ServiceResumes], 30_000, &[1], None, 19_000);
+}
+
+#[test]
 fn service_resumes_within_five_seconds_of_there_being_a_majority() {
     let outage = |promises, action, down: &[u32], resumed_ms| {
         breaks(promises, |s| {

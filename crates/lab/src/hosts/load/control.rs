@@ -15,6 +15,8 @@ pub enum Command {
     Burst { operations: u32, abandon: bool },
     /// Drop the connections of those of these clients that live here.
     Disconnect(Vec<u32>),
+    /// This replica is leaving the group, so the final reads pass it over.
+    Replaced(u32),
     /// Read every key once all calls have returned, and end.
     ReadBack,
 }

@@ -67,6 +67,8 @@ struct Load {
     callers: Vec<Caller>,
     /// For each replica, a client that talks to it alone.
     pinned: Vec<Client>,
+    /// A bit for each of those that has been replaced.
+    replaced: AtomicU32,
     serial: AtomicU64,
     register: Mutex<Register>,
     tasks: TaskTracker,
@@ -115,7 +117,8 @@ impl Load {
             Ok(Client::new(Connection::with_options(options)?))
         };
         let pinned = host.args.endpoints.iter().map(pin).collect::<Result<_>>()?;
-        Ok(Self { host, callers, pinned, serial: 0.into(), register: Mutex::default(), tasks: TaskTracker::new() })
+        let (serial, replaced) = Default::default();
+        Ok(Self { host, callers, pinned, replaced, serial, register: Mutex::default(), tasks: TaskTracker::new() })
     }
 
     fn register(&self) -> MutexGuard<'_, Register> {
@@ -232,6 +235,7 @@ impl Load {
                     }
                     Notice::Disconnected.print();
                 }
+                Some(Command::Replaced(replica)) => _ = self.replaced.fetch_or(1 << replica, Relaxed),
                 Some(Command::Start(_)) => {}
                 Some(Command::ReadBack) | None => return,
             }

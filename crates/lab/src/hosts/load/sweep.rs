@@ -23,7 +23,7 @@ const ANSWER_WITHIN: Micros = 10 * SECOND;
 
 pub(super) async fn read_every_key(load: &'static Load, drained_by: Micros) {
     let Register { preloaded, saved, doubtful } = mem::take(&mut *load.register());
-    let failed = Arc::new(AtomicU32::new(0));
+    let failed = Arc::new(AtomicU32::new(load.replaced.load(Relaxed)));
     // The doubtful come last, when a copy that was held up somewhere has had the longest to arrive.
     for (keys, reads_each) in [(preloaded, 1), (saved, 1), (doubtful, load.pinned.len())] {
         let sweep = Arc::new(Sweep { load, keys, reads_each, drained_by, next: 0.into(), failed: failed.clone() });
@@ -37,7 +37,7 @@ struct Sweep {
     reads_each: usize,
     drained_by: Micros,
     next: AtomicUsize,
-    /// A bit for each replica that has failed a read. The run has failed too, so it is not waited for again.
+    /// A bit for each replica that has been replaced, or has failed a read and so the run. It is not waited for again.
     failed: Arc<AtomicU32>,
 }
 
