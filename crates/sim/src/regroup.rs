@@ -25,6 +25,13 @@ pub(crate) fn founders(count: usize) -> Roster {
     Roster { lineage: Lineage(1), members: (0..count).map(member).collect(), removed: Vec::new() }
 }
 
+/// What a machine is started with. A newcomer lists itself, and perhaps the founders too.
+pub(crate) fn listed(machine: usize, founders: usize) -> Roster {
+    let mut roster = self::founders(if machine < founders || machine.is_multiple_of(2) { founders } else { 0 });
+    roster.members.extend((machine >= founders).then(|| member(machine)));
+    roster
+}
+
 /// What an operator can ask for, by the numbers of the machines.
 #[derive(Clone, Copy, Debug)]
 pub enum Change {

@@ -123,7 +123,7 @@ impl Machine {
         tracing::info!(replica = self.index, ?standing, "starting");
         assert!(standing != Standing::Stale || self.may_be_damaged, "a sound disk was taken for stale");
 
-        let founders = regroup::founders(env.profile.replicas);
+        let founders = regroup::listed(self.index, env.profile.replicas);
         let identity = Identity { id: regroup::id(self.index), boot: BootId(env.random.u64(..)), founders };
         let entries = recovered.contents.entries.clone();
         // Recovery syncs whatever it finds.

@@ -83,8 +83,11 @@ fn an_old_disk_calls_the_roll_of_the_newest_group() {
         world.save(a, "x");
         world.all([Crash(a, Loss::Power), Crash(a, Loss::SinceBackup), Partition(vec![a, b, c]), Start(a)]);
         world.run(ms(3000));
-        // B knows of one newcomer, so A must hear from it before it can help C, or B, to a majority.
+        // B knows of one newcomer, so A must hear from it before it can help B, or C, to a majority.
+        world.expect_no_service(&[a, b]);
+        // C stops whenever B tells it of its removal, so it is given time to start again.
         world.all([Cut(a, b), Cut(b, c), Cut(c, b)]);
+        world.run(ms(500));
         world.expect_no_service(&[a, c]);
     });
 }
@@ -106,6 +109,44 @@ fn a_roster_that_is_cut_from_the_log_no_longer_binds() {
         let rosters_agree = |world: &World| world.replica(a).unwrap().roster() == world.replica(b).unwrap().roster();
         assert!(world.run_until(ms(1000), rosters_agree), "it must take up its leader's roster");
     });
+}
+
+/// Unlike a removal, this step is not taken again by the next leader.
+#[test]
+fn a_vote_that_is_cut_from_the_log_is_taken_back() {
+    story(3, |world, founders| {
+        let &[a, b, c] = founders else { unreachable!() };
+        let voters = |world: &World| world.replica(a).unwrap().roster().voters().count();
+        world.all([Start(5), Order(a, Add(5))]);
+        assert!(world.run_until(ms(1000), |world| voters(world) == 4));
+        world.all([b, c, 5].map(|other| Crash(other, Loss::Nothing)));
+        world.all([Partition(vec![a]), Start(b), Start(c)]);
+        world.await_service(b);
+        world.run(ms(500));
+        world.inject(Heal);
+        assert!(world.run_until(ms(1000), |world| voters(world) == 3), "it must forget the roster that was cut");
+        world.inject(Crash(c, Loss::Nothing));
+        world.run(ms(1000));
+        world.await_service(a);
+    });
+}
+
+#[test]
+fn groups_of_every_small_size_come_through_a_blackout_at_any_point_of_a_change() {
+    for (replicas, after) in [1, 2, 4].into_iter().flat_map(|size| [1, 5, 20, 100, 2010].map(|after| (size, after))) {
+        story(replicas, |world, founders| {
+            let everybody = || founders.iter().copied().chain([5]);
+            world.save(founders[0], "x");
+            world.all([Start(5), Order(founders[0], Replace { old: founders[0], new: 5 })]);
+            world.run(ms(after));
+            world.all(everybody().map(|machine| Crash(machine, Loss::Power)).chain(everybody().map(Start)));
+            world.run(ms(1500));
+            let serving = everybody().find(|&machine| world.is_serving(machine)).expect("service must resume");
+            world.all([Order(serving, Replace { old: founders[0], new: 5 })]);
+            assert!(world.run_until(ms(5000), |world| !world.voters().contains(&founders[0])), "it must finish");
+            assert!(world.job(5, "x").is_ok(), "what was saved must survive");
+        });
+    }
 }
 
 #[test]
