@@ -23,6 +23,8 @@ pub(super) struct Timers {
     /// It hands over whenever it leads.
     making_way: bool,
     retiring: bool,
+    /// Those that would only hand it back.
+    leavers: Vec<ReplicaId>,
 }
 
 impl Timers {
@@ -38,6 +40,7 @@ impl Timers {
             handover_until: Duration::ZERO,
             making_way: false,
             retiring: false,
+            leavers: Vec::new(),
         }
     }
 
@@ -143,7 +146,8 @@ impl Consensus {
     }
 
     fn successor(&mut self) -> Option<ReplicaId> {
-        let fit = |&id: &ReplicaId| self.is_in_touch(id) && self.is_confirmed(id);
+        let is_willing = |id| self.timers.retiring || !self.timers.leavers.contains(&id);
+        let fit = |&id: &ReplicaId| self.is_in_touch(id) && self.is_confirmed(id) && is_willing(id);
         let mut candidates: Vec<_> = self.roster().voters().filter(fit).collect();
         // Among equals, a different one each time, in case the last choice is retiring too.
         self.timers.random.shuffle(&mut candidates);
@@ -151,14 +155,13 @@ impl Consensus {
     }
 
     /// Hands over the leadership whenever it has it. It still campaigns, since it may have the best log.
-    pub(crate) fn make_way(&mut self) {
-        self.timers.making_way = true;
+    pub(crate) fn make_way(&mut self, leavers: Vec<ReplicaId>) {
+        (self.timers.making_way, self.timers.leavers) = (true, leavers);
     }
 
     /// Makes way, and never seeks the leadership again.
     pub(crate) fn retire(&mut self) {
-        self.make_way();
-        self.timers.retiring = true;
+        (self.timers.making_way, self.timers.retiring) = (true, true);
     }
 
     /// Whether a retiring replica can go without leaving the others to an election.

@@ -226,6 +226,10 @@ impl Front {
         self.leaving.get_or_insert(self.streams().div_ceil(SWEEPS_TO_LEAVE));
     }
 
+    pub(crate) fn stay(&mut self) {
+        self.leaving = None;
+    }
+
     pub(crate) fn is_leaving(&self) -> bool {
         self.leaving.is_some()
     }

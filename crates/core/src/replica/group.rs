@@ -16,13 +16,23 @@ impl Replica {
         {
             self.consensus.hand_over(successor);
         }
-        if self.state.is_leaving(self.id) && !self.front.is_leaving() {
-            tracing::info!("this replica is to be removed; passing on its streams");
-            self.front.start_leaving();
-            self.consensus.make_way();
+        if self.state.is_leaving(self.id) && self.health.stopping_since.is_none() {
+            self.prepare_for_removal();
         }
         if self.has_removed(self.id) {
             self.take_removal();
+        }
+    }
+
+    /// Those that are leaving may be all that is left of the majority, and must then serve on.
+    fn prepare_for_removal(&mut self) {
+        let (leavers, staying): (Vec<_>, Vec<_>) = self.roster().voters().partition(|&id| self.state.is_leaving(id));
+        self.consensus.make_way(leavers);
+        if !staying.into_iter().any(|id| self.consensus.is_present(id)) {
+            self.front.stay();
+        } else if !self.front.is_leaving() {
+            tracing::info!("this replica is to be removed; passing on its streams");
+            self.front.start_leaving();
         }
     }
 

@@ -30,7 +30,7 @@ pub(super) struct Health {
     cut_off_since: Option<Duration>,
     outnumbered_since: Option<Duration>,
     trouble: Option<Trouble>,
-    stopping_since: Option<Duration>,
+    pub(super) stopping_since: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

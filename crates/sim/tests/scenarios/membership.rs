@@ -132,6 +132,25 @@ fn a_vote_that_is_cut_from_the_log_is_taken_back() {
 }
 
 #[test]
+fn two_that_are_leaving_serve_on_if_the_third_dies() {
+    story(3, |world, founders| {
+        let &[a, b, c] = founders else { unreachable!() };
+        world.all([Order(a, Remove(a)), Order(a, Remove(b))]);
+        world.run(ms(500));
+        world.inject(Crash(c, Loss::Nothing));
+        world.run(ms(1000));
+        world.await_service(a);
+        let epoch = |world: &World| world.replica(a).unwrap().state().epoch();
+        let before = epoch(world);
+        world.run(ms(1000));
+        assert_eq!(epoch(world), before, "they must not pass the leadership back and forth");
+        world.save(a, "x");
+        replace(world, a, c, 5);
+        assert!(world.run_until(ms(5000), |world| world.voters() == [5]), "they must leave once they can");
+    });
+}
+
+#[test]
 fn groups_of_every_small_size_come_through_a_blackout_at_any_point_of_a_change() {
     for (replicas, after) in [1, 2, 4].into_iter().flat_map(|size| [1, 5, 20, 100, 2010].map(|after| (size, after))) {
         story(replicas, |world, founders| {
