@@ -1,12 +1,17 @@
 //! Adding, removing and replacing replicas.
 
-use gavel_sdk::{Admin, JobState, JobWait, TransactionState, proto::Role};
+use std::time::Duration;
+
+use gavel_sdk::{Admin, Code, JobState, JobWait, TransactionState, proto::Role};
 
 use crate::harness::*;
 
 /// Starts a replica on an empty directory. It is told of nobody else. Returns it, its `NAME=HOST:PORT` and its API.
 pub async fn start_newcomer(cluster: &Cluster, name: &str, port: u16) -> (Process, String, Admin) {
-    let (site, id) = (&cluster.site, cluster.until_serving("replica-1").await.cluster);
+    start_alone(&cluster.site, &cluster.until_serving("replica-1").await.cluster, name, port)
+}
+
+fn start_alone(site: &Site, id: &str, name: &str, port: u16) -> (Process, String, Admin) {
     let (data, witness) = (site.arg(name), site.arg(&format!("{name}.witness")));
     let (listen, peer) = (site.address(port), format!("{name}={}", site.address(port + 1)));
     let line = format!(
@@ -70,7 +75,7 @@ async fn a_change_that_would_lose_the_majority_is_refused_and_a_stuck_one_can_be
     cluster.commit(movement("t", &[(0, 1)])).await;
     cluster.cli("cluster remove absent").await.exits(0);
 
-    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    tokio::time::sleep(Duration::from_millis(1500)).await;
     cluster.cli("cluster remove replica-2").await.complains(2, &["replica-3", "no majority"]);
     cluster.cli("cluster remove replica-3").await.exits(0);
     cluster.cli("cluster remove replica-2").await.exits(0);
@@ -96,4 +101,34 @@ async fn a_client_a_shard_and_a_worker_carry_on_when_every_replica_has_been_repl
         let job = client.wait_for_job(&format!("j{n}"), JobWait::Finished).await.unwrap();
         assert_eq!((job.state(), job.attempts), (JobState::Succeeded, 1));
     }
+}
+
+/// It is what anybody tries when a majority is gone.
+#[tokio::test]
+async fn a_replica_that_is_told_that_it_is_alone_does_not_serve() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 1 --workers 0").await;
+    cluster.commit(movement("before", &[(0, 1)])).await;
+    cluster.until_converged().await;
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+    }
+    let mut argv = cluster.node("replica-1").argv[1..].to_vec();
+    let peers = argv.iter_mut().find(|argument| argument.contains("replica-2=")).unwrap();
+    peers.truncate(peers.find(",replica-2=").unwrap());
+
+    // The second time, it has no witness, and is told to trust its disk.
+    for more in [&[][..], &["--trust-disk".to_owned()]] {
+        let alone = Process::start(gavel(argv.iter().chain(more)), cluster.site.path("alone.log"));
+        cluster.until_status("replica-1", "answers", |_| true).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let status = cluster.admin("replica-1").status().await.unwrap();
+        assert!(status.role() != Role::Leader && status.replicas.len() == 3, "{status:?}");
+        assert_eq!(status.unavailable.map(|problem| problem.code()), Some(Code::NoQuorum));
+        assert_mentions(&alone.output(), &["not as --peers lists it"]);
+        drop(alone);
+        cluster.lose_witness("replica-1");
+    }
+    cluster.restart("replica-2");
+    cluster.restart("replica-3");
+    cluster.commit(movement("after", &[(0, 1)])).await;
 }
