@@ -132,3 +132,19 @@ async fn a_replica_that_is_told_that_it_is_alone_does_not_serve() {
     cluster.restart("replica-3");
     cluster.commit(movement("after", &[(0, 1)])).await;
 }
+
+#[tokio::test]
+async fn a_roll_call_names_the_newcomer_that_never_came() {
+    let mut cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let id = cluster.until_serving("replica-1").await.cluster;
+    cluster.cli(&format!("cluster add forgotten={} --timeout 500ms", cluster.site.address(51))).await;
+    cluster.client().enqueue(job("before")).await.unwrap();
+    cluster.kill("replica-1").await;
+    cluster.lose_witness("replica-1");
+    cluster.restart("replica-1");
+    let waiting = cluster.until_status("replica-1", "answers", |_| true).await;
+    assert_mentions(&waiting.unavailable.unwrap().detail, &["forgotten", &cluster.site.address(51)]);
+
+    let _newcomer = start_alone(&cluster.site, &id, "forgotten", 50);
+    cluster.until_serving("replica-1").await;
+}

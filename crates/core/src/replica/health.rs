@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use super::Replica;
 use crate::{
     Code, Epoch, Gossip, Index, Refusal, ReplicaId,
-    consensus::Standing,
+    consensus::{Member, Standing},
     front::{Neighbour, stopping},
     state::Batch,
 };
@@ -33,10 +33,10 @@ pub(super) struct Health {
     pub(super) stopping_since: Option<Duration>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Debug, PartialEq)]
 enum Trouble {
     StaleDisk,
-    UnvouchedDisk { absent: usize },
+    UnvouchedDisk { absent: Vec<Member> },
     NoMajority,
     CutOffFromLeader,
     NoLeader,
@@ -67,7 +67,7 @@ pub struct ReplicaStatus {
 }
 
 impl Trouble {
-    fn refusal(self) -> Refusal {
+    fn refusal(&self) -> Refusal {
         const TRUST: &str = "If you are sure that its disk is current, run `gavel cluster trust-disk` against it";
         let (code, detail) = match self {
             Self::StaleDisk => (
@@ -76,14 +76,16 @@ impl Trouble {
                  to bring it up to date; try another replica. A new cluster needs `gavel cluster init` first"
                     .into(),
             ),
-            Self::UnvouchedDisk { absent: 0 } => {
+            Self::UnvouchedDisk { absent } if absent.is_empty() => {
                 (Code::Recovering, "this replica is waiting to be admitted; try again shortly".into())
             }
             Self::UnvouchedDisk { absent } => (
                 Code::Recovering,
                 format!(
                     "this replica cannot tell whether its disk is current, as after a reboot, so it waits for a leader \
-                     or for every other replica, and {absent} have not answered; start them. {TRUST}"
+                     or for every other replica, and has not heard from {}; start them, on an empty directory if they \
+                     have no data. {TRUST}",
+                    Vec::from_iter(absent.iter().map(|it| format!("{} at {}", it.name, it.address))).join(", ")
                 ),
             ),
             Self::NoMajority => (
@@ -132,7 +134,7 @@ impl Replica {
         let is_fresh = health.fresh_at.is_some_and(|at| self.uptime < at + HOLD);
         Some(match self.consensus.durable_standing() {
             Standing::Stale => Trouble::StaleDisk,
-            Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent().len() },
+            Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent() },
             _ if is_outnumbered => Trouble::NoMajority,
             _ if is_cut_off && self.trails_by(moment) => Trouble::CutOffFromLeader,
             // After a pause it still seems fresh, because its own timers stood still.
@@ -166,12 +168,12 @@ impl Replica {
             }
             return;
         }
-        match trouble {
+        match &trouble {
             None if !self.front.is_open() => {
                 tracing::info!(epoch = self.state.epoch().0, "serving");
                 self.front.open();
             }
-            Some(trouble) if Some(trouble) != self.health.trouble => {
+            Some(trouble) if Some(trouble) != self.health.trouble.as_ref() => {
                 if self.front.is_open() {
                     tracing::warn!(why = trouble.refusal().detail, "refusing requests");
                 }
