@@ -79,7 +79,12 @@ impl Group {
         strangers.insert(stranger.id, stranger);
     }
 
-    /// Unknown to a replica whose disk is empty.
+    /// A replica whose disk is empty keeps to the first lineage that calls on it. Logs of two must never be mixed.
+    pub(crate) fn admits(&self, lineage: Lineage) -> bool {
+        *self.write().lineage.get_or_insert(lineage) == lineage
+    }
+
+    /// Unknown to a replica whose disk is empty, until it is called on.
     pub(crate) fn lineage(&self) -> Option<Lineage> {
         self.read().lineage
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use gavel_sdk::{Admin, Code, JobState, JobWait, TransactionState, proto::Role};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 
 use crate::harness::*;
 
@@ -147,4 +148,36 @@ async fn a_roll_call_names_the_newcomer_that_never_came() {
 
     let _newcomer = start_alone(&cluster.site, &id, "forgotten", 50);
     cluster.until_serving("replica-1").await;
+}
+
+/// As when a cluster is restored while some of the lost one still runs, or a newcomer has been initialised.
+#[tokio::test]
+async fn an_empty_replica_follows_only_one_of_two_histories_that_have_its_clusters_id() {
+    let (site, mut founders) = (Site::claim(), Vec::new());
+    for (name, port) in [("a", 0), ("b", 2)] {
+        let data = site.arg(name);
+        run(gavel(["cluster", "init", "--data", &data, "--name", name, "--cluster", "twins"])).await.exits(0);
+        founders.push(start_alone(&site, "twins", name, port));
+        let (newcomer, endpoint) = (site.address(51), site.address(port));
+        until("it serves", async || founders.last().unwrap().2.status().await.is_ok_and(|it| it.unavailable.is_none()))
+            .await;
+        let add = format!("cluster add new={newcomer} --timeout 500ms --endpoints {endpoint}");
+        assert_mentions(&run(gavel(add.split_whitespace())).await.stderr, &["has not finished"]);
+    }
+    // Both get through to it before it has heard from either.
+    founders.iter().for_each(|(process, ..)| process.signal(SIGSTOP));
+    let (process, _, newcomer) = start_alone(&site, "twins", "new", 50);
+    until("it listens", async || newcomer.status().await.is_ok()).await;
+    process.signal(SIGSTOP);
+    founders.iter().for_each(|(process, ..)| process.signal(SIGCONT));
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    process.signal(SIGCONT);
+
+    let refused = || founders.iter().position(|(process, ..)| process.output().contains("refuses to talk"));
+    let followed = &founders[1 - until_some("one of them is refused", async || refused()).await].2;
+    until("it agrees with the other", async || {
+        let audits = (newcomer.audit().await.ok(), followed.audit().await.ok());
+        audits.0.is_some() && audits.0 == audits.1
+    })
+    .await;
 }

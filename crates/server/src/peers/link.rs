@@ -138,12 +138,13 @@ impl Greeting {
             Err(format!("it was shown a certificate that is not {}'s; check --certs", self.name))
         } else if self.cluster != group.cluster {
             Err(format!("it is in cluster {:?}, not {:?}; check --cluster and --peers", group.cluster, self.cluster))
-        } else if self.lineage.zip(group.lineage()).is_some_and(|(theirs, ours)| theirs != ours) {
-            Err("it was founded with other names in --peers, or only one of the two is from a restored backup; \
-                 a replica that joins a running cluster needs an empty directory, and no `gavel cluster init`"
-                .into())
         } else if self.to != group.own.id || self.name == group.own.name {
             Err(format!("that address is {}'s; check --peers", group.own.name))
+        } else if self.lineage.is_some_and(|theirs| !group.admits(theirs)) {
+            Err("it was founded with other names in --peers, or only one of the two is from a restored backup; \
+                 a replica that joins a running cluster needs an empty directory, and no `gavel cluster init`. \
+                 An empty one keeps to whichever calls it first; if that was the wrong one, empty it again"
+                .into())
         } else {
             Ok(self)
         }

@@ -102,6 +102,7 @@ impl Shared {
         let name = &*self.group.name(peer);
         let mut wanted_at = Instant::now();
         while wanted_at.elapsed() < IDLE_FOR {
+            let lineage = self.group.lineage();
             let dialled = Link::dial(&self.group, peer, self.source, Purpose::Messages);
             // What waited for a connection is out of date.
             if queued.try_iter().take(queued.len()).count() > 0 {
@@ -109,7 +110,7 @@ impl Shared {
             }
             let pause = match dialled {
                 Ok(link) => {
-                    let Err(error) = send_all(link, queued) else { return };
+                    let Err(error) = send_all(link, queued, || self.group.lineage() == lineage) else { return };
                     tracing::debug!(peer = name, %error, "lost the connection to a replica");
                     wanted_at = Instant::now();
                     Duration::ZERO
@@ -175,13 +176,16 @@ impl Shared {
     }
 }
 
-fn send_all(mut link: Link, queued: &Receiver<Vec<Envelope>>) -> io::Result<()> {
+fn send_all(mut link: Link, queued: &Receiver<Vec<Envelope>>, greeting_holds: impl Fn() -> bool) -> io::Result<()> {
     while let Ok(first) = queued.recv_timeout(IDLE_FOR) {
         first.iter().for_each(|envelope| link.queue(envelope));
         while link.queued_bytes() < WRITE_BYTES
             && let Ok(next) = queued.try_recv()
         {
             next.iter().for_each(|envelope| link.queue(envelope));
+        }
+        if !greeting_holds() {
+            return Err(io::Error::other("this replica has learned its lineage, and greets the others again"));
         }
         link.flush()?;
     }
