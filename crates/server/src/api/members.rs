@@ -18,7 +18,15 @@ impl Service {
         let Peer { name, address } =
             Peer::new(&add.name, &add.peer_address).map_err(|why| Problem::new(Code::Invalid, why))?;
         let replaces = (!add.replaces.is_empty()).then(|| id_of(&add.replaces));
-        self.order(Order::Add { newcomer: member(&name, &address), replaces }).await?;
+        let newcomer = member(&name, &address);
+        // If the newcomer votes already, this is only a removal.
+        let removal = move |replica: &Replica| {
+            let old = replaces.filter(|_| replica.roster().has_voter(newcomer.id));
+            old.map_or(Ok(()), |old| replica.check_removal(old))
+        };
+        self.check_ready().await?;
+        self.inspect(removal).await?.map_err(wire::problem)?;
+        self.order(Order::Add { newcomer, replaces }).await?;
         self.status().await
     }
 
