@@ -28,7 +28,10 @@ impl Consensus {
     }
 
     pub(super) fn may_campaign(&self) -> bool {
-        self.is_voter() && self.counts() && self.minimum.is_none_or(|minimum| self.last() >= minimum)
+        // With no roster, it has only the list that it was started with, which may be of itself alone.
+        let has_no_better = |id| self.pulse_of(id).is_none_or(|pulse| pulse.last <= self.last());
+        let knows_group = self.logged_roster().is_some() || self.peers().all(has_no_better);
+        knows_group && self.is_voter() && self.counts() && self.minimum.is_none_or(|minimum| self.last() >= minimum)
     }
 
     /// Takes out of a message whatever an amnesiac, at either end, could get wrong. Returns whether any is left.

@@ -150,6 +150,23 @@ fn two_that_are_leaving_serve_on_if_the_third_dies() {
     });
 }
 
+/// Its empty disk has no roster, and it was started with a list of itself alone.
+#[test]
+fn a_newcomer_whose_empty_disk_is_trusted_founds_no_cluster_of_its_own() {
+    story(3, |world, founders| {
+        let &[a, b, c] = founders else { unreachable!() };
+        replace(world, a, c, 5);
+        world.save(a, "x");
+        world.all([Crash(b, Loss::Nothing), Crash(5, Loss::Disk)]);
+        world.run(ms(1000));
+        world.inject(Start(5));
+        world.run(ms(500));
+        world.inject(TrustDisk(5));
+        world.await_service(5);
+        assert!(world.job(5, "x").is_ok(), "it must help the survivor to lead");
+    });
+}
+
 #[test]
 fn groups_of_every_small_size_come_through_a_blackout_at_any_point_of_a_change() {
     for (replicas, after) in [1, 2, 4].into_iter().flat_map(|size| [1, 5, 20, 100, 2010].map(|after| (size, after))) {
