@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use gavel_sdk::{Admin, Code, JobState, JobWait, TransactionState, proto::Role};
+use gavel_sdk::{
+    Admin, Code, JobState, JobWait, TransactionState,
+    proto::{Role, Status},
+};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 
 use crate::harness::*;
@@ -45,6 +48,8 @@ async fn a_dead_replica_is_replaced_and_is_turned_away_if_it_returns() {
 
     let returned = run(cluster.argv("replica-3", &[])).await.exits(0);
     assert_mentions(&returned.stderr, &["has been removed"]);
+    cluster.wipe("replica-3");
+    assert_mentions(&run(cluster.argv("replica-3", &[])).await.exits(0).stderr, &["has been removed"]);
     let again = format!("cluster add replica-3={}", cluster.site.address(60));
     cluster.cli(&again).await.complains(2, &["used only once"]);
 }
@@ -145,7 +150,8 @@ async fn a_roll_call_names_the_newcomer_that_never_came() {
     cluster.kill("replica-1").await;
     cluster.lose_witness("replica-1");
     cluster.restart("replica-1");
-    let waiting = cluster.until_status("replica-1", "answers", |_| true).await;
+    let is_waiting = |status: &Status| status.unavailable.as_ref().is_some_and(|why| why.detail.contains("its disk"));
+    let waiting = cluster.until_status("replica-1", "waits for the roll", is_waiting).await;
     assert_mentions(&waiting.unavailable.unwrap().detail, &["forgotten", &cluster.site.address(51)]);
 
     let _newcomer = start_alone(&cluster.site, &id, "forgotten", 50);
@@ -182,4 +188,19 @@ async fn an_empty_replica_follows_only_one_of_two_histories_that_have_its_cluste
         audits.0.is_some() && audits.0 == audits.1
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_newcomer_takes_a_dead_replicas_address() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 1 --workers 0").await;
+    let members = cluster.until_serving("replica-1").await.members;
+    let address = &members.iter().find(|member| member.name == "replica-3").unwrap().peer_address;
+    cluster.kill("replica-3").await;
+    let (site, id) = (&cluster.site, cluster.until_serving("replica-1").await.cluster);
+    let mut heir = gavel(["server", "--name", "new", "--cluster", &id, "--peers", &format!("new={address}")]);
+    heir.args(["--data", &site.arg("new"), "--witness", &site.arg("new.witness"), "--listen", &site.address(50)]);
+    let _heir = Process::start(heir, site.path("new.log"));
+    cluster.cli(&format!("cluster replace replica-3 new={address}")).await.exits(0);
+    cluster.kill("replica-2").await;
+    cluster.commit(movement("t", &[(0, 1)])).await;
 }
