@@ -149,7 +149,8 @@ impl Host {
 
     fn options(&self) -> Result<Options> {
         let cluster = &self.script.workload.cluster;
-        let defaults = Options::new(&self.args.endpoints);
+        // Only the founders: it must learn of any others by itself.
+        let defaults = Options::new(&self.args.endpoints[..cluster.replicas as usize]);
         Ok(Options {
             credentials: self.keyring.credentials(self.role)?,
             leader_only: cluster.connect_to == ConnectTo::Leader,
