@@ -192,7 +192,7 @@ async fn an_empty_replica_follows_only_one_of_two_histories_that_have_its_cluste
 
 #[tokio::test]
 async fn a_newcomer_takes_a_dead_replicas_address() {
-    let mut cluster = Cluster::start("--replicas 3 --shards 1 --workers 0").await;
+    let cluster = Cluster::start("--replicas 3 --shards 1 --workers 0").await;
     let members = cluster.until_serving("replica-1").await.members;
     let address = &members.iter().find(|member| member.name == "replica-3").unwrap().peer_address;
     cluster.kill("replica-3").await;
