@@ -21,6 +21,7 @@ struct Bug {
 
 const LEDGER: &str = "sdk/src/shard/ledger.rs";
 const CONSENSUS: &str = "core/src/consensus/mod.rs";
+const READY: &str = "core/src/consensus/ready.rs";
 const REJOIN: &str = "core/src/consensus/rejoin.rs";
 
 const BUGS: &[Bug] = &[
@@ -50,7 +51,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "acknowledging before the sync",
-        file: CONSENSUS,
+        file: READY,
         sound: "write.held.extend(once_written);",
         broken: "if PLANTED { self.actions.extend(once_written) } else { write.held.extend(once_written) }",
         caught_by: "seeds",
@@ -64,7 +65,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "dispatching before the commit",
-        file: CONSENSUS,
+        file: READY,
         sound: "self.durable_standing = write.standing;",
         broken: "self.durable_standing = write.standing;
             if PLANTED && self.is_leader() { let log = &mut self.node.raft.raft_log; log.commit_to(log.persisted); }",

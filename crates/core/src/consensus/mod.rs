@@ -6,10 +6,10 @@
 //! - `rejoin` keeps a replica whose disk may be old out of every quorum;
 //! - `membership` changes the group, by rosters in the log;
 //! - `peers` knows who is alive, and which run of each process it is talking to;
-//! - `log` serves entries from memory, or has them read back from the disk.
+//! - `log` serves entries from memory, or has them read back from the disk;
+//! - `ready` turns the library's output into [`Action`]s.
 //!
-//! The caller performs each [`Action`] in order. It makes writes durable in order, and reports them by
-//! [`Consensus::written`]; votes and acknowledgements are held back here until then.
+//! The caller performs each in order. It makes writes durable in order, and reports them by [`Consensus::written`].
 
 mod durable;
 mod election;
@@ -17,6 +17,7 @@ mod log;
 mod membership;
 mod message;
 mod peers;
+mod ready;
 mod rejoin;
 mod roster;
 
@@ -26,7 +27,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use raft::{RaftState, RawNode, SnapshotStatus, StateRole, eraftpb};
+use raft::{RaftState, RawNode, StateRole, eraftpb};
 
 pub use durable::{Entry, HardState, RecoveredLog, Standing, Write};
 pub use message::{Ballot, Header, Pulse, RaftBody, RaftMessage};
@@ -36,6 +37,7 @@ use crate::{BootId, Epoch, Index, Position, ReplicaId, Settings, WriteNumber};
 use log::Log;
 use membership::Rosters;
 use peers::Peer;
+use ready::Unwritten;
 
 /// Together these limit what a laggard's catching up can put in the network's queues, ahead of everybody else.
 const APPEND_BYTES: u64 = 128 << 10;
@@ -76,17 +78,6 @@ pub(crate) enum Action {
     /// The log has a new roster. It comes before any message to a new member.
     Adopt(Roster),
     Introduce(Member),
-}
-
-/// A write in progress, and what waits for it.
-struct Unwritten {
-    number: WriteNumber,
-    since: Duration,
-    bytes: usize,
-    standing: Standing,
-    /// The last of the library's batches that is done when this write is.
-    ready: u64,
-    held: Vec<Action>,
 }
 
 pub(crate) struct Consensus {
@@ -235,15 +226,6 @@ impl Consensus {
         self.node.raft.step(proposal).expect("a leader that is not handing over takes proposals");
     }
 
-    /// Every write up to `number` is durable and witnessed.
-    pub(crate) fn written(&mut self, number: WriteNumber) {
-        while let Some(write) = self.unwritten.pop_front_if(|write| write.number <= number) {
-            self.node.on_persist_ready(write.ready);
-            self.durable_standing = write.standing;
-            self.actions.extend(write.held);
-        }
-    }
-
     /// Answers [`Action::ReadLog`]. There are no entries if they have been trimmed meanwhile.
     pub(crate) fn log_read(&mut self, entries: Vec<Entry>) {
         self.reading_log = false;
@@ -300,129 +282,6 @@ impl Consensus {
         self.committed.clear();
         self.committed_bytes = 0;
         true
-    }
-
-    pub(crate) fn has_committed(&self) -> bool {
-        !self.committed.is_empty()
-    }
-
-    /// The next entry to apply. It is committed, and durable on this replica.
-    pub(crate) fn next_committed(&mut self) -> Option<Entry> {
-        self.applied_at = self.now;
-        let entry = self.committed.pop_front()?;
-        self.committed_bytes -= entry.bytes();
-        Some(entry)
-    }
-
-    pub(crate) fn take_actions(&mut self) -> Vec<Action> {
-        if std::mem::take(&mut self.roster_is_news) {
-            self.actions.extend(self.logged_roster().cloned().map(Action::Adopt));
-        }
-        while self.node.has_ready() || self.standing != self.written_hard.standing {
-            self.take_ready();
-        }
-        self.announce_commit();
-        let handed_over = Index(self.node.raft.raft_log.applied);
-        if !self.reading_log
-            && let Some((from, through)) = self.node.mut_store().take_wanted(handed_over)
-        {
-            self.reading_log = true;
-            self.actions.push(Action::ReadLog(from, through));
-        }
-        std::mem::take(&mut self.actions)
-    }
-
-    fn announce_commit(&mut self) {
-        let (index, term) = self.node.raft.raft_log.commit_info();
-        if !self.is_leader() || term != self.term().0 {
-            return;
-        }
-        let entry = Position { epoch: Epoch(term), index: Index(index) };
-        for to in self.followers().filter(|id| self.peers[id].told_commit < entry.index).collect::<Vec<_>>() {
-            self.note_told(to, entry.index);
-            let message = RaftMessage { term: entry.epoch, body: RaftBody::Committed { entry } };
-            self.actions.push(Action::Send(to, self.header(to), message));
-        }
-    }
-
-    fn note_told(&mut self, follower: ReplicaId, commit: Index) {
-        self.peers.entry(follower).or_default().told_commit = commit;
-    }
-
-    fn take_ready(&mut self) {
-        let mut ready = self.node.ready();
-        let number = ready.number();
-        // A leader's appends need not wait for its own disk: it is only one of the majority.
-        let (at_once, once_written) = (ready.take_messages(), ready.take_persisted_messages());
-        let committed = ready.take_committed_entries();
-        let entries: Vec<Entry> = ready.take_entries().into_iter().map(Entry::from).collect();
-        let restart = ready.snapshot().get_metadata();
-        let restart_after =
-            (restart.index > 0).then_some(Position { epoch: Epoch(restart.term), index: Index(restart.index) });
-        let must_write = ready.must_sync() || self.standing != self.written_hard.standing;
-        self.node.advance_append_async(ready);
-
-        let mut cut = Vec::new();
-        for entry in &entries {
-            self.node.mut_store().append(entry.clone(), &mut cut);
-        }
-        if !cut.is_empty() {
-            self.actions.push(Action::Cut(cut));
-        }
-        if must_write {
-            self.write(restart_after, entries);
-        }
-        let (at_once, once_written) = (self.address(at_once), self.address(once_written));
-        self.actions.extend(at_once);
-        if let Some(write) = self.unwritten.back_mut() {
-            write.ready = number;
-            write.held.extend(once_written);
-        } else {
-            self.node.on_persist_ready(number);
-            self.actions.extend(once_written);
-        }
-        self.hand_over_committed(committed);
-    }
-
-    fn write(&mut self, restart_after: Option<Position>, entries: Vec<Entry>) {
-        let vote = Some(self.node.raft.vote).filter(|&vote| vote != raft::INVALID_ID).map(ReplicaId);
-        self.written_hard = HardState { term: self.term(), vote, commit: self.commit(), standing: self.standing };
-        self.last_write = self.last_write.next();
-        let bytes = entries.iter().map(Entry::bytes).sum();
-        self.unwritten.push_back(Unwritten {
-            number: self.last_write,
-            since: self.now,
-            bytes,
-            standing: self.standing,
-            ready: 0,
-            held: Vec::new(),
-        });
-        self.actions.push(Action::Write(self.last_write, Write { hard: self.written_hard, restart_after, entries }));
-    }
-
-    fn address(&mut self, messages: Vec<eraftpb::Message>) -> Vec<Action> {
-        let send = |message: eraftpb::Message| {
-            let to = ReplicaId(message.to);
-            if message.get_msg_type() == eraftpb::MessageType::MsgAppend {
-                self.note_told(to, Index(message.commit));
-            } else if message.get_msg_type() == eraftpb::MessageType::MsgSnapshot {
-                // The follower does the fetching, so the library must keep probing it rather than wait.
-                self.node.report_snapshot(to.0, SnapshotStatus::Failure);
-            }
-            Action::Send(to, self.header(to), RaftMessage::from_library(message))
-        };
-        messages.into_iter().map(send).collect()
-    }
-
-    fn hand_over_committed(&mut self, committed: Vec<eraftpb::Entry>) {
-        for entry in committed {
-            self.node.raft.raft_log.applied = entry.index;
-            let entry = Entry::from(entry);
-            self.committed_bytes += entry.bytes();
-            self.committed.push_back(entry);
-        }
-        let handed_over = Index(self.node.raft.raft_log.applied);
-        self.node.mut_store().evict(handed_over, self.cache_bytes);
     }
 
     pub(crate) fn term(&self) -> Epoch {

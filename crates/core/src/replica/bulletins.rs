@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::Replica;
+use super::{Replica, gossip::in_touch};
 use crate::{Message, SessionId};
 
 /// The latest that a peer's host has said. It means nothing to the core.
@@ -43,8 +43,7 @@ impl Replica {
         let latest = |from| {
             let contents = self.bulletins.get(&from)?.clone();
             let is_in_touch = self.consensus.is_in_touch(from);
-            let is_serving =
-                is_in_touch && self.health.gossip.get(&from).is_some_and(|gossip| gossip.streams.is_some());
+            let is_serving = is_in_touch && self.gossip.get(&from).is_some_and(|gossip| gossip.streams.is_some());
             Some(Bulletin { contents, is_in_touch, is_serving })
         };
         self.consensus.peers().filter_map(latest).collect()
@@ -56,8 +55,7 @@ impl Replica {
     }
 
     pub fn load(&self) -> Load {
-        let in_touch = self.consensus.peers().filter(|&peer| self.consensus.is_in_touch(peer));
-        let newest = in_touch.filter_map(|peer| self.health.gossip.get(&peer)).map(|gossip| gossip.time).max();
+        let newest = in_touch(&self.gossip, &self.consensus).map(|(_, gossip)| gossip.time).max();
         let alone = self.consensus.peers().next().is_none().then_some(Duration::ZERO);
         let lag = newest.map(|time| time.since(self.state.time())).or(alone);
         Load {

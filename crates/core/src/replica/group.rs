@@ -65,7 +65,7 @@ impl Replica {
 
     /// Where clients reach a replica, if it has been heard from.
     pub fn address_of(&self, id: ReplicaId) -> Option<&Name> {
-        if id == self.id { Some(&self.settings.address) } else { Some(&self.health.gossip.get(&id)?.address) }
+        if id == self.id { Some(&self.settings.address) } else { Some(&self.gossip.get(&id)?.address) }
     }
 
     /// Its own comes first, even while it is leaving, so that a client that knows it by another does not count it twice.

@@ -3,13 +3,13 @@
 //! Only liveness is at stake. A front that served when it should not would still say nothing untrue: it would only
 //! keep its clients waiting.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use super::Replica;
 use crate::{
-    Code, Epoch, Gossip, Index, Refusal, ReplicaId,
+    Code, Epoch, Index, Refusal, ReplicaId,
     consensus::{Member, Standing},
-    front::{Neighbour, stopping},
+    front::stopping,
     state::Batch,
 };
 
@@ -24,7 +24,6 @@ const STOP_WITHIN: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(super) struct Health {
-    pub(super) gossip: BTreeMap<ReplicaId, Gossip>,
     /// When this replica last applied an entry that left it level with the current leader.
     fresh_at: Option<Duration>,
     cut_off_since: Option<Duration>,
@@ -111,12 +110,12 @@ impl Replica {
 
     fn is_behind(&self) -> bool {
         let Some(leader) = self.consensus.leader().filter(|&leader| leader != self.id) else { return false };
-        self.health.gossip.get(&leader).is_none_or(|gossip| gossip.time.since(self.state.time()) > LAG)
+        self.gossip.get(&leader).is_none_or(|gossip| gossip.time.since(self.state.time()) > LAG)
     }
 
     /// Whether any other replica's state is newer than this one's by more than `span`.
     fn trails_by(&self, span: Duration) -> bool {
-        self.health.gossip.values().any(|gossip| gossip.time.since(self.state.time()) > span)
+        self.gossip.values().any(|gossip| gossip.time.since(self.state.time()) > span)
     }
 
     fn trouble(&mut self) -> Option<Trouble> {
@@ -144,16 +143,6 @@ impl Replica {
             _ if self.front.look_up_delay() > SLOW_LOOK_UP => Trouble::SlowDisk,
             _ => return None,
         })
-    }
-
-    pub(super) fn survey_fronts(&mut self) {
-        let leader = self.consensus.leader();
-        let in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
-        let serving = in_touch.filter_map(|(&peer, Gossip { address, streams, .. })| {
-            Some(Neighbour { address, streams: (*streams)?, leads: leader == Some(peer) })
-        });
-        // During an election, nobody knows who will want to be spared.
-        self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
     }
 
     pub(super) fn check_health(&mut self) {

@@ -1,6 +1,7 @@
 //! One replica: consensus, the state, the front and, while it leads, the sequencer.
 
 mod bulletins;
+mod gossip;
 mod group;
 mod health;
 mod snapshots;
@@ -38,6 +39,8 @@ pub struct Replica {
     state: State,
     front: Front,
     sequencer: Option<Sequencer>,
+    /// The latest from each peer.
+    gossip: BTreeMap<ReplicaId, Gossip>,
     health: health::Health,
     snapshots: snapshots::Snapshots,
     story: story::Story,
@@ -74,6 +77,7 @@ impl Replica {
             consensus,
             front: Front::new(identity.boot, settings.clone()),
             sequencer: None,
+            gossip: BTreeMap::new(),
             health: health::Health::default(),
             story: story::Story::default(),
             bulletins: BTreeMap::new(),
@@ -142,7 +146,7 @@ impl Replica {
             Message::Raft(message) => self.consensus.step(header, message),
             Message::Pulse(pulse, gossip) => {
                 self.consensus.take_pulse(header, pulse);
-                self.health.gossip.insert(header.from, gossip);
+                self.gossip.insert(header.from, gossip);
             }
             Message::ToLeader(epoch, relay) => {
                 if let Some(sequencer) = self.sequencer.as_mut().filter(|sequencer| sequencer.epoch() == epoch)
@@ -161,26 +165,7 @@ impl Replica {
     /// Does all the work that is due, and hands each output to `out` as soon as it is known.
     pub fn drain(&mut self, out: &mut impl FnMut(Output)) {
         if self.consensus.tick() {
-            let gossip = Gossip {
-                address: self.settings.address.clone(),
-                time: self.state.time(),
-                shortcut_below: self.snapshots.shortcut_below,
-                streams: self.front.refusal().is_none().then(|| self.front.streams()),
-                is_strained: self.front.is_strained(),
-            };
-            let mut in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
-            if let Some(sequencer) = &mut self.sequencer
-                && (gossip.is_strained || in_touch.any(|(_, gossip)| gossip.is_strained))
-            {
-                sequencer.note_strain(self.now);
-            }
-            self.health.gossip.retain(|&id, _| self.consensus.peers().any(|peer| peer == id));
-            self.announce_addresses();
-            self.survey_fronts();
-            self.take_any_shortcut(out);
-            for peer in self.consensus.peers().collect::<Vec<_>>() {
-                self.post(peer, Message::Pulse(self.consensus.pulse(peer), gossip.clone()));
-            }
+            self.exchange_gossip(out);
         }
         // Others are waiting for what this sends, so it goes before applying.
         self.sequence(out);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Replica;
+use super::{Replica, gossip::in_touch};
 use crate::{Code, Index, Need, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Roster, state::State};
 
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -70,11 +70,11 @@ impl Replica {
     }
 
     pub(super) fn take_any_shortcut(&mut self, out: &mut impl FnMut(Output)) {
-        let in_touch = self.health.gossip.iter().filter(|&(&peer, _)| self.consensus.is_in_touch(peer));
-        let ahead = in_touch.filter(|(_, gossip)| self.state.operations() < gossip.shortcut_below);
+        let ahead = in_touch(&self.gossip, &self.consensus)
+            .filter(|(_, gossip)| self.state.operations() < gossip.shortcut_below);
         // The leader's network is the busiest.
-        let best = ahead.max_by_key(|&(&peer, gossip)| (self.consensus.leader() != Some(peer), gossip.shortcut_below));
-        if let Some((&peer, _)) = best
+        let best = ahead.max_by_key(|&(peer, gossip)| (self.consensus.leader() != Some(peer), gossip.shortcut_below));
+        if let Some((peer, _)) = best
             && !self.front.is_open()
         {
             self.fetch_snapshot(peer, Need::Shortcut, out);

@@ -1,0 +1,46 @@
+//! What the fronts tell each other with each pulse, and what this one does about it.
+
+use super::Replica;
+use crate::{Gossip, Message, Output, ReplicaId, consensus::Consensus, front::Neighbour};
+
+/// What is fresh of the gossip.
+pub(super) fn in_touch<'a>(
+    gossip: impl IntoIterator<Item = (&'a ReplicaId, &'a Gossip)>,
+    consensus: &Consensus,
+) -> impl Iterator<Item = (ReplicaId, &'a Gossip)> {
+    gossip.into_iter().map(|(&peer, gossip)| (peer, gossip)).filter(|&(peer, _)| consensus.is_in_touch(peer))
+}
+
+impl Replica {
+    pub(super) fn exchange_gossip(&mut self, out: &mut impl FnMut(Output)) {
+        let own = Gossip {
+            address: self.settings.address.clone(),
+            time: self.state.time(),
+            shortcut_below: self.snapshots.shortcut_below,
+            streams: self.front.refusal().is_none().then(|| self.front.streams()),
+            is_strained: self.front.is_strained(),
+        };
+        let peers: Vec<_> = self.consensus.peers().collect();
+        self.gossip.retain(|peer, _| peers.contains(peer));
+        if let Some(sequencer) = &mut self.sequencer
+            && (own.is_strained || in_touch(&self.gossip, &self.consensus).any(|(_, gossip)| gossip.is_strained))
+        {
+            sequencer.note_strain(self.now);
+        }
+        self.announce_addresses();
+        self.survey_fronts();
+        self.take_any_shortcut(out);
+        for peer in peers {
+            self.post(peer, Message::Pulse(self.consensus.pulse(peer), own.clone()));
+        }
+    }
+
+    fn survey_fronts(&mut self) {
+        let leader = self.consensus.leader();
+        let serving = in_touch(&self.gossip, &self.consensus).filter_map(|(peer, Gossip { address, streams, .. })| {
+            Some(Neighbour { address, streams: (*streams)?, leads: leader == Some(peer) })
+        });
+        // During an election, nobody knows who will want to be spared.
+        self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
+    }
+}
