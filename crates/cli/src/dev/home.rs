@@ -9,8 +9,6 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::plan::{Node, replica_name};
-
 /// Says that the cluster has been created. It outlives every replica's data, so a wiped one is never formatted again.
 const RECORD: &str = "dev.json";
 /// Exists only while the cluster is up.
@@ -25,13 +23,17 @@ struct Record {
 }
 
 #[derive(Serialize)]
-struct Listing<'a> {
-    nodes: &'a [Node],
+struct Listing<'a, N> {
+    nodes: &'a [N],
 }
 
 pub struct Home {
     path: PathBuf,
     _lock: File,
+}
+
+pub fn replica_name(index: usize) -> String {
+    format!("replica-{}", index + 1)
 }
 
 impl Home {
@@ -118,7 +120,7 @@ impl Home {
         Ok(cluster)
     }
 
-    pub fn publish_nodes(&self, nodes: &[Node]) -> anyhow::Result<()> {
+    pub fn publish_nodes(&self, nodes: &[impl Serialize]) -> anyhow::Result<()> {
         self.write_atomically(NODES, &Listing { nodes })
     }
 

@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 use serde::Serialize;
 
-use super::{Args, home::Home};
+use super::{
+    Args,
+    home::{Home, replica_name},
+};
 
 /// Clients try this many ports by default, so nothing but a replica's API may be on them.
 const DEFAULT_ENDPOINTS: u16 = 5;
@@ -74,10 +77,6 @@ impl Ports {
         }
         Ok(())
     }
-}
-
-pub fn replica_name(index: usize) -> String {
-    format!("replica-{}", index + 1)
 }
 
 /// Replicas, then shards, then workers. Each `argv` works from any directory, with any environment.
