@@ -123,8 +123,9 @@ fn settle_group(group: &Group, directory: &DataDirectory, opened: &Opened) -> an
 fn open(directory: &DataDirectory, config: &Config) -> gavel_storage::Result<Opened> {
     let open = || directory.open(&config.witness(), config.tuning.log_limits(), config.trust_disk);
     match open() {
-        // A lone replica has nobody to be rebuilt from, so what is left is for a person to look at.
-        Err(Error::Damaged(what)) if config.peers.len() > 1 => {
+        // A lone replica has nobody to be rebuilt from, so what is left is for a person to look at. One that
+        // joined later need not list anybody else.
+        Err(Error::Damaged(what)) if config.peers.len() > 1 || !directory.belongs_to_a_founder() => {
             tracing::error!(what, "the data is damaged; setting it aside, to be rebuilt from the other replicas");
             directory.set_aside()?;
             open()

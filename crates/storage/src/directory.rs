@@ -90,6 +90,10 @@ impl DataDirectory {
         Err(Error::Unusable(format!("its cluster's replicas are {recorded}; list exactly those in --peers")))
     }
 
+    pub fn belongs_to_a_founder(&self) -> bool {
+        self.path.join(FOUNDERS).exists()
+    }
+
     /// Makes sure that a file says what is expected, or returns what it says instead.
     fn settle(&self, name: &str, expected: &str, may_create: bool) -> Result<Option<String>> {
         let found = disk::read_if_present(&self.root(), name)?.unwrap_or_default();
