@@ -28,6 +28,8 @@ use service::Service;
 
 /// When a replica fails, thousands of its clients arrive here at once.
 const ACCEPT_BACKLOG: u32 = 16_384;
+/// Anybody may send one, and all that it holds is the name of a service.
+const HEALTH_CHECK_BYTES: usize = 256;
 const REPORT_HEALTH_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
@@ -59,7 +61,7 @@ pub(crate) async fn serve(
     };
     let grpc =
         Routes::new(GavelServer::new(grpc::Grpc(service.clone())).max_decoding_message_size(limits::FRAME_BYTES))
-            .add_service(health)
+            .add_service(health.max_decoding_message_size(HEALTH_CHECK_BYTES))
             .add_service(reflection().build_v1()?)
             .add_service(reflection().build_v1alpha()?);
     let guard = middleware::from_fn_with_state(passes.clone(), access::guard);

@@ -1,15 +1,11 @@
 //! What strangers and slow senders can hold on each port, and for how long.
 
-use std::sync::Arc;
-
-use gavel_trust::{Files, Identity};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
     task::JoinSet,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsConnector;
 
 use super::{peer_port::peer_address, *};
 
@@ -41,12 +37,6 @@ async fn slow_senders_are_cut_off_on_both_ports_and_an_idle_stream_is_not() {
     idle.ready().await.unwrap();
     let (api, peer) = (cluster.site.address(0), peer_address(&cluster, "replica-1"));
     let tcp = async |address: &str| TcpStream::connect(address).await.unwrap();
-    let identity =
-        Identity::new(&Files::read(&cluster.authority().folder_of("replica-1")).unwrap(), "replica-1").unwrap();
-    let tls = async || {
-        let name = gavel_sdk::proto::TLS_NAME.try_into().unwrap();
-        TlsConnector::from(Arc::clone(&identity.dialling)).connect(name, tcp(&api).await).await.unwrap()
-    };
     let token = cluster.token(Role::Client, "slow");
     let put = format!("PUT /v1/jobs/j HTTP/1.1\r\nauthorization: Bearer {token}\r\ncontent-length: 9999\r\n\r\n");
     let http2 = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
@@ -57,16 +47,16 @@ async fn slow_senders_are_cut_off_on_both_ports_and_an_idle_stream_is_not() {
         trickle(tcp(&peer).await, LONG_RECORD, b"x"),
         trickle(tcp(&api).await, b"", b""),
         trickle(tcp(&api).await, LONG_RECORD, b"x"),
-        trickle(tls().await, b"GET /v1/status HTTP/1.1\r\nx: ", b"x"),
-        trickle(tls().await, http2, ping),
-        trickle(tls().await, b"", b"GET /healthz HTTP/1.1\r\n\r\n"),
-        trickle(tls().await, put.as_bytes(), b" "),
+        trickle(cluster.tls().await, b"GET /v1/status HTTP/1.1\r\nx: ", b"x"),
+        trickle(cluster.tls().await, http2, ping),
+        trickle(cluster.tls().await, b"", b"GET /healthz HTTP/1.1\r\n\r\n"),
+        trickle(cluster.tls().await, put.as_bytes(), b" "),
     );
     assert_mentions(&probes, &["200 OK"]);
     assert_mentions(&body, &["400 Bad Request", "to arrive"]);
     assert_eq!(idle.replica().as_deref(), Some("replica-1"));
     let huge = format!("GET /v1/status HTTP/1.1\r\nx: {}", "x".repeat(1 << 20));
-    assert!(!trickle(tls().await, huge.as_bytes(), b"\r\n").await.contains("401"));
+    assert!(!trickle(cluster.tls().await, huge.as_bytes(), b"\r\n").await.contains("401"));
 }
 
 #[tokio::test]

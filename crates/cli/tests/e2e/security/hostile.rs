@@ -1,0 +1,101 @@
+//! Requests that no SDK would send to the API port.
+
+use axum::http::Request;
+use gavel_sdk::Bytes;
+use gavel_trust::{Files, Identity};
+use h2::client::SendRequest;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+use super::*;
+
+const ALONE: &str = "--secure --replicas 1 --shards 0 --workers 0";
+
+impl Cluster {
+    pub(super) async fn tls(&self) -> TlsStream<TcpStream> {
+        let identity = Identity::new(&Files::read(&self.authority().folder_of("replica-1")).unwrap(), "replica-1");
+        let socket = TcpStream::connect(self.site.address(0)).await.unwrap();
+        socket.set_nodelay(true).unwrap();
+        let name = gavel_sdk::proto::TLS_NAME.try_into().unwrap();
+        TlsConnector::from(identity.unwrap().dialling).connect(name, socket).await.unwrap()
+    }
+
+    async fn http2(&self) -> SendRequest<Bytes> {
+        let (requests, connection) = h2::client::handshake(self.tls().await).await.unwrap();
+        tokio::spawn(connection);
+        requests
+    }
+
+    /// A number from the replica's `/proc/PID/status`.
+    fn usage(&self, name: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.node("replica-1").pid)).unwrap();
+        let value = status.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().nth(1));
+        value.unwrap().parse().unwrap()
+    }
+}
+
+fn request(method: &str, path: &str, token: Option<&str>) -> Request<()> {
+    let mut request = Request::builder().method(method).uri(format!("https://replica{path}"));
+    if let Some(token) = token {
+        request = request.header("authorization", format!("Bearer {token}"));
+    }
+    request.body(()).unwrap()
+}
+
+#[tokio::test]
+async fn no_odd_method_or_path_gets_past_the_guard() {
+    let cluster = Cluster::start(ALONE).await;
+    let lines = [
+        "GET //metrics",
+        "GET /metrics/",
+        "GET /%6detrics",
+        "GET /console/../metrics",
+        "GET /console/%2e%2e/metrics",
+        "GET /healthz/../metrics",
+        "GET /metrics?/healthz",
+        "GET /metrics#/healthz",
+        "GET https://replica/metrics",
+        "HEAD /metrics",
+        "get /metrics",
+        "OPTIONS *",
+        "CONNECT replica:1",
+        "TRACE /v1/status",
+        "GET /gavel.v1.Gavel/GetStatus",
+        "POST /gavel.v1.Gavel/Audit/",
+        "POST /gavel.v1.Gavel//Audit",
+        "POST /gavel.v1.Gavel/%41udit",
+        "POST /grpc.health.v1.Health/Check/../../gavel.v1.Gavel/Audit",
+        "POST /grpc.health.v1.Health/Watch",
+    ];
+    for (line, kind) in lines.iter().flat_map(|line| [(line, "text/plain"), (line, "application/grpc")]) {
+        let (mut connection, mut answer) = (cluster.tls().await, Vec::new());
+        let headers = format!("content-type: {kind}\r\ncontent-length: 5\r\nconnection: close");
+        connection.write_all(format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n\0\0\0\0\0").as_bytes()).await.unwrap();
+        let _ = connection.read_to_end(&mut answer).await;
+        let answer = String::from_utf8_lossy(&answer);
+        let refusals = ["HTTP/1.1 4", "grpc-status: 12", "grpc-status: 16"];
+        assert!(refusals.iter().any(|refusal| answer.contains(refusal)), "{line} as {kind}: {answer}");
+    }
+}
+
+#[tokio::test]
+async fn a_strangers_health_checks_hold_no_memory() {
+    let cluster = Cluster::start(ALONE).await;
+    let (mut connection, before) = (cluster.http2().await, cluster.usage("VmHWM"));
+    // Most of a message of 4 MiB.
+    let unfinished = Bytes::from([&[0, 0, 0x40, 0, 0][..], &[1; 4_000_000]].concat());
+    let calls = Vec::from_iter((0..100).map(|_| {
+        let check = request("POST", "/grpc.health.v1.Health/Check", None);
+        let (answer, mut body) = connection.send_request(check, false).unwrap();
+        body.send_data(unfinished.clone(), false).unwrap();
+        (answer, body)
+    }));
+    for (answer, _body) in calls {
+        let _ = answer.await;
+    }
+    let grown_mib = (cluster.usage("VmHWM") - before) >> 10;
+    assert!(grown_mib < 100, "it took {grown_mib} MiB");
+}
