@@ -6,7 +6,10 @@
 use std::{
     collections::BTreeMap,
     pin::pin,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicU32, Ordering},
+    },
     time::Duration,
 };
 
@@ -21,7 +24,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::{Semaphore, watch},
+    sync::{Notify, Semaphore, watch},
     task::AbortHandle,
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -43,16 +46,33 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(25);
 const WINDOW_BYTES: u32 = 2 << 20;
 const CALLS_PER_CONNECTION: u32 = 1024;
+/// In all. It is room to load the console twice.
+const CALLS_PER_STRANGER: u32 = 64;
 const HEADER_BYTES: usize = 16 << 10;
 
 /// Goes with each request, so that its connection learns who is calling.
 #[derive(Clone)]
-pub(super) struct Visit(watch::Sender<Option<Caller>>);
+pub(super) struct Visit(Arc<Visitor>);
+
+#[derive(Default)]
+struct Visitor {
+    latest: watch::Sender<Option<Caller>>,
+    calls_as_stranger: AtomicU32,
+    has_called_too_much: Notify,
+}
 
 impl Visit {
+    /// For HTTP/2, where calls can be left open side by side.
+    pub(super) fn count_call(&self) {
+        let Visitor { latest, calls_as_stranger, has_called_too_much } = &*self.0;
+        if latest.borrow().is_none() && calls_as_stranger.fetch_add(1, Ordering::Relaxed) == CALLS_PER_STRANGER {
+            has_called_too_much.notify_one();
+        }
+    }
+
     pub(super) fn introduce(&self, caller: Caller) {
         // Only the first is worth waking the connection for.
-        self.0.send_if_modified(|latest| latest.replace(caller).is_none());
+        self.0.latest.send_if_modified(|latest| latest.replace(caller).is_none());
     }
 }
 
@@ -140,9 +160,10 @@ impl Gate {
     }
 
     async fn converse(&self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, number: u64, by: Instant) {
-        let (visit, mut latest) = watch::channel(None);
+        let visitor = Arc::<Visitor>::default();
+        let mut latest = visitor.latest.subscribe();
         let answer = hyper::service::service_fn(|mut request: Request<Incoming>| {
-            request.extensions_mut().insert(Visit(visit.clone()));
+            request.extensions_mut().insert(Visit(visitor.clone()));
             self.routes.clone().oneshot(request)
         });
         let outstay = async {
@@ -155,11 +176,18 @@ impl Gate {
             }
         };
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(io), answer));
+        let serve = async {
+            tokio::select! {
+                biased;
+                _ = &mut connection => return,
+                () = outstay => connection.as_mut().graceful_shutdown(),
+            }
+            let _ = timeout(FAREWELL, connection).await;
+        };
         tokio::select! {
             biased;
-            _ = &mut connection => return,
-            () = outstay => connection.as_mut().graceful_shutdown(),
+            () = visitor.has_called_too_much.notified() => {}
+            () = serve => {}
         }
-        let _ = timeout(FAREWELL, connection).await;
     }
 }

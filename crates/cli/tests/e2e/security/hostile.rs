@@ -99,3 +99,24 @@ async fn a_strangers_health_checks_hold_no_memory() {
     let grown_mib = (cluster.usage("VmHWM") - before) >> 10;
     assert!(grown_mib < 100, "it took {grown_mib} MiB");
 }
+
+#[tokio::test]
+async fn a_stranger_gets_few_calls_on_a_connection_and_a_token_gets_any_number() {
+    let cluster = Cluster::start(ALONE).await;
+    let token = cluster.token(Role::Viewer, "ann");
+    let answered = async |path, token| {
+        let (mut connection, mut count) = (cluster.http2().await, 0);
+        while count < 500
+            && let Ok((answer, _)) = connection.send_request(request("GET", path, token), true)
+            && answer.await.is_ok()
+        {
+            count += 1;
+        }
+        count
+    };
+    for (path, token) in [("/", None), ("/nowhere", None), ("/v1/status", None), ("/v1/status", Some("forged"))] {
+        let count = answered(path, token).await;
+        assert!((1..200).contains(&count), "{count} calls of {path}");
+    }
+    assert_eq!(answered("/v1/status", Some(&token)).await, 500);
+}

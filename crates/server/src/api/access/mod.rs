@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::{
     body::Body,
     extract::{MatchedPath, Request, State},
-    http::{HeaderMap, header},
+    http::{HeaderMap, Version, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -73,6 +73,10 @@ impl Caller {
 }
 
 pub(super) async fn guard(State(passes): State<Option<Arc<Passes>>>, mut request: Request, next: Next) -> Response {
+    let visit = request.extensions_mut().remove::<Visit>().expect("the gate adds it");
+    if request.version() == Version::HTTP_2 {
+        visit.count_call();
+    }
     let path = request.uri().path();
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
     let is_grpc =
@@ -89,11 +93,15 @@ pub(super) async fn guard(State(passes): State<Option<Arc<Passes>>>, mut request
     }
     let caller = match passes {
         None => Ok(Caller::UNRESTRICTED),
-        Some(_) if need == Need::Nothing => return next.run(request).await,
+        Some(_) if need == Need::Nothing => {
+            // Nothing reads them, and a few compressed bytes can stand for hundreds.
+            *request.headers_mut() = HeaderMap::new();
+            return next.run(request).await;
+        }
         Some(passes) => bearer(request.headers()).and_then(|token| passes.check(token)).map(|pass| Caller(Some(pass))),
     };
     let admitted = caller.and_then(|caller| {
-        request.extensions().get::<Visit>().expect("the gate adds it").introduce(caller.clone());
+        visit.introduce(caller.clone());
         caller.allow(need).map(|()| caller)
     });
     let problem = match admitted {

@@ -62,11 +62,12 @@ fn invalid(detail: String) -> Failure {
 }
 
 pub(crate) fn no_such_path(uri: &Uri) -> Failure {
-    Problem::new(Code::NotFound, format!("there is no {}; see /openapi.json", uri.path())).into()
+    Problem::new(Code::NotFound, format!("there is no {:.300}; see /openapi.json", uri.path())).into()
 }
 
 pub(crate) fn no_such_method(method: &Method, uri: &Uri) -> Failure {
-    let Failure(_, problem) = invalid(format!("{} does not take {method}; see /openapi.json", uri.path()));
+    let Failure(_, problem) =
+        invalid(format!("{:.300} does not take {:.20}; see /openapi.json", uri.path(), method.as_str()));
     Failure(StatusCode::METHOD_NOT_ALLOWED, problem)
 }
 
