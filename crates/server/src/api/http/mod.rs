@@ -41,12 +41,16 @@ pub(super) fn router(service: Arc<Service>) -> Router {
         .route("/v1/queues", get(async |State(api): Api| ok(json!({ "queues": api.queues().await? }))))
         .route("/v1/shards", get(async |State(api): Api| ok(json!({ "shards": api.shards().await? }))))
         .route("/v1/status", get(async |State(api): Api| ok(api.status().await?)))
-        .route("/healthz", get(async |State(api): Api| api.status().await.map(|_| "ok\n").map_err(Failure::from)))
-        .route("/readyz", get(async |State(api): Api| api.check_ready().await.map(|()| "ok\n").map_err(Failure::from)))
+        .route("/healthz", get(async |State(api): Api| api.probe().await.map(|_| "ok\n").map_err(Failure::from)))
+        .route("/readyz", get(get_readiness))
         .route("/openapi.json", get((json, include_str!("openapi.json"))))
         .merge(monitor::router())
         .merge(console::router())
         .with_state(service)
+}
+
+async fn get_readiness(State(api): Api) -> Result<&'static str, Failure> {
+    api.probe().await?.map_or(Ok("ok\n"), |why| Err(why.into()))
 }
 
 fn ok(body: impl Serialize) -> Answer {

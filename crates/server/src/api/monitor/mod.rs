@@ -98,6 +98,11 @@ impl Service {
         self.monitor.glance.take(&self.core, (), look).await
     }
 
+    /// Why the replica takes no requests, if it does not. Strangers may ask, so they share a glance.
+    pub(super) async fn probe(&self) -> Result<Option<proto::Problem>> {
+        Ok(self.glance().await?.status.unavailable.clone())
+    }
+
     /// Never completes.
     pub(super) async fn keep_watch(&self) {
         let watch_core = async {
