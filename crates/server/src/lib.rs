@@ -86,7 +86,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
         replica.send(Input::Stop);
         std::future::pending().await
     };
-    let serve = api::serve(api_listener, replica.clone(), keys, group, monitor);
+    let serve = api::serve(api_listener, replica.clone(), keys, group, monitor, config.security.insecure);
     let mut serve = std::pin::pin!(serve);
     let outcome = tokio::select! {
         outcome = &mut ended => outcome.context("the replica's thread died")?,

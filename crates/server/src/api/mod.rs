@@ -22,7 +22,7 @@ use tonic::service::Routes;
 use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::{group::Group, host::Handle, tcp};
-use access::Passes;
+use access::{Passes, Policy};
 pub(crate) use monitor::Monitor;
 use service::Service;
 
@@ -49,9 +49,11 @@ pub(crate) async fn serve(
     keys: KeyStore,
     group: Arc<Group>,
     monitor: Monitor,
+    is_insecure: bool,
 ) -> anyhow::Result<()> {
     let trust = group.trust.clone();
     let passes = trust.clone().map(|trust| Arc::new(Passes::new(group.cluster.clone(), trust)));
+    let policy = passes.clone().map_or(if is_insecure { Policy::Insecure } else { Policy::Loopback }, Policy::Tokens);
     let service = Arc::new(Service::new(core, keys, group, monitor));
     let (reporter, health) = tonic_health::server::health_reporter();
     let reflection = || {
@@ -64,7 +66,7 @@ pub(crate) async fn serve(
             .add_service(health.max_decoding_message_size(HEALTH_CHECK_BYTES))
             .add_service(reflection().build_v1()?)
             .add_service(reflection().build_v1alpha()?);
-    let guard = middleware::from_fn_with_state(passes.clone(), access::guard);
+    let guard = middleware::from_fn_with_state(policy, access::guard);
     // Without the last step, each request would build its route anew.
     let routes = grpc.into_axum_router().merge(http::router(service.clone())).layer(guard).with_state(());
 

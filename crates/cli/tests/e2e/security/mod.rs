@@ -1,6 +1,7 @@
 //! A secured cluster: each forbidden thing is tried on each port.
 
 mod bounds;
+mod browsers;
 mod hostile;
 mod lapsing;
 mod peer_port;

@@ -1,5 +1,6 @@
 //! Stands before every call and route: finds out who is calling, and holds them to the `rules`.
 
+mod browsers;
 mod passes;
 mod prompt;
 mod rules;
@@ -23,6 +24,16 @@ use rules::Need;
 
 use super::{gate::Visit, http};
 use crate::{meters::METERS, wire};
+
+/// Whom a replica lets in.
+#[derive(Clone)]
+pub(super) enum Policy {
+    Tokens(Arc<Passes>),
+    /// Programs on its own machine.
+    Loopback,
+    /// Any program that can reach it.
+    Insecure,
+}
 
 /// Whose request it is. It is among the extensions of each one that needs a token.
 #[derive(Clone)]
@@ -72,7 +83,7 @@ impl Caller {
     }
 }
 
-pub(super) async fn guard(State(passes): State<Option<Arc<Passes>>>, mut request: Request, next: Next) -> Response {
+pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, next: Next) -> Response {
     let visit = request.extensions_mut().remove::<Visit>().expect("the gate adds it");
     if request.version() == Version::HTTP_2 {
         visit.count_call();
@@ -91,14 +102,19 @@ pub(super) async fn guard(State(passes): State<Option<Arc<Passes>>>, mut request
     if !rules::is_streaming(path) {
         request = request.map(prompt::require);
     }
-    let caller = match passes {
-        None => Ok(Caller::UNRESTRICTED),
-        Some(_) if need == Need::Nothing => {
+    let caller = match policy {
+        Policy::Loopback => {
+            browsers::check_host(&request).and(browsers::check_origin(&request)).map(|()| Caller::UNRESTRICTED)
+        }
+        Policy::Insecure => browsers::check_origin(&request).map(|()| Caller::UNRESTRICTED),
+        Policy::Tokens(_) if need == Need::Nothing => {
             // Nothing reads them, and a few compressed bytes can stand for hundreds.
             *request.headers_mut() = HeaderMap::new();
             return next.run(request).await;
         }
-        Some(passes) => bearer(request.headers()).and_then(|token| passes.check(token)).map(|pass| Caller(Some(pass))),
+        Policy::Tokens(passes) => {
+            bearer(request.headers()).and_then(|token| passes.check(token)).map(|pass| Caller(Some(pass)))
+        }
     };
     let admitted = caller.and_then(|caller| {
         visit.introduce(caller.clone());
