@@ -52,8 +52,11 @@ pub(crate) async fn serve(
     is_insecure: bool,
 ) -> anyhow::Result<()> {
     let trust = group.trust.clone();
-    let passes = trust.clone().map(|trust| Arc::new(Passes::new(group.cluster.clone(), trust)));
-    let policy = passes.clone().map_or(if is_insecure { Policy::Insecure } else { Policy::Loopback }, Policy::Tokens);
+    let policy = match trust.clone() {
+        Some(trust) => Policy::Tokens(Passes::start(group.cluster.clone(), trust, core.revoked())),
+        None if is_insecure => Policy::Insecure,
+        None => Policy::Loopback,
+    };
     let service = Arc::new(Service::new(core, keys, group, monitor));
     let (reporter, health) = tonic_health::server::health_reporter();
     let reflection = || {
@@ -70,9 +73,6 @@ pub(crate) async fn serve(
     // Without the last step, each request would build its route anew.
     let routes = grpc.into_axum_router().merge(http::router(service.clone())).layer(guard).with_state(());
 
-    if let Some(passes) = passes {
-        passes.keep_current(service.core.clone()).await;
-    }
     tokio::select! {
         () = gate::serve(listener, routes, trust) => unreachable!("it never completes"),
         () = service.keep_watch() => unreachable!("it never completes"),

@@ -1,14 +1,17 @@
 //! How other threads and tasks reach the core.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{Input, Replica, StreamId, front::Request};
+use gavel_core::{Input, Name, Replica, StreamId, front::Request};
 use gavel_storage::{Error, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use super::Replies;
 
@@ -33,6 +36,8 @@ pub(crate) struct Handle {
     events: Sender<Event>,
     allowance: Arc<Semaphore>,
     last_stream: Arc<AtomicU64>,
+    /// The ids of the tokens whose revocations the replica has applied.
+    pub(super) revoked: watch::Sender<BTreeSet<Name>>,
 }
 
 /// The sending half of a connection to the front. Dropping it closes the connection.
@@ -46,7 +51,7 @@ impl Handle {
     pub(super) fn new() -> (Self, Receiver<Event>) {
         let (events, receiver) = crossbeam_channel::unbounded();
         let allowance = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
-        (Self { events, allowance, last_stream: Arc::default() }, receiver)
+        (Self { events, allowance, last_stream: Arc::default(), revoked: watch::Sender::default() }, receiver)
     }
 
     fn post(&self, event: Event) {
@@ -78,6 +83,10 @@ impl Handle {
         let (reached, wait) = oneshot::channel();
         self.post(Event::AfterKeys(reached));
         wait.await.ok()
+    }
+
+    pub(crate) fn revoked(&self) -> watch::Receiver<BTreeSet<Name>> {
+        self.revoked.subscribe()
     }
 
     /// How many events the core has yet to take.

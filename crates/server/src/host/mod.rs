@@ -9,6 +9,7 @@ mod log;
 mod replies;
 
 use std::{
+    collections::BTreeSet,
     net::TcpListener,
     sync::Arc,
     thread,
@@ -16,9 +17,9 @@ use std::{
 };
 
 use crossbeam_channel::Receiver;
-use gavel_core::{BootId, Input, Now, Output, Replica, Settings, UnixMillis, consensus::Identity};
+use gavel_core::{BootId, Input, Name, Now, Output, Replica, Settings, UnixMillis, consensus::Identity};
 use gavel_storage::{DataDirectory, Opened, Result};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use handle::Event;
 pub(crate) use handle::{Handle, Stream};
@@ -55,6 +56,7 @@ struct Host {
     started: Instant,
     events: Receiver<Event>,
     outputs: Outputs,
+    revoked: watch::Sender<BTreeSet<Name>>,
 }
 
 struct Outputs {
@@ -86,7 +88,9 @@ pub(crate) fn start(
     let started = Instant::now();
     let replica = Replica::new(&identity, settings, recovered.contents, snapshot, now(started));
     let (report, ended) = oneshot::channel();
-    spawn("core", move || _ = report.send(Host { replica, started, events, outputs }.run()));
+    let host = Host { replica, started, events, outputs, revoked: handle.revoked.clone() };
+    host.publish_revocations();
+    spawn("core", move || _ = report.send(host.run()));
     Ok((handle, ended))
 }
 
@@ -122,12 +126,21 @@ impl Host {
                 }
             }
             self.replica.drain(&mut |output| self.outputs.perform(output));
+            // First, so that nobody is told of a revocation, or welcomed after one, while the token still works.
+            self.publish_revocations();
             self.outputs.replies.flush();
         }
         if self.replica.is_removed() {
             tracing::warn!("this replica has been removed from the cluster; its data directory can be deleted");
         }
         Ok(())
+    }
+
+    fn publish_revocations(&self) {
+        let revoked = self.replica.state().revoked();
+        if revoked.len() != self.revoked.borrow().len() {
+            self.revoked.send_replace(revoked.clone());
+        }
     }
 }
 

@@ -88,3 +88,16 @@ async fn the_token_key_is_replaced_under_a_running_shard() {
     let outcome = cluster.client_with(&new).transact(movement("after", &[(0, 1)])).await.unwrap();
     assert_eq!(outcome.state(), gavel_sdk::TransactionState::Committed);
 }
+
+#[tokio::test]
+async fn a_replica_refuses_a_token_from_the_moment_that_it_has_revoked_it() {
+    let cluster = Cluster::start("--secure --replicas 1 --shards 0 --workers 0").await;
+    let admin = cluster.admin("replica-1");
+    for _ in 0..10 {
+        let token = cluster.authority().sign_token(Role::Admin, "thief", None).unwrap();
+        let credentials = cluster.credentials().token(&token.text).unwrap();
+        let thief = gavel_sdk::Admin::with_credentials(&cluster.endpoints()[0], PATIENCE, &credentials).unwrap();
+        admin.revoke_token(&token.claims.id).await.unwrap();
+        assert_problem(&thief.status().await.unwrap_err(), Code::Unauthenticated, &["revoked"]);
+    }
+}

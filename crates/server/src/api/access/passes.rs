@@ -10,15 +10,15 @@ use foldhash::HashMap;
 use gavel_core::{Name, Names};
 use gavel_proto::{Code, Problem};
 use gavel_trust::token::{self, Claims, PublicKey};
+use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::{host::Handle, trust::Trust};
+use crate::trust::Trust;
 
 /// Beyond this many, those that nobody is using are forgotten.
 const REMEMBERED: usize = 1 << 14;
-const ASK_EVERY: Duration = Duration::from_millis(50);
 /// A revocation is acted on at once. Expiry and retired keys wait for a sweep.
-const ASKS_PER_SWEEP: u32 = 10;
+const SWEEP_EVERY: Duration = Duration::from_millis(500);
 
 /// A genuine token, shared by all who present it.
 pub(super) struct Pass {
@@ -32,23 +32,27 @@ pub(super) struct Pass {
 pub(crate) struct Passes {
     cluster: String,
     trust: Trust,
+    revoked: watch::Receiver<BTreeSet<Name>>,
     known: Mutex<Known>,
 }
 
-#[derive(Default)]
-struct Known {
-    /// By a digest of the token, so that how long a look-up takes says nothing about any.
-    passes: HashMap<blake3::Hash, Arc<Pass>>,
-    revoked: BTreeSet<Name>,
-}
+/// By a digest of the token, so that how long a look-up takes says nothing about any.
+type Known = HashMap<blake3::Hash, Arc<Pass>>;
 
 pub(super) fn unauthenticated(detail: impl Into<String>) -> Problem {
     Problem::new(Code::Unauthenticated, detail)
 }
 
 impl Passes {
-    pub(crate) fn new(cluster: String, trust: Trust) -> Self {
-        Self { cluster, trust, known: Mutex::default() }
+    pub(crate) fn start(cluster: String, trust: Trust, mut revoked: watch::Receiver<BTreeSet<Name>>) -> Arc<Self> {
+        let passes = Arc::new(Self { cluster, trust, revoked: revoked.clone(), known: Mutex::default() });
+        let swept = passes.clone();
+        tokio::spawn(async move {
+            while !matches!(timeout(SWEEP_EVERY, revoked.changed()).await, Ok(Err(_))) {
+                swept.sweep();
+            }
+        });
+        passes
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
@@ -57,13 +61,13 @@ impl Passes {
 
     pub(super) fn check(&self, text: &str) -> Result<Arc<Pass>, Problem> {
         let (digest, identity) = (blake3::hash(text.as_bytes()), self.trust.current());
-        let remembered = self.known().passes.get(&digest).cloned();
+        let remembered = self.known().get(&digest).cloned();
         let pass = remembered.map_or_else(|| self.verify(text, &identity.token_keys), Ok)?;
         let mut known = self.known();
-        if let Some(why) = why_not(&pass, &known.revoked, &identity.token_keys) {
+        if let Some(why) = why_not(&pass, &self.revoked.borrow(), &identity.token_keys) {
             return Err(why);
         }
-        Ok(known.passes.entry(digest).or_insert(pass).clone())
+        Ok(known.entry(digest).or_insert(pass).clone())
     }
 
     fn verify(&self, text: &str, keys: &[PublicKey]) -> Result<Arc<Pass>, Problem> {
@@ -79,34 +83,13 @@ impl Passes {
         Ok(Arc::new(Pass { claims, names, signed_by, why_lapsed: OnceLock::new(), lapsed: CancellationToken::new() }))
     }
 
-    /// Returns once it knows the revocations that the replica has applied, and follows them from then on.
-    pub(crate) async fn keep_current(self: Arc<Self>, core: Handle) {
-        self.learn_revocations(&core).await;
-        tokio::spawn(async move {
-            for ask in (0..ASKS_PER_SWEEP).cycle() {
-                tokio::time::sleep(ASK_EVERY).await;
-                if self.learn_revocations(&core).await || ask == 0 {
-                    self.sweep();
-                }
-            }
-        });
-    }
-
-    /// Returns whether there were any new ones.
-    async fn learn_revocations(&self, core: &Handle) -> bool {
-        let count = self.known().revoked.len();
-        let more =
-            core.inspect(move |replica| Some(replica.state().revoked()).filter(|ids| ids.len() > count).cloned());
-        more.await.flatten().map(|ids| self.known().revoked = ids).is_some()
-    }
-
     /// Ends the calls and streams of the tokens that are no longer good.
     fn sweep(&self) {
         let (identity, mut ended) = (self.trust.current(), Vec::new());
         {
-            let Known { passes, revoked } = &mut *self.known();
+            let (mut passes, revoked) = (self.known(), self.revoked.borrow());
             let has_room = passes.len() <= REMEMBERED;
-            passes.retain(|_, pass| match why_not(pass, revoked, &identity.token_keys) {
+            passes.retain(|_, pass| match why_not(pass, &revoked, &identity.token_keys) {
                 None => has_room || Arc::strong_count(pass) > 1,
                 Some(why) => {
                     ended.push((pass.clone(), why));
