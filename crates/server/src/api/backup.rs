@@ -15,7 +15,10 @@ use gavel_storage::backup::{Label, Writer};
 use tokio::{runtime, sync::mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::service::{Result, Service, stopped};
+use super::{
+    access::Caller,
+    service::{Result, Service, stopped},
+};
 use crate::wire;
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -26,12 +29,18 @@ const PAGE_PARTS: usize = 2000;
 
 pub(super) type Chunks = ReceiverStream<std::result::Result<BackupChunk, tonic::Status>>;
 
-struct Pipe(mpsc::Sender<std::result::Result<BackupChunk, tonic::Status>>);
+struct Pipe {
+    chunks: mpsc::Sender<std::result::Result<BackupChunk, tonic::Status>>,
+    reader: Caller,
+}
 
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.reader.has_lapsed() {
+            return Err(io::Error::other("its reader's token is no longer good"));
+        }
         let bytes = &bytes[..bytes.len().min(CHUNK_BYTES)];
-        let sent = self.0.send_timeout(Ok(BackupChunk { bytes: bytes.to_vec().into() }), READ_WITHIN);
+        let sent = self.chunks.send_timeout(Ok(BackupChunk { bytes: bytes.to_vec().into() }), READ_WITHIN);
         runtime::Handle::current().block_on(sent).map(|()| bytes.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
@@ -42,7 +51,7 @@ impl Write for Pipe {
 
 impl Service {
     /// A stream that ends early is noticed by its reader, since the file then lacks its end.
-    pub(super) async fn backup(self: Arc<Self>, even_if_behind: bool) -> Result<Chunks> {
+    pub(super) async fn backup(self: Arc<Self>, reader: Caller, even_if_behind: bool) -> Result<Chunks> {
         let busy = |_| Problem::new(Code::Overloaded, "this replica is giving a backup already; wait, or ask another");
         let turn = self.backups.clone().try_acquire_owned().map_err(busy)?;
         let is_complete = match self.catch_up().await {
@@ -57,7 +66,7 @@ impl Service {
         let (sender, chunks) = mpsc::channel(4);
         tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe(sender));
+            let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe { chunks: sender, reader });
             match self.write_backup(out, &Snapshot { term, image }, is_complete) {
                 Ok(()) => tracing::info!(is_complete, "gave a backup"),
                 Err(error) => tracing::warn!(%error, "a backup was broken off"),

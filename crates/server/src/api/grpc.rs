@@ -74,7 +74,7 @@ impl Gavel for Grpc {
     }
 
     async fn backup(&self, request: Request<BackupRequest>) -> Answer<backup::Chunks> {
-        answer(self.0.clone().backup(request.get_ref().even_if_behind).await)
+        answer(self.0.clone().backup(caller(&request), request.get_ref().even_if_behind).await)
     }
 
     async fn list_doubts(&self, request: Request<ListDoubtsRequest>) -> Answer<ListDoubtsResponse> {

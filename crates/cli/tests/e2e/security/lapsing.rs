@@ -101,3 +101,31 @@ async fn a_replica_refuses_a_token_from_the_moment_that_it_has_revoked_it() {
         assert_problem(&thief.status().await.unwrap_err(), Code::Unauthenticated, &["revoked"]);
     }
 }
+
+#[tokio::test]
+async fn a_backup_ends_with_its_token_although_another_keeps_the_connection() {
+    const JOBS: usize = 20;
+    const PAYLOAD_BYTES: usize = 1_000_000;
+    let cluster = Cluster::start("--secure --replicas 1 --shards 0 --workers 0").await;
+    let client = cluster.client();
+    for _ in 0..JOBS {
+        let payload = Vec::from_iter((0..PAYLOAD_BYTES).map(|_| fastrand::u8(..)));
+        client.enqueue(gavel_sdk::JobSpec::new("q", payload)).await.unwrap();
+    }
+    let (file, stolen) =
+        (cluster.site.path("token"), cluster.authority().sign_token(Role::Admin, "ann", None).unwrap());
+    fs::write(&file, cluster.token(Role::Viewer, "thief")).unwrap();
+    let credentials = cluster.credentials().token_file(&file).unwrap();
+    let thief = gavel_sdk::Admin::with_credentials(&cluster.endpoints()[0], PATIENCE, &credentials).unwrap();
+    thief.status().await.unwrap();
+    fs::write(&file, &stolen.text).unwrap();
+    let mut chunks = thief.backup(false).await.unwrap();
+
+    cluster.admin("replica-1").revoke_token(&stolen.claims.id).await.unwrap();
+    until("it is refused", async || thief.status().await.is_err()).await;
+    let mut bytes = 0;
+    while let Ok(Some(chunk)) = chunks.next().await {
+        bytes += chunk.len();
+    }
+    assert!(bytes < JOBS * PAYLOAD_BYTES, "it sent all {bytes} bytes");
+}
