@@ -23,6 +23,8 @@ use crate::{
 
 const DEFAULT_PAGE: u32 = 100;
 const LARGEST_PAGE: u32 = 1000;
+/// Each takes a thread.
+const DISK_READS_AT_ONCE: usize = 4;
 
 pub(super) type Result<T> = std::result::Result<T, Problem>;
 
@@ -32,6 +34,7 @@ pub(super) struct Service {
     pub(super) monitor: Monitor,
     pub(super) keys: KeyStore,
     pub(super) backups: Arc<Semaphore>,
+    disk_reads: Arc<Semaphore>,
     group: Arc<Group>,
 }
 
@@ -47,7 +50,8 @@ pub(super) fn page_size(limit: Option<u32>) -> Result<usize> {
 impl Service {
     pub(super) fn new(core: Handle, keys: KeyStore, group: Arc<Group>, monitor: Monitor) -> Self {
         let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.own.name.to_string() };
-        Self { core, sender, monitor, keys, backups: Arc::new(Semaphore::new(1)), group }
+        let [backups, disk_reads] = [1, DISK_READS_AT_ONCE].map(|turns| Arc::new(Semaphore::new(turns)));
+        Self { core, sender, monitor, keys, backups, disk_reads, group }
     }
 
     /// Puts one request to the front, on a stream of its own.
@@ -184,7 +188,17 @@ impl Service {
         read: impl FnOnce(&KeyStore) -> gavel_storage::Result<T> + Send + 'static,
     ) -> Result<T> {
         let (keys, core) = (self.keys.clone(), self.core.clone());
-        tokio::task::spawn_blocking(move || core.check(read(&keys))).await.ok().flatten().ok_or_else(stopped)
+        self.read_disk(move || core.check(read(&keys))).await?.ok_or_else(stopped)
+    }
+
+    pub(super) async fn read_disk<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+        let turn = self.disk_reads.clone().acquire_owned().await.expect("it is never closed");
+        // The thread holds the turn, since it goes on when its caller hangs up.
+        let read = move || {
+            let _turn = turn;
+            read()
+        };
+        tokio::task::spawn_blocking(read).await.map_err(|_| stopped())
     }
 
     pub(super) async fn check_ready(&self) -> Result<()> {

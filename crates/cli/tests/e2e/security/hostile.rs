@@ -120,3 +120,19 @@ async fn a_stranger_gets_few_calls_on_a_connection_and_a_token_gets_any_number()
     }
     assert_eq!(answered("/v1/status", Some(&token)).await, 500);
 }
+
+#[tokio::test]
+async fn a_viewers_listings_take_few_threads() {
+    let cluster = Cluster::start(ALONE).await;
+    let (mut connection, token) = (cluster.http2().await, cluster.token(Role::Viewer, "ann"));
+    let (before, mut answers) = (cluster.usage("Threads"), Vec::new());
+    for path in ["/metrics", "/v1/jobs?state=failed"].repeat(500) {
+        connection = connection.ready().await.unwrap();
+        answers.push(connection.send_request(request("HEAD", path, Some(&token)), true).unwrap().0);
+    }
+    for answer in answers {
+        assert_eq!(answer.await.unwrap().status(), 200);
+    }
+    let started = cluster.usage("Threads").saturating_sub(before);
+    assert!(started <= 20, "it started {started} threads");
+}

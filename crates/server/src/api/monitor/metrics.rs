@@ -16,7 +16,7 @@ use super::{
     words::{Quorum, is_stalled, owed_for_ms},
 };
 use crate::{
-    api::service::{Result, Service, stopped},
+    api::service::{Result, Service},
     meters::{
         METERS, Operation,
         histogram::{BOUNDS, Histogram},
@@ -45,7 +45,7 @@ struct Scrape {
 impl Service {
     pub(in crate::api) async fn metrics(&self) -> Result<String> {
         let (core_inputs, data) = (self.core.waiting(), self.monitor.data.clone());
-        let usage = async { tokio::task::spawn_blocking(move || system::usage(&data)).await.map_err(|_| stopped()) };
+        let usage = self.read_disk(move || system::usage(&data));
         let (glance, shards, queues, usage) =
             tokio::try_join!(self.glance(), self.survey_shards(), self.queues(), usage)?;
         let heard = self.monitor.bulletins(&glance);
