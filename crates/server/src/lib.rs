@@ -18,7 +18,7 @@ mod tcp;
 mod trust;
 pub mod wire;
 
-use std::{path::Path, sync::Arc};
+use std::{net::ToSocketAddrs, path::Path, sync::Arc};
 
 use anyhow::{Context, anyhow, ensure};
 use gavel_core::{
@@ -51,7 +51,11 @@ fn cannot_use(data: &Path) -> String {
 
 /// Finds whatever [`run`] would refuse, as far as that is possible without its ports and its data directory.
 pub fn check(config: &Config) -> anyhow::Result<()> {
-    config.group().map(drop)
+    let group = config.group()?;
+    // A name that does not resolve here may do so where the replica will run.
+    let listed = || Vec::from_iter(group.own.address.to_socket_addrs().into_iter().flatten());
+    let peer_port = config.peer_listen.map_or_else(listed, |address| vec![address]);
+    [config.listen].into_iter().chain(peer_port).try_for_each(|address| config.security.check_exposure(address))
 }
 
 /// Runs a replica until `shutdown` completes and it has handed over, or until its disk fails.

@@ -3,6 +3,7 @@
 use std::{fs, process::Command};
 
 use gavel_sdk::{Client, Connection};
+use gavel_trust::Authority;
 
 use crate::harness::*;
 
@@ -10,6 +11,11 @@ const EXAMPLE: &str = include_str!("../../../../deploy/gavel.toml");
 
 fn server(site: &Site, file: &str, flags: &str) -> Command {
     fs::write(site.path("gavel.toml"), file).unwrap();
+    if !site.path("certs").exists() {
+        let mut authority = Authority::create(&site.path("authority"), "c").unwrap();
+        authority.issue_certificate("a", &[], PATIENCE * 10).unwrap();
+        fs::rename(authority.folder_of("a"), site.path("certs")).unwrap();
+    }
     gavel(["server", "--config", &site.arg("gavel.toml")].into_iter().chain(flags.split_whitespace()))
 }
 

@@ -24,8 +24,12 @@ async fn listening_beyond_loopback_takes_certificates_or_a_plain_word() {
     for exposed in
         [format!("--listen {}", everywhere(&api)), format!("--listen {api} --peer-listen {}", everywhere(&peer))]
     {
-        in_site(&site, &format!("{server} {exposed}")).await.complains(1, &["0.0.0.0", "--certs", "--insecure"]);
+        for mode in ["", "--check"] {
+            let refused = in_site(&site, &format!("{server} {exposed} {mode}")).await;
+            refused.complains(1, &["0.0.0.0", "--certs", "--insecure"]);
+        }
     }
+    in_site(&site, &format!("{} --check", everywhere(&server))).await.complains(1, &["0.0.0.0", "--insecure"]);
     let shard = format!("shard --name s --data shard --http {}", everywhere(&api));
     in_site(&site, &shard).await.complains(1, &["--insecure"]);
     in_site(&site, &format!("{server} --certs gavel-authority/two")).await.complains(1, &["not one's"]);
