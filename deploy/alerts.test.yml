@@ -36,3 +36,18 @@ tests:
       - eval_time: 2m
         expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="GavelShardStalled", shard="s1"}', value: 1}]
+
+  - name: a certificate warns with 10 days left and pages with one, and a replica without any does neither
+    interval: 15s
+    input_series:
+      - {series: 'gavel_serving{job="gavel", instance="a"}', values: 1x4}
+      - {series: 'gavel_certificate_expiry_time_seconds{job="gavel", instance="a"}', values: 864000x4}
+      - {series: 'gavel_certificate_expiry_time_seconds{job="gavel", instance="b"}', values: 86400x4}
+      - {series: 'gavel_certificate_expiry_time_seconds{job="gavel", instance="c"}', values: Inf Inf Inf}
+    promql_expr_test:
+      - eval_time: 30s
+        expr: count by (instance, severity) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{instance="a", severity="warning"}', value: 1}
+          - {labels: '{instance="b", severity="warning"}', value: 1}
+          - {labels: '{instance="b", severity="page"}', value: 1}

@@ -153,3 +153,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its open files"
           description: "It must have room for the connections of a replica that fails. Raise its limit."
+
+      - alert: GavelCertificateExpiring
+        expr: gavel_certificate_expiry_time_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} runs out in {{ $value | humanizeDuration }}"
+          description: "Run `gavel certs renew`, and copy each replica's folder to it."
+
+      - alert: GavelCertificateAboutToExpire
+        expr: gavel_certificate_expiry_time_seconds - time() < 3 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "Nobody will be able to connect to {{ $labels.instance }} in {{ $value | humanizeDuration }}"
+          description: "Run `gavel certs renew`, and copy each replica's folder to it."

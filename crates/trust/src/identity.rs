@@ -4,7 +4,7 @@ use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    CertificateError, ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::aws_lc_rs::{cipher_suite, default_provider},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime, pem::PemObject},
@@ -104,8 +104,18 @@ impl Identity {
         self.check(certificate, Duration::ZERO).is_ok()
     }
 
+    /// In seconds since 1970. Rustls tells it only in a complaint, so it is asked about a day after any CA's end.
+    pub fn expiry(&self) -> u64 {
+        match self.check(&self.certificate, Duration::from_secs(1000 * 365 * 86_400)) {
+            Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { not_after, .. })) => {
+                not_after.as_secs()
+            }
+            _ => u64::MAX,
+        }
+    }
+
     pub fn expires_within(&self, time: Duration) -> bool {
-        self.check(&self.certificate, time).is_err()
+        (since_1970() + time).as_secs() > self.expiry()
     }
 
     fn check(&self, certificate: &CertificateDer, from_now: Duration) -> Result<(), rustls::Error> {

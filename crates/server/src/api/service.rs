@@ -35,7 +35,7 @@ pub(super) struct Service {
     pub(super) keys: KeyStore,
     pub(super) backups: Arc<Semaphore>,
     disk_reads: Arc<Semaphore>,
-    group: Arc<Group>,
+    pub(super) group: Arc<Group>,
 }
 
 pub(super) fn stopped() -> Problem {

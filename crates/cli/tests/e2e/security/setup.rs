@@ -104,3 +104,19 @@ async fn a_workers_program_acts_as_that_worker() {
     assert_eq!(done.state(), gavel_sdk::JobState::Succeeded, "{}", worker.output());
     cluster.client().get_transaction("settle").await.unwrap();
 }
+
+#[tokio::test]
+async fn a_metric_follows_the_expiry_of_the_certificate_in_use() {
+    let cluster = Cluster::start("--secure --replicas 1 --shards 0 --workers 0").await;
+    let token = cluster.token(Role::Viewer, "prometheus");
+    let days_left = async || {
+        let page = cluster.curl("GET", "/metrics", Some(&token), "").await.1;
+        let expiry = page.lines().find_map(|line| line.strip_prefix("gavel_certificate_expiry_time_seconds "));
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+        ((expiry.unwrap().parse::<f64>().unwrap() - now) / 86_400.0).round()
+    };
+    assert_eq!(days_left().await, 365.0);
+    cluster.authority().issue_certificate("replica-1", &[], YEAR / 73).unwrap();
+    until("it shows the new one", async || days_left().await == 5.0).await;
+    until("the log warns", async || cluster.log("replica-1").contains("gavel certs renew")).await;
+}

@@ -39,6 +39,7 @@ struct Scrape {
     usage: Usage,
     space: Option<Space>,
     started_at_ms: u64,
+    certificate_expiry: f64,
     core_inputs: usize,
 }
 
@@ -57,6 +58,7 @@ impl Service {
             queues: deepest(queues),
             space: memory.space,
             started_at_ms: self.monitor.started_at_ms,
+            certificate_expiry: self.group.trust.as_ref().map_or(f64::INFINITY, |it| it.current().expiry() as f64),
             glance,
             shards,
             usage,
@@ -133,6 +135,7 @@ impl Scrape {
         let identity = [("cluster_id", &*status.cluster), ("replica", &status.name), ("version", env!("CARGO_PKG_VERSION"))];
         let mut info = page.0.encode_descriptor("gavel_build_info", "Who this is. Always 1.", None, MetricType::Gauge)?;
         info.encode_family(&identity)?.encode_gauge(&1u64)?;
+        page.gauge("gavel_certificate_expiry_time_seconds", "When its certificate runs out, since 1970.", self.certificate_expiry)?;
         page.gauge("gavel_leader", "Whether this replica leads.", u64::from(status.role() == Role::Leader))?;
         page.gauge("gavel_serving", "Whether this replica takes requests.", u64::from(status.unavailable.is_none()))?;
         let count = |condition| self.replicas.iter().filter(|replica| replica.condition() == condition).count() as u64;
