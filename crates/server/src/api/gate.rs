@@ -6,10 +6,7 @@
 use std::{
     collections::BTreeMap,
     pin::pin,
-    sync::{
-        Arc, Mutex, MutexGuard,
-        atomic::{AtomicU32, Ordering},
-    },
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
@@ -24,7 +21,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::{Notify, Semaphore, watch},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, watch},
     task::AbortHandle,
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -37,6 +34,8 @@ use crate::trust::Trust;
 const RESERVED_FILES: u64 = 512;
 /// More than arrive at one replica when another fails.
 const MOST_STRANGERS: usize = 8192;
+/// Between all of them. Loading the console takes about 25.
+const STRANGERS_CALLS: usize = 4096;
 /// For the TLS handshake and the headers of a request with a good token.
 const INTRODUCE_WITHIN: Duration = Duration::from_secs(10);
 /// For the last answers on a connection that is being closed.
@@ -46,27 +45,31 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(25);
 const WINDOW_BYTES: u32 = 2 << 20;
 const CALLS_PER_CONNECTION: u32 = 1024;
-/// In all. It is room to load the console twice.
-const CALLS_PER_STRANGER: u32 = 64;
 const HEADER_BYTES: usize = 16 << 10;
 
 /// Goes with each request, so that its connection learns who is calling.
 #[derive(Clone)]
 pub(super) struct Visit(Arc<Visitor>);
 
-#[derive(Default)]
 struct Visitor {
     latest: watch::Sender<Option<Caller>>,
-    calls_as_stranger: AtomicU32,
+    strangers_calls: Arc<Semaphore>,
+    /// Its share of those, once it has made its first call, which is free so that probes always get through.
+    share: Mutex<Option<Vec<OwnedSemaphorePermit>>>,
     has_called_too_much: Notify,
 }
 
 impl Visit {
-    /// For HTTP/2, where calls can be left open side by side.
+    /// For a call without a good token in HTTP/2, where calls can be left open side by side.
     pub(super) fn count_call(&self) {
-        let Visitor { latest, calls_as_stranger, has_called_too_much } = &*self.0;
-        if latest.borrow().is_none() && calls_as_stranger.fetch_add(1, Ordering::Relaxed) == CALLS_PER_STRANGER {
-            has_called_too_much.notify_one();
+        let Visitor { latest, strangers_calls, share, has_called_too_much } = &*self.0;
+        match &mut *share.lock().expect("nothing panics under this lock") {
+            _ if latest.borrow().is_some() => {}
+            first @ None => *first = Some(Vec::new()),
+            Some(share) => match strangers_calls.clone().try_acquire_owned() {
+                Ok(call) => share.push(call),
+                Err(_) => has_called_too_much.notify_one(),
+            },
         }
     }
 
@@ -82,13 +85,15 @@ struct Gate {
     http: Builder<TokioExecutor>,
     /// In order of arrival.
     strangers: Mutex<BTreeMap<u64, AbortHandle>>,
+    strangers_calls: Arc<Semaphore>,
 }
 
 /// Never returns. With every place taken by known callers, it closes newcomers at once, so they try another replica.
 pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<Trust>) {
     let files = raise_file_limit();
     let places = Arc::new(Semaphore::new((files - RESERVED_FILES.min(files / 2)).min(1 << 24) as usize));
-    let gate = Arc::new(Gate { routes, trust, http: http(), strangers: Mutex::default() });
+    let strangers_calls = Arc::new(Semaphore::new(STRANGERS_CALLS));
+    let gate = Arc::new(Gate { routes, trust, http: http(), strangers: Mutex::default(), strangers_calls });
     let mut was_full = false;
     for number in 0.. {
         let Ok((socket, _)) = listener.accept().await else {
@@ -160,7 +165,12 @@ impl Gate {
     }
 
     async fn converse(&self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, number: u64, by: Instant) {
-        let visitor = Arc::<Visitor>::default();
+        let visitor = Arc::new(Visitor {
+            latest: watch::Sender::default(),
+            strangers_calls: self.strangers_calls.clone(),
+            share: Mutex::default(),
+            has_called_too_much: Notify::new(),
+        });
         let mut latest = visitor.latest.subscribe();
         let answer = hyper::service::service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(Visit(visitor.clone()));
@@ -169,6 +179,7 @@ impl Gate {
         let outstay = async {
             if timeout_at(by, latest.changed()).await.is_ok() {
                 self.strangers().remove(&number);
+                visitor.share.lock().expect("nothing panics under this lock").take();
                 let standing = || latest.borrow().clone().filter(|caller| !caller.has_lapsed());
                 while let Some(caller) = standing() {
                     caller.lapse().await;

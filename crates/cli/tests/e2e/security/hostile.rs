@@ -101,24 +101,22 @@ async fn a_strangers_health_checks_hold_no_memory() {
 }
 
 #[tokio::test]
-async fn a_stranger_gets_few_calls_on_a_connection_and_a_token_gets_any_number() {
+async fn strangers_open_calls_hold_little_memory_and_keep_nobody_out() {
     let cluster = Cluster::start(ALONE).await;
-    let token = cluster.token(Role::Viewer, "ann");
-    let answered = async |path, token| {
-        let (mut connection, mut count) = (cluster.http2().await, 0);
-        while count < 500
-            && let Ok((answer, _)) = connection.send_request(request("GET", path, token), true)
-            && answer.await.is_ok()
-        {
-            count += 1;
+    let (before, mut calls) = (cluster.usage("VmHWM"), Vec::new());
+    // It fits the table of headers, so it is sent only once.
+    let path = format!("/grpc.health.v1.Health/Check?{}", "x".repeat(3000));
+    for _ in 0..200 {
+        let mut connection = cluster.http2().await;
+        calls.extend((0..200).flat_map(|_| connection.send_request(request("POST", &path, None), false)));
+        if let Ok((last, _)) = connection.send_request(request("GET", "/", None), true) {
+            let _ = last.await;
         }
-        count
-    };
-    for (path, token) in [("/", None), ("/nowhere", None), ("/v1/status", None), ("/v1/status", Some("forged"))] {
-        let count = answered(path, token).await;
-        assert!((1..200).contains(&count), "{count} calls of {path}");
     }
-    assert_eq!(answered("/v1/status", Some(&token)).await, 500);
+    let grown_mib = (cluster.usage("VmHWM") - before) >> 10;
+    assert!(grown_mib < 300, "it took {grown_mib} MiB");
+    assert_eq!(cluster.curl("GET", "/readyz", None, "").await.0, 200);
+    cluster.client().enqueue(job("j")).await.unwrap();
 }
 
 #[tokio::test]

@@ -35,6 +35,17 @@ pub(super) enum Policy {
     Insecure,
 }
 
+impl Policy {
+    fn identify(&self, request: &Request) -> Result<Caller, Problem> {
+        match self {
+            Self::Tokens(passes) => return Ok(Caller(Some(passes.check(bearer(request.headers())?)?))),
+            Self::Loopback => browsers::check_host(request)?,
+            Self::Insecure => {}
+        }
+        browsers::check_origin(request).map(|()| Caller::UNRESTRICTED)
+    }
+}
+
 /// Whose request it is. It is among the extensions of each one that needs a token.
 #[derive(Clone)]
 pub(super) struct Caller(Option<Arc<Pass>>);
@@ -84,9 +95,11 @@ impl Caller {
 }
 
 pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, next: Next) -> Response {
-    let visit = request.extensions_mut().remove::<Visit>().expect("the gate adds it");
-    if request.version() == Version::HTTP_2 {
-        visit.count_call();
+    let (caller, visit) = (policy.identify(&request), request.extensions().get::<Visit>().expect("the gate adds it"));
+    match &caller {
+        Ok(caller) => visit.introduce(caller.clone()),
+        Err(_) if request.version() == Version::HTTP_2 => visit.count_call(),
+        Err(_) => {}
     }
     let path = request.uri().path();
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
@@ -102,25 +115,7 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
     if !rules::is_streaming(path) {
         request = request.map(prompt::require);
     }
-    let caller = match policy {
-        Policy::Loopback => {
-            browsers::check_host(&request).and(browsers::check_origin(&request)).map(|()| Caller::UNRESTRICTED)
-        }
-        Policy::Insecure => browsers::check_origin(&request).map(|()| Caller::UNRESTRICTED),
-        Policy::Tokens(_) if need == Need::Nothing => {
-            // Nothing reads them, and a few compressed bytes can stand for hundreds.
-            *request.headers_mut() = HeaderMap::new();
-            return next.run(request).await;
-        }
-        Policy::Tokens(passes) => {
-            bearer(request.headers()).and_then(|token| passes.check(token)).map(|pass| Caller(Some(pass)))
-        }
-    };
-    let admitted = caller.and_then(|caller| {
-        visit.introduce(caller.clone());
-        caller.allow(need).map(|()| caller)
-    });
-    let problem = match admitted {
+    let problem = match caller.and_then(|caller| caller.allow(need).map(|()| caller)) {
         Ok(caller) => {
             request.extensions_mut().insert(caller.clone());
             tokio::select! {
@@ -128,6 +123,11 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
                 response = next.run(request) => return response,
                 why = caller.lapse() => Problem::new(Code::OutcomeUnknown, format!("the call was cut short: {}", why.detail)),
             }
+        }
+        Err(problem) if need == Need::Nothing && problem.code() == Code::Unauthenticated => {
+            // Nothing reads them, and a few compressed bytes can stand for hundreds.
+            *request.headers_mut() = HeaderMap::new();
+            return next.run(request).await;
         }
         Err(problem) => {
             METERS.note_refusal(&problem);
