@@ -48,6 +48,8 @@ impl FromStr for Server {
         let mut config: Config =
             rest.parse().map_err(|_| "it must look like postgres://user:password@host/database")?;
         config.ssl_mode(match mode {
+            // Unlike `psql`, which would let anybody in between avoid the check by offering no TLS.
+            None if root_file.is_some() => SslMode::Require,
             None => config.get_ssl_mode(),
             Some("disable") => SslMode::Disable,
             Some("prefer") => SslMode::Prefer,

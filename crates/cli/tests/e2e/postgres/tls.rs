@@ -20,6 +20,8 @@ async fn sslmode_says_how_far_the_server_is_checked() {
     let until_said =
         async |adapter: &Process, words: &str| until(words, async || adapter.output().contains(words)).await;
     until_said(&start("sslmode=require"), "does not support TLS").await;
+    let only_ca = format!("sslrootcert={}", cluster.site.arg("dev/authority/ca.pem"));
+    until_said(&start(&only_ca), "does not support TLS").await;
     until_said(&start("sslmode=verify-full"), "needs sslrootcert").await;
 
     // A certificate for some other host than the one in the URL, and then for that.
