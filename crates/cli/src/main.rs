@@ -133,6 +133,10 @@ fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
     };
     // More threads than this only wake each other up.
     runtime.worker_threads(std::thread::available_parallelism().map_or(1, usize::from).min(6));
+    if matches!(command, Command::Server(_)) {
+        // Or it starts another whenever work arrives just before the last one is idle.
+        runtime.max_blocking_threads(16);
+    }
     let runtime = runtime.enable_all().build()?;
     let exit = runtime.block_on(command.run());
     // A thread that is stuck on a disk must not keep a finished process alive.
