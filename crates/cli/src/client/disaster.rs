@@ -97,13 +97,10 @@ async fn backup(path: &Path, replica: Option<String>, common: &Common) -> anyhow
     let mut chunks = admin.backup(replica.is_some()).await?;
     let partial = path.with_added_extension("partial");
     let cannot_write = || format!("cannot write {}", partial.display());
-    let mut file = File::options()
-        .write(true)
-        .create(true)
-        .truncate(true)
-        .mode(0o600)
-        .open(&partial)
-        .with_context(cannot_write)?;
+    // Whatever is there may be somebody else's, or a link to it.
+    let _ = fs::remove_file(&partial);
+    let mut file =
+        File::options().write(true).create_new(true).mode(0o600).open(&partial).with_context(cannot_write)?;
     while let Some(bytes) = chunks.next().await? {
         file.write_all(&bytes).with_context(cannot_write)?;
     }

@@ -147,7 +147,12 @@ async fn a_damaged_backup_is_refused() {
     let cluster = Cluster::start("--replicas 1 --shards 2 --workers 0").await;
     let (backup, data) = (cluster.site.arg("backup"), cluster.site.arg("restored"));
     cluster.commit(traceable("t")).await;
+    // As another user could, in a shared folder.
+    let planted = cluster.site.path("planted");
+    fs::write(&planted, "").unwrap();
+    std::os::unix::fs::symlink(&planted, format!("{backup}.partial")).unwrap();
     cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    assert_eq!(fs::metadata(&planted).unwrap().len(), 0, "the backup went through the link");
     cluster.cli(&format!("cluster verify {backup}")).await.exits(0);
 
     let sound = fs::read(&backup).unwrap();
