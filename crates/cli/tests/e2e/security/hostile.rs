@@ -7,6 +7,7 @@ use h2::client::SendRequest;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    time::{sleep, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -133,4 +134,36 @@ async fn a_viewers_listings_take_few_threads() {
     }
     let started = cluster.usage("Threads").saturating_sub(before);
     assert!(started <= 20, "it started {started} threads");
+}
+
+#[tokio::test]
+async fn a_stream_whose_frame_trickles_is_ended_and_one_that_is_between_frames_is_not() {
+    let cluster = Cluster::start(ALONE).await;
+    let (mut connection, token) = (cluster.http2().await, cluster.token(Role::Viewer, "ann"));
+    let mut open = async |pieces: &[&'static [u8]]| {
+        let exchange = request("POST", "/gavel.v1.Gavel/Exchange", Some(&token));
+        let (answer, mut frames) = connection.send_request(exchange, false).unwrap();
+        for piece in pieces {
+            frames.send_data(Bytes::from_static(piece), false).unwrap();
+            sleep(Duration::from_millis(50)).await;
+        }
+        (frames, answer.await.unwrap().into_body())
+    };
+    // A frame without items, and then one with an empty item, which is refused.
+    let (mut idle, mut answers) = open(&[b"\0\0", b"\0\0\0\0\0\0\0\x02\x0a", b"\0"]).await;
+    answers.data().await.unwrap().unwrap();
+    let (mut slow, mut ending) = open(&[b"\0\0\x10\0\0"]).await;
+    let drip = async {
+        loop {
+            let _ = slow.send_data(Bytes::from_static(b"x"), false);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let trailers = tokio::select! {
+        trailers = timeout(PATIENCE, ending.trailers()) => trailers.expect("it is still open").unwrap().unwrap(),
+        () = drip => unreachable!(),
+    };
+    assert_mentions(trailers["grpc-message"].to_str().unwrap(), &["arrive"]);
+    idle.send_data(Bytes::from_static(b"\0\0\0\0\x02\x0a\0"), false).unwrap();
+    answers.data().await.unwrap().unwrap();
 }

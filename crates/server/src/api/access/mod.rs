@@ -112,9 +112,8 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
             (_, uri) => http::no_such_path(uri).into_response(),
         };
     };
-    if !rules::is_streaming(path) {
-        request = request.map(prompt::require);
-    }
+    let is_stream = rules::is_streaming(path);
+    request = request.map(|body| prompt::require(body, is_stream));
     let problem = match caller.and_then(|caller| caller.allow(need).map(|()| caller)) {
         Ok(caller) => {
             request.extensions_mut().insert(caller.clone());

@@ -1,4 +1,4 @@
-//! Keeps a request's body from trickling.
+//! Keeps a request's body, or a frame on a stream, from trickling.
 
 use std::{
     pin::Pin,
@@ -15,8 +15,9 @@ use tokio_stream::StreamExt;
 
 const SEND_WITHIN: Duration = Duration::from_secs(10);
 
-pub(super) fn require(body: Body) -> Body {
-    Body::new(Prompt { body, deadline: Box::pin(sleep(SEND_WITHIN)) })
+/// A stream may be idle between its messages.
+pub(super) fn require(body: Body, is_stream: bool) -> Body {
+    Body::new(Prompt { body, framing: is_stream.then(Framing::default), deadline: None })
 }
 
 /// Before a refusal, which some clients cannot hear while they are still sending.
@@ -31,7 +32,36 @@ pub(super) async fn discard(body: Body) {
 
 struct Prompt {
     body: Body,
-    deadline: Pin<Box<Sleep>>,
+    framing: Option<Framing>,
+    /// Runs from when the sender first keeps the reader waiting, so a busy replica does not count against it.
+    deadline: Option<Pin<Box<Sleep>>>,
+}
+
+/// How far a stream has got with a gRPC message, which starts with a flag and four bytes of length.
+#[derive(Default)]
+struct Framing {
+    header_bytes: u8,
+    left: u32,
+}
+
+impl Framing {
+    /// Returns whether a message ended within these bytes.
+    fn pass(&mut self, mut bytes: &[u8]) -> bool {
+        let mut has_ended = false;
+        while let Some((&byte, rest)) = bytes.split_first() {
+            if self.header_bytes < 5 {
+                // The flag is shifted out again.
+                (self.header_bytes, self.left, bytes) = (self.header_bytes + 1, self.left << 8 | u32::from(byte), rest);
+            } else {
+                let taken = bytes.len().min(self.left as usize);
+                (self.left, bytes) = (self.left - taken as u32, &bytes[taken..]);
+            }
+            if (self.header_bytes, self.left) == (5, 0) {
+                (self.header_bytes, has_ended) = (0, true);
+            }
+        }
+        has_ended
+    }
 }
 
 impl http_body::Body for Prompt {
@@ -39,12 +69,18 @@ impl http_body::Body for Prompt {
     type Error = axum::Error;
 
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        match Pin::new(&mut self.body).poll_frame(cx) {
-            Poll::Pending if self.deadline.as_mut().poll(cx).is_ready() => {
-                Poll::Ready(Some(Err(axum::Error::new(format!("it took more than {SEND_WITHIN:?} to arrive")))))
-            }
-            polled => polled,
+        let Self { body, framing, deadline } = &mut *self;
+        let polled = Pin::new(body).poll_frame(cx);
+        if let (Poll::Ready(Some(Ok(frame))), Some(framing)) = (&polled, framing.as_mut())
+            && frame.data_ref().is_some_and(|bytes| framing.pass(bytes))
+        {
+            *deadline = None;
         }
+        let is_waiting = polled.is_pending() && framing.as_ref().is_none_or(|framing| framing.header_bytes > 0);
+        if is_waiting && deadline.get_or_insert_with(|| Box::pin(sleep(SEND_WITHIN))).as_mut().poll(cx).is_ready() {
+            return Poll::Ready(Some(Err(axum::Error::new(format!("it took more than {SEND_WITHIN:?} to arrive")))));
+        }
+        polled
     }
 
     fn is_end_stream(&self) -> bool {
