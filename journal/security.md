@@ -72,3 +72,30 @@ No other run in these tables broke a promise.
 - **curl lost a 401** over HTTP/2 when it came before the body had been sent. A refused body is now read and thrown away first.
 - The first choice was `ring`, whose provider rustls has deprecated. aws-lc also builds with a C compiler alone.
 - The first test of the peer port replayed only the first 64 bytes of a greeting, which any replica would have refused.
+
+## An attack by somebody who did not write it
+
+Nothing let one role act as another. What gave way was memory, timing, and the replica without security. The figures are from debug builds on a busy machine.
+
+| what was tried | what it did | now |
+| --- | --- | --- |
+| 100 unfinished health checks of 4 MB, with no token | took 458 MiB, on one connection, which could have held ten times as many | they may be 256 bytes: 16 MiB |
+| a web page's `POST` to an unsecured replica | cancelled a job. Tonic takes HTTP/1 and any content type, so every call, `RemoveReplica` too, needed no preflight | `Origin` is checked |
+| a page whose name resolves to loopback | was answered | `Host` is checked |
+| open calls with no token, and a long path that HPACK sends once | took 17 KiB each, with room for 1,024 on each of 8,192 connections | strangers share 4,096: 112 MiB for 40,000 tries |
+| a token that had just been revoked | worked for up to 50 ms, which a replica that was catching up offered again | the core's thread publishes revocations before its replies |
+| a backup under a revoked token, on a connection that a viewer's kept open | ran to its end | it is broken off |
+| a frame on a stream, a byte at a time | was waited for without end | 10 s |
+| 1,000 listings and scrapes at once | started 320 threads | at most 16 |
+| 100,000 probes | cost the core's thread 0.28 s in 4 s | they share a glance: 0.09 s in 11 s, its idling included |
+| a link planted at `BACKUP.partial` | received the backup | the file is always a new one |
+| `sslrootcert` without `sslmode` | fell back to plain text, as `psql` does | it requires TLS |
+
+The first answer to strangers' calls was 64 for each connection. Measured, 500 connections then held 558 MiB, so 8,192 would have held 9 GiB. A limit for each
+is no limit while there can be thousands.
+
+**Left as it is.** A viewer's single frame of two million empty items took 832 MiB, because prost decodes it before the items are counted. Counting first would take a codec of
+our own that knows every repeated field, and would gain little alone: the same token can hold 1,024 frames on each connection. The cure is an allowance for each token.
+
+**What held.** Twenty odd methods and paths, as text and as gRPC, are now a test. A replica that restarted with no majority still refused a revoked token. By reading alone: the
+peer port, the three SDKs' TLS settings, the console's handling of text, and every way in which a report reaches the state.
