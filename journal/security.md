@@ -82,7 +82,7 @@ Nothing let one role act as another. What gave way was memory, timing, and the r
 | 100 unfinished health checks of 4 MB, with no token | took 458 MiB, on one connection, which could have held ten times as many | they may be 256 bytes: 16 MiB |
 | a web page's `POST` to an unsecured replica | cancelled a job. Tonic takes HTTP/1 and any content type, so every call, `RemoveReplica` too, needed no preflight | `Origin` is checked |
 | a page whose name resolves to loopback | was answered | `Host` is checked |
-| open calls with no token, and a long path that HPACK sends once | took 17 KiB each, with room for 1,024 on each of 8,192 connections | strangers share 4,096: 112 MiB for 40,000 tries |
+| open calls with no token, and a long path that HPACK sends once | took 752 MiB for 40,000, with room for 1,024 on each of 8,192 connections | strangers share 4,096: 112 MiB |
 | a token that had just been revoked | worked for up to 50 ms, which a replica that was catching up offered again | the core's thread publishes revocations before its replies |
 | a backup under a revoked token, on a connection that a viewer's kept open | ran to its end | it is broken off |
 | a frame on a stream, a byte at a time | was waited for without end | 10 s |
