@@ -1,6 +1,7 @@
 //! Sockets, threads and timers around Gavel's core.
 //!
-//! - `host` runs the [`gavel_core::Replica`] on one thread, and its disk work on others;
+//! - `host` runs the [`gavel_core::Replica`] on one thread, which everything else reaches through its `handle`;
+//! - `disk` does its disk work on others;
 //! - `peers` connects it to the other replicas, on threads of their own, so no crowd of clients can delay a heartbeat;
 //! - `api` serves gRPC and HTTP on the caller's Tokio runtime;
 //! - `trust` holds the certificate and the keys that those two check others by;
@@ -9,8 +10,11 @@
 
 mod api;
 mod config;
+mod disk;
 mod group;
+mod handle;
 mod host;
+mod machine;
 mod meters;
 mod peers;
 mod restore;
@@ -34,7 +38,7 @@ pub use trust::Security;
 
 /// An id that no other cluster has, so that its data and its participants cannot be mistaken for another's.
 pub fn new_cluster_id() -> String {
-    format!("gavel-{:012x}", host::random() >> 16)
+    format!("gavel-{:012x}", machine::random() >> 16)
 }
 
 /// Prepares the data directory of one replica of a new cluster.

@@ -19,7 +19,7 @@ use serde::Serialize;
 
 use crate::{
     config::{Peer, check_name, default_witness, listed_group},
-    host,
+    machine,
 };
 
 #[derive(clap::Args)]
@@ -98,7 +98,7 @@ impl Restore {
         let (first, listed) = listed_group(&self.name, &self.peers)?;
         ensure!(listed.members.len() <= 7, "--peers lists {} replicas; list 7 at most", listed.members.len());
         let verified = verify_backup(&self.backup)?;
-        let now = host::wall_clock();
+        let now = machine::wall_clock();
         ensure!(now.0 >= verified.time_ms, "this machine's clock is behind the backup's time; set it right");
         let is_empty =
             fs::read_dir(&self.data).map_or(true, |entries| entries.flatten().all(|it| it.file_name() == "lost+found"));

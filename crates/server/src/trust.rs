@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use gavel_trust::{Files, Identity, REPLICA_FILE};
 
-use crate::host::spawn;
+use crate::machine::spawn;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const WARN_AHEAD: Duration = Duration::from_secs(30 * 86_400);

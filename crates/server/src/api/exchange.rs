@@ -13,7 +13,7 @@ use tonic::{Status, Streaming};
 
 use super::{access::Caller, service::Service, stopwatches::Stopwatches};
 use crate::{
-    host::{Replies, Stream},
+    handle::{Replies, Stream},
     meters::METERS,
 };
 

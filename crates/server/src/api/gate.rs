@@ -21,14 +21,14 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::{Notify, OwnedSemaphorePermit, Semaphore, watch},
+    sync::{Notify, Semaphore, watch},
     task::AbortHandle,
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
-use super::access::Caller;
+use super::access::{Visit, Visitor};
 use crate::trust::Trust;
 
 const RESERVED_FILES: u64 = 512;
@@ -46,38 +46,6 @@ const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(25);
 const WINDOW_BYTES: u32 = 2 << 20;
 const CALLS_PER_CONNECTION: u32 = 1024;
 const HEADER_BYTES: usize = 16 << 10;
-
-/// Goes with each request, so that its connection learns who is calling.
-#[derive(Clone)]
-pub(super) struct Visit(Arc<Visitor>);
-
-struct Visitor {
-    latest: watch::Sender<Option<Caller>>,
-    strangers_calls: Arc<Semaphore>,
-    /// Its share of those, once it has made its first call, which is free so that probes always get through.
-    share: Mutex<Option<Vec<OwnedSemaphorePermit>>>,
-    has_called_too_much: Notify,
-}
-
-impl Visit {
-    /// For a call without a good token in HTTP/2, where calls can be left open side by side.
-    pub(super) fn count_call(&self) {
-        let Visitor { latest, strangers_calls, share, has_called_too_much } = &*self.0;
-        match &mut *share.lock().expect("nothing panics under this lock") {
-            _ if latest.borrow().is_some() => {}
-            first @ None => *first = Some(Vec::new()),
-            Some(share) => match strangers_calls.clone().try_acquire_owned() {
-                Ok(call) => share.push(call),
-                Err(_) => has_called_too_much.notify_one(),
-            },
-        }
-    }
-
-    pub(super) fn introduce(&self, caller: Caller) {
-        // Only the first is worth waking the connection for.
-        self.0.latest.send_if_modified(|latest| latest.replace(caller).is_none());
-    }
-}
 
 struct Gate {
     routes: Router,

@@ -1,10 +1,7 @@
 //! Operators' changes to the group.
 
-use gavel_core::{
-    Replica,
-    state::{Order, Wish},
-};
-use gavel_proto::{self as proto, Code, Membership, Problem};
+use gavel_core::{Replica, state::Order};
+use gavel_proto::{self as proto, Code, Problem};
 
 use super::service::{Result, Service};
 use crate::{
@@ -42,24 +39,4 @@ impl Service {
         self.order(Order::Lead(id_of(name))).await?;
         self.status().await
     }
-}
-
-/// As committed or, until anything is, as this replica was started with.
-pub(super) fn describe(replica: &Replica) -> Vec<proto::Member> {
-    let state = replica.state();
-    let presumed = replica.roster().members.iter().filter(|_| state.roster().is_none());
-    let members = state.members().chain(presumed).map(|member| {
-        let membership = match state.wishes().get(&member.id) {
-            Some(Wish::Join { .. }) => Membership::Joining,
-            Some(Wish::Leave { .. }) => Membership::Leaving,
-            None => Membership::Voting,
-        };
-        proto::Member {
-            name: member.name.to_string(),
-            peer_address: member.address.to_string(),
-            address: replica.address_of(member.id).map(ToString::to_string).unwrap_or_default(),
-            membership: membership.into(),
-        }
-    });
-    members.collect()
 }

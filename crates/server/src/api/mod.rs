@@ -3,6 +3,7 @@
 mod access;
 mod backup;
 mod exchange;
+mod failure;
 mod gate;
 mod grpc;
 mod http;
@@ -21,7 +22,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tonic::service::Routes;
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::{group::Group, host::Handle, tcp};
+use crate::{group::Group, handle::Handle, tcp};
 use access::{Passes, Policy};
 pub(crate) use monitor::Monitor;
 use service::Service;

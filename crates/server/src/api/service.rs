@@ -6,9 +6,9 @@ use gavel_core::{
     Index, Input, JobState, KeyId, Record, Replica, Role, Status,
     consensus::Standing,
     front::{Reply, Request},
-    state::Order,
+    state::{Order, Wish},
 };
-use gavel_proto::{self as proto, Code, Problem, limits, reply, request::Body};
+use gavel_proto::{self as proto, Code, Membership, Problem, limits, reply, request::Body};
 use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
 use tokio::sync::Semaphore;
@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use super::{access::Caller, monitor::Monitor};
 use crate::{
     group::Group,
-    host::Handle,
+    handle::Handle,
     meters::{METERS, Operation},
     wire,
 };
@@ -266,7 +266,7 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
         Role::Candidate => proto::Role::Candidate,
         Role::Recovering => proto::Role::Recovering,
     };
-    let members = super::members::describe(replica);
+    let members = members(replica);
     proto::Status {
         cluster: group.cluster.clone(),
         name: group.own.name.to_string(),
@@ -291,4 +291,24 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
         workers: state.worker_sessions().len() as u64,
         streams: status.streams as u64,
     }
+}
+
+/// As committed or, until anything is, as this replica was started with.
+fn members(replica: &Replica) -> Vec<proto::Member> {
+    let state = replica.state();
+    let presumed = replica.roster().members.iter().filter(|_| state.roster().is_none());
+    let members = state.members().chain(presumed).map(|member| {
+        let membership = match state.wishes().get(&member.id) {
+            Some(Wish::Join { .. }) => Membership::Joining,
+            Some(Wish::Leave { .. }) => Membership::Leaving,
+            None => Membership::Voting,
+        };
+        proto::Member {
+            name: member.name.to_string(),
+            peer_address: member.address.to_string(),
+            address: replica.address_of(member.id).map(ToString::to_string).unwrap_or_default(),
+            membership: membership.into(),
+        }
+    });
+    members.collect()
 }

@@ -3,53 +3,32 @@
 //! The channels between these threads have no limit of their own. The core bounds what it has outstanding on each,
 //! and requests from outside must hold a share of [`Handle`]'s allowance.
 
-mod handle;
-mod keys;
-mod log;
 mod replies;
 
 use std::{
     collections::BTreeSet,
     net::TcpListener,
     sync::Arc,
-    thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use crossbeam_channel::Receiver;
-use gavel_core::{BootId, Input, Name, Now, Output, Replica, Settings, UnixMillis, consensus::Identity};
+use gavel_core::{BootId, Input, Name, Now, Output, Replica, Settings, consensus::Identity};
 use gavel_storage::{DataDirectory, Opened, Result};
 use tokio::sync::{oneshot, watch};
 
-use handle::Event;
-pub(crate) use handle::{Handle, Stream};
-pub(crate) use keys::KeyKeeper;
-pub(crate) use replies::Replies;
-
 use crate::{
+    disk::{KeyKeeper, log},
     group::Group,
+    handle::{Event, Handle},
+    machine::{hurry, random, spawn, wall_clock},
     peers::{Peers, Wanted},
 };
 
 /// How often the core's timers are looked at when nothing arrives.
 const TICK: Duration = Duration::from_millis(4);
-const URGENT_NICENESS: i32 = -10;
 /// The most events taken between two drains.
 const EVENTS_PER_STEP: usize = 1024;
-
-pub(crate) fn random() -> u64 {
-    let (high, low) = uuid::Uuid::new_v4().as_u64_pair();
-    high ^ low
-}
-
-pub(crate) fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
-    thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started");
-}
-
-/// For a thread that consensus waits for: lets it run ahead of the machine's other work, if that is allowed.
-pub(crate) fn hurry() {
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), URGENT_NICENESS);
-}
 
 struct Host {
     replica: Replica,
@@ -96,10 +75,6 @@ pub(crate) fn start(
 
 fn now(started: Instant) -> Now {
     Now { monotonic: started.elapsed(), wall: wall_clock() }
-}
-
-pub(crate) fn wall_clock() -> UnixMillis {
-    UnixMillis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 
 impl Host {

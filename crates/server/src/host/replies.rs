@@ -1,26 +1,19 @@
 //! Hands the core's replies to their streams. A task does it, so the core wakes one thread for a whole step's replies.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use gavel_core::{
     Code, Input, Refusal, StreamId,
     front::{Patience, Reply},
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 
-use super::Handle;
+use crate::handle::{Handle, Replies};
 
 /// A small request can have a large answer, so those of this size share an allowance until they are sent.
 const LARGE_ANSWER_BYTES: usize = 4 << 10;
 const LARGE_ANSWERS_BYTES: usize = 256 << 20;
-
-#[derive(Default)]
-pub(crate) struct Replies {
-    pub(crate) items: VecDeque<(u64, Reply)>,
-    pub(crate) patience: Patience,
-    shares: Vec<OwnedSemaphorePermit>,
-}
 
 enum Errand {
     Open(mpsc::Sender<Replies>),

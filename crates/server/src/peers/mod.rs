@@ -20,8 +20,10 @@ use gavel_core::{Envelope, Input, ReplicaId};
 use tokio::sync::Semaphore;
 
 use crate::{
+    disk::KeyKeeper,
     group::Group,
-    host::{Handle, KeyKeeper, hurry, spawn},
+    handle::Handle,
+    machine::{hurry, spawn},
     tcp,
 };
 use link::{Link, Purpose};

@@ -11,7 +11,7 @@ use std::{
 use gavel_trust::Identity;
 use rustls::{ClientConnection, Connection, ServerConnection, pki_types::CertificateDer};
 
-use crate::{host::spawn, trust::Trust};
+use crate::{machine::spawn, trust::Trust};
 
 const READ_BYTES: usize = 64 << 10;
 /// For the handshake and the greeting together, however slowly their bytes trickle.

@@ -15,7 +15,7 @@ use gavel_storage::{Batch, Watch, snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::link::Link;
-use crate::host::{Handle, KeyKeeper};
+use crate::{disk::KeyKeeper, handle::Handle};
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Even if each is a failed job with the largest payload, they fit in a frame.

@@ -4,6 +4,7 @@ mod browsers;
 mod passes;
 mod prompt;
 mod rules;
+mod visit;
 
 use std::sync::Arc;
 
@@ -22,7 +23,9 @@ pub(super) use passes::Passes;
 use passes::{Pass, unauthenticated};
 use rules::Need;
 
-use super::{gate::Visit, http};
+pub(super) use visit::{Visit, Visitor};
+
+use super::failure::{Failure, no_such_method, no_such_path};
 use crate::{meters::METERS, wire};
 
 /// Whom a replica lets in.
@@ -48,7 +51,7 @@ impl Policy {
 
 /// Whose request it is. It is among the extensions of each one that needs a token.
 #[derive(Clone)]
-pub(super) struct Caller(Option<Arc<Pass>>);
+pub(crate) struct Caller(Option<Arc<Pass>>);
 
 impl Caller {
     /// Every caller of a replica that runs without security, and the replica itself.
@@ -108,8 +111,8 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
     let Some(need) = rules::for_http(request.method().as_str(), route).or_else(|| rules::for_grpc(path)) else {
         return match (request.method(), request.uri()) {
             _ if is_grpc => tonic::Status::unimplemented("this replica has no such call").into_http::<Body>(),
-            (method, uri) if rules::has_route(route) => http::no_such_method(method, uri).into_response(),
-            (_, uri) => http::no_such_path(uri).into_response(),
+            (method, uri) if rules::has_route(route) => no_such_method(method, uri).into_response(),
+            (_, uri) => no_such_path(uri).into_response(),
         };
     };
     let is_stream = rules::is_streaming(path);
@@ -136,11 +139,7 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
             problem
         }
     };
-    if is_grpc {
-        tonic::Status::from(problem).into_http::<Body>()
-    } else {
-        http::Failure::from(problem).into_response()
-    }
+    if is_grpc { tonic::Status::from(problem).into_http::<Body>() } else { Failure::from(problem).into_response() }
 }
 
 fn bearer(headers: &HeaderMap) -> Result<&str, Problem> {

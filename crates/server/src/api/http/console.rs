@@ -7,7 +7,7 @@ use axum::{
     routing::get,
 };
 
-use super::no_such_path;
+use crate::api::failure::no_such_path;
 
 /// Keys, names and errors are anybody's text. Should one ever be taken for markup, it still could not run or call out.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \

@@ -2,8 +2,8 @@
 
 mod body;
 mod console;
+mod extract;
 mod monitor;
-mod problem;
 
 use std::sync::Arc;
 
@@ -21,8 +21,8 @@ use gavel_proto::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-pub(super) use problem::{Failure, no_such_method, no_such_path};
-use problem::{JsonBody, Key, Params, Traceparent};
+use super::failure::Failure;
+use extract::{JsonBody, Key, Params, Traceparent};
 
 use super::{access::Caller, service::Service};
 

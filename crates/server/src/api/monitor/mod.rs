@@ -15,7 +15,7 @@ mod words;
 use std::{
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use gavel_core::{Input, Load, Replica, SessionId, state::Tally};
@@ -63,7 +63,7 @@ struct Glance {
 }
 
 fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    crate::machine::wall_clock().0
 }
 
 impl Monitor {

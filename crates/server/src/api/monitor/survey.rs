@@ -10,7 +10,7 @@ use tokio::{
 
 use crate::{
     api::service::{Result, stopped},
-    host::Handle,
+    handle::Handle,
 };
 
 /// However many are watching, the core is asked each kind of question no more often than this.

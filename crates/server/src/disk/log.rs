@@ -7,10 +7,13 @@ use gavel_storage::{
     log::{self, Log, Segment},
 };
 
-use super::{Handle, hurry, spawn};
-use crate::meters::METERS;
+use crate::{
+    handle::Handle,
+    machine::{hurry, spawn},
+    meters::METERS,
+};
 
-pub(super) enum Task {
+pub(crate) enum Task {
     Write(WriteNumber, Write),
     Read { from: Position, through: Index },
     Trim { snapshot: Index, wanted_after: Index },
@@ -22,10 +25,10 @@ enum Chore {
     Remove(Vec<Segment>),
 }
 
-pub(super) struct LogKeeper(Sender<Task>);
+pub(crate) struct LogKeeper(Sender<Task>);
 
 impl LogKeeper {
-    pub(super) fn start(log: Log<Folder, WitnessFile>, folder: Folder, core: &Handle) -> Self {
+    pub(crate) fn start(log: Log<Folder, WitnessFile>, folder: Folder, core: &Handle) -> Self {
         let (tasks, queued_tasks) = crossbeam_channel::unbounded();
         let (chores, queued_chores) = crossbeam_channel::unbounded();
         let (writer, reader) = (core.clone(), core.clone());
@@ -34,7 +37,7 @@ impl LogKeeper {
         Self(tasks)
     }
 
-    pub(super) fn send(&self, task: Task) {
+    pub(crate) fn send(&self, task: Task) {
         // If the thread has failed, the core is about to hear of it.
         let _ = self.0.send(task);
     }

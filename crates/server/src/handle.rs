@@ -1,7 +1,7 @@
 //! How other threads and tasks reach the core.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -9,11 +9,12 @@ use std::{
 };
 
 use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{Input, Name, Replica, StreamId, front::Request};
+use gavel_core::{
+    Input, Name, Replica, StreamId,
+    front::{Patience, Reply, Request},
+};
 use gavel_storage::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
-
-use super::Replies;
 
 /// How many bytes of requests may be waiting for the core. Small, because heartbeats wait in the same queue.
 const ALLOWANCE_BYTES: u32 = 8 << 20;
@@ -23,7 +24,7 @@ const REQUEST_BYTES: usize = 512;
 const UNREAD_REPLIES: usize = 8192;
 
 #[allow(clippy::large_enum_variant, reason = "nearly every event is the large one")]
-pub(super) enum Event {
+pub(crate) enum Event {
     Input(Input, Option<OwnedSemaphorePermit>),
     StreamOpened(StreamId, mpsc::Sender<Replies>),
     Inspect(Box<dyn FnOnce(&Replica) + Send>),
@@ -37,7 +38,15 @@ pub(crate) struct Handle {
     allowance: Arc<Semaphore>,
     last_stream: Arc<AtomicU64>,
     /// The ids of the tokens whose revocations the replica has applied.
-    pub(super) revoked: watch::Sender<BTreeSet<Name>>,
+    pub(crate) revoked: watch::Sender<BTreeSet<Name>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Replies {
+    pub(crate) items: VecDeque<(u64, Reply)>,
+    pub(crate) patience: Patience,
+    /// Of the allowance for large answers, until they have been sent.
+    pub(crate) shares: Vec<OwnedSemaphorePermit>,
 }
 
 /// The sending half of a connection to the front. Dropping it closes the connection.
@@ -48,7 +57,7 @@ pub(crate) struct Stream {
 }
 
 impl Handle {
-    pub(super) fn new() -> (Self, Receiver<Event>) {
+    pub(crate) fn new() -> (Self, Receiver<Event>) {
         let (events, receiver) = crossbeam_channel::unbounded();
         let allowance = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
         (Self { events, allowance, last_stream: Arc::default(), revoked: watch::Sender::default() }, receiver)
@@ -95,7 +104,7 @@ impl Handle {
     }
 
     /// Blocks until the core has taken everything sent before.
-    pub(super) fn wait_for_core(&self) {
+    pub(crate) fn wait_for_core(&self) {
         let (reached, wait) = oneshot::channel::<()>();
         self.post(Event::Inspect(Box::new(|_| drop(reached))));
         let _ = wait.blocking_recv();

@@ -1,75 +1,20 @@
-//! Errors as `application/problem+json`, and extractors that fail in that form.
+//! Takes the parts of a request, and fails in the form of any other error.
 
 use std::convert::Infallible;
 
 use axum::{
     extract::{FromRequest, FromRequestParts, Path, Query, Request},
-    http::{HeaderValue, Method, StatusCode, Uri, header, request::Parts},
-    response::{IntoResponse, Response},
+    http::request::Parts,
 };
 use bytes::BytesMut;
 use gavel_proto::{Code, Problem, limits};
 use serde::de::DeserializeOwned;
 use tokio_stream::StreamExt;
 
+use crate::api::failure::{Failure, invalid};
+
 /// An oversized body is read this far and thrown away, since many clients cannot hear an answer while still sending.
 const DISCARD_BYTES: usize = 64 << 20;
-
-pub(crate) struct Failure(StatusCode, Problem);
-
-impl From<Problem> for Failure {
-    fn from(problem: Problem) -> Self {
-        let status = match problem.code() {
-            Code::NoQuorum | Code::Recovering | Code::ShardUnavailable => StatusCode::SERVICE_UNAVAILABLE,
-            Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
-            Code::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
-            Code::KeyExpired => StatusCode::GONE,
-            Code::NotFound => StatusCode::NOT_FOUND,
-            Code::Invalid => StatusCode::BAD_REQUEST,
-            Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Code::Unauthenticated => StatusCode::UNAUTHORIZED,
-            Code::Forbidden => StatusCode::FORBIDDEN,
-            Code::Unspecified => StatusCode::INTERNAL_SERVER_ERROR,
-        };
-        Self(status, problem)
-    }
-}
-
-impl IntoResponse for Failure {
-    fn into_response(self) -> Response {
-        let Self(status, problem) = self;
-        let body = serde_json::json!({
-            "code": problem.code().name(),
-            "detail": problem.detail,
-            "status": status.as_u16(),
-            "title": status.canonical_reason(),
-        });
-        let mut response =
-            (status, [(header::CONTENT_TYPE, "application/problem+json")], body.to_string()).into_response();
-        if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
-        }
-        if status == StatusCode::UNAUTHORIZED {
-            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
-        response
-    }
-}
-
-fn invalid(detail: String) -> Failure {
-    Problem::new(Code::Invalid, detail).into()
-}
-
-pub(crate) fn no_such_path(uri: &Uri) -> Failure {
-    Problem::new(Code::NotFound, format!("there is no {:.300}; see /openapi.json", uri.path())).into()
-}
-
-pub(crate) fn no_such_method(method: &Method, uri: &Uri) -> Failure {
-    let Failure(_, problem) =
-        invalid(format!("{:.300} does not take {:.20}; see /openapi.json", uri.path(), method.as_str()));
-    Failure(StatusCode::METHOD_NOT_ALLOWED, problem)
-}
 
 /// The key in the path.
 pub(super) struct Key(pub(super) String);

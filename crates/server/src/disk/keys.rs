@@ -7,8 +7,11 @@ use gavel_core::{Index, Input, KeyId, LookUp, Record, ReplicaId, Snapshot, UnixM
 use gavel_storage::{Folder, KeyStore, Result, snapshot};
 use tokio::sync::oneshot;
 
-use super::{Handle, hurry, spawn};
-use crate::meters::METERS;
+use crate::{
+    handle::Handle,
+    machine::{hurry, spawn},
+    meters::METERS,
+};
 
 /// Each sweep starts from the oldest key, and must step over what the last one deleted.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
@@ -38,7 +41,7 @@ pub(crate) struct KeyKeeper {
 }
 
 impl KeyKeeper {
-    pub(super) fn start(store: KeyStore, folder: Folder, saved: Option<&Snapshot>, core: &Handle) -> Self {
+    pub(crate) fn start(store: KeyStore, folder: Folder, saved: Option<&Snapshot>, core: &Handle) -> Self {
         let (tasks, queued_tasks) = crossbeam_channel::unbounded();
         let (saves, queued_saves) = crossbeam_channel::unbounded();
         let (horizons, latest_horizon) = crossbeam_channel::bounded(1);
@@ -61,15 +64,15 @@ impl KeyKeeper {
         let _ = self.tasks.send(task);
     }
 
-    pub(super) fn store(&self, records: Vec<(KeyId, Record)>) {
+    pub(crate) fn store(&self, records: Vec<(KeyId, Record)>) {
         self.send(Task::Store(records));
     }
 
-    pub(super) fn look_up(&self, look_ups: Vec<LookUp>) {
+    pub(crate) fn look_up(&self, look_ups: Vec<LookUp>) {
         self.send(Task::LookUp(look_ups));
     }
 
-    pub(super) fn mark(&self, reached: oneshot::Sender<()>) {
+    pub(crate) fn mark(&self, reached: oneshot::Sender<()>) {
         self.send(Task::Mark(reached));
     }
 
