@@ -53,7 +53,9 @@ impl Lobby {
 
     /// The next call that has waited too long.
     pub(super) fn evict(&mut self, now: Duration) -> Option<Ticket> {
-        self.waiting.pop_front_if(|(_, since)| now > *since + LONGEST_STAY).map(|(ticket, _)| ticket)
+        let (ticket, _) = self.waiting.pop_front_if(|(_, since)| now > *since + LONGEST_STAY)?;
+        self.judge(now);
+        Some(ticket)
     }
 
     /// The next call that may go on, given how much is on its way to the log.
@@ -95,6 +97,16 @@ mod tests {
         lobby.enter(Ticket(1), ms(0));
         [(true, 0), (true, 5), (false, 10)].into_iter().for_each(|(burst, at)| lobby.note_backlog(burst, ms(at)));
         assert_eq!(lobby.admit(100 * WINDOW_BYTES, ms(10)), Some(Ticket(1)));
+    }
+
+    #[test]
+    fn one_that_has_been_emptied_by_refusals_is_not_full() {
+        let mut lobby = Lobby::default();
+        lobby.enter(Ticket(1), ms(0));
+        lobby.note_backlog(true, ms(1999));
+        lobby.note_backlog(false, ms(2001));
+        assert_eq!((lobby.evict(ms(2001)), lobby.admit(0, ms(2001))), (Some(Ticket(1)), None));
+        assert!(!lobby.is_full(), "nobody could enter, so it would never be judged again");
     }
 
     #[test]
