@@ -6,9 +6,9 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::{Index, Input, Replica, consensus::Standing, front::Request};
+use gavel_core::{Index, Input, Replica, Settings, consensus::Standing, front::Request};
 use gavel_proto::reply;
-use gavel_storage::snapshot;
+use gavel_storage::{log::Limits, snapshot};
 
 use crate::{
     disk::Blow,
@@ -28,6 +28,7 @@ pub struct World {
     /// The machines that an operator has asked to add, and to remove, whether or not the order got through.
     pub(crate) invited: BTreeSet<usize>,
     pub(crate) doomed: BTreeSet<usize>,
+    transfers_hang_until: Duration,
     /// A hash of who did something when.
     pub(crate) trace: DefaultHasher,
 }
@@ -40,7 +41,18 @@ impl World {
 
     /// The spare machines come after the founders, and are not started.
     pub fn calm_with_spares(replicas: usize, spares: usize, seed: u64) -> Self {
-        let mut world = Self::new(fastrand::Rng::with_seed(seed), Profile { spares, ..Profile::calm(replicas) });
+        Self::settled(seed, Profile { spares, ..Profile::calm(replicas) })
+    }
+
+    /// A replica that returns after any snapshot copies it, although the log is still there.
+    pub fn calm_with_shortcuts(replicas: usize, seed: u64) -> Self {
+        let calm = Profile::calm(replicas);
+        let settings = Settings { shortcut_operations: 0, ..calm.settings.clone() };
+        Self::settled(seed, Profile { settings, log: Limits { budget_bytes: 1 << 30, ..calm.log }, ..calm })
+    }
+
+    fn settled(seed: u64, profile: Profile) -> Self {
+        let mut world = Self::new(fastrand::Rng::with_seed(seed), profile);
         world.run(ms(1000));
         world
     }
@@ -57,7 +69,8 @@ impl World {
         let mut machines: Vec<_> = (0..profile.machines()).map(|at| Machine::new(at, at < profile.replicas)).collect();
         machines[..profile.replicas].iter_mut().for_each(|machine| machine.start(&mut env));
         let parties = roles.into_iter().enumerate().map(|(index, role)| Party::new(index, role, None)).collect();
-        Self { env, machines, parties, invited: BTreeSet::new(), doomed: BTreeSet::new(), trace: DefaultHasher::new() }
+        let (invited, doomed, transfers_hang_until, trace) = Default::default();
+        Self { env, machines, parties, invited, doomed, transfers_hang_until, trace }
     }
 
     pub fn run(&mut self, span: Duration) {
@@ -109,7 +122,7 @@ impl World {
             },
             Event::Down { party, stream, replies } => self.parties[party].receive(stream, replies, env),
             Event::Fetch { to, run, from, since, give_up_at } if env.runs[to] == run => {
-                if env.now < give_up_at && self.is_silent(from, to) {
+                if env.now < give_up_at && (env.now < self.transfers_hang_until || self.is_silent(from, to)) {
                     self.env.schedule(self.env.now + ms(100), event);
                 } else {
                     self.fetch(to, from, since);
@@ -255,6 +268,11 @@ impl World {
         self.parties[party].move_to(machine, &mut self.env);
         self.run(ms(100));
         assert_eq!(self.parties[party].front(), Some(machine));
+    }
+
+    /// Keeps every fetch of a snapshot waiting, as a source with a stalled disk does.
+    pub fn hang_transfers(&mut self, span: Duration) {
+        self.transfers_hang_until = self.env.now + span;
     }
 
     /// Makes every job on a worker take this long, and succeed.

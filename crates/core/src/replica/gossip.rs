@@ -29,6 +29,7 @@ impl Replica {
         }
         self.announce_addresses();
         self.survey_fronts();
+        self.watch_for_standstill();
         self.take_any_shortcut(out);
         for peer in peers {
             self.post(peer, Message::Pulse(self.consensus.pulse(peer), own.clone()));

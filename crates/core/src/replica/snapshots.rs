@@ -3,10 +3,14 @@
 use std::time::Duration;
 
 use super::{Replica, gossip::in_touch};
-use crate::{Code, Index, Need, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Roster, state::State};
+use crate::{
+    Code, Index, LogTime, Need, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Roster, state::State,
+};
 
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const SHORTCUT_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// Even an idle cluster commits several times in this span.
+const STANDSTILL: Duration = Duration::from_secs(1);
 
 pub(super) struct Snapshots {
     /// The last entry of the newest snapshot on disk that this replica's log continues from.
@@ -19,6 +23,10 @@ pub(super) struct Snapshots {
     trim_due: bool,
     /// The peers that a snapshot is being fetched from.
     sources: Vec<ReplicaId>,
+    /// The newest state that any peer has told of, and when that was first heard.
+    newest: (LogTime, Duration),
+    /// Commits have stood still during this fetch. It stays set, or they would stop again as soon as they had resumed.
+    is_missed: bool,
     fetch_at: Duration,
     shortcut_at: Duration,
 }
@@ -34,6 +42,8 @@ impl Snapshots {
             saving: None,
             trim_due: false,
             sources: Vec::new(),
+            newest: Default::default(),
+            is_missed: false,
             fetch_at: Duration::ZERO,
             shortcut_at: Duration::ZERO,
         }
@@ -81,9 +91,19 @@ impl Replica {
         }
     }
 
+    /// The others can look like a majority and yet commit nothing: one may have a stalled disk, or be fetching too.
+    pub(super) fn watch_for_standstill(&mut self) {
+        let Snapshots { newest, is_missed, sources, .. } = &mut self.snapshots;
+        if let Some(time) = self.gossip.values().map(|gossip| gossip.time).max().filter(|&time| time > newest.0) {
+            *newest = (time, self.uptime);
+        }
+        *is_missed = !sources.is_empty() && (*is_missed || self.uptime > newest.1 + STANDSTILL);
+    }
+
     /// A snapshot that is on its way will replace whatever the leader sends meanwhile. Appends that go unanswered stop.
     pub(super) fn can_do_without_log(&self) -> bool {
-        self.snapshots.sources.iter().any(|&source| self.consensus.is_in_touch(source)) && self.consensus.is_spare()
+        let is_fetching = self.snapshots.sources.iter().any(|&source| self.consensus.is_in_touch(source));
+        is_fetching && !self.snapshots.is_missed && self.consensus.is_spare()
     }
 
     pub(super) fn fetch_snapshot(&mut self, from: ReplicaId, need: Need, out: &mut impl FnMut(Output)) {

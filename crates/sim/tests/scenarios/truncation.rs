@@ -99,6 +99,26 @@ fn a_fetch_from_a_leader_that_is_cut_off_does_not_hold_up_one_from_its_successor
     });
 }
 
+#[test]
+fn a_replica_on_a_shortcut_takes_the_log_if_the_others_cannot_commit_without_it() {
+    for seed in 0..10 {
+        let mut world = World::calm_with_shortcuts(3, seed);
+        let a = world.leader().expect("a calm cluster has a leader");
+        let [b, c] = [1, 2].map(|place| (a + place) % 3);
+        world.inject(Crash(b, Loss::Nothing));
+        (0..600).for_each(|n| world.save(a, &format!("key-{n}")));
+        // C still answers, and follows A, so the two look like a majority.
+        world.inject(StallLog(c, ms(9000)));
+        world.hang_transfers(ms(9000));
+        world.run(ms(2000));
+        world.inject(Start(b));
+        world.await_service(a);
+        world.save(a, "x");
+        assert_eq!((world.count("shortcuts begun"), world.count("snapshots fetched")), (1, 0));
+        world.finish();
+    }
+}
+
 /// The leader forgets old entries as fast as it adds new ones, so reading only up to its memory never reaches it.
 #[test]
 fn a_replica_that_catches_up_from_the_leaders_disk_overtakes_a_steady_load() {
