@@ -26,6 +26,8 @@ const MOST_EXCUSES: u32 = 4;
 /// its processor, and all finish last.
 static TURNS: Semaphore = Semaphore::const_new(32);
 const LONGEST_TURN: Duration = Duration::from_millis(50);
+/// Turns go slowly when dials meet silence, and never come back from a runtime that is not being run.
+const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(2);
 
 type Dialled = Result<Stream, Problem>;
 
@@ -44,6 +46,7 @@ pub(super) struct Search {
     problems: Vec<Option<Problem>>,
     /// It doubles, since slow dials are more often a crowd than several dead replicas.
     head_start: Duration,
+    /// When the next dial starts, whether it is waiting for a turn or for an earlier dial.
     dial_at: Instant,
     excuses: u32,
 }
@@ -54,7 +57,7 @@ impl Search {
             due: (0..choices.len()).map(|place| (place, Duration::ZERO)).collect(),
             problems: vec![None; choices.len()],
             dials: JoinSet::new(),
-            dial_at: Instant::now(),
+            dial_at: Instant::now() + LONGEST_WAIT_FOR_TURN,
             excuses: 0,
             choices,
             hello,
@@ -66,8 +69,8 @@ impl Search {
     /// Nothing is lost if the future is dropped.
     pub(super) async fn next(&mut self) -> Result<Found, Problem> {
         if self.dials.is_empty() {
-            let turn = TURNS.acquire().await.expect("it is never closed");
-            self.dial_next(Some(turn));
+            let turn = timeout_at(self.dial_at, TURNS.acquire()).await;
+            self.dial_next(turn.ok().map(|turn| turn.expect("it is never closed")));
         }
         loop {
             let Ok(joined) = timeout_at(self.dial_at, self.dials.join_next()).await else {
@@ -146,4 +149,40 @@ async fn dial_after(pause: Duration, endpoint: &Endpoint, hello: Hello) -> Diall
         sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
     }
     timeout(DIAL_WITHIN, dial::dial(endpoint, hello)).await.unwrap_or_else(|_| Err(dial::silent(endpoint)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use tokio::runtime::{Builder, Runtime};
+
+    use super::*;
+    use crate::Credentials;
+
+    fn search(address: &str) -> Search {
+        let endpoint = Endpoint::new(address, None, &Credentials::default()).unwrap();
+        Search::new(vec![Choice { endpoint, is_spare: false }], Hello::default(), LONGEST_HEAD_START)
+    }
+
+    fn runtime() -> Runtime {
+        Builder::new_current_thread().enable_all().build().unwrap()
+    }
+
+    /// As in a program that gives each thread a runtime, and runs it only during a call.
+    #[test]
+    fn runtimes_that_stand_still_cannot_keep_every_turn() {
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let park = |_| {
+            let (runtime, mut search) = (runtime(), search(&silent.local_addr().unwrap().to_string()));
+            runtime.block_on(async {
+                tokio::select! { biased; _ = search.next() => {}, () = async {} => {} }
+            });
+            (search, runtime)
+        };
+        let _parked = Vec::from_iter((0..TURNS.available_permits()).map(park));
+        assert_eq!(TURNS.available_permits(), 0);
+        let dialled = runtime().block_on(async { timeout(Duration::from_secs(5), search("127.0.0.1:1").next()).await });
+        assert!(dialled.is_ok(), "it must dial within 5 s");
+    }
 }
