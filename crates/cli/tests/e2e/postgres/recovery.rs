@@ -165,6 +165,33 @@ async fn a_prepared_transaction_that_was_ended_by_hand_is_never_passed_off_as_co
 }
 
 #[tokio::test]
+async fn a_commit_that_no_checkpoint_covered_is_still_known_in_a_copy_that_crashed_and_was_rewritten() {
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let adapter = bank.adapter(&cluster, "").await;
+    cluster.kill("shard-0").await;
+    let uncovered = begin_undecided(&cluster, "uncovered", add(0, 5)).await;
+    until_bank_has_voted(&cluster, "uncovered").await;
+    let blocker = bank.server.connect("postgres").await.unwrap();
+    blocker.batch_execute("BEGIN; SELECT FROM gavel.shard FOR UPDATE").await.unwrap();
+    cluster.restart("shard-0");
+    until("it has committed", async || bank.balance(0).await == 105).await;
+    // Its checkpoint must not get the lock as the server goes down.
+    drop(adapter);
+    bank.execute("SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE application_name = 'gavel bank'")
+        .await;
+    bank.back_up().await;
+    bank.restore().await;
+    bank.execute("VACUUM (FULL, FREEZE) gavel.votes").await;
+    assert_eq!(bank.count("gavel.votes").await, 1);
+
+    let _adapter = bank.adapter(&cluster, "").await;
+    cluster.commit(uncovered).await;
+    assert_eq!(bank.balance(0).await, 105);
+    bank.assert_holds_nothing().await;
+}
+
+#[tokio::test]
 async fn a_prepared_transaction_that_a_dump_left_out_is_not_taken_for_another_with_its_id() {
     let mut cluster = Cluster::start(SMALL_CLUSTER).await;
     let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;

@@ -114,6 +114,21 @@ fn after_an_accepted_loss_every_answer_raises_the_position_and_it_never_passes_t
 }
 
 #[test]
+fn a_loss_writes_off_only_what_was_reported_and_the_floor_fills_the_rest() {
+    // The backup had done 1 and 7. The lost database had done 1, 2, 3, 6 and 7, so 6 is beyond its position.
+    let restored = |accepts| Book::new(Mode::Prepared, accepts, RangeSet::from_iter([1..2, 7..8]), Vec::new());
+    assert!(restored(false).open(5).is_err() && restored(false).open(2).is_ok());
+    let mut book = restored(true);
+    book.open(2).unwrap();
+    assert!(!book.done.contains(&2), "nothing is written off unless something was lost");
+    book.open(5).unwrap();
+    assert_eq!(book.position(), 6);
+    assert!(deliver(&mut book, [prepare(5, &[]), prepare(7, &[])]).is_empty(), "an old number never runs");
+    book.receive(Deliveries { floor: 8, ..Deliveries::default() }).unwrap();
+    assert_eq!(book.position(), 7);
+}
+
+#[test]
 fn later_transactions_cannot_take_every_place_that_an_earlier_one_needs() {
     let mut book = book(Mode::Prepared);
     let start = |book: &mut Book| std::iter::from_fn(|| book.next_to_prepare(16)).count();
