@@ -39,6 +39,8 @@ const AUDIT_WITHIN: Duration = Duration::from_secs(600);
 struct Watched {
     process: u32,
     status: Option<Status>,
+    /// The leader that the latest answer named, and when it was asked for.
+    named: Option<(String, Micros)>,
     samples: Vec<Sample>,
 }
 
@@ -95,6 +97,12 @@ impl Monitor {
         self.replicas.iter().map(|replica| replica.lock().status.clone()).collect()
     }
 
+    /// The leader in the replica's latest answer to a question from after `since`, even if later ones went unanswered.
+    pub fn leader_named(&self, replica: u32, since: Micros) -> Option<String> {
+        let named = self.replicas[replica as usize].lock().named.clone();
+        named.filter(|&(_, asked_at)| asked_at > since).map(|(leader, _)| leader)
+    }
+
     pub fn samples(&self) -> Vec<Sample> {
         let mut samples: Vec<_> = self.replicas.iter().flat_map(|replica| replica.lock().samples.clone()).collect();
         samples.sort_by_key(|sample| sample.at);
@@ -130,6 +138,7 @@ async fn watch(replica: u32, admin: Admin, shared: Shared) {
         if asked != life {
             (life, earlier) = (asked, sample.clone());
         }
+        let asked_at = clock::now();
         let status = tokio::time::timeout(ANSWER_WITHIN, admin.status()).await.ok().and_then(Result::ok);
         sample.at = clock::now();
         sample.role = status.as_ref().map(|status| role_name(status.role()).into());
@@ -144,6 +153,7 @@ async fn watch(replica: u32, admin: Admin, shared: Shared) {
                 continue;
             }
             if let Some(status) = &status {
+                watched.named = Some((status.leader.clone(), asked_at));
                 sample.epoch = status.epoch;
                 sample.applied_operations = status.applied_operations;
                 sample.uncommitted_operations = status.uncommitted_operations;

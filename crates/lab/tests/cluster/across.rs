@@ -42,9 +42,8 @@ for n in 0 1 2; do (
 "$lab" merge $plan --listen 127.0.0.1:7400 --out .
 "#;
 
-#[test]
-fn shares_with_skewed_clocks_merge_into_one_checked_run() {
-    let lab = Lab::new();
+/// Returns false if the privileges for it are missing.
+fn operate(lab: &Lab, workload: &str, operator: &str) -> bool {
     let in_namespaces = |command: &[&str]| {
         let mut unshare = Command::new("unshare");
         unshare.args(["--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]).args(command);
@@ -55,11 +54,20 @@ fn shares_with_skewed_clocks_merge_into_one_checked_run() {
         let why =
             format!("error: skewed clocks and network faults need root, or user namespaces: {}", lab::text(&tried));
         assert!(lab::lacked_privileges(&why));
+        return false;
+    }
+    lab.write_workload(workload);
+    let output = in_namespaces(&["sh", "-c", operator, "operator", env!("CARGO_BIN_EXE_gavel-lab")]);
+    assert!(output.status.success(), "{}", lab::text(&output));
+    true
+}
+
+#[test]
+fn shares_with_skewed_clocks_merge_into_one_checked_run() {
+    let lab = Lab::new();
+    if !operate(&lab, WORKLOAD, OPERATOR) {
         return;
     }
-    lab.write_workload(WORKLOAD);
-    let output = in_namespaces(&["sh", "-c", OPERATOR, "operator", env!("CARGO_BIN_EXE_gavel-lab")]);
-    assert!(output.status.success(), "{}", lab::text(&output));
 
     let report = lab.report();
     let number = |value: &Value| value.as_f64().unwrap();
@@ -81,4 +89,34 @@ fn shares_with_skewed_clocks_merge_into_one_checked_run() {
     }
     assert_eq!(faults[4]["nodes"].as_array().unwrap().len(), 3);
     assert!(fs::read_to_string(lab.out.join("report.html")).unwrap().contains("part-1"));
+}
+
+/// A starved machine does by chance what the operator does here: the last question before the second kill goes unanswered.
+#[test]
+fn a_leader_that_is_slow_to_answer_is_still_hit() {
+    let workload = r#"
+        warmup_s = 1
+        duration_s = 7
+        cluster = { replicas = 1, shards = 2, workers = 1, clients = 1 }
+        transactions = { rate = 20 }
+        jobs = { rate = 20 }
+        fault = [{ at_s = 0.2, do = "kill", for_s = 0.2 }, { at_s = 4, do = "kill", for_s = 0.5 }]
+    "#;
+    let operator = r#"
+        PATH=$PATH:/usr/sbin:/sbin
+        ip link set lo up || exit
+        plan="workload.toml --parts 1 --replicas 127.0.1.1:7401"
+        for role in --part --replica; do "$1" share $plan --merge 127.0.0.1:7400 --out shares --data data $role 0 & done
+        replica=$!
+        (
+            until [ "$(grep -hcs serving shares/*/logs/replica-1.log)" = 2 ]; do sleep 0.1; done
+            sleep 2; server=$(cat /proc/$replica/task/*/children)
+            kill -STOP $server; sleep 2; kill -CONT $server
+        ) &
+        "$1" merge $plan --listen 127.0.0.1:7400 --out .
+    "#;
+    let lab = Lab::new();
+    if operate(&lab, workload, operator) {
+        assert_eq!(lab.report()["faults"][1]["nodes"][0], "replica-1");
+    }
 }

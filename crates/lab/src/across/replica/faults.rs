@@ -92,8 +92,10 @@ pub fn follow_timetable(replica: &mut Replica) -> Result<()> {
 }
 
 impl Replica<'_> {
+    /// On a busy machine a question can go unanswered, which does not mean that nobody leads.
     fn leader(&self) -> Option<u32> {
-        let leader = self.status()?.leader;
+        let leader =
+            self.status().map(|status| status.leader).or_else(|| self.monitor.leader_named(0, self.bitten_at))?;
         (0..self.share.plan.workload.cluster.replicas).find(|&replica| Kind::Replica.name(replica) == leader)
     }
 
@@ -120,10 +122,13 @@ impl Replica<'_> {
     fn inject(&mut self, chosen: &[Vec<u32>], lift_at: Micros) -> Result<Active> {
         let (plan, index, node) = (&self.share.plan, chosen.len() - 1, self.node);
         if plan.workload.fault[index].target == "leader" && chosen[index][0] == node.index {
-            ensure!(
-                self.status().is_some_and(|status| status.role() == Role::Leader),
-                "{node} has just ceased to lead"
-            );
+            let mut status = None;
+            self.wait(SIGNAL_WITHIN, |replica| {
+                status = replica.status();
+                status.is_some()
+            })?;
+            let status = status.with_context(|| format!("{node} does not answer"))?;
+            ensure!(status.role() == Role::Leader, "{node} has just ceased to lead");
         }
         let (mut injected, mut rules) = (self.begin(index, clock::now()), None);
         match injected.action {
@@ -147,6 +152,7 @@ impl Replica<'_> {
             action => rules = Some(Rules::install(&plan.replicas, node.index, index, action)?),
         }
         injected.bitten = clock::now();
+        self.bitten_at = injected.bitten;
         if injected.action == Action::Wipe {
             files::remove(&self.share.data)?;
             fs::create_dir(&self.share.data)?;

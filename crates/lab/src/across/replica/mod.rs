@@ -41,6 +41,8 @@ pub struct Replica<'a> {
     server: Option<Process>,
     /// How many faults are keeping it down.
     downs: u32,
+    /// When a fault last bit it. What it said before then is out of date.
+    bitten_at: Micros,
     /// Those that have been undone.
     faults: Vec<(usize, Injected)>,
     exits: Vec<Exit>,
@@ -54,8 +56,21 @@ impl<'a> Replica<'a> {
         let keyring = Keyring::open(share.authority.as_deref())?;
         let monitor = Monitor::start(vec![share.plan.replicas[share.number as usize].to_string()], &keyring)?;
         let (node, earlier) = (Node::replica(share.number), faults::Vigil::read(share)?);
-        let (faults, exits) = Default::default();
-        Ok(Self { share, node, gavel, keyring, monitor, server: None, downs: 0, faults, exits, audits: None, earlier })
+        let (downs, bitten_at, faults, exits, audits) = Default::default();
+        Ok(Self {
+            share,
+            node,
+            gavel,
+            keyring,
+            monitor,
+            server: None,
+            downs,
+            bitten_at,
+            faults,
+            exits,
+            audits,
+            earlier,
+        })
     }
 
     fn cluster(&self) -> String {
