@@ -75,3 +75,12 @@ Both false alarms remain possible at the present timing, if rarer, and no random
 
 Seeds 0 to 15,999 passed after these changes, and all 20 planted bugs were caught. Still outside the simulator: the SDK's dialling and retries, the real key store, and the
 shard's own disk. The 2 s limit on a refusal is checked by scenarios only.
+
+## Choosing a leader to hit, across machines
+
+`shares_with_skewed_clocks…` twice ended with a fault that hit nobody. The replicas' logs show one leader throughout. On a starved machine each share's latest question had gone unanswered
+for 500 ms, and the lab took that to mean that nobody led. The leader's answer came 22 ms and 40 ms after the fault was due.
+
+A share now falls back on the last answer that it had, unless a fault has hit its replica since. The victim must still say that it leads: the share waits for that answer, where it used to give up.
+The test's workload, limits and assertions are the same, including that each fault comes within 0.5 s and hits the leader of the time. A new test stops a leader just before it is to be killed, and failed
+with the same message before the change. **Nobody but its author has checked this yet.**

@@ -164,3 +164,23 @@ One thing is given up: a prepared transaction that had no vote yet, and that som
 
 There prepared mode meets the 70% in every run, and has 74% to 79% of the direct client's best setting. **The machine matters more than the change,** which gave
 about 6%: the old code had 75% there, and 64% on the first machine, where the direct client is faster. Another 6% would leave it just short on that one.
+
+## An attack on the renumbering and on transaction ids
+
+By somebody who wrote neither. No way was found to apply a part twice, to leave half a transaction unreported or to hold a part for ever, short of the last three rows.
+
+| attack | what happens | known by |
+| --- | --- | --- |
+| a crash between `COMMIT PREPARED` and its checkpoint; a copy of the files; `VACUUM (FULL, FREEZE)` | the commit is recognised, and applied once | a new test |
+| an id that is used again after a crash or on a promoted standby | it cannot be in a saved vote, which follows its `PREPARE` in the server's log | reading |
+| ids wrap around | the saved one has 64 bits. `xmin` is only compared for equality, and freezing keeps it | reading |
+| the commit log is truncated, or a dump is taken just after the commit | the shard stops and reports a loss, although there was none | reading |
+| a dump is restored by a transaction whose id happens to equal `written` | the id is believed, so a part that the dump left out can pass as committed. Plausible only between two nearly new servers | reading; left |
+| the lost database comes back after its loss was accepted | if it had saved more than it reported, its count can pass for current. Its open parts are then aborted, and logged. A ledger is caught as soon as it has answered anything that was renumbered | reading; left |
+| a loss is accepted after the cluster's backup, and the cluster is lost before the floor has released the old part | the shard lists the old part and the renumbered one under one key, and settling it as committed applies both | reading; left |
+
+Renumbering after an inventory was done whether or not a loss had been accepted. A decision that a healthy shard had applied then came under a new number, which a ledger
+logs as a possible loss, and which would stop this shard.
+
+**The rewritten test of `Book::open`** demands exact positions where the old one allowed ranges. But its floor filled no hole, so it passed with the floor's
+write-off deleted, which the old one caught. A second test now covers that, a backup with work beyond the reported position, and old numbers that come again.

@@ -26,3 +26,29 @@ of stopping would need the grant to name its claim.
 
 - A slow transfer can pin 96 buffers of keys, which are bounded by number and not by size.
 - Go and Python ignore a request to move that comes in the same frame as the welcome.
+
+## A second review: overload and liveness
+
+| what happened | how it showed | the fix |
+| --- | --- | --- |
+| A replica on a shortcut ignored appends whenever the others followed one leader. But a follower with a stalled disk still follows, and is also the preferred source. | In the simulator, with two healthy replicas of three and a transfer that hung, service did not resume in 5 s. The server waits 10 s for such a transfer. | Once no peer's state has moved for 1 s, it takes the log for the rest of that fetch. |
+| The lobby was judged only during a backlog, or on admitting a call. If its last calls were turned away as the backlog ended, it stayed full while empty, and so refused everybody who might have corrected that. | A unit test. It takes a backlog of 2 s, and lasts until the next one. | Turning a call away judges it too. |
+| A process's 32 turns to search are shared by all its runtimes, and one that is not being run never gives its turn back. | With 32 such runtimes, another connection had not dialled after 5 s. Dials that meet silence also let through only 640 searches a second. | A search waits 2 s at most for its turn. This has not been measured with 20,000 clients. |
+
+**What held, by reading only.** Every refusal by the lobby comes before the call has a command that can take effect, and its bytes count towards the limit on new work. The 1.2 s hold
+closes a front before any grace or stay matters. `trails_by` compares with committed time, which every replica reaches. A `Batch` decodes just what was encoded, and those kept are bounded in number and size. Moves are limited to a rate.
+
+**Left as it is.** A dead worker keeps its jobs for 16 s under strain, which 600 new streams a second on one front are enough to cause. A leader whose applying stays 750 ms behind
+ends no lease and times out no vote for as long as that lasts.
+
+### The gap of 111 ms in `retry-storm`
+
+Two runs on a busy machine failed with the same figure, and we suspected a timer. It was chance. In the run whose history was kept, the gap began 1.3 s after the pause, and the load process
+was sending 147 ms late. That run had longer gaps before the failover too, up to 543 ms. In the other, the load process was 107 ms late in that second, and never over 19 ms afterwards.
+
+Three more runs, on 24 cores at a load near 100, gave 249, 370 and 475, and broke no promise. Meanwhile we sampled the kernel's count of how long the load process waited for a processor.
+Away from the election there were 71 gaps over 99 ms, and for 70 of them that wait came to four fifths of the gap or more. In one run a starved client also read
+answers 89 ms after the pause, so the election itself counted as a gap after resuming.
+
+The test is unchanged. Discounting the client's lateness would excuse an SDK that hogs its thread, and discounting its wait for a processor would hide any stall of the cluster's at the same moment.
+Neither is as strict. Both errors can only fail a run, and the test needs the four cores that it asks for.
