@@ -180,7 +180,7 @@ By somebody who wrote neither. No way was found to apply a part twice, to leave 
 | a loss is accepted after the cluster's backup, and the cluster is lost before the floor has released the old part | the shard lists the old part and the renumbered one under one key, and settling it as committed applies both | reading; left |
 
 Renumbering after an inventory was done whether or not a loss had been accepted. A decision that a healthy shard had applied then came under a new number, which a ledger
-logs as a possible loss, and which would stop this shard.
+logs as a possible loss, and which would stop this shard. The review of restores has since replaced that code.
 
 **The rewritten test of `Book::open`** demands exact positions where the old one allowed ranges. But its floor filled no hole, so it passed with the floor's
 write-off deleted, which the old one caught. A second test now covers that, a backup with work beyond the reported position, and old numbers that come again.

@@ -52,3 +52,6 @@ answers 89 ms after the pause, so the election itself counted as a gap after res
 
 The test is unchanged. Discounting the client's lateness would excuse an SDK that hogs its thread, and discounting its wait for a processor would hide any stall of the cluster's at the same moment.
 Neither is as strict. Both errors can only fail a run, and the test needs the four cores that it asks for.
+
+`bare-majority-old-disk-rebooted` has also failed twice on a busy machine, with too few acknowledgements during its split and no promise broken. The split came 1.5 s and 1.7 s late, and was
+lifted on time. The lab copies the old disks, pausing each replica in turn, after the timetable's clock has started. That is not mended.
