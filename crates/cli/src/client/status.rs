@@ -87,7 +87,10 @@ fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String 
                 let refusal = refusal.map(|why| format!("; {why}")).unwrap_or_default();
                 (row, Some(format!("running, but out of touch with {}{refusal}", view.seen_by)))
             }
-            Some(replica) if seen.condition() == Condition::Unspecified => in_its_own_words(replica),
+            // Just after an election, an old bulletin would show two leaders.
+            Some(replica) if seen.condition() == Condition::Unspecified || replica.status.epoch > seen.epoch => {
+                in_its_own_words(replica)
+            }
             answered => as_seen(seen, answered.map(|replica| replica.endpoint)),
         };
         rows.push(format!("{}\t{row}", seen.name));

@@ -71,6 +71,10 @@ impl Roster {
         let (known, since) = self.replicas.entry(view.name.clone()).or_insert_with(|| (view.clone(), Instant::now()));
         let replica = view.name.as_str();
         let restarted = known.started_at_ms.is_some() && known.started_at_ms != view.started_at_ms;
+        // A line of its own, since the link comes back before the bulletin that shows this.
+        if restarted {
+            tracing::info!(replica, "a replica has restarted");
+        }
         let has_blinked = match (known.condition(), view.condition()) {
             (Condition::Silent, Condition::Silent) | (Condition::Leaving, Condition::Silent) => false,
             (_, Condition::Silent) => {
@@ -79,7 +83,7 @@ impl Roster {
             }
             (Condition::Silent, _) if known.started_at_ms.is_some() => {
                 let after_ms = since.elapsed().as_millis() as u64;
-                tracing::info!(replica, after_ms, restarted, "in touch with a replica again");
+                tracing::info!(replica, after_ms, "in touch with a replica again");
                 false
             }
             _ => restarted,
