@@ -1,5 +1,6 @@
 # Prometheus alert rules for Gavel. docs/monitoring.md says how to scrape it.
 # They take each cluster to be one scrape job, whose name starts with "gavel".
+# To make each runbook_url a link, put the address of your copy of the repository before it.
 groups:
   - name: gavel-cluster
     rules:
@@ -11,6 +12,7 @@ groups:
         annotations:
           summary: "{{ $labels.job }} is refusing writes"
           description: "`gavel cluster status` says why, and which replicas to start."
+          runbook_url: docs/operations.md#writes-are-refused
 
       - alert: GavelReplicaDown
         expr: up{job=~"gavel.*"} == 0
@@ -19,6 +21,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped"
           description: "Start it again. If its machine is gone, use `gavel cluster replace`."
+          runbook_url: docs/operations.md#a-replica-is-down-or-not-serving
 
       - alert: GavelOneFailureFromStopping
         expr: max by (job) (gavel_spare_replicas) == 0 and max by (job) (gavel_voting_replicas) > 1
@@ -27,6 +30,7 @@ groups:
         annotations:
           summary: "{{ $labels.job }} will stop taking writes if it loses another replica"
           description: "Restart no replica until the missing ones are back. `gavel cluster status` names them."
+          runbook_url: docs/operations.md#a-replica-is-down-or-not-serving
 
       - alert: GavelReplicaNotServing
         expr: gavel_serving == 0 and on (job) max by (job) (gavel_serving) == 1
@@ -35,6 +39,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is running, but refuses requests"
           description: "It is catching up, cut off, or unsure of its disk. `gavel cluster status` says which."
+          runbook_url: docs/operations.md#a-replica-is-down-or-not-serving
 
       - alert: GavelReplicaLagging
         expr: gavel_lag_seconds > 1
@@ -43,6 +48,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
           description: "Compare its disk, processor and network with the others'."
+          runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
       - alert: GavelFrequentElections
         expr: max by (job) (increase(gavel_elections_total[15m])) > 6
@@ -50,6 +56,7 @@ groups:
         annotations:
           summary: "{{ $labels.job }} keeps changing its leader"
           description: "`gavel cluster epochs` lists the leaders, and each one's log says why it went."
+          runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
   - name: gavel-work
     rules:
@@ -60,6 +67,7 @@ groups:
         annotations:
           summary: "A transaction has been open for {{ $value | humanizeDuration }}"
           description: "`gavel txn list --stuck` names the shards that it waits for."
+          runbook_url: docs/operations.md#work-is-stuck
 
       - alert: GavelShardStalled
         expr: max by (job, shard) (gavel_shard_stall_seconds and on (job, instance) gavel_serving == 1) > 30
@@ -68,6 +76,7 @@ groups:
         annotations:
           summary: "{{ $labels.shard }} has kept a transaction waiting for {{ $value | humanizeDuration }}"
           description: "Check that it is running, and can reach the replicas."
+          runbook_url: docs/operations.md#work-is-stuck
 
       - alert: GavelShardQuarantined
         expr: max by (job) (gavel_shards_quarantined and gavel_serving == 1) > 0
@@ -76,6 +85,7 @@ groups:
         annotations:
           summary: "{{ $value }} shards have lost what they acknowledged"
           description: "`gavel cluster shards` names them. Start each on its current disk, or accept the loss."
+          runbook_url: docs/operations.md#a-quarantined-shard
 
       - alert: GavelSheddingLoad
         expr: sum by (job, code) (rate(gavel_refusals_total{code=~"overloaded|shard_unavailable"}[2m])) > 1
@@ -84,6 +94,7 @@ groups:
         annotations:
           summary: "{{ $value | humanize }} requests a second are refused as {{ $labels.code }}"
           description: "`gavel cluster status` quotes the reason."
+          runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
       - alert: GavelSlowDecisions
         expr: |
@@ -94,6 +105,7 @@ groups:
         annotations:
           summary: "One transaction in 100 takes {{ $value | humanizeDuration }} or more to decide"
           description: "If job_saved is slow too, look at the replicas. If not, look at the shards."
+          runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
       - alert: GavelBacklogFilling
         expr: max by (job, kind) (gavel_backlog_bytes / ignoring (kind) group_left gavel_backlog_limit_bytes) > 0.4
@@ -102,6 +114,7 @@ groups:
         annotations:
           summary: "Open {{ $labels.kind }} hold {{ $value | humanizePercentage }} of --backlog-mib"
           description: "A single queue is refused more at half. Add workers, or mend the shards that are behind."
+          runbook_url: docs/operations.md#work-is-stuck
 
       - alert: GavelQueueHasNoWorkers
         expr: max by (job, queue) (gavel_queue_ready_jobs) > 0 and max by (job, queue) (gavel_queue_workers) == 0
@@ -110,6 +123,7 @@ groups:
         annotations:
           summary: "{{ $value }} jobs wait in {{ $labels.queue }}, which no worker serves"
           description: "Start a worker for it, or check how its name is spelt."
+          runbook_url: docs/operations.md#work-is-stuck
 
       - alert: GavelJobsLost
         expr: max by (job) (increase(gavel_jobs_finished_total{outcome="lost"}[15m])) > 0
@@ -117,6 +131,7 @@ groups:
         annotations:
           summary: "At-most-once jobs have lost their workers, and may or may not have run"
           description: "Settle each one: `gavel job list --state lost`."
+          runbook_url: docs/operations.md#work-is-stuck
 
   - name: gavel-machines
     rules:
@@ -129,6 +144,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within six hours"
           description: "A replica stops when its disk is full, and all of them fill at the same rate."
+          runbook_url: docs/operations.md#a-full-disk
 
       - alert: GavelSlowDisk
         expr: histogram_quantile(0.99, rate(gavel_log_sync_duration_seconds_bucket[5m])) > 0.1
@@ -137,6 +153,7 @@ groups:
         annotations:
           summary: "Syncs take {{ $value | humanizeDuration }} on {{ $labels.instance }}"
           description: "A leader whose disk stalls for a second steps down."
+          runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
       - alert: GavelCoreSaturated
         expr: rate(gavel_core_cpu_seconds_total[5m]) > 0.85
@@ -145,6 +162,7 @@ groups:
         annotations:
           summary: "The core's thread on {{ $labels.instance }} is {{ $value | humanizePercentage }} busy"
           description: "One thread applies everything, so more cores or replicas will not help. Send less, or use faster cores."
+          runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
       - alert: GavelRunningOutOfFiles
         expr: process_open_fds{job=~"gavel.*"} / process_max_fds > 0.7
@@ -153,6 +171,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its open files"
           description: "It must have room for the connections of a replica that fails. Raise its limit."
+          runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
       - alert: GavelCertificateExpiring
         expr: gavel_certificate_expiry_time_seconds - time() < 30 * 86400
@@ -160,6 +179,7 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} runs out in {{ $value | humanizeDuration }}"
           description: "Run `gavel certs renew`, and copy each replica's folder to it."
+          runbook_url: docs/operations.md#a-certificate-is-running-out
 
       - alert: GavelCertificateAboutToExpire
         expr: gavel_certificate_expiry_time_seconds - time() < 3 * 86400
@@ -167,3 +187,4 @@ groups:
         annotations:
           summary: "Nobody will be able to connect to {{ $labels.instance }} in {{ $value | humanizeDuration }}"
           description: "Run `gavel certs renew`, and copy each replica's folder to it."
+          runbook_url: docs/operations.md#a-certificate-is-running-out

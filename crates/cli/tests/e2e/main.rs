@@ -18,6 +18,7 @@ mod jobs;
 mod keys;
 mod members;
 mod metrics;
+mod operations;
 mod postgres;
 mod readme;
 mod security;

@@ -9,7 +9,7 @@ use crate::harness::*;
 
 const README: &str = include_str!("../../../../README.md");
 
-fn snippets(text: &'static str, language: &str) -> Vec<&'static str> {
+pub fn snippets(text: &'static str, language: &str) -> Vec<&'static str> {
     text.split(&format!("```{language}\n")).skip(1).map(|rest| rest.split_once("```").unwrap().0).collect()
 }
 

@@ -19,6 +19,10 @@ use super::{Http, PATIENCE, Process, Run, Site, connect_only_to, gavel, is_runni
 static TURNS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, |cores| cores.get().div_ceil(4))));
 
+pub async fn take_turn() -> SemaphorePermit<'static> {
+    TURNS.acquire().await.unwrap()
+}
+
 /// Server options that make snapshots and compaction frequent.
 pub const SMALL_LOG: &str = "--snapshot-every-mib 1 --log-mib 1";
 
@@ -50,7 +54,7 @@ pub struct Cluster {
 impl Cluster {
     /// Takes the options of `gavel dev`, other than the directory and the port.
     pub async fn start(options: &str) -> Self {
-        let (turn, site) = (TURNS.acquire().await.unwrap(), Site::claim());
+        let (turn, site) = (take_turn().await, Site::claim());
         let (dev, nodes) = start_dev(&site, options).await;
         Self { nodes, dev, restarted: Vec::new(), options: options.into(), site, _turn: turn }
     }

@@ -13,7 +13,7 @@ use gavel_sdk::{Connection, JobSpec, Options, TransactionSpec};
 use serde_json::{Value, json};
 
 pub use browser::Browser;
-pub use cluster::{Cluster, SMALL_LOG};
+pub use cluster::{Cluster, SMALL_LOG, take_turn};
 pub use http::Http;
 pub use manual_worker::ManualWorker;
 pub use process::{Process, Run, gavel, is_running, run};
