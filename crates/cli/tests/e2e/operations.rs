@@ -109,6 +109,7 @@ async fn one_cluster_comes_through_every_runbook() {
     let quarantine = r#"
         gavel token create --role shard --name shard-0 --out shard-0.token
         gavel shard --name shard-0 --data gone --token-file shard-0.token &
+        until gavel cluster shards | grep shard-0; do sleep 0.1; done
         gavel txn submit --part 'shard-0={"item": "sku-1", "add": 1}' --wait applied --retry-for 40s
         kill $!; wait $!
         ! gavel shard --name shard-0 --data shard-0 --token-file shard-0.token"#;
