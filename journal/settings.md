@@ -18,4 +18,4 @@ that the witness is tied to. And forbidding `@resources` takes away the priority
 
 A witness in a preserved `RuntimeDirectory` would be tidier. But a replica that was once started by hand would then have two, and the one that fell behind would vouch for an old disk.
 
-`systemd-analyze verify` accepts the unit, and `security` rates its exposure at 1.6 of 10 (systemd 252). It has not been run under systemd, for want of a machine that has it as its init.
+`systemd-analyze verify` accepts the unit, and `security` rates its exposure at 1.6 of 10 (systemd 252). It has since [been run under systemd](operations.md).
