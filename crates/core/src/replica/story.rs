@@ -3,6 +3,9 @@
 use super::Replica;
 use crate::{Epoch, ReplicaId};
 
+/// A replica that has just started does not tell of an election that is older than this.
+const NEWS_FOR_MS: u64 = 1000;
+
 #[derive(Default)]
 pub(super) struct Story {
     /// The leader of the last epoch that was told of, until its going has been told.
@@ -40,6 +43,8 @@ impl Replica {
         };
         if reign.epoch == self.story.told_epoch {
             tracing::info!(leader = &*reign.leader, epoch = reign.epoch.0, "the leader is back");
+        } else if self.story.told_epoch == Epoch(0) && reign.until.0 > reign.from.0 + NEWS_FOR_MS {
+            tracing::info!(leader = &*reign.leader, epoch = reign.epoch.0, "found the leader");
         } else {
             tracing::info!(
                 leader = &*reign.leader,
