@@ -13,12 +13,7 @@ use std::{
     time::Duration,
 };
 
-use crate::{
-    Fault, World,
-    env::{Event, ms},
-    party::Role,
-    profile::Profile,
-};
+use crate::{clock::ms, env::Event, fault::Fault, group, party::Role, profile::Profile, world::World};
 
 /// From this seed on, an operator also changes the group.
 pub const REGROUPING_SEEDS: u64 = 1_000_000_000;
@@ -188,7 +183,12 @@ impl World {
         }
         let shards = self.parties.iter_mut().take(self.env.profile.shards);
         let diaries = shards.flat_map(|party| party.shard().diary().collect::<Vec<_>>()).collect();
-        self.env.referee.close(&self.machines, diaries);
+        for index in Vec::from_iter(self.env.referee.log.roster().ids().map(group::machine)) {
+            let machine = &self.machines[index];
+            let replica = machine.replica().expect("every replica is running");
+            self.env.referee.check_replica(index, replica, |id| machine.storage.record(id));
+        }
+        self.env.referee.close(diaries);
     }
 
     fn is_idle(&self) -> bool {

@@ -8,11 +8,7 @@ use std::{
 use gavel_core::{Envelope, Index, StreamId};
 use gavel_proto::{Reply, Request};
 
-use crate::{fault::Fault, profile::Profile, referee::Referee};
-
-pub const fn ms(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
+use crate::{clock::ms, fault::Fault, profile::Profile, referee::Referee};
 
 pub(crate) enum Event {
     Peer {

@@ -5,22 +5,28 @@
 //! every step, and panics at the first that is broken.
 //!
 //! [`run_seed`] throws random faults at a [`World`]. The tests also drive one by hand, to tell particular stories.
+//!
+//! Each module uses only those before it: `clock`, `disk`, `group`, `work` and `fault` (the vocabulary), `profile` (a
+//! seed's settings), `referee`, `env` (the agenda and the network), `machine` and `party` (the actors), `world` (the
+//! loop), `saboteur` (which faults come) and `campaign` (one seed's run).
 
 mod campaign;
+mod clock;
 mod disk;
 mod env;
 mod fault;
+mod group;
 mod machine;
 mod party;
 mod profile;
 mod referee;
-mod regroup;
+mod saboteur;
 mod work;
 mod world;
 
 pub use campaign::{Failure, REGROUPING_SEEDS, Tally, run_seed, run_seeds};
-pub use env::ms;
+pub use clock::ms;
 pub use fault::{Fault, Loss};
-pub use regroup::Change;
+pub use group::Change;
 pub use work::Order;
 pub use world::World;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gavel_core::Settings;
 use gavel_storage::log::Limits;
 
-use crate::{env::ms, fault::Kind};
+use crate::{clock::ms, fault::Kind};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Profile {

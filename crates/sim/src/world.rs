@@ -11,13 +11,14 @@ use gavel_proto::reply;
 use gavel_storage::{log::Limits, snapshot};
 
 use crate::{
+    clock::ms,
     disk::Blow,
-    env::{Env, Event, ms},
+    env::{Env, Event},
     fault::{Fault, Loss},
+    group::{self, id},
     machine::Machine,
     party::{Client, Party, Role, ShardHost, WorkerHost},
     profile::Profile,
-    regroup::id,
     work::Order,
 };
 
@@ -232,6 +233,16 @@ impl World {
     pub fn leader(&self) -> Option<usize> {
         let claims = (0..self.machines.len()).filter_map(|machine| Some((self.replica(machine)?.leads()?, machine)));
         claims.max().map(|(_, machine)| machine)
+    }
+
+    /// The machines that vote, as committed.
+    pub fn voters(&self) -> Vec<usize> {
+        self.env.referee.log.roster().voters().map(group::machine).collect()
+    }
+
+    /// Whether every change that has been committed has also been carried out.
+    pub fn is_settled(&self) -> bool {
+        self.env.referee.log.model.wishes().is_empty()
     }
 
     pub fn is_serving(&self, machine: usize) -> bool {

@@ -15,14 +15,12 @@ pub(crate) use process::Process;
 pub(crate) use storage::Storage;
 
 use crate::{
+    clock::{WALL_AT_START, ms},
     disk::{Fuse, SimWitness},
-    env::{Env, Event, ms},
+    env::{Env, Event},
     fault::{Fault, Loss},
-    regroup,
+    group,
 };
-
-/// What every right clock reads when a run begins.
-pub(crate) const WALL_AT_START: u64 = 1_800_000_000_000;
 
 pub(crate) struct Machine {
     index: usize,
@@ -123,8 +121,8 @@ impl Machine {
         tracing::info!(replica = self.index, ?standing, "starting");
         assert!(standing != Standing::Stale || self.may_be_damaged, "a sound disk was taken for stale");
 
-        let founders = regroup::listed(self.index, env.profile.replicas);
-        let identity = Identity { id: regroup::id(self.index), boot: BootId(env.random.u64(..)), founders };
+        let founders = group::listed(self.index, env.profile.replicas);
+        let identity = Identity { id: group::id(self.index), boot: BootId(env.random.u64(..)), founders };
         let entries = recovered.contents.entries.clone();
         // Recovery syncs whatever it finds.
         entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));

@@ -18,8 +18,9 @@ use gavel_storage::{
 
 use super::storage::Storage;
 use crate::{
+    clock::ms,
     disk::{SimDisk, SimWitness},
-    env::{Env, Event, ms},
+    env::{Env, Event},
 };
 
 const CLUSTER: &str = "sim";

@@ -4,12 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gavel_proto::reply;
 
-use super::Link;
-use crate::{
-    env::{Env, ms},
-    referee::Sent,
-    work::Order,
-};
+use super::{Link, ideas};
+use crate::{clock::ms, env::Env, referee::Sent, work::Order};
 
 /// Keeps an outage from building a backlog that only slows the run.
 const MOST_UNSENT: usize = 8;
@@ -61,7 +57,7 @@ impl Client {
         if has_idea {
             self.next_idea_at = Some(env.now + env.up_to(env.profile.think * 2));
             if self.unsent.len() < MOST_UNSENT {
-                self.unsent.push((Order::draw(env), env.chance(0.8)));
+                self.unsent.push((ideas::any(env), env.chance(0.8)));
             }
         }
         // The chance stands in for a backoff.

@@ -1,6 +1,7 @@
 //! Clients, shards and workers, each with a stream to one replica at a time.
 
 mod client;
+mod ideas;
 mod shard;
 mod worker;
 
@@ -14,7 +15,10 @@ pub(crate) use client::Client;
 pub(crate) use shard::ShardHost;
 pub(crate) use worker::WorkerHost;
 
-use crate::env::{Env, Event, ms};
+use crate::{
+    clock::ms,
+    env::{Env, Event},
+};
 
 const PATIENCE: Duration = ms(300);
 const TICK: Duration = ms(20);

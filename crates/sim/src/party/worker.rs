@@ -8,11 +8,8 @@ use gavel_sdk::{
     worker::Desk,
 };
 
-use super::Link;
-use crate::{
-    env::{Env, ms},
-    work::{Order, QUEUES},
-};
+use super::{Link, ideas};
+use crate::{clock::ms, env::Env, work::QUEUES};
 
 /// Its own id on its stream is 1, and the answers to its transactions are of no interest.
 const IGNORED: u64 = 2;
@@ -106,7 +103,7 @@ impl WorkerHost {
             (None, 2 | 3) if link.is_ready() => {
                 let completion =
                     Completion { job_key: dispatch.job_key.clone(), token: dispatch.token, result: result.into() };
-                let order = Order::completing(completion, env);
+                let order = ideas::completing(completion, env);
                 link.send(IGNORED, [order.request(Duration::ZERO)], env);
                 env.referee.keys.note_sent(order, env.now);
                 (env.up_to(ms(200)), Outcome::Error("its transaction did not commit in time".into()))

@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use gavel_core::{AbortCause, Decision, JobState, KeyId, Kind, Status, TransactionStatus};
+use gavel_core::{AbortCause, Decision, JobState, KeyId, Kind, Record, Replica, Status, TransactionStatus};
 
 use super::{Deed, Referee};
-use crate::{machine::Machine, regroup, work::REFUSE};
+use crate::work::REFUSE;
 
 impl Referee {
     /// `diaries` has the last thing that the shards did about each part, by its payload.
-    pub(crate) fn close(&mut self, machines: &[Machine], mut diaries: BTreeMap<Vec<u8>, Deed>) {
-        self.check_replicas(machines);
+    pub(crate) fn close(&mut self, mut diaries: BTreeMap<Vec<u8>, Deed>) {
         let keys: Vec<_> = self.keys.stories.keys().cloned().collect();
         for key in &keys {
             let record = |kind| self.log.finished.get(&KeyId::new(kind, key)).map(|record| record.status.clone());
@@ -35,20 +34,17 @@ impl Referee {
         assert!(diaries.is_empty(), "shards must hold only what was committed to the log, not {diaries:?}");
     }
 
-    fn check_replicas(&mut self, machines: &[Machine]) {
-        let horizon = self.log.model.horizon();
-        for index in Vec::from_iter(self.log.roster().ids().map(regroup::machine)) {
-            let machine = &machines[index];
-            let replica = machine.replica().expect("every replica is running");
-            self.log.inspect(index, replica, true);
-            let applied = replica.state().applied();
-            for (&id, record) in self.log.finished.iter().filter(|(_, record)| !record.has_expired(horizon)) {
-                assert_eq!(
-                    machine.storage.record(id),
-                    Some(record),
-                    "replica {index}, at {applied:?}, must have every key"
-                );
-            }
+    /// `stored` looks a key up on the replica's disk.
+    pub(crate) fn check_replica<'a>(
+        &mut self,
+        index: usize,
+        replica: &Replica,
+        stored: impl Fn(KeyId) -> Option<&'a Record>,
+    ) {
+        self.log.inspect(index, replica, true);
+        let (applied, horizon) = (replica.state().applied(), self.log.model.horizon());
+        for (&id, record) in self.log.finished.iter().filter(|(_, record)| !record.has_expired(horizon)) {
+            assert_eq!(stored(id), Some(record), "replica {index}, at {applied:?}, must have every key");
         }
     }
 

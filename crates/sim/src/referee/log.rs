@@ -9,7 +9,7 @@ use gavel_core::{
 };
 use gavel_proto::reply::Body;
 
-use crate::regroup;
+use crate::group;
 
 #[derive(Default)]
 pub(crate) struct LogReferee {
@@ -28,7 +28,7 @@ pub(crate) struct LogReferee {
 
 impl LogReferee {
     pub(super) fn new(replicas: usize) -> Self {
-        Self { founders: regroup::founders(replicas), ..Self::default() }
+        Self { founders: group::founders(replicas), ..Self::default() }
     }
 
     pub(crate) fn roster(&self) -> &Roster {
@@ -56,7 +56,7 @@ impl LogReferee {
                 .roster()
                 .as_ref()
                 .unwrap_or(self.roster())
-                .has_majority(|voter| copies >> regroup::machine(voter) & 1 == 1),
+                .has_majority(|voter| copies >> group::machine(voter) & 1 == 1),
             "saved must mean durable on a majority, and {:?} is on {copies:b}",
             entry.position
         );

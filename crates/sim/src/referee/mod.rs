@@ -12,7 +12,7 @@ use gavel_sdk::Bytes;
 
 pub(crate) use keys::Sent;
 
-use crate::{fault, machine::WALL_AT_START, profile::Profile, work::Origin};
+use crate::{clock::WALL_AT_START, fault, profile::Profile, work::Origin};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Deed {

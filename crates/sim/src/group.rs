@@ -1,0 +1,51 @@
+//! Which replica each machine is, and the changes to the group that an operator can ask for.
+
+use gavel_core::{
+    Lineage, ReplicaId,
+    consensus::{Member, Roster},
+    state::Order,
+};
+
+pub(crate) fn id(machine: usize) -> ReplicaId {
+    ReplicaId(machine as u64 + 1)
+}
+
+pub(crate) fn machine(id: ReplicaId) -> usize {
+    id.0 as usize - 1
+}
+
+fn member(machine: usize) -> Member {
+    let name = format!("replica-{machine}");
+    Member { id: id(machine), address: name.as_str().into(), name: name.into(), votes: true }
+}
+
+pub(crate) fn founders(count: usize) -> Roster {
+    Roster { lineage: Lineage(1), members: (0..count).map(member).collect(), removed: Vec::new() }
+}
+
+/// What a machine is started with. A newcomer lists itself, and perhaps the founders too.
+pub(crate) fn listed(machine: usize, founders: usize) -> Roster {
+    let mut roster = self::founders(if machine < founders || machine.is_multiple_of(2) { founders } else { 0 });
+    roster.members.extend((machine >= founders).then(|| member(machine)));
+    roster
+}
+
+/// What an operator can ask for, by the numbers of the machines.
+#[derive(Clone, Copy, Debug)]
+pub enum Change {
+    Add(usize),
+    Remove(usize),
+    Replace { old: usize, new: usize },
+    Lead(usize),
+}
+
+impl From<Change> for Order {
+    fn from(change: Change) -> Self {
+        match change {
+            Change::Add(new) => Self::Add { newcomer: member(new), replaces: None },
+            Change::Replace { old, new } => Self::Add { newcomer: member(new), replaces: Some(id(old)) },
+            Change::Remove(old) => Self::Remove(id(old)),
+            Change::Lead(machine) => Self::Lead(id(machine)),
+        }
+    }
+}

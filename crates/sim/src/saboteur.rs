@@ -1,0 +1,140 @@
+//! How a seed turns a kind of fault into particular faults, aimed at the world as it then is.
+
+use std::time::Duration;
+
+use crate::{
+    clock::ms,
+    fault::{Fault, Kind, Loss},
+    group::Change,
+    world::World,
+};
+
+/// Faults, each with how long from now it happens.
+type Script = Vec<(Duration, Fault)>;
+
+const NOW: Duration = Duration::ZERO;
+
+impl World {
+    pub(crate) fn draw_faults(&mut self, kind: Kind) -> Script {
+        let leader = self.leader();
+        let env = &mut self.env;
+        let (replicas, shards) = (env.profile.machines(), env.profile.shards);
+        let any = env.random.usize(..replicas);
+        let target = leader.filter(|_| env.random.bool()).unwrap_or(any);
+        let longest = [ms(50), ms(500), ms(2500)][env.random.usize(..3)];
+        let a_while = env.up_to(longest);
+        let party = env.random.usize(..shards + env.profile.workers);
+        let outage = |loss| vec![(NOW, Fault::Crash(target, loss)), (a_while, Fault::Start(target))];
+        match kind {
+            Kind::Kill => outage(Loss::Nothing),
+            Kind::PowerLoss => outage(Loss::Power),
+            Kind::Blackout => {
+                let restart =
+                    |machine| [(NOW, Fault::Crash(machine, Loss::Power)), (env.up_to(a_while), Fault::Start(machine))];
+                (0..replicas).flat_map(restart).collect()
+            }
+            Kind::Amnesia => self.draw_amnesia(target, NOW, a_while),
+            Kind::AmnesiaAcrossPartition => self.draw_amnesia_across_partition(leader.unwrap_or(any)),
+            Kind::Stop => vec![(NOW, Fault::Stop(target))],
+            Kind::Pause => vec![(NOW, Fault::Pause(target, a_while))],
+            Kind::DiskOperation => {
+                let fault = if env.random.bool() { Fault::CrashAtDiskOperation } else { Fault::FailDiskOperation };
+                // The second may strike while it recovers from the first.
+                vec![(NOW, fault(target, env.random.u32(..40))), (a_while, fault(target, env.random.u32(..12)))]
+            }
+            Kind::StallLog => vec![(NOW, Fault::StallLog(target, a_while))],
+            Kind::StallKeys => vec![(NOW, Fault::StallKeys(target, a_while))],
+            Kind::JumpClock => {
+                let error = env.random.i64(-1000..1000) * [10, 100_000_000][env.random.usize(..2)];
+                vec![(NOW, Fault::SetClockError(target, error)), (a_while, Fault::SetClockError(target, 0))]
+            }
+            Kind::Partition => {
+                let side = (0..replicas).filter(|&machine| machine == target || env.chance(0.3)).collect();
+                vec![(NOW, Fault::Partition(side)), (a_while, Fault::Heal)]
+            }
+            Kind::OneWay => {
+                let (is_deaf, share) = (env.random.bool(), env.random.f64() + 0.3);
+                let cut = |other| if is_deaf { Fault::Cut(other, target) } else { Fault::Cut(target, other) };
+                let cuts = (0..replicas).filter(|_| env.chance(share)).map(|other| (NOW, cut(other)));
+                cuts.chain([(a_while, Fault::Heal)]).collect()
+            }
+            Kind::Strand => vec![(NOW, Fault::Strand(target, a_while))],
+            Kind::Participant => {
+                let client = shards + env.profile.workers + env.random.usize(..env.profile.clients);
+                let choices = [
+                    Fault::CrashParty(party, a_while),
+                    Fault::PauseParty(party, a_while),
+                    Fault::BreakStream(party),
+                    Fault::BreakStream(client),
+                    Fault::CrashShardWhileSaving(party % shards),
+                ];
+                Vec::from_iter(env.random.choice(choices).map(|fault| (NOW, fault)))
+            }
+            Kind::Repeat => {
+                let restart = env.random.bool().then_some((NOW, Fault::CrashParty(party, NOW)));
+                restart
+                    .into_iter()
+                    .chain([NOW, NOW, NOW, a_while].map(|at| (at, Fault::RepeatToParty(party))))
+                    .collect()
+            }
+            Kind::ShardDisk => vec![(NOW, Fault::GiveShardOldDisk(party % shards))],
+            Kind::Regroup => self.draw_change(target).into_iter().map(|fault| (NOW, fault)).collect(),
+        }
+    }
+
+    fn draw_amnesia(&mut self, target: usize, at: Duration, down_for: Duration) -> Script {
+        let random = &mut self.env.random;
+        let loss = [Loss::Disk, Loss::SinceBackup, Loss::SinceBackup, Loss::Bit][random.usize(..4)];
+        let reboot = random.bool().then_some((at, Fault::Crash(target, Loss::Power)));
+        let backup = (at + down_for + ms(500), Fault::BackUp(random.usize(..self.machines.len())));
+        reboot
+            .into_iter()
+            .chain([(at, Fault::Crash(target, loss)), (at + down_for, Fault::Start(target)), backup])
+            .collect()
+    }
+
+    /// A bare majority commits, and then one of it forgets and is left with those who never knew.
+    fn draw_amnesia_across_partition(&mut self, leader: usize) -> Script {
+        let mut others: Vec<_> = (0..self.machines.len()).filter(|&machine| machine != leader).collect();
+        self.env.random.shuffle(&mut others);
+        let voters = self.voters();
+        others.sort_by_key(|machine| !voters.contains(machine));
+        let mut unaware = others.split_off((voters.len() / 2).max(1));
+        // Sometimes it is the old leader that is left behind, to wake up to the amnesiac later.
+        if self.env.random.bool() {
+            unaware[0] = leader;
+        }
+        let (forget_at, cross_for) = (ms(50) + self.env.up_to(ms(700)), self.env.up_to(ms(1500)));
+        let mut script = vec![(NOW, Fault::BackUp(others[0])), (NOW, Fault::Partition(unaware.clone()))];
+        if unaware[0] == leader {
+            script.push((NOW, Fault::Pause(leader, forget_at)));
+        }
+        unaware.push(others[0]);
+        script.extend([(forget_at, Fault::Partition(unaware)), (forget_at + cross_for, Fault::Heal)]);
+        script.extend(self.draw_amnesia(others[0], forget_at, NOW));
+        script
+    }
+
+    /// It never leaves fewer voters than the profile's, which sets how many disks may be lost.
+    fn draw_change(&mut self, target: usize) -> Vec<Fault> {
+        let safe_from_removal = self.voters().into_iter().filter(|it| *it != target && !self.doomed.contains(it));
+        let may_shrink = safe_from_removal.count() >= self.env.profile.fewest_voters;
+        let (random, profile) = (&mut self.env.random, &self.env.profile);
+        let (new, asked) = (random.usize(profile.replicas..profile.machines()), random.usize(..profile.machines()));
+        let change = match random.usize(..5) {
+            0 => Change::Lead(random.usize(..profile.machines())),
+            1 => Change::Add(new),
+            2 | 3 if may_shrink => Change::Remove(target),
+            // If the newcomer has come already, this is only a removal.
+            _ if may_shrink || !self.invited.contains(&new) => Change::Replace { old: target, new },
+            _ => Change::Add(new),
+        };
+        if let Change::Remove(old) | Change::Replace { old, .. } = change {
+            self.doomed.insert(old);
+        }
+        if let Change::Add(new) | Change::Replace { new, .. } = change {
+            self.invited.insert(new);
+        }
+        vec![Fault::Start(new), Fault::Order(asked, change)]
+    }
+}
