@@ -1,11 +1,11 @@
 //! `gavel-lab`: loads a real cluster, injects faults, and checks what happened against every promise.
 //!
 //! Each module uses only those before it:
-//! `clock`, `workload` (the file), `script` (what each operation asks for), `history` (what is written down),
+//! `clock`, `workload` (the file), `script` (what each operation asks for), `history` (what is written down), `keyring`,
 //! `hosts` (load, shard and worker processes), `rig` (a cluster on this machine), `run` (the timetable),
 //! `check` (the promises) and `report` (the figures). The last two need nothing but a run's directory.
 //! `versus` builds on them all, to compare Gavel with etcd and with bare PostgreSQL.
-//! `across` does what `run` does, on many machines.
+//! `across` does what `run` does, on many machines. `sim` only starts the simulator.
 
 mod across;
 mod check;
@@ -48,7 +48,7 @@ enum Command {
         directory: PathBuf,
     },
     /// Be one machine of a run that has several: a replica, or a part of the shards, workers and clients
-    Share(across::share::Args),
+    Share(across::stages::Args),
     /// Keep time for the shares of a run, collect their histories, and check them
     Merge(across::merge::Args),
     /// Measure Gavel and another system in turn, on the same cores
@@ -89,7 +89,7 @@ fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Run(args) => run(args),
         Command::Check { directory } => check(&directory),
-        Command::Share(args) => across::share::run(args).map(|()| true),
+        Command::Share(args) => across::stages::run(args).map(|()| true),
         Command::Merge(args) => across::merge::run(args).and_then(|out| check(&out)),
         Command::Versus(peer) => versus::run(peer),
         Command::Sim(args) => Ok(sim::run(&args)),

@@ -1,69 +1,35 @@
-//! One machine's share of a run: the stages that every kind goes through, and handing in the records.
+//! One machine's share of a run: what every kind knows and must do, and handing in the records.
 
 use std::{
-    env,
     fs::{self, File},
     io::{self, Read},
-    net::{Ipv4Addr, SocketAddrV4, TcpStream},
+    net::{SocketAddrV4, TcpStream},
     path::{Path, PathBuf},
     thread,
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
 use super::{
-    hosts::Hosts,
     link::{Link, corrected},
-    plan::{Plan, PlanArgs},
-    replica::Replica,
+    plan::Plan,
     wire::{self, Account, LOST_AFTER, Stage},
 };
 use crate::{
     clock::{self, Micros, SECOND},
-    history::{HISTORY_FOLDER, Header, Machine, Reader, Recorder, WORKLOAD_FILE},
+    history::{HISTORY_FOLDER, Header, Machine, Reader, Recorder},
     rig::{files, layout::LOGS_FOLDER},
 };
 
 /// From the last share being ready until the warm-up, so that all have heard.
 const LEAD_IN: Micros = 2 * SECOND;
 const LONGEST_NAP: Duration = Duration::from_millis(50);
-pub(super) const START_WITHIN: Micros = 120 * SECOND;
+pub const START_WITHIN: Micros = 120 * SECOND;
 /// For steps that give up by themselves.
-pub(super) const UNBOUNDED: Micros = Micros::MAX;
+pub const UNBOUNDED: Micros = Micros::MAX;
 
-#[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("role").required(true))]
-pub struct Args {
-    #[command(flatten)]
-    plan: PlanArgs,
-    /// Where `gavel-lab merge` listens
-    #[arg(long, value_name = "IP:PORT")]
-    merge: SocketAddrV4,
-    /// Be this one of --replicas, counted from 0
-    #[arg(long, group = "role")]
-    replica: Option<u32>,
-    /// Be this one of the --parts, counted from 0
-    #[arg(long, group = "role")]
-    part: Option<u32>,
-    /// Where to keep the logs and histories; best on another disk than --data
-    #[arg(long)]
-    out: PathBuf,
-    /// Where to keep the replica's or the shards' data, in a new folder for each run
-    #[arg(long)]
-    data: PathBuf,
-    /// The address that a part connects from
-    #[arg(long, conflicts_with = "replica")]
-    local_address: Option<Ipv4Addr>,
-    /// With cluster.tls: a copy of the folder from `gavel certs init replica-1 replica-2 ...`, the same on every machine
-    #[arg(long, value_name = "DIR")]
-    authority: Option<PathBuf>,
-    /// The server's binary [default: the gavel beside this program]
-    #[arg(long, env = "GAVEL_BIN")]
-    gavel: Option<PathBuf>,
-}
-
-pub(super) struct Share {
+pub struct Share {
     pub plan: Plan,
     pub link: Link,
     pub number: u32,
@@ -73,7 +39,7 @@ pub(super) struct Share {
 }
 
 /// What a machine runs.
-pub(super) trait Duty: Sized {
+pub trait Duty: Sized {
     fn share(&self) -> &Share;
 
     /// Does all that comes before a stage can be announced. Every share has reached the one before.
@@ -105,63 +71,6 @@ pub(super) trait Duty: Sized {
     fn wait_until(&mut self, moment: Micros) -> Result<()> {
         self.wait(moment - clock::now(), |_| false).map(drop)
     }
-}
-
-pub fn run(args: Args) -> Result<()> {
-    let plan = Plan::new(args.plan)?;
-    let replicas = plan.workload.cluster.replicas;
-    ensure!(args.replica.is_none_or(|replica| replica < replicas), "--replica must be below {replicas}");
-    ensure!(args.part.is_none_or(|part| part < plan.parts), "--part must be below {}", plan.parts);
-    ensure!(
-        plan.workload.cluster.tls == args.authority.is_some(),
-        "pass --authority if and only if cluster.tls is set"
-    );
-    let number = args.replica.or(args.part.map(|part| replicas + part)).expect("clap requires one");
-    let link = Link::open(args.merge, number, plan.fingerprint())?;
-    let folder = format!("{}-{}", link.run, plan.name(number));
-    let share = Share {
-        plan,
-        link,
-        number,
-        out: args.out.join(&folder),
-        data: args.data.join(folder + "-data"),
-        authority: args.authority,
-    };
-    for folder in [&share.out.join(LOGS_FOLDER), &share.out.join(HISTORY_FOLDER), &share.data] {
-        fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
-    }
-    fs::write(share.out.join(WORKLOAD_FILE), share.plan.as_run())?;
-    let (mut account, outcome) = match args.part {
-        Some(part) => perform(Hosts::new(&share, part, args.local_address)),
-        None => perform(Replica::new(&share, args.gavel.unwrap_or(env::current_exe()?.with_file_name("gavel")))?),
-    };
-    account.error = outcome.as_ref().err().map(|error| format!("{error:#}"));
-    let handed_in = share.hand_in(account, args.merge).context("cannot hand the records in");
-    outcome.and(handed_in).with_context(|| format!("this share's logs are in {}", share.out.display()))
-}
-
-/// Its processes have ended when this returns.
-fn perform(mut duty: impl Duty) -> (Account, Result<()>) {
-    use Stage::*;
-    let (link, mut usage) = (duty.share().link.clone(), None);
-    let mut go_through = |stage| {
-        if stage == Answered {
-            let measured = duty.share().measured();
-            let meter = thread::spawn(move || usage_during(measured));
-            duty.work_towards(stage)?;
-            usage = meter.join().ok().flatten();
-        } else if stage != Started {
-            duty.work_towards(stage)?;
-        }
-        link.announce(stage);
-        duty.wait(UNBOUNDED, |_| link.all_reached(stage).is_some()).map(drop)
-    };
-    let stages = [Started, Serving, Joined, Ready, Answered, Drained, ReadBack, Audited, Stopped];
-    let outcome = stages.into_iter().try_for_each(&mut go_through);
-    link.settle();
-    let mut account = duty.share().account(&duty);
-    [account.machine.busy_percent, account.machine.stolen_percent] = usage.unwrap_or_default();
-    (account, outcome)
 }
 
 impl Share {
@@ -207,7 +116,7 @@ impl Share {
     }
 
     /// The originals stay behind only if this fails.
-    fn hand_in(&self, mut account: Account, merge: SocketAddrV4) -> Result<()> {
+    pub fn hand_in(&self, mut account: Account, merge: SocketAddrV4) -> Result<()> {
         let (recorded, folder) = (self.out.join(HISTORY_FOLDER), self.out.join("corrected"));
         fs::create_dir_all(&folder)?;
         for entry in fs::read_dir(&recorded)? {
@@ -235,17 +144,4 @@ impl Share {
         copy.flush();
         Ok(())
     }
-}
-
-/// What percentage of this machine's cores was not idle, and what percentage its hypervisor withheld.
-fn usage_during(span: [Micros; 2]) -> Option<[f64; 2]> {
-    let [before, after] = span.map(|moment| {
-        thread::sleep(clock::until(moment));
-        let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
-        Vec::from_iter(stat.split_whitespace().skip(1).take(8).filter_map(|ticks| ticks.parse::<f64>().ok()))
-    });
-    let ticks = Vec::from_iter(after.iter().zip(before).map(|(after, before)| after - before));
-    let &[_, _, _, idle, waiting, _, _, stolen] = &ticks[..] else { return None };
-    let all: f64 = ticks.iter().sum();
-    (all > 0.0).then(|| [all - idle - waiting, stolen].map(|ticks| (100.0 * ticks / all).round()))
 }

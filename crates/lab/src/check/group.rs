@@ -1,7 +1,25 @@
 //! Who votes, as far as the faults alone can tell. Each replacement brings in the next machine.
 
-use super::majority::{Set, victims};
-use crate::{clock::Micros, history::Injected, workload::Action};
+use crate::{
+    clock::Micros,
+    history::Injected,
+    workload::{Action, Kind},
+};
+
+/// One bit for each replica.
+pub type Set = u32;
+
+pub fn members(set: Set) -> impl Iterator<Item = usize> {
+    (0..Set::BITS as usize).filter(move |replica| set >> replica & 1 == 1)
+}
+
+pub fn victims(fault: &Injected) -> Set {
+    fault.nodes.iter().filter(|node| node.kind == Kind::Replica).fold(0, |set, node| set | 1 << node.index)
+}
+
+pub fn is_majority(set: Set, voters: Set) -> bool {
+    2 * (set & voters).count_ones() > voters.count_ones()
+}
 
 pub struct Group {
     pub machines: u32,

@@ -5,30 +5,15 @@
 
 use std::ops::Range;
 
-use super::group::Group;
+use super::group::{Group, Set, is_majority, members, victims};
 use crate::{
     clock::{Micros, SECOND},
     history::Injected,
     workload::{Action, Kind, Node},
 };
 
-/// One bit for each replica.
-pub type Set = u32;
-
 /// From the end of a fault until a replica must be listening again.
 const START_WITHIN: Micros = 2 * SECOND;
-
-pub fn members(set: Set) -> impl Iterator<Item = usize> {
-    (0..Set::BITS as usize).filter(move |replica| set >> replica & 1 == 1)
-}
-
-pub fn victims(fault: &Injected) -> Set {
-    fault.nodes.iter().filter(|node| node.kind == Kind::Replica).fold(0, |set, node| set | 1 << node.index)
-}
-
-pub fn is_majority(set: Set, voters: Set) -> bool {
-    2 * (set & voters).count_ones() > voters.count_ones()
-}
 
 /// The cluster under some faults.
 pub struct Scene {

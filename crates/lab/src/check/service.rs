@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use super::{
     Court, Promise, Tally,
-    majority::{Scene, Set, is_majority, members, victims},
+    group::{Set, is_majority, members, victims},
+    majority::Scene,
 };
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},

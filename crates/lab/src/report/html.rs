@@ -3,14 +3,10 @@
 use super::{
     Report, Second,
     latency::Latency,
-    plot::{self, Line, Scale},
+    plot::{self, Line, Scale, escape},
     summary::promise_name,
 };
 use crate::workload::Kind;
-
-pub fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;")
-}
 
 pub fn render(report: &Report) -> String {
     let (workload, cluster) = (&report.workload, &report.workload.cluster);

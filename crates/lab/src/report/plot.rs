@@ -1,6 +1,6 @@
 //! Plots over the run's time, as inline SVG, with the faults shaded and the epochs ruled.
 
-use super::{Report, html::escape};
+use super::Report;
 use crate::workload::Kind;
 
 const WIDTH: f64 = 1000.0;
@@ -22,6 +22,10 @@ pub struct Line {
 pub enum Scale {
     Linear,
     Logarithmic,
+}
+
+pub fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;")
 }
 
 /// The smallest of 1, 2 or 5 times a power of ten that is at least `least`.
