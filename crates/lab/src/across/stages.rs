@@ -1,7 +1,7 @@
 //! `gavel-lab share`: takes a replica, or a part of the hosts, through the stages of a run in step with the others.
 
 use std::{
-    env, fs,
+    fs,
     net::{Ipv4Addr, SocketAddrV4},
     path::PathBuf,
     thread,
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     clock::{self, Micros},
     history::{HISTORY_FOLDER, WORKLOAD_FILE},
-    rig::layout::LOGS_FOLDER,
+    rig::layout::{LOGS_FOLDER, gavel_program},
 };
 
 #[derive(clap::Args)]
@@ -80,7 +80,7 @@ pub fn run(args: Args) -> Result<()> {
     fs::write(share.out.join(WORKLOAD_FILE), share.plan.as_run())?;
     let (mut account, outcome) = match args.part {
         Some(part) => perform(Hosts::new(&share, part, args.local_address)),
-        None => perform(Replica::new(&share, args.gavel.unwrap_or(env::current_exe()?.with_file_name("gavel")))?),
+        None => perform(Replica::new(&share, gavel_program(args.gavel)?)?),
     };
     account.error = outcome.as_ref().err().map(|error| format!("{error:#}"));
     let handed_in = share.hand_in(account, args.merge).context("cannot hand the records in");

@@ -36,7 +36,9 @@ impl Stock {
 
     pub fn check(&self, tally: &mut Tally) {
         for (shard, items) in self.0.iter().enumerate() {
-            for (item, &Item { expected_change, found_change, reserved }) in &*items.lock().expect("as above") {
+            for (item, &Item { expected_change, found_change, reserved }) in
+                &*items.lock().expect("nothing panics under this lock")
+            {
                 if expected_change != found_change || reserved != 0 {
                     let detail = format!(
                         "the commits add up to {expected_change:+}; the shard has {found_change:+}, with {reserved} reserved"

@@ -82,10 +82,15 @@ impl Rules {
 
     /// Returns how many packets the rules dropped.
     pub fn remove(self) -> Result<u64> {
-        let listing = tool(&format!("nft list table ip {}", self.table), &[])?;
+        let dropped = packets_dropped(&self.table)?;
         tool(&format!("nft delete table ip {}", self.table), &[])?;
-        Ok(listing.split("packets ").skip(1).filter_map(|rest| rest.split(' ').next()?.parse::<u64>().ok()).sum())
+        Ok(dropped)
     }
+}
+
+pub fn packets_dropped(table: &str) -> Result<u64> {
+    let listing = tool(&format!("nft list table ip {table}"), &[])?;
+    Ok(listing.split("packets ").skip(1).filter_map(|rest| rest.split(' ').next()?.parse::<u64>().ok()).sum())
 }
 
 impl Cut {

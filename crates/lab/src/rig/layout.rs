@@ -20,6 +20,11 @@ use crate::{
 pub const DATA_FOLDER: &str = "data";
 pub const LOGS_FOLDER: &str = "logs";
 
+/// The server's binary: the one that `--gavel` names, or else the one beside this program.
+pub fn gavel_program(chosen: Option<PathBuf>) -> Result<PathBuf> {
+    Ok(chosen.unwrap_or(env::current_exe()?.with_file_name("gavel")))
+}
+
 pub struct Layout {
     pub workload: Workload,
     pub out: PathBuf,
@@ -35,8 +40,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(workload: Workload, out: &Path, gavel: Option<PathBuf>) -> Result<Self> {
-        let lab = env::current_exe()?;
-        let gavel = gavel.unwrap_or_else(|| lab.with_file_name("gavel"));
+        let (lab, gavel) = (env::current_exe()?, gavel_program(gavel)?);
         ensure!(gavel.is_file(), "there is no {}; build the whole workspace, or pass --gavel", gavel.display());
         let is_free = |network, port| TcpListener::bind((Ipv4Addr::new(127, network, 0, 1), port)).is_ok();
         let (network, port) = (0..100)
@@ -63,7 +67,11 @@ impl Layout {
         Ipv4Addr::from_bits(Ipv4Addr::new(127, self.network, 0, 1).to_bits() + (block << 8) + node.index)
     }
 
-    pub fn endpoint(&self, replica: Node) -> String {
+    pub fn endpoints(&self) -> Vec<String> {
+        self.nodes(Kind::Replica).map(|replica| self.endpoint(replica)).collect()
+    }
+
+    fn endpoint(&self, replica: Node) -> String {
         SocketAddrV4::new(self.address(replica), self.port).to_string()
     }
 
@@ -109,9 +117,8 @@ impl Layout {
     }
 
     pub fn operator_command(&self, arguments: &[String]) -> Result<Command> {
-        let endpoints: Vec<_> = self.nodes(Kind::Replica).map(|replica| self.endpoint(replica)).collect();
         let mut command = Command::new(&self.gavel);
-        command.arg("cluster").args(arguments).args(["--endpoints", &endpoints.join(",")]);
+        command.arg("cluster").args(arguments).args(["--endpoints", &self.endpoints().join(",")]);
         if let Some(authority) = Keyring::open(self.authority().as_deref())?.authority() {
             let token = authority.sign_token(Role::Admin, "operator", None)?;
             command.env("GAVEL_CA_FILE", authority.ca_file()).env("GAVEL_TOKEN", token.text);
@@ -134,10 +141,9 @@ impl Layout {
             Kind::Worker => "workers",
             Kind::Client => "load",
         };
-        let endpoints: Vec<_> = self.nodes(Kind::Replica).map(|replica| self.endpoint(replica)).collect();
         let mut command = Command::new(&self.lab);
         command.arg(subcommand).arg(self.out.join(WORKLOAD_FILE));
-        command.args(["--process", &node.index.to_string(), "--endpoints", &endpoints.join(",")]);
+        command.args(["--process", &node.index.to_string(), "--endpoints", &self.endpoints().join(",")]);
         // Only for the firewall's sake: a bound socket holds its port for a minute after it closes.
         if self.workload.needs_firewall() {
             command.args(["--local-address", &self.address(node).to_string()]);

@@ -62,10 +62,7 @@ impl Rig {
         let freezable = with_disks().filter(|node| layout.workload.has_fault(node.kind, |a| a == Action::StallDisk));
         let janitor = Janitor::hire(&layout.witnesses, &Vec::from_iter(freezable.map(|node| layout.disk(node))))?;
         fs::create_dir(&layout.witnesses).context("cannot make a folder for the witnesses in /dev/shm")?;
-        let monitor = Monitor::start(
-            layout.nodes(Kind::Replica).map(|replica| layout.endpoint(replica)).collect(),
-            &layout.create_keyring()?,
-        )?;
+        let monitor = Monitor::start(layout.endpoints(), &layout.create_keyring()?)?;
         let mut members = BTreeMap::new();
         for node in with_disks() {
             fs::create_dir_all(layout.disk(node))?;

@@ -11,10 +11,7 @@ use std::{
 };
 
 use anyhow::Result;
-use gavel_sdk::{
-    Admin, Credentials,
-    proto::{Role, Status},
-};
+use gavel_sdk::{Admin, Credentials, proto::Status};
 use gavel_trust::token;
 use tokio::{
     runtime::{Builder, Runtime},
@@ -141,7 +138,7 @@ async fn watch(replica: u32, admin: Admin, shared: Shared) {
         let asked_at = clock::now();
         let status = tokio::time::timeout(ANSWER_WITHIN, admin.status()).await.ok().and_then(Result::ok);
         sample.at = clock::now();
-        sample.role = status.as_ref().map(|status| role_name(status.role()).into());
+        sample.role = status.as_ref().map(|status| status.role().name());
         if let Some(cpu_s) = process::cpu_seconds(life) {
             sample.cpu_s = earlier.cpu_s + cpu_s;
         }
@@ -168,14 +165,5 @@ async fn watch(replica: u32, admin: Admin, shared: Shared) {
             watched.status = status;
         }
         tokio::time::sleep(ASK_EVERY).await;
-    }
-}
-
-fn role_name(role: Role) -> &'static str {
-    match role {
-        Role::Leader => "leader",
-        Role::Follower => "follower",
-        Role::Candidate => "candidate",
-        Role::Recovering | Role::Unspecified => "recovering",
     }
 }

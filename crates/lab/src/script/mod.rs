@@ -100,8 +100,7 @@ impl Script {
         const SAMPLES: u32 = 500;
         let plans = (0..SAMPLES).map(|serial| self.transaction(Op::new(Origin::Load, 0, serial.into(), false)));
         let parts = plans.flat_map(|plan| plan.parts).filter(|part| shards.contains(&part.shard)).count();
-        let factor = self.workload.phase.iter().map(|phase| phase.rate_factor).fold(1.0, f64::max);
-        self.workload.transactions.rate * factor * parts as f64 / f64::from(SAMPLES)
+        self.workload.transactions.rate * self.workload.peak_factor() * parts as f64 / f64::from(SAMPLES)
     }
 
     pub fn job(&self, op: Op) -> JobPlan {

@@ -13,7 +13,10 @@ use serde::Deserialize;
 use super::trial::{Contender, Cpu, Trial, version_of};
 use crate::{
     report::Latency,
-    rig::process::{Process, last_words},
+    rig::{
+        layout::gavel_program,
+        process::{Process, last_words},
+    },
     workload::{Kind, Workload},
 };
 
@@ -52,7 +55,7 @@ struct Replica {
 
 impl Gavel {
     pub fn find(program: Option<PathBuf>) -> Result<Self> {
-        let program = program.unwrap_or(env::current_exe()?.with_file_name("gavel"));
+        let program = gavel_program(program)?;
         let advice = || format!("cannot run {}; build the whole workspace, or pass --gavel", program.display());
         Ok(Self { version: version_of(&program).with_context(advice)?, program })
     }

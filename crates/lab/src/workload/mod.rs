@@ -155,6 +155,11 @@ impl Workload {
         self.transactions.rate + self.jobs.rate
     }
 
+    /// What the busiest phase multiplies the rates by.
+    pub fn peak_factor(&self) -> f64 {
+        self.phase.iter().map(|phase| phase.rate_factor).fold(1.0, f64::max)
+    }
+
     /// How long traffic is sent for, the warm-up included.
     pub fn load_s(&self) -> f64 {
         self.warmup_s + self.duration_s
@@ -170,7 +175,7 @@ impl Workload {
             Kind::Shard => cluster.shards.div_ceil(cluster.shards_per_process),
             Kind::Worker => cluster.workers.div_ceil(cluster.workers_per_process),
             Kind::Client => cluster.load_processes.unwrap_or_else(|| {
-                let peak = self.phase.iter().map(|phase| phase.rate_factor).fold(1.0, f64::max) * self.rate();
+                let peak = self.peak_factor() * self.rate();
                 let at = |rate: f64| (peak / rate).ceil() as u32;
                 let for_rate = at(UNBATCHED_RATE_PER_LOAD_PROCESS).min(cluster.clients / CLIENTS_THAT_BATCH);
                 let for_rate = for_rate.max(at(BATCHED_RATE_PER_LOAD_PROCESS));

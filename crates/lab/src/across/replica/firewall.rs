@@ -5,7 +5,10 @@ use std::{fmt::Write, net::SocketAddrV4};
 use anyhow::Result;
 
 use crate::{
-    rig::sys::{tool, tool_with_input},
+    rig::{
+        firewall,
+        sys::{tool, tool_with_input},
+    },
     workload::Action,
 };
 
@@ -50,8 +53,7 @@ impl Rules {
     }
 
     pub fn packets_dropped(&self) -> Result<u64> {
-        let listing = tool(&format!("nft list table ip {}", self.table), &[])?;
-        Ok(listing.split("packets ").skip(1).filter_map(|rest| rest.split(' ').next()?.parse::<u64>().ok()).sum())
+        firewall::packets_dropped(&self.table)
     }
 }
 

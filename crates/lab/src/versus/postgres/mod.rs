@@ -8,7 +8,7 @@ mod direct;
 mod load;
 
 use std::{
-    env, fs,
+    fs,
     net::{Ipv4Addr, TcpListener},
     path::PathBuf,
     time::Duration,
@@ -24,6 +24,7 @@ use self::{
     direct::Direct,
     load::{Figures, Keys, Load},
 };
+use crate::rig::layout::gavel_program;
 
 /// Syncing stays on, as it is by default.
 const SETTINGS: &str = "
@@ -116,7 +117,7 @@ async fn measure(args: &Args, servers: &[Server; 2], keys: Keys, side: Side) -> 
             return load.run(clients).await;
         }
     };
-    let gavel = args.gavel.clone().unwrap_or(env::current_exe()?.with_file_name("gavel"));
+    let gavel = gavel_program(args.gavel.clone())?;
     let cluster = Cluster::start(&gavel, &args.out, servers, mode, args.connections).await?;
     load.run(vec![cluster.client(); args.clients as usize]).await
 }
