@@ -6,6 +6,7 @@ mod builders;
 pub mod json;
 pub mod limits;
 mod problem;
+mod words;
 
 pub use generated::*;
 

@@ -7,11 +7,6 @@ use crate::{Code, Problem};
 const METADATA_KEY: &str = "gavel-code";
 
 impl Code {
-    /// The spelling used in HTTP, the CLI and gRPC metadata, such as `no_quorum`.
-    pub fn name(self) -> String {
-        crate::json::short_name(self.as_str_name(), "CODE_")
-    }
-
     /// Whether the same request may succeed later.
     pub fn is_retryable(self) -> bool {
         matches!(

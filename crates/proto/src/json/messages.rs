@@ -1,0 +1,150 @@
+//! Which members each message has in JSON.
+
+use std::collections::BTreeMap;
+
+use serde::ser::{Serialize, SerializeMap, Serializer};
+use serde_json::value::RawValue;
+
+use crate::*;
+
+/// Implements `Serialize` as an object with these members, in this order. A bare name is that field, as it is.
+macro_rules! object {
+    ($type:ty, |$this:ident| { $($name:ident $(: $value:expr)?),* $(,)? }) => {
+        impl Serialize for $type {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                let $this = self;
+                let mut map = serializer.serialize_map(None)?;
+                $(map.serialize_entry(stringify!($name), &object!(@value $this.$name $(, $value)?))?;)*
+                map.end()
+            }
+        }
+    };
+    (@value $field:expr) => { $field };
+    (@value $field:expr, $value:expr) => { $value };
+}
+
+object!(Problem, |problem| { code: problem.code().name(), detail });
+
+object!(Transaction, |transaction| {
+    key,
+    state: transaction.state().name(),
+    epoch, duplicate, applied,
+    reason: transaction.reason(),
+    parts, jobs,
+});
+
+object!(PartStatus, |part| {
+    shard,
+    vote: part.vote.as_ref().map(|vote| if vote.yes { "yes" } else { "no" }),
+    result: part.vote.as_ref().filter(|vote| vote.yes).map(|vote| Opaque(&vote.detail)),
+    reason: part.vote.as_ref().filter(|vote| !vote.yes).map(|vote| String::from_utf8_lossy(&vote.detail)),
+});
+
+object!(Job, |job| {
+    key,
+    state: job.state().name(),
+    queue, attempts, duplicate,
+    result: Opaque(&job.result),
+    error: non_empty(&job.error),
+    retry_of: non_empty(&job.retry_of),
+    spec,
+});
+
+object!(JobSpec, |spec| {
+    queue,
+    payload: Opaque(&spec.payload),
+    priority, delay_ms, timeout_ms, max_attempts, backoff_ms, at_most_once,
+});
+
+object!(ListJobsResponse, |list| { jobs, next_page: non_empty(&list.next_page) });
+
+object!(list_queues_response::Queue, |queue| { name, ready, delayed, running, workers });
+
+object!(AuditResponse, |audit| { state_digest, keys_digest, keys });
+
+object!(ListDoubtsResponse, |list| {
+    backup_time_ms, restore_time_ms, lost_jobs, lost_deliveries, silent_shards, total, doubts,
+});
+
+object!(list_doubts_response::Doubt, |doubt| { key, in_backup, parts });
+
+object!(list_doubts_response::Part, |part| { shard, evidence: part.evidence().name() });
+
+object!(Member, |member| {
+    name, peer_address,
+    address: non_empty(&member.address),
+    membership: member.membership().name(),
+});
+
+object!(Status, |status| {
+    cluster, name,
+    role: status.role().name(),
+    epoch,
+    leader: non_empty(&status.leader),
+    unavailable, replicas, members, first_index, last_index, commit_index, applied_index, snapshot_index,
+    applied_operations, uncommitted_operations, truncated_operations, open_transactions, undelivered_decisions,
+    open_jobs, shards, workers, streams,
+});
+
+object!(ClusterView, |view| {
+    cluster, seen_by, seen_at_ms, takes_writes, summary, warnings, replicas, open_transactions, open_jobs, shards,
+    workers, oldest_open_ms,
+});
+
+object!(ReplicaView, |replica| {
+    name, address, votes, condition_for_ms, unavailable, epoch, applied_index, lag_ms, streams, version, started_at_ms,
+    disk_free_bytes, disk_size_bytes, shedding,
+    condition: replica.condition().name(),
+});
+
+object!(Activity, |activity| { samples });
+
+object!(Sample, |sample| {
+    at_ms, transactions_per_s, jobs_per_s, open_transactions, open_jobs, refusals_per_s, decided_p50_ms,
+    decided_p99_ms, job_saved_p50_ms, job_saved_p99_ms,
+    replicas: conditions(sample),
+});
+
+object!(ListEpochsResponse, |list| { epochs });
+
+object!(Reign, |reign| { epoch, leader, first_at_ms, last_at_ms });
+
+object!(ListWorkersResponse, |list| { workers });
+
+object!(WorkerView, |worker| { name, queues, slots, running, started, replica });
+
+object!(list_shards_response::Shard, |shard| {
+    name, backlog, quarantined, replica, fence, owed_for_ms, reported_ago_ms,
+});
+
+object!(ListTransactionsResponse, |list| { transactions, more });
+
+object!(OpenTransaction, |open| {
+    key, saved_at_ms, waits_for, waits_since_at_ms, waited_ms, in_doubt,
+    state: open.state().name(),
+});
+
+object!(History, |history| { transaction, job, events, waiting });
+
+object!(Event, |event| { kind, text, at_ms, epoch, job });
+
+/// Bytes from a participant: shown as they are if they are JSON, as null if empty, and otherwise as a string.
+struct Opaque<'a>(&'a [u8]);
+
+impl Serialize for Opaque<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serde_json::from_slice::<&RawValue>(self.0) {
+            Ok(value) => value.serialize(serializer),
+            Err(_) if self.0.is_empty() => serializer.serialize_none(),
+            Err(_) => serializer.serialize_str(&String::from_utf8_lossy(self.0)),
+        }
+    }
+}
+
+fn non_empty(text: &str) -> Option<&str> {
+    Some(text).filter(|text| !text.is_empty())
+}
+
+fn conditions(sample: &Sample) -> BTreeMap<&str, String> {
+    sample.replicas.keys().map(|name| (&**name, sample.get_replicas(name).unwrap_or_default().name())).collect()
+}

@@ -1,0 +1,51 @@
+//! States and outcomes, as HTTP, the CLI and gRPC metadata spell them.
+
+use crate::{AbortCause, Code, Condition, Evidence, JobState, Membership, Role, Transaction, TransactionState};
+
+macro_rules! names {
+    ($($type:ty: $prefix:literal, $example:literal;)*) => {$(
+        impl $type {
+            #[doc = concat!("Such as `", $example, "`.")]
+            pub fn name(self) -> String {
+                self.as_str_name().trim_start_matches($prefix).to_lowercase()
+            }
+        }
+    )*};
+}
+
+names! {
+    Code: "CODE_", "no_quorum";
+    Condition: "CONDITION_", "silent";
+    Evidence: "EVIDENCE_", "held";
+    JobState: "JOB_STATE_", "succeeded";
+    Membership: "MEMBERSHIP_", "joining";
+    Role: "ROLE_", "leader";
+    TransactionState: "TRANSACTION_STATE_", "committed";
+}
+
+impl JobState {
+    /// Whether the job will never change again.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Succeeded | Self::Failed | Self::Cancelled | Self::Lost)
+    }
+}
+
+impl Transaction {
+    /// Why it was aborted, in a sentence.
+    pub fn reason(&self) -> Option<String> {
+        match self.abort_cause() {
+            AbortCause::Unspecified => None,
+            AbortCause::Refused => self.parts.iter().find_map(|part| {
+                let vote = part.vote.as_ref().filter(|vote| !vote.yes)?;
+                Some(format!("{} refused: {}", part.shard, String::from_utf8_lossy(&vote.detail)))
+            }),
+            AbortCause::TimedOut => {
+                let silent = self.parts.iter().filter(|part| part.vote.is_none());
+                let names: Vec<_> = silent.map(|part| part.shard.as_str()).collect();
+                Some(format!("{} did not vote in time", names.join(", ")))
+            }
+            AbortCause::StaleAttempt => Some("the attempt that it would complete is not the job's current one".into()),
+            AbortCause::Restored => Some("it was in doubt after the cluster was restored from a backup".into()),
+        }
+    }
+}
