@@ -1,10 +1,13 @@
-//! Builders for what clients submit.
+//! Builders for what clients and shards send.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use bytes::Bytes;
 
-use crate::{Completion, Inventory, JobSpec, Part, TransactionSpec, Vote, inventory::Held, limits};
+use crate::{
+    Completion, Inventory, JobSpec, Part, ShardReport, TransactionSpec, Vote, inventory::Held, limits,
+    shard_report::PartVote,
+};
 
 fn millis(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
@@ -51,6 +54,25 @@ impl Inventory {
         let pieces = held.chunks(limits::FRAME_TARGET_BYTES / limits::KEY_BYTES);
         pieces.chain(held.is_empty().then_some(held)).map(message).collect()
     }
+}
+
+impl ShardReport {
+    /// Splits a shard's answers into messages that fit in frames. With no answers, there are none.
+    pub fn in_messages(position: u64, mut votes: Vec<PartVote>, mut applied: Vec<u64>) -> Vec<Self> {
+        let mut reports = Vec::new();
+        while !votes.is_empty() || !applied.is_empty() {
+            reports.push(Self {
+                position,
+                votes: take_front(&mut votes, limits::FRAME_TARGET_BYTES / limits::DETAIL_BYTES),
+                applied: take_front(&mut applied, limits::FRAME_TARGET_BYTES / size_of::<u64>()),
+            });
+        }
+        reports
+    }
+}
+
+fn take_front<T>(items: &mut Vec<T>, most: usize) -> Vec<T> {
+    if items.len() <= most { mem::take(items) } else { items.drain(..most).collect() }
 }
 
 impl JobSpec {

@@ -276,20 +276,9 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             }
             Ok(())
         })?;
-        let mut reports = Vec::new();
-        while !self.votes_owed.is_empty() || !self.acknowledgements_owed.is_empty() {
-            reports.push(ShardReport {
-                position: self.head.position,
-                votes: take_front(&mut self.votes_owed, limits::FRAME_TARGET_BYTES / limits::DETAIL_BYTES),
-                applied: take_front(&mut self.acknowledgements_owed, limits::FRAME_TARGET_BYTES / size_of::<u64>()),
-            });
-        }
-        Ok(reports)
+        let (votes, applied) = (mem::take(&mut self.votes_owed), mem::take(&mut self.acknowledgements_owed));
+        Ok(ShardReport::in_messages(self.head.position, votes, applied))
     }
-}
-
-fn take_front<T>(items: &mut Vec<T>, most: usize) -> Vec<T> {
-    if items.len() <= most { mem::take(items) } else { items.drain(..most).collect() }
 }
 
 fn voted_key(number: u64) -> Vec<u8> {

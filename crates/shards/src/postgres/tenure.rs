@@ -6,7 +6,7 @@ use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
 use gavel_sdk::{
     Vote,
-    proto::{ShardReport, inventory::Held, limits},
+    proto::{ShardReport, inventory::Held},
     shard::{Arrival, Feed},
 };
 use tokio::{task::JoinSet, time::sleep};
@@ -20,8 +20,6 @@ use super::{
 };
 
 const SETTLE_AGAIN_AFTER: Duration = Duration::from_secs(1);
-const VOTES_PER_REPORT: usize = limits::FRAME_TARGET_BYTES / limits::DETAIL_BYTES;
-const ACKNOWLEDGEMENTS_PER_REPORT: usize = limits::FRAME_TARGET_BYTES / size_of::<u64>();
 
 enum Finished {
     Task(Runner, Outcome),
@@ -180,7 +178,9 @@ impl<'a> Tenure<'a> {
             Finished::Checkpoint { saved, inventory, then_claim, was_open } => {
                 (self.is_saving, self.position) = (false, saved.position);
                 self.suspects.forget(&saved.acknowledgements_owed);
-                report(feed, saved);
+                for report in ShardReport::in_messages(saved.position, saved.votes_owed, saved.acknowledgements_owed) {
+                    feed.report(report);
+                }
                 if let Some(held) = inventory {
                     tracing::info!(held = held.len(), "the cluster has been restored; telling it what is held");
                     feed.list(self.position, &held);
@@ -211,14 +211,5 @@ impl<'a> Tenure<'a> {
             }
         }
         Ok(())
-    }
-}
-
-fn report(feed: &Feed, Checkpoint { position, votes_owed, acknowledgements_owed, .. }: Checkpoint) {
-    let mut votes = votes_owed.chunks(VOTES_PER_REPORT).peekable();
-    let mut applied = acknowledgements_owed.chunks(ACKNOWLEDGEMENTS_PER_REPORT).peekable();
-    while votes.peek().is_some() || applied.peek().is_some() {
-        let (votes, applied) = (votes.next().unwrap_or_default().into(), applied.next().unwrap_or_default().into());
-        feed.report(ShardReport { position, votes, applied });
     }
 }
