@@ -100,7 +100,7 @@ impl Fence {
 }
 
 /// A number from the operating system's generator, which two processes started at one instant do not share.
-pub(crate) fn new_incarnation() -> u64 {
+pub(crate) fn unique_number() -> u64 {
     let (high, low) = uuid::Uuid::new_v4().as_u64_pair();
     high ^ low
 }

@@ -29,13 +29,9 @@ pub(super) struct Choice {
     pub(super) is_spare: bool,
 }
 
-fn address(endpoint: &Endpoint) -> &str {
-    endpoint.uri().authority().map_or("", |authority| authority.as_str())
-}
-
 impl Known {
     fn address(&self) -> &str {
-        address(&self.endpoint)
+        self.endpoint.address()
     }
 
     fn replica(&self) -> &str {
@@ -72,7 +68,7 @@ impl Addresses {
     }
 
     pub(super) fn adopt(&mut self, endpoint: &Endpoint) {
-        let place = self.known.iter().position(|known| known.address() == address(endpoint));
+        let place = self.known.iter().position(|known| known.address() == endpoint.address());
         self.known.rotate_left(place.expect("nothing is learned during a search") + 1);
     }
 
@@ -89,7 +85,7 @@ impl Addresses {
         for listed in &self.listed {
             if let Some(known) = self.known.iter_mut().find(|known| known.address() == listed) {
                 known.alias_of = None;
-            } else if let Some(endpoint) = parse(listed).filter(|endpoint| address(endpoint) == listed) {
+            } else if let Some(endpoint) = parse(listed).filter(|endpoint| endpoint.address() == listed) {
                 let place = fastrand::usize(..self.known.len());
                 self.known.insert(place, Known { endpoint, is_given: false, alias_of: None });
             }
@@ -163,7 +159,7 @@ mod tests {
     /// Spares are in upper case.
     fn order(addresses: &Addresses, aim: Option<&str>) -> String {
         let letter = |choice: &Choice| {
-            let host = &address(&choice.endpoint)[..1];
+            let host = &choice.endpoint.address()[..1];
             if choice.is_spare { host.to_uppercase() } else { host.to_owned() }
         };
         addresses.order(aim).iter().map(letter).collect()

@@ -24,7 +24,7 @@ pub(super) struct Stream {
 }
 
 pub(super) fn unreachable(endpoint: &Endpoint, why: &str) -> Problem {
-    let address = endpoint.uri().authority().map_or("", |authority| authority.as_str());
+    let address = endpoint.address();
     Problem::new(Code::NoQuorum, format!("{UNREACHABLE} {address}: {why}; check that the replicas are running"))
 }
 

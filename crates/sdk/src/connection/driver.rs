@@ -12,7 +12,7 @@ use super::{
     dial::{self, Stream},
     patience::Patience,
     search::{FIRST_PAUSE, Found, Search},
-    switchboard::{Attention, Switchboard},
+    switchboard::{Attention, Switchboard, moving},
 };
 
 /// How long a move that is not urgent waits for a moment with no call in flight.
@@ -55,10 +55,6 @@ impl From<Problem> for Parting {
     }
 }
 
-fn moving() -> Problem {
-    Problem::new(Code::NoQuorum, "the connection is moving to another replica; try again")
-}
-
 impl Driver {
     pub(super) fn new(options: Options, board: Arc<Switchboard>) -> Result<Self, Problem> {
         let parse = |address: &String| Endpoint::new(address, options.local_address, &options.credentials);
@@ -85,7 +81,7 @@ impl Driver {
             self.board.disconnected(parting.why);
             next = parting.next;
             let reader = if matches!(next, Next::Suggested(_)) { None } else { self.keep_reading(stream) };
-            lingering.insert(self.in_use().uri().clone(), reader);
+            lingering.insert(self.in_use().address().to_owned(), reader);
             if since.elapsed() < FIRST_PAUSE {
                 sleep(FIRST_PAUSE).await;
             }

@@ -58,8 +58,9 @@ impl Endpoint {
         Ok(Self { transport, local_address, credentials: credentials.clone() })
     }
 
-    pub(super) fn uri(&self) -> &Uri {
-        self.transport.uri()
+    /// As `host:port`.
+    pub(super) fn address(&self) -> &str {
+        self.transport.uri().authority().map_or("", |authority| authority.as_str())
     }
 
     pub(super) async fn connect(&self) -> Result<Grpc, transport::Error> {

@@ -51,6 +51,10 @@ pub(super) enum Attention {
     GivenUp,
 }
 
+pub(super) fn moving() -> Problem {
+    Problem::new(Code::NoQuorum, "the connection is moving to another replica; try again")
+}
+
 impl Default for Switchboard {
     fn default() -> Self {
         let connecting = Problem::new(Code::NoQuorum, "no replica has answered yet; check the endpoints");
@@ -80,7 +84,7 @@ impl Switchboard {
     pub(super) fn place_call(&self, body: request::Body) -> Result<(u64, oneshot::Receiver<reply::Body>), Problem> {
         let lines = &mut *self.lines();
         let Some(stream) = lines.stream.as_ref().filter(|stream| !stream.is_closed()) else {
-            return Err(Problem::new(Code::NoQuorum, "the connection is moving to another replica; try again"));
+            return Err(moving());
         };
         let id = lines.last_id + 1;
         if lines.calls.len() >= MAX_CALLS || stream.try_send(Request { id, body: Some(body) }).is_err() {

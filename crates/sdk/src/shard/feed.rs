@@ -5,7 +5,7 @@ use gavel_proto::{Deliveries, Inventory, OpenShard, ShardReport, inventory::Held
 use crate::{
     Connection,
     connection::Line,
-    participant::{Claimant, Event, Fence, Stopped, new_incarnation},
+    participant::{Claimant, Event, Fence, Stopped, unique_number},
 };
 
 /// What a [`Feed`] brings.
@@ -33,7 +33,7 @@ pub struct Feed {
 impl Feed {
     /// Starts a claim on `name`, from the fence that was last saved.
     pub fn new(connection: &Connection, name: &str, fence: Fence) -> Self {
-        let claimant = Claimant::new(name, new_incarnation());
+        let claimant = Claimant::new(name, unique_number());
         Self { name: name.into(), line: connection.line(), claimant, fence, is_open: false }
     }
 

@@ -8,7 +8,7 @@ use super::{Backend, Ledger, Shard};
 use crate::{
     Connection,
     connection::Line,
-    participant::{Claimant, Event, Rejection, Stopped, new_incarnation},
+    participant::{Claimant, Event, Rejection, Stopped, unique_number},
 };
 
 const EVENTS_PER_BATCH: usize = 256;
@@ -32,7 +32,7 @@ pub struct Session {
 
 impl Session {
     pub fn new<S, B>(connection: &Connection, ledger: &Ledger<S, B>) -> Self {
-        Self { line: connection.line(), clerk: Clerk::new(ledger.name(), new_incarnation()) }
+        Self { line: connection.line(), clerk: Clerk::new(ledger.name(), unique_number()) }
     }
 
     /// The id that this session's replies carry, as a [`Tap`](crate::Tap) sees them.

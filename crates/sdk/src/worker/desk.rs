@@ -3,26 +3,15 @@
 use std::time::Duration;
 
 use gavel_proto::{
-    Assignments, Dispatch, OpenWorker, WorkerReport, limits, reply, request,
+    Assignments, OpenWorker, WorkerReport, limits, reply, request,
     worker_report::{Ending, ending::Outcome},
 };
 
-use super::docket::Docket;
+use super::docket::{Docket, Orders};
 use crate::participant::{Claimant, Event, Rejection, Stopped};
 
 const HEARTBEATS_PER_LEASE: u32 = 5;
 const ENDINGS_PER_REPORT: usize = limits::FRAME_BYTES / limits::RESULT_BYTES / 2;
-
-/// What the worker must do about an event.
-#[derive(Debug, Default)]
-pub struct Orders {
-    /// The numbers of dispatches to abandon. They are never among those to start.
-    pub stop: Vec<u64>,
-    pub start: Vec<Dispatch>,
-    /// That of the message that brought the dispatches.
-    pub epoch: u64,
-    pub send: Vec<request::Body>,
-}
 
 /// Claims a session, keeps it, and decides which dispatches to start and stop.
 #[derive(Debug)]

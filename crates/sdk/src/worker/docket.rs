@@ -3,12 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gavel_proto::{
-    Assignments, SessionOpened,
+    Assignments, Dispatch, SessionOpened, request,
     worker_report::{Ending, ending::Outcome},
 };
 
-use super::Orders;
 use crate::participant::{Fence, Rejection, Stopped};
+
+/// What the worker must do about an event.
+#[derive(Debug, Default)]
+pub struct Orders {
+    /// The numbers of dispatches to abandon. They are never among those to start.
+    pub stop: Vec<u64>,
+    pub start: Vec<Dispatch>,
+    /// That of the message that brought the dispatches.
+    pub epoch: u64,
+    pub send: Vec<request::Body>,
+}
 
 /// A worker's record of its session. It starts each dispatch at most once, and keeps each ending until it is in the log.
 #[derive(Debug, Default)]
@@ -97,8 +107,6 @@ impl Docket {
 
 #[cfg(test)]
 mod tests {
-    use gavel_proto::Dispatch;
-
     use super::*;
 
     fn open(docket: &mut Docket, position: u64, running: &[u64]) -> Vec<u64> {

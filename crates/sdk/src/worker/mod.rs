@@ -27,12 +27,13 @@ use std::{error::Error, future};
 use bytes::Bytes;
 use gavel_proto::Completion;
 
-pub use desk::{Desk, Orders};
+pub use desk::Desk;
+pub use docket::Orders;
 
 use crate::{
     Connection,
     connection::Line,
-    participant::{Stopped, new_incarnation},
+    participant::{Stopped, unique_number},
 };
 
 /// One try at a job.
@@ -94,7 +95,7 @@ impl Worker {
     pub fn new(connection: &Connection, queues: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self {
             line: connection.line(),
-            name: format!("worker-{:016x}", new_incarnation()),
+            name: format!("worker-{:016x}", unique_number()),
             queues: queues.into_iter().map(Into::into).collect(),
             slots: 1,
         }

@@ -16,7 +16,7 @@ use tokio::{
 use super::{Attempt, Desk, Failure, Orders, Worker};
 use crate::{
     connection::Line,
-    participant::{Event, Stopped, new_incarnation},
+    participant::{Event, Stopped, unique_number},
 };
 
 /// How long an idle worker that is shutting down waits for a cluster that does not answer.
@@ -44,7 +44,7 @@ where
     pub(super) fn new(Worker { line, name, queues, slots }: Worker, handler: H) -> Self {
         Self {
             line,
-            desk: Desk::new(&name, new_incarnation(), queues, slots),
+            desk: Desk::new(&name, unique_number(), queues, slots),
             handler,
             tasks: JoinSet::new(),
             dispatch_of: HashMap::default(),

@@ -19,7 +19,7 @@ use std::{
 use bytes::{Buf, BufMut};
 
 use super::{Changes, Durability, Inline, damaged};
-use crate::{participant::new_incarnation, shard::Writes};
+use crate::{participant::unique_number, shard::Writes};
 
 const MAGIC: &[u8] = b"gavelsj";
 const FORMAT: u8 = 1;
@@ -96,13 +96,13 @@ pub(super) struct Journal {
 impl Journal {
     /// Every earlier generation must be in the tables.
     pub(super) fn start(directory: &Path, generation: u64, durability: Durability) -> io::Result<Self> {
-        Self::overwrite(directory, Header { generation, salt: new_incarnation(), previous_length: 0, durability })
+        Self::overwrite(directory, Header { generation, salt: unique_number(), previous_length: 0, durability })
     }
 
     /// Every generation before this one must be in the tables.
     pub(super) fn start_next(&self, directory: &Path) -> io::Result<Self> {
         let (generation, previous_length) = (self.header.generation + 1, self.length);
-        Self::overwrite(directory, Header { generation, salt: new_incarnation(), previous_length, ..self.header })
+        Self::overwrite(directory, Header { generation, salt: unique_number(), previous_length, ..self.header })
     }
 
     fn overwrite(directory: &Path, header: Header) -> io::Result<Self> {
