@@ -7,7 +7,8 @@ use gavel_core::{
 
 use crate::{
     Disk, Error, Result, Witness,
-    log::{Limits, Log, Mark, Replay, Testimony},
+    log::{Limits, Log, Replay, Testimony},
+    witness::NoWitness,
 };
 
 pub struct Recovered<D: Disk, W> {
@@ -24,25 +25,13 @@ fn blank(standing: Standing) -> HardState {
 /// It is unvouched, not confirmed, so the cluster starts only when every replica has answered the roll. Formatting a
 /// member of a living cluster by mistake is then no worse than giving it an old disk.
 pub fn format(disk: impl Disk) -> Result<()> {
-    struct Absent;
-
-    impl Witness for Absent {
-        fn recall(&self) -> Option<Mark> {
-            None
-        }
-
-        fn record(&mut self, _: Mark) -> std::io::Result<()> {
-            Ok(())
-        }
-    }
-
     let limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
     let hard = blank(Standing::Unvouched);
     match Replay::run(&disk, Position::default(), None) {
-        Ok(None) => Log::create(disk, Absent, limits, hard).map(drop),
+        Ok(None) => Log::create(disk, NoWitness, limits, hard).map(drop),
         // A server was started here too early, and has never heard from a cluster.
         Ok(Some(replay)) if replay.hard() == blank(Standing::Stale) => {
-            let mut log = replay.resume(disk, Absent, limits)?;
+            let mut log = replay.resume(disk, NoWitness, limits)?;
             log.append(&Write { hard, restart_after: None, entries: Vec::new() });
             log.sync()
         }

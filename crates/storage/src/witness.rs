@@ -19,6 +19,19 @@ pub trait Witness {
     fn record(&mut self, mark: Mark) -> io::Result<()>;
 }
 
+/// For a log that acknowledges nothing.
+pub(crate) struct NoWitness;
+
+impl Witness for NoWitness {
+    fn recall(&self) -> Option<Mark> {
+        None
+    }
+
+    fn record(&mut self, _: Mark) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// A witness in a small file, best kept in memory, as under `/dev/shm`.
 #[derive(Debug)]
 pub struct WitnessFile {

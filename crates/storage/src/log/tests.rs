@@ -1,28 +1,16 @@
-use std::{fs, io, ops::RangeInclusive, path::PathBuf};
+use std::{fs, ops::RangeInclusive, path::PathBuf};
 
 use gavel_core::{Epoch, consensus::Standing};
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Error, Folder};
+use crate::{Error, Folder, witness::NoWitness};
 
 const ONE_SEGMENT: Limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
 /// Starts a segment after every sync, and keeps none that it need not.
 const TINY: Limits = Limits { segment_bytes: 1, budget_bytes: 0 };
 const HARD: HardState = HardState { term: Epoch(9), vote: None, commit: Index(0), standing: Standing::Confirmed };
 const NO_SNAPSHOT: Position = at(0, 0);
-
-struct NoWitness;
-
-impl Witness for NoWitness {
-    fn recall(&self) -> Option<Mark> {
-        None
-    }
-
-    fn record(&mut self, _: Mark) -> io::Result<()> {
-        Ok(())
-    }
-}
 
 const fn at(epoch: u64, index: u64) -> Position {
     Position { epoch: Epoch(epoch), index: Index(index) }
