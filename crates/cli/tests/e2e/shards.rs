@@ -21,8 +21,12 @@ async fn a_dead_shard_delays_only_its_own_transactions_up_to_a_cap() {
     refusal.is_problem(503, "shard_unavailable", &["shard-2"]);
     assert!(client.submit_transaction(stuck(0), TransactionWait::Saved).await.unwrap().duplicate);
     let shards = cluster.cli("cluster shards --json").await.exits(0).json();
-    let listed = ["name", "backlog", "quarantined", "replica"].map(|field| &shards["shards"][2][field]);
-    assert_eq!(json!(listed), json!(["shard-2", 10, false, null]));
+    let owed_for_ms = shards["shards"][2]["owed_for_ms"].as_u64().expect("it owes votes");
+    let dead = json!({
+        "name": "shard-2", "backlog": 10, "quarantined": false, "owed_for_ms": owed_for_ms,
+        "replica": null, "fence": null, "reported_ago_ms": null,
+    });
+    assert_eq!(shards["shards"][2], dead);
     cluster.commit(movement("elsewhere", &[(0, 1)])).await;
 
     cluster.restart("shard-2");
