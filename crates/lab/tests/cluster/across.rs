@@ -1,6 +1,6 @@
 //! A run as several shares, each in a time namespace of its own, so that no two have the same clock.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use serde_json::Value;
 
@@ -44,12 +44,7 @@ for n in 0 1 2; do (
 
 /// Returns false if the privileges for it are missing.
 fn operate(lab: &Lab, workload: &str, operator: &str) -> bool {
-    let in_namespaces = |command: &[&str]| {
-        let mut unshare = Command::new("unshare");
-        unshare.args(["--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]).args(command);
-        unshare.current_dir(&lab.out).output().unwrap()
-    };
-    let tried = in_namespaces(&["unshare", "--time", "true"]);
+    let tried = lab.in_namespaces(&["unshare", "--time", "true"]);
     if !tried.status.success() {
         let why =
             format!("error: skewed clocks and network faults need root, or user namespaces: {}", lab::text(&tried));
@@ -57,7 +52,7 @@ fn operate(lab: &Lab, workload: &str, operator: &str) -> bool {
         return false;
     }
     lab.write_workload(workload);
-    let output = in_namespaces(&["sh", "-c", operator, "operator", env!("CARGO_BIN_EXE_gavel-lab")]);
+    let output = lab.in_namespaces(&["sh", "-c", operator, "operator", env!("CARGO_BIN_EXE_gavel-lab")]);
     assert!(output.status.success(), "{}", lab::text(&output));
     true
 }

@@ -47,6 +47,13 @@ impl Lab {
         command
     }
 
+    /// Runs a command as the root of a network and a process tree of its own, in this run's directory.
+    pub fn in_namespaces(&self, command: &[&str]) -> Output {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]).args(command);
+        unshare.current_dir(&self.out).output().unwrap()
+    }
+
     pub fn write_workload(&self, text: &str) -> PathBuf {
         let path = self.out.join("workload.toml");
         fs::write(&path, text).unwrap();

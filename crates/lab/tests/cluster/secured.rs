@@ -1,6 +1,6 @@
 //! Runs with `cluster.tls`, on one machine and as shares.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use crate::lab::{Lab, lacked_privileges, text};
 
@@ -39,12 +39,7 @@ fn a_secured_run_is_checked_like_any_other() {
 #[test]
 fn shares_run_beyond_loopback_with_and_without_tls() {
     let lab = Lab::new();
-    let in_namespaces = |command: &[&str]| {
-        let mut unshare = Command::new("unshare");
-        unshare.args(["--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]).args(command);
-        unshare.current_dir(&lab.out).output().unwrap()
-    };
-    let tried = in_namespaces(&["true"]);
+    let tried = lab.in_namespaces(&["true"]);
     if !tried.status.success() {
         return assert!(lacked_privileges(&format!(
             "error: network faults need root, or user namespaces: {}",
@@ -52,7 +47,7 @@ fn shares_run_beyond_loopback_with_and_without_tls() {
         )));
     }
     lab.write_workload(WORKLOAD);
-    let output = in_namespaces(&["sh", "-c", OPERATOR, "operator", env!("CARGO_BIN_EXE_gavel-lab")]);
+    let output = lab.in_namespaces(&["sh", "-c", OPERATOR, "operator", env!("CARGO_BIN_EXE_gavel-lab")]);
     assert!(output.status.success(), "{}", text(&output));
 
     let shares = fs::read_dir(lab.out.join("shares")).unwrap();
