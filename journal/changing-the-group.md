@@ -40,6 +40,7 @@ Any committed entry that the best log lacked would have been counted under one o
 | --- | --- | --- |
 | reasoning | The best log need not be the one that knows the most to be committed. A roll could wait for ever for a replica that the others had already turned away. | Each answer names the last removal that it knows to be committed. |
 | simulator, 4 seeds in 20,000 | After a blackout, a voter had to hear from a newcomer that was in no roster of its own, and the newcomer's disk was empty. Neither knew to call the other. | Answers carry addresses, and a replica calls whoever is on its roll. |
+| simulator, 2 seeds in 40,000 | A newcomer was given its vote one sync before its disk said that it was confirmed. After a blackout it was a stale voter, and with one lost disk besides, there was no majority for good. | A replica tells the others only what its disk says. We had made the same mistake [once before](old-disks.md). |
 
 **Limits.** A disk that is rolled back to when the group was smaller is only as safe as that group was. A removed replica that is left running with a lost disk counts
 among the lost disks. [An independent review](review-of-membership.md) followed.

@@ -38,6 +38,7 @@ pub struct Pulse {
     pub removed: Option<ReplicaId>,
     /// The leader that the sender is following, which may be itself.
     pub leader: Option<ReplicaId>,
+    /// On its disk, so that it would not come back from a power cut as stale.
     pub confirmed: bool,
     pub hears_you: bool,
 }

@@ -110,7 +110,7 @@ impl Consensus {
             roll: if self.is_confirmed(to) { Vec::new() } else { self.roll() },
             removed: self.last_removed(),
             leader: self.leader(),
-            confirmed: self.standing == Standing::Confirmed,
+            confirmed: self.durable_standing == Standing::Confirmed,
             hears_you: self.hears(to),
         }
     }

@@ -192,3 +192,16 @@ fn the_leadership_moves_where_it_is_asked_to() {
         assert!(world.run_until(ms(100), |world| world.leader() == Some(founders[3])), "it must take over at once");
     });
 }
+
+#[test]
+fn a_newcomer_does_not_vote_before_its_disk_says_that_it_is_confirmed() {
+    story(3, |world, founders| {
+        world.all([Start(5), Order(founders[0], Add(5))]);
+        let is_admitted =
+            |world: &World| world.replica(5).unwrap().state().admitted(gavel_core::ReplicaId(6)).is_some();
+        assert!(world.run_until(ms(2000), is_admitted));
+        world.inject(StallLog(5, ms(900)));
+        world.run(ms(500));
+        assert!(world.is_confirmed(5) || !world.voters().contains(&5), "a power cut must not make it a stale voter");
+    });
+}
