@@ -83,4 +83,37 @@ for 500 ms, and the lab took that to mean that nobody led. The leader's answer c
 
 A share now falls back on the last answer that it had, unless a fault has hit its replica since. The victim must still say that it leads: the share waits for that answer, where it used to give up.
 The test's workload, limits and assertions are the same, including that each fault comes within 0.5 s and hits the leader of the time. A new test stops a leader just before it is to be killed, and failed
-with the same message before the change. **Nobody but its author has checked this yet.**
+with the same message before the change.
+
+**Verdict of a second reader.** That test is as strict. A share hits its replica as the leader only on a latest answer that says so, as before. The test also compares each victim
+with the epochs, and takes a fault's time from after the wait. But the lab itself is **weaker** for any other workload across machines, in two ways:
+
+- **A late fault shrinks to nothing, and the run passes.** The share waits up to 30 s for the leader's answer, but still lifts the fault at `at_s + for_s`, and the merge only counts victims.
+  With the leader stopped from outside for 4 s, a pause of 2 s that was due at 4 s came at 6.7 s and lasted 1 ms. The run ended with status 0, where a fault that hit nobody gives 2. The new test has this shape
+  and does not notice: with its faults and its stall, the kill of 0.5 s lasted 3 ms. The wait should be short, and a fault that misses it should end the run.
+- **The remembered answer has no age limit, and nobody checks that a `follower` is one.** If the shares hear nothing throughout an election, they agree on the old leader, and may hit the new one
+  as a follower. That took an answer about 0.6 s old at most; now any silence will do. This was found by reading, and not provoked.
+
+## An operations drill that failed `replicas_agree`
+
+[The drill](operations.md) asked five replicas for their digests in turn, once, and the state's differed between the first three and the last two. It now asks all at once, and again for up to 10 s.
+
+**Verdict of a second reader.** The old check was wrong, and the change is justified. Two shards moved to another replica between the asks. A claim goes through the log and raises the `serial`
+of the session's holder, which `Image::digest` covers. The failed run's histories show it:
+
+| seconds past 10:36 | |
+| --- | --- |
+| 45.5 | The last work reaches a worker. |
+| 47.9 | The 200 clients leave, so only the 8 streams of the shards and workers are left to balance. The asking starts. |
+| 48.98 | Both shards of one process claim again, and are answered 3 ms later. A replica with one stream too many sheds it after about a second. |
+| 49.35 | Each gets the empty delivery that brings its floor after attaching. No other shard or worker hears anything during the asking. |
+| 50.3 | The asking is over. Five equal asks would have begun the third at 48.9 and the fourth at 49.4. |
+
+The asks were not timed and the replicas' data was not kept, so the last step is an inference. But it reproduces. With the participants crowded onto one of five replicas, the state's digest
+changed five times in the 2.6 s after the clients left, in four runs of four, each time as a process attached again. The keys' digest never changed, and all five replicas went through the same values.
+In six runs without crowding, nothing changed in 12 s.
+
+- It is the asking again that makes the check sound. One of those rounds, asked all at once, still straddled a move. A lasting difference fails as before; one that is overwritten within 10 s would not, here or in `gavel-lab run`.
+- The six agreements after the failure prove less than they seem to, since the workers had been stopped by then, and their rows were gone.
+- **Two comments mislead.** `AuditResponse` says that replicas idle "for a moment" agree, and `Image::digest` says that it hashes work. It hashes sessions too, so it changes with no work at all
+  whenever a shard or worker attaches or a worker leaves, and balancing causes that by itself for seconds. The response does not say which entry it reflects, so a caller cannot tell a change from a divergence.
