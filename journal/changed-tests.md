@@ -117,3 +117,5 @@ In six runs without crowding, nothing changed in 12 s.
 - The six agreements after the failure prove less than they seem to, since the workers had been stopped by then, and their rows were gone.
 - **Two comments mislead.** `AuditResponse` says that replicas idle "for a moment" agree, and `Image::digest` says that it hashes work. It hashes sessions too, so it changes with no work at all
   whenever a shard or worker attaches or a worker leaves, and balancing causes that by itself for seconds. The response does not say which entry it reflects, so a caller cannot tell a change from a divergence.
+
+Both defects in the lab were then mended. A fault that had to wait lasts its full time, which the test now asserts, and a `follower` that finds itself leading ends the run.

@@ -26,7 +26,7 @@ On `340df1a` with the guide's own commits. The cluster was set up by the guide. 
 The strips show `e` leading and lost, `f` joining, and four restarts. The fifth is of the page's own replica, and shows only as a gap in the plots and in "Up for". `e` was then switched on, was told of its removal, and stayed down.
 
 **This was the third run. The second, on `1a21214`, passed too. The first, on `50ef849`, failed `replicas_agree`,** and nothing else, in 112,874 keys. The script had asked the five for their digests one after another, once. Their keys' digests were equal, but the state's differed between the first three and
-the last two. Asked all at once, the same processes agreed six times in six. `gavel-lab run` asks at once, and again for up to 10 s, and the script now does too. Every later run agreed at the first asking. We did not find out what had changed in between.
+the last two. Asked all at once, the same processes agreed six times in six. `gavel-lab run` asks at once, and again for up to 10 s, and the script now does too. Every later run agreed at the first asking. [Two shards had moved in between.](changed-tests.md)
 
 ## The other runbooks
 

@@ -48,7 +48,7 @@ impl Image {
         self.keys.horizon()
     }
 
-    /// A hash of all the work that it holds. The passing of time alone does not change it.
+    /// A hash of all the work and the sessions that it holds. The passing of time alone does not change it.
     pub fn digest(&self) -> [u8; 32] {
         let mut transactions: Vec<_> = self.transactions.iter().map(|(_, row)| row).collect();
         transactions.sort_by_key(|transaction| transaction.serial);

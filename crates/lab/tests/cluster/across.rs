@@ -113,5 +113,6 @@ fn a_leader_that_is_slow_to_answer_is_still_hit() {
     let lab = Lab::new();
     if operate(&lab, workload, operator) {
         assert_eq!(lab.report()["faults"][1]["nodes"][0], "replica-1");
+        assert!(lab.report()["faults"][1]["for_s"].as_f64().unwrap() >= 0.35, "a late fault must not be cut short");
     }
 }

@@ -55,6 +55,8 @@ impl Vigil {
     }
 }
 
+const ON_TIME_WITHIN_S: f64 = 0.1;
+
 struct Active {
     index: usize,
     injected: Injected,
@@ -121,7 +123,10 @@ impl Replica<'_> {
     /// Injects the last fault of `chosen`.
     fn inject(&mut self, chosen: &[Vec<u32>], lift_at: Micros) -> Result<Active> {
         let (plan, index, node) = (&self.share.plan, chosen.len() - 1, self.node);
-        if plan.workload.fault[index].target == "leader" && chosen[index][0] == node.index {
+        let fault = &plan.workload.fault[index];
+        if fault.target == "follower" {
+            ensure!(self.status().is_none_or(|status| status.role() != Role::Leader), "{node} has just come to lead");
+        } else if fault.target == "leader" && chosen[index][0] == node.index {
             let mut status = None;
             self.wait(SIGNAL_WITHIN, |replica| {
                 status = replica.status();
@@ -131,6 +136,8 @@ impl Replica<'_> {
             ensure!(status.role() == Role::Leader, "{node} has just ceased to lead");
         }
         let (mut injected, mut rules) = (self.begin(index, clock::now()), None);
+        // One that had to wait still lasts as long as it should.
+        let lift_at = lift_at.max(injected.began + clock::from_seconds(fault.for_s - ON_TIME_WITHIN_S));
         match injected.action {
             Action::PowerLoss => self.await_power_loss(chosen, lift_at)?,
             Action::Pause => {
