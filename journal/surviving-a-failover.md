@@ -103,6 +103,9 @@ for a core that is behind, no longer shuts on a burst from the network: with a r
 | before | up to 25,000 | 11,664 | 17% |
 | after | none seen | 4,559 | 35% |
 
+Going without the log had two faults of its own. [A review](review-of-catching-up.md) found that the others can look like a majority and commit nothing. And one seed in 50,000 found a replica that had
+caught up and was serving while a slow transfer was still open, and so fell behind again with its clients waiting. Only a replica that is not serving goes without.
+
 ## Tried and removed: sparing a slow front
 
 On those machines the host took up to a third of one replica's time, and the slowest front sets everybody's wait. In `249971d`, a front whose commands took twice as long as the others' counted each of its

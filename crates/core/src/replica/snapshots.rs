@@ -103,7 +103,7 @@ impl Replica {
     /// A snapshot that is on its way will replace whatever the leader sends meanwhile. Appends that go unanswered stop.
     pub(super) fn can_do_without_log(&self) -> bool {
         let is_fetching = self.snapshots.sources.iter().any(|&source| self.consensus.is_in_touch(source));
-        is_fetching && !self.snapshots.is_missed && self.consensus.is_spare()
+        is_fetching && !self.front.is_open() && !self.snapshots.is_missed && self.consensus.is_spare()
     }
 
     pub(super) fn fetch_snapshot(&mut self, from: ReplicaId, need: Need, out: &mut impl FnMut(Output)) {
