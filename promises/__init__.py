@@ -1,0 +1,1 @@
+"""Holds Gavel to its promises from outside. See README.md."""

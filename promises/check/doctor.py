@@ -1,0 +1,196 @@
+"""Shows that each check can fail, by planting in the record at hand what a broken Gavel would have left there.
+
+A forgery yields lists of (event, changes) to try. Changes of None remove the event, and {"again": True, ...} adds a copy.
+"""
+
+import zlib
+
+from . import effects, keys, timing
+from .history import FINISHED, History
+
+FORGERIES = []
+
+
+def forges(check):
+    def register(forgery):
+        FORGERIES.append((check, forgery))
+        return forgery
+
+    return register
+
+
+def _firm(keys_, outcome):
+    return (key for key in keys_ if key.outcome == outcome and not key.shaken and key.name[0] == "k" and key.answers[0] not in key.finals)
+
+
+def _final_stock(key):
+    return [stock for stock in key.stock if stock.get("final")]
+
+
+@forges(keys.saved_work_is_never_lost)
+def an_acknowledged_transaction_vanishes(h):
+    return ([(call, {"code": "not_found"}) for call in key.finals] for key in _firm(h.transactions, "aborted"))
+
+
+@forges(keys.each_key_has_one_outcome)
+def a_commit_becomes_an_abort(h):
+    return ([(call, {"state": "aborted"}) for call in key.finals] for key in _firm(h.transactions, "committed") if key.answers[0]["state"] in FINISHED)
+
+
+@forges(keys.reads_never_go_back)
+def a_stale_read(h):
+    return ([(key.finals[0], {"state": "pending"})] for key in _firm(h.transactions, "committed") if key.answers[0]["state"] in FINISHED)
+
+
+@forges(keys.a_repeat_is_a_duplicate)
+def a_key_is_forgotten(h):
+    for key in _firm(h.transactions, "committed"):
+        yield [(call, {"duplicate": False}) for call in key.submissions[1:] if call["began"] > key.answers[0]["at"] and call["code"] == "ok"]
+
+
+@forges(keys.a_refusal_has_no_effect)
+def a_refused_write_commits(h):
+    return ([(call, {"code": "no_quorum"}) for call in key.submissions] for key in _firm(h.transactions, "committed"))
+
+
+@forges(keys.nothing_is_saved_without_a_majority)
+def a_minority_acknowledges(h):
+    accepted = {"code": "ok", "state": "pending", "duplicate": False}
+    return ([(call, accepted)] for call, _, end in h.stranded_writes() if call["at"] < end and not h.keys[call["key"]].shaken)
+
+
+@forges(keys.replicas_converge)
+def one_replica_lacks_a_key(h):
+    return ([(key.finals[0], {"code": "not_found", "state": None})] for key in _firm(h.jobs, "succeeded"))
+
+
+@forges(keys.all_work_finishes)
+def a_job_waits_for_ever(h):
+    return ([(call, {"state": "waiting"}) for call in key.finals] for key in _firm(h.jobs, "succeeded"))
+
+
+@forges(keys.each_epoch_has_one_leader)
+def two_leaders(h):
+    return ([(view, {"again": True, "leaders": [[view["leaders"][0][0], "usurper"]]})] for view in h.events["epochs"] if view["leaders"])
+
+
+@forges(effects.transactions_apply_once_everywhere_or_nowhere)
+def one_shard_misses_a_commit(h):
+    return ([(stock, {"count": 0}) for stock in _final_stock(key)[:1]] for key in _firm(h.transactions, "committed"))
+
+
+@forges(effects.transactions_apply_once_everywhere_or_nowhere)
+def a_commit_is_applied_twice(h):
+    return ([(stock, {"count": 2}) for stock in _final_stock(key)] for key in _firm(h.transactions, "committed"))
+
+
+@forges(effects.transactions_apply_once_everywhere_or_nowhere)
+def an_abort_is_applied(h):
+    return ([(stock, {"count": 1}) for stock in _final_stock(key)] for key in _firm(h.transactions, "aborted"))
+
+
+@forges(effects.applied_means_applied)
+def applied_is_said_early(h):
+    return ([(stock, {"count": 0})] for stock in h.events["stock"] if stock.get("after") == "committed")
+
+
+@forges(effects.aborts_have_a_cause)
+def a_failover_aborts(h):
+    for key in _firm(h.transactions, "committed"):
+        if key.work["vote_timeout_ms"] == 30000:
+            yield [(call, {"state": "aborted", "abort_cause": "timed_out"}) for call in key.answers]
+
+
+@forges(effects.jobs_are_enqueued_only_by_a_commit)
+def a_commit_loses_its_job(h):
+    return ([(c, {"code": "not_found"}) for c in job.finals] for job in h.jobs if "parent" in job.work and job.outcome == "succeeded")
+
+
+@forges(effects.participants_see_only_committed_work)
+def an_orphan_job_runs(h):
+    return ([(call, {"code": "not_found"}) for call in job.finals] for job in _firm(h.jobs, "succeeded"))
+
+
+@forges(effects.every_leader_tells_the_same_story)
+def an_old_leader_contradicts_the_new(h):
+    return ([(event, {"again": True, "step": "abort"})] for event in h.events["delivery"] if event["step"] == "commit")
+
+
+@forges(effects.fences_never_fall)
+def a_shard_forgets_its_fence(h):
+    return ([(view, {"again": True, "epoch": view["epoch"] - 1})] for view in h.events["fence"])
+
+
+@forges(effects.attempts_start_once_with_rising_tokens)
+def an_attempt_starts_twice(h):
+    return ([(job.starts[0], {"again": True})] for job in _firm(h.jobs, "succeeded"))
+
+
+@forges(effects.a_job_ends_as_its_last_attempt_did)
+def a_job_succeeds_without_running(h):
+    return ([(start, None) for start in job.starts] for job in _firm(h.jobs, "succeeded"))
+
+
+@forges(effects.a_completing_transaction_happens_once)
+def a_parcel_ships_twice(h):
+    return ([(stock, {"count": 2}) for stock in _final_stock(job)] for job in _firm(h.jobs, "succeeded"))
+
+
+@forges(effects.no_job_starts_before_its_delay)
+def a_delay_is_ignored(h):
+    return ([(job.starts[0], {"at": job.work["at"]})] for job in _firm(h.jobs, "succeeded") if "delay_ms" in job.work)
+
+
+@forges(effects.a_forgetful_shard_stops_and_nothing_else_does)
+def a_shard_serves_from_an_old_disk(h):
+    yield [(event, None) for event in h.events["exit"] if event["node"].startswith("shard")]
+
+
+for _promise, _check in effects.TRIALS.items():
+
+    @forges(_check)
+    def a_trial_goes_wrong(h, promise=_promise):
+        return ([(trial, {"got": "ok"})] for trial in h.events["trial"] if trial["promise"] == promise and trial["got"] in trial["wanted"])
+
+
+@forges(timing.service_resumes_within_5_s)
+def a_slow_failover(h):
+    for step in h.steps:
+        if not step.stranded:
+            at = h.events["began"][0]["start"] + step.at
+            yield [(call, None) for call in h.events["call"] if at < call["at"] < at + 5.5]
+
+
+@forges(timing.writes_are_refused_within_2_s)
+def a_write_hangs(h):
+    return ([(call, {"at": call["began"] + 2.1})] for seconds, call in timing.refusal_times(h) if seconds < 2)
+
+
+@forges(timing.elections_rerun_nothing)
+def an_election_reruns_jobs(h):
+    yield [(call, {"attempts": call["attempts"] + 1}) for job in _firm(h.jobs, "succeeded") for call in job.answers]
+
+
+def _sample(events):
+    """The events of some two thousand keys, to keep this quick."""
+    share = max(1, sum(event["kind"] == "work" for event in events) // 2000)
+    return [event for event in events if zlib.crc32(event.get("key", "").split(".")[0].encode()) % share == 0]
+
+
+def _forged(events, edits):
+    edits = {id(event): changes for event, changes in edits}
+    for event in events:
+        changes = edits.get(id(event), {})
+        if changes and changes.get("again"):
+            yield event
+        if changes is not None:
+            yield event | changes if changes else event
+
+
+def examine(events, breaches):
+    """Yields the name of each forgery that this record has the material for, and whether its check caught it."""
+    events = _sample(events)
+    history = History(events)
+    for check, forgery in FORGERIES:
+        if edits := next(filter(None, forgery(history)), None):
+            yield forgery.__name__, len(breaches(check, History(_forged(events, edits)))) > len(breaches(check, history))

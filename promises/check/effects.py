@@ -1,0 +1,165 @@
+"""Promises about what happens on shards and workers. Every transaction adds to an item named by its key, so a count is its effects."""
+
+from itertools import pairwise
+
+from ..plan import POSTGRES_SHARDS
+from .history import REFUSALS, SKEW_S, grouped
+
+
+def transactions_apply_once_everywhere_or_nowhere(history, expect):
+    for key in history.transactions:
+        saved = {call["amount"] for call in key.submissions if call["code"] == "ok"}
+        amounts = saved or {call["amount"] for call in key.submissions if call["code"] not in REFUSALS}
+        if key.outcome == "committed":
+            allowed = amounts
+        elif not key.outcome and (key.shaken or any(key.may_be_forgotten(call["at"]) for call in key.finals)):
+            allowed = amounts | {0}
+        else:
+            allowed = {0}
+        counts = history.counts(key)
+        seen = set(counts.values()) - {None}
+        expect(len(seen) <= 1 and seen <= allowed, "wrong counts", key.name, key.outcome, counts)
+    for stock in history.events["stock"]:
+        if stock.get("final"):
+            known = stock["key"] in history.keys and stock["shard"] in history.keys[stock["key"]].work["shards"]
+            expect(known and stock["reserved"] == 0, "left reserved, or never asked for", stock)
+
+
+def applied_means_applied(history, expect):
+    for stock in history.events["stock"]:
+        if "after" in stock:
+            expect(stock["count"] == (stock["after"] == "committed") and not stock["reserved"], "not on the shard", stock)
+
+
+def aborts_have_a_cause(history, expect):
+    for key in history.transactions:
+        if key.work["doomed"]:
+            expect(key.outcome != "committed", "committed against a no", key.last)
+        for call in [call for call in key.answers if call["state"] == "aborted" and "abort_cause" in call][:1]:
+            first = next(each for each in key.answers if each["state"] == "aborted")
+            justified = {
+                # The PostgreSQL adapter also votes no when a function keeps losing its connection.
+                "refused": key.work["doomed"] or set(key.work["shards"]) & set(POSTGRES_SHARDS),
+                "timed_out": first["at"] + SKEW_S > key.work["at"] + key.work["vote_timeout_ms"] / 1000,
+                "restored": key.shaken,
+            }
+            expect(justified.get(call["abort_cause"]), "aborted without cause", key.work, call)
+
+
+def jobs_are_enqueued_only_by_a_commit(history, expect):
+    for job in history.jobs:
+        if parent := history.keys.get(job.work.get("parent")):
+            if parent.outcome == "committed":
+                expect(all(call["code"] == "ok" for call in job.finals), "committed without its job", parent.last, job.name)
+            elif parent.outcome or not parent.shaken:
+                expect(not job.answers and not job.starts, "a job without a commit", job.name, parent.outcome)
+
+
+def participants_see_only_committed_work(history, expect):
+    for event in history.events["delivery"] + history.events["dispatch"] + history.events["start"]:
+        if event["key"] and not event["key"].startswith("signal-") and event.get("step") != "skip":
+            key = history.keys.get(event["key"])
+            on_record = key and (key.shaken or all(c["code"] == "ok" or key.may_be_forgotten(c["at"]) for c in key.finals))
+            expect(on_record, "sent, but not in the log", event)
+            if key and key.outcome and event.get("step") in ("commit", "abort"):
+                expect((event["step"] == "commit") == (key.outcome == "committed"), "the wrong decision", event, key.last)
+            if key and key.last and "attempt" in event and not key.shaken:
+                expect(event["attempt"] <= key.last["attempts"], "an attempt that the log lacks", event, key.last)
+
+
+def every_leader_tells_the_same_story(history, expect):
+    for same in grouped(history.events["delivery"], "shard", "number").values():
+        told = {(event["key"], event["part"], event["step"]) for event in same if event["step"] != "skip"}
+        expect(len(told) <= 1, "one number, two deliveries", *same)
+    for same in grouped(history.events["dispatch"], "token").values():
+        told = {(event["key"], event["attempt"], event["worker"], *event["place"]) for event in same}
+        expect(len(told) == 1, "one token, two dispatches", *same)
+
+
+def fences_never_fall(history, expect):
+    for views in grouped(history.events["fence"], "node").values():
+        for earlier, later in pairwise(views):
+            expect(earlier["epoch"] <= later["epoch"], "a shard's fence fell", earlier, later)
+    for session in history.events["session"]:
+        expect(session["epoch"] >= session["seen_before"], "a session opened in an old epoch", session)
+
+
+def attempts_start_once_with_rising_tokens(history, expect):
+    for job in history.jobs:
+        starts = sorted(job.starts, key=lambda start: start["attempt"])
+        most = 1 if job.work.get("at_most_once") else job.work.get("max_attempts", 10)
+        expect(len(starts) <= most, "started too often", job.work, *starts)
+        for earlier, later in pairwise(starts):
+            expect(earlier["attempt"] < later["attempt"] and earlier["token"] < later["token"], "repeated", earlier, later)
+    for same in grouped(history.events["start"], "token").values():
+        expect(len(same) == 1, "one token, two starts", *same)
+
+
+def a_job_ends_as_its_last_attempt_did(history, expect):
+    for job in history.jobs:
+        if job.last:
+            attempts, (_, failures, shard) = job.last["attempts"], job.work["payload"].split()
+            result = {"attempt": attempts, "payload": job.work["payload"]}
+            ran = any(start["attempt"] == attempts > int(failures) for start in job.starts)
+            justified = {
+                "succeeded": ran and (shard != "-" or job.last["result"] == result),
+                "failed": attempts == (1 if job.work.get("at_most_once") else job.work.get("max_attempts", 10)),
+                "lost": job.work.get("at_most_once") or job.shaken,
+                "cancelled": any(call["verb"] == "cancel" and call["code"] not in REFUSALS for call in job.calls),
+            }
+            expect(justified[job.outcome], f"{job.outcome} without cause", job.work, job.last, *job.starts)
+
+
+def a_completing_transaction_happens_once(history, expect):
+    for job in history.jobs:
+        for count in set(history.counts(job).values()) - {None}:
+            allowed = {1} if job.outcome == "succeeded" else {0, 1} if job.shaken else {0}
+            expect(count in allowed, f"{count} effects", job.work, job.last)
+
+
+def no_job_starts_before_its_delay(history, expect):
+    for job in history.jobs:
+        for start in job.starts if "delay_ms" in job.work else []:
+            expect(start["at"] + SKEW_S > job.work["at"] + job.work["delay_ms"] / 1000, "early", job.work, start)
+
+
+def a_forgetful_shard_stops_and_nothing_else_does(history, expect):
+    for exit_ in history.events["exit"]:
+        expect(exit_["expected"], "a node stopped by itself", exit_)
+    for fault in history.events["fault"]:
+        if fault["verb"] == "swap_disk":
+            exits = [e for e in history.events["exit"] if e["node"] == fault["node"] and fault["asked"] < e["at"] < fault["at"]]
+            expect(exits and exits[0]["code"] == 1, "not quarantined", fault)
+
+
+def _trials(promise, name):
+    def check(history, expect):
+        for trial in history.events["trial"]:
+            if trial["promise"] == promise:
+                expect(trial["got"] in trial["wanted"], "not as documented", trial)
+
+    check.__name__ = name
+    return check
+
+
+TRIALS = {
+    "fences": _trials("fences", "participants_reject_old_epochs_and_repeats"),
+    "leftovers": _trials("leftovers", "nothing_stays_prepared"),
+    "errors": _trials("errors", "bad_requests_get_their_codes"),
+    "roles": _trials("roles", "tokens_allow_only_their_roles"),
+}
+CHECKS = [
+    transactions_apply_once_everywhere_or_nowhere,
+    applied_means_applied,
+    aborts_have_a_cause,
+    jobs_are_enqueued_only_by_a_commit,
+    participants_see_only_committed_work,
+    every_leader_tells_the_same_story,
+    fences_never_fall,
+    attempts_start_once_with_rising_tokens,
+    a_job_ends_as_its_last_attempt_did,
+    a_completing_transaction_happens_once,
+    no_job_starts_before_its_delay,
+    a_forgetful_shard_stops_and_nothing_else_does,
+    *TRIALS.values(),
+]

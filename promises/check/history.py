@@ -1,0 +1,99 @@
+"""The events of all machines, indexed by key.
+
+Every call about a key comes from one machine, so their order is exact. Times from two machines are trusted to SKEW_S.
+"""
+
+import json
+from collections import defaultdict
+
+from .. import plan
+
+SKEW_S = 0.25
+FINISHED = {"committed", "aborted", "succeeded", "failed", "cancelled", "lost"}
+# After any other code, a submission may have been saved.
+REFUSALS = {"unsent", "no_quorum", "recovering", "overloaded", "shard_unavailable", "invalid", "too_large"}
+REFUSALS |= {"key_reused", "key_expired", "unauthenticated", "forbidden"}
+
+
+def read(folder):
+    return [json.loads(line) for path in sorted(folder.rglob("*.jsonl")) for line in path.read_text().splitlines()]
+
+
+def grouped(events, *fields):
+    groups = defaultdict(list)
+    for event in events:
+        groups[event[fields[0]] if len(fields) == 1 else tuple(event[field] for field in fields)].append(event)
+    return groups
+
+
+class Key:
+    """All that was seen of one transaction or job."""
+
+    def __init__(self, work, calls, stock, starts):
+        self.work, self.name, self.stock, self.starts = work, work["key"], stock, starts
+        self.is_job = work["noun"] == "job"
+        # Set if it was not known to have finished when a backup began that was later restored.
+        self.shaken = False
+        self._index(sorted(calls, key=lambda call: call["at"]))
+
+    def _index(self, calls):
+        self.calls = calls
+        self.submissions = [call for call in calls if call["verb"] == "submit"]
+        self.answers = [call for call in calls if call["code"] == "ok"]
+        self.finals = [call for call in calls if call.get("final") and call["code"] in ("ok", "not_found", "key_expired")]
+        self.last = next((call for call in reversed(self.answers) if call["state"] in FINISHED), None)
+        self.outcome = self.last and self.last["state"]
+
+    def shake(self, backup_at, lost_at):
+        """Withdraws what the lost cluster said after its backup began."""
+        self.shaken = True
+        withdrawn = {"code": "unanswered"}
+        self._index([c | withdrawn if c["code"] == "ok" and c["at"] > backup_at and c["began"] < lost_at else c for c in self.calls])
+
+    def may_be_forgotten(self, moment):
+        if len(self.name) != 36 or self.name[14] != "7":
+            return False
+        open_at = [call["began"] for call in self.answers if call["state"] not in FINISHED]
+        return moment + SKEW_S > max([int(self.name.replace("-", "")[:12], 16) / 1000, *open_at]) + plan.KEY_RETENTION_S
+
+
+class History:
+    def __init__(self, events):
+        self.events = grouped(events, "kind")
+        self.run = self.events["run"][0]
+        self.steps, self.members = [], []
+        if self.run["scenario"] in plan.SCENARIOS:
+            self.steps, self.members = plan.timetable(self.run["scenario"], self.run["seed"], self.run["machines"])
+        calls, stock, starts = (grouped(self.events[kind], "key") for kind in ("call", "stock", "start"))
+        self.keys = {w["key"]: Key(w, calls[w["key"]], stock[w["key"]], starts[w["key"]]) for w in self.events["work"]}
+        self.transactions = [key for key in self.keys.values() if not key.is_job]
+        self.jobs = [key for key in self.keys.values() if key.is_job]
+        self.dumped = {event["shard"] for event in self.events["dumped"]}
+        self._allow_for_restore()
+
+    def _allow_for_restore(self):
+        faults = grouped(self.events["fault"], "verb")
+        if faults["restore"]:
+            backup_at = faults["backup"][0]["asked"] - SKEW_S
+            lost_at = max(fault["began"] for fault in faults["restore"] + faults["lose_all"]) + SKEW_S
+            for key in self.keys.values():
+                if key.work["at"] < lost_at and not any(c["state"] in FINISHED and c["at"] < backup_at for c in key.answers):
+                    key.shake(backup_at, lost_at)
+
+    def counts(self, key):
+        """The last word of each of the key's shards on its item. None where a shard was not heard."""
+        found = {stock["shard"]: stock["count"] for stock in key.stock if stock.get("final")}
+        return {shard: found.get(shard, 0 if shard in self.dumped else None) for shard in key.work.get("shards", [])}
+
+    def strandings(self):
+        """For each step that takes the majority from some replicas: the step, and the faults that together do so."""
+        faults = grouped((fault for fault in self.events["fault"] if fault["strands"]), "step")
+        return [(step, faults[index]) for index, step in enumerate(self.steps) if faults[index]]
+
+    def stranded_writes(self):
+        """Attempts at new keys on a replica that surely had no majority, each with the step and when that ended."""
+        for step, faults in self.strandings():
+            begin, end = max(f["began"] for f in faults) + SKEW_S, min(f["ended"] for f in faults) - SKEW_S
+            for key in self.keys.values():
+                if begin < key.work["at"] < end:
+                    yield from ((call, step, end) for call in key.submissions if call["replica"] in step.stranded and call["began"] < end)

@@ -1,0 +1,99 @@
+"""Promises about any key. Each check calls `expect(holds, what, *evidence)` once for each thing that it examines."""
+
+from .history import FINISHED, REFUSALS, grouped
+
+
+def saved_work_is_never_lost(history, expect):
+    for key in history.keys.values():
+        if key.answers:
+            first = key.answers[0]
+            for call in key.calls:
+                if call["began"] > first["at"] and not key.may_be_forgotten(call["at"]):
+                    expect(call["code"] not in ("not_found", "key_expired"), "saved, and then unknown", first, call)
+
+
+def each_key_has_one_outcome(history, expect):
+    for key in history.keys.values():
+        finished = [call for call in key.answers if call["state"] in FINISHED]
+        for call in finished[1:]:
+            same = all(call.get(field) == finished[0].get(field) for field in ("state", "epoch", "attempts", "result"))
+            expect(same, "two outcomes", finished[0], call)
+
+
+def reads_never_go_back(history, expect):
+    def progress(call):
+        return call["state"] in FINISHED, call.get("applied", False), call.get("attempts", 0)
+
+    for key in history.keys.values():
+        for index, later in enumerate(key.answers):
+            for earlier in key.answers[:index]:
+                if earlier["at"] < later["began"] and not earlier.get("final"):
+                    ahead = all(a <= b for a, b in zip(progress(earlier), progress(later), strict=True))
+                    expect(ahead, "a later answer shows an earlier state", earlier, later)
+
+
+def a_repeat_is_a_duplicate(history, expect):
+    for key in history.keys.values():
+        saved = [call for call in key.submissions if call["code"] == "ok"]
+        if len(saved) > 1:
+            new = [call for call in saved if not call["duplicate"]]
+            expect(len(new) <= 1, "taken for new twice", *new)
+            expect(all(call["began"] < key.answers[0]["at"] for call in new), "taken for new when on record", key.answers[0], *new)
+            expect(len({call["amount"] for call in saved}) == 1, "two bodies were accepted", *saved)
+        for call in key.submissions:
+            if call["code"] == "key_reused":
+                rivals = [c for c in key.submissions if c["amount"] != call["amount"] and c["code"] not in REFUSALS]
+                expect(rivals and all(c["amount"] != call["amount"] for c in saved), "key_reused for the same body", call)
+            elif call["code"] == "key_expired":
+                expect(key.may_be_forgotten(call["at"]), "expired early", call)
+
+
+def a_refusal_has_no_effect(history, expect):
+    for key in history.keys.values():
+        if key.submissions and all(call["code"] in REFUSALS for call in key.submissions):
+            traces = key.answers + key.starts + [stock for stock in key.stock if stock["count"]]
+            expect(not traces, "every attempt was refused, yet it exists", *key.submissions, *traces[:1])
+
+
+def nothing_is_saved_without_a_majority(history, expect):
+    for call, step, end in history.stranded_writes():
+        if call["at"] < end:
+            expect(call["code"] != "ok", f"acknowledged during '{step.name}'", call)
+
+
+def replicas_converge(history, expect):
+    for key in history.keys.values():
+        if key.finals and not key.may_be_forgotten(key.finals[-1]["at"]):
+            expect(len({call.get("state") for call in key.finals}) == 1, "replicas disagree", *key.finals)
+    for audit in history.events["audit"]:
+        digests = set(audit["digests"].values())
+        expect(len(digests) == 1 and None not in digests, "digests differ", audit)
+
+
+def all_work_finishes(history, expect):
+    for key in history.keys.values():
+        for call in key.finals[:1]:
+            expect(call["code"] != "ok" or (call["state"] in FINISHED and call.get("applied", True)), "never finished", call)
+    for drained in history.events["drained"]:
+        for status in drained["statuses"].values():
+            expect(status and status["open_transactions"] + status["open_jobs"] == 0, "a replica is absent or busy", status)
+
+
+def each_epoch_has_one_leader(history, expect):
+    reigns = [{"epoch": epoch, "leader": leader} for view in history.events["epochs"] for epoch, leader in view["leaders"]]
+    for claims in grouped(reigns, "epoch").values():
+        leaders = {claim["leader"] for claim in claims}
+        expect(len(leaders) == 1, "two leaders", claims[0]["epoch"], sorted(leaders))
+
+
+CHECKS = [
+    saved_work_is_never_lost,
+    each_key_has_one_outcome,
+    reads_never_go_back,
+    a_repeat_is_a_duplicate,
+    a_refusal_has_no_effect,
+    nothing_is_saved_without_a_majority,
+    replicas_converge,
+    all_work_finishes,
+    each_epoch_has_one_leader,
+]

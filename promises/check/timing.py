@@ -1,0 +1,56 @@
+"""Promises that a starved machine can break by itself. They are reported apart from the rest."""
+
+from itertools import pairwise
+
+from ..plan import number
+from .history import grouped
+
+RESUME_S, REFUSE_S, LEASE_S = 5, 2, 4
+
+
+def gaps(history):
+    """(seconds, step) for each stretch in which there was a majority and no new key was acknowledged."""
+    if not history.events["load_ended"]:
+        return
+    start, until = history.events["began"][0]["start"], history.events["load_ended"][0]["until"]
+    saved = [call["at"] for call in history.events["call"] if call["verb"] == "submit" and call.get("duplicate") is False]
+    outages = [(min(f["asked"] for f in faults), max(f["at"] for f in faults))
+               for step, faults in history.strandings() if step.stranded == step.members]  # fmt: skip
+    moments = sorted([start, until, *(at for at in saved if start < at < until), *(edge for outage in outages for edge in outage)])
+    for earlier, later in pairwise(moments):
+        if later - earlier > 0.1 and not any(begin <= earlier and later <= end for begin, end in outages):
+            steps = [step.name for step in history.steps if start + step.at - 2 <= earlier]
+            yield later - earlier, (steps or ["the start"])[-1]
+
+
+def refusal_times(history):
+    """(seconds, call) for each write to a running replica that had no majority for the next 2 s."""
+    for call, step, end in history.stranded_writes():
+        running = not any(act.node == call["replica"] and act.verb != "cut" for act in step.acts)
+        if running and call["code"] != "unsent" and call["began"] + REFUSE_S < end:
+            yield call["at"] - call["began"], call
+
+
+def service_resumes_within_5_s(history, expect):
+    for seconds, step in gaps(history):
+        expect(seconds <= RESUME_S, f"nothing was saved for {seconds:.2f} s", step)
+
+
+def writes_are_refused_within_2_s(history, expect):
+    for seconds, call in refusal_times(history):
+        expect(seconds <= REFUSE_S, f"the error took {seconds:.2f} s", call)
+
+
+def elections_rerun_nothing(history, expect):
+    """An attempt that would have succeeded is followed by another only if its own worker or machine was hit."""
+    hits = grouped((f | {"where": f["machine"]} for f in history.events["fault"] if f["whole_machine"] or f["node"].startswith("worker")), "where")
+    for job in history.jobs:
+        _, failures, shard = job.work["payload"].split()
+        for start in job.starts if job.last and job.work["queue"] == "programs" and shard == "-" and not job.shaken else []:
+            if start["attempt"] > int(failures):
+                rerun = start["attempt"] < job.last["attempts"] or job.outcome in ("lost", "failed")
+                hit = any(f["asked"] - LEASE_S < start["at"] < f["at"] + 1 for f in hits[number(start["worker"])])
+                expect(hit or not rerun, "a healthy worker lost its job", start, job.last)
+
+
+CHECKS = [service_resumes_within_5_s, writes_are_refused_within_2_s, elections_rerun_nothing]

@@ -1,0 +1,123 @@
+"""Holds Gavel to its promises from outside. With no command, does everything on this machine.
+
+Exits with 0 if all were kept, 1 if safety was breached, 2 if a run or the checker did not work, and 3 if only timing was missed.
+"""
+
+import argparse
+import asyncio
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import plan
+from .check import verdict
+from .record import credentials, fences, local, postgres
+from .record.machine import Machine
+
+ROOT = Path(__file__).parents[1]
+BY_SEVERITY = [0, 3, 2, 1]
+
+
+def _path(text):
+    return Path(text).resolve()
+
+
+def _addresses(text):
+    if len(names := text.split(",")) < len(plan.FOUNDERS):
+        raise argparse.ArgumentTypeError(f"give at least {len(plan.FOUNDERS)} machines")
+    return [socket.gethostbyname(name) for name in names]
+
+
+def _parser():
+    gavel = argparse.ArgumentParser(add_help=False)
+    gavel.add_argument("--gavel", type=_path, help="the binary; by default, `all` builds target/debug/gavel and the rest use it")
+    load = argparse.ArgumentParser(add_help=False, parents=[gavel])
+    load.add_argument("--seed", type=int, default=1, help="chooses the order of the faults, and their victims")
+    load.add_argument("--rate", type=int, default=40, help="new keys a second on each machine; six times that around each fault")
+    parser = argparse.ArgumentParser(prog="promises/run", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    every = commands.add_parser("all", parents=[load], help="record and check every scenario on this machine, as root")
+    every.add_argument("--only", nargs="+", choices=[*plan.SCENARIOS, "fences"], default=[*plan.SCENARIOS, "fences"])
+    every.add_argument("--machines", type=int, default=6)
+    every.add_argument("--out", type=_path, help="a new folder for the records; by default, a temporary one")
+
+    machine = commands.add_parser("machine", parents=[load], help="record one machine's share of a scenario, as root")
+    machine.add_argument("--scenario", choices=plan.SCENARIOS, required=True)
+    machine.add_argument("--index", type=int, required=True, help="this machine's place in --addresses, from 0")
+    machine.add_argument("--addresses", type=_addresses, required=True, help="every machine's name or IPv4 address, with commas")
+    machine.add_argument("--data", type=_path, required=True, help="a new folder for the nodes' disks")
+    machine.add_argument("--out", type=_path, required=True, help="a new folder for the record and the logs")
+    machine.add_argument("--credentials", type=_path, help="use TLS and tokens, from a copy of what `credentials` made")
+    machine.add_argument("--postgres", action="store_true", help="machine 0 also runs two PostgreSQL shards")
+
+    commands.add_parser("credentials", parents=[gavel], help="make certificates and tokens").add_argument("folder", type=_path)
+    commands.add_parser("check", help="check one run, from a folder that holds every machine's --out").add_argument("folder", type=_path)
+    commands.add_parser("fences", parents=[gavel], help="record a shard and a worker under a stale leader").add_argument("folder", type=_path)
+    return parser
+
+
+def _record(options, name):
+    folder, arguments = options.out / name, ["--gavel", options.gavel]
+    if name == "fences":
+        return subprocess.run([*local.RUN, "fences", folder / "record", *arguments])
+    arguments += ["--scenario", name, "--seed", str(options.seed), "--rate", str(options.rate)]
+    arguments += ["--postgres"] if postgres.programs() else []
+    if name != "faults":
+        folder.mkdir()
+        credentials.make(options.gavel, folder / "credentials")
+        arguments += ["--credentials", folder / "credentials"]
+    subprocess.run([*local.UNSHARE, *local.RUN, "namespaces", str(options.machines), folder, *arguments])
+
+
+def _all(options):
+    if os.geteuid():
+        print("run this as root: it makes network namespaces and mounts file systems", file=sys.stderr)
+        return 2
+    options.out = options.out or Path(tempfile.mkdtemp(prefix="gavel-promises-"))
+    options.out.mkdir(parents=True, exist_ok=True)
+    options.out.chmod(0o755)
+    print(f"recording to {options.out}" + ("" if postgres.programs() else ", without PostgreSQL, which is not installed"), flush=True)
+
+    def lane(names):
+        codes = []
+        for name in names:
+            _record(options, name)
+            checked = subprocess.run([*local.RUN, "check", options.out / name / "record"], stdout=subprocess.PIPE, text=True)
+            print(checked.stdout, flush=True)
+            codes.append(checked.returncode)
+            if checked.returncode in (0, 3):
+                shutil.rmtree(options.out / name / "data", ignore_errors=True)
+        return codes
+
+    # The first scenario is as long as all the others together.
+    with ThreadPoolExecutor() as pool:
+        lanes = pool.map(lane, [options.only[:1], options.only[1:]])
+    worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index)
+    print(["every promise was kept", "SAFETY WAS BREACHED", "THE CHECK DID NOT FINISH", "safe, but TIMING WAS MISSED"][worst])
+    return worst
+
+
+def main():
+    argv = sys.argv[1:]
+    if argv[:1] == ["namespaces"]:
+        return local.run_machines(int(argv[1]), Path(argv[2]), argv[3:])
+    if not argv or (argv[0].startswith("--") and argv[0] != "--help"):
+        argv = ["all", *argv]
+    options = _parser().parse_args(argv)
+    if options.command == "check":
+        return verdict.judge(options.folder)
+    if not options.gavel:
+        options.gavel = _path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug/gavel"
+        if options.command == "all":
+            subprocess.run(["cargo", "build", "--locked", "-p", "gavel"], cwd=ROOT, check=True)
+    if options.command == "all":
+        return _all(options)
+    if options.command == "credentials":
+        return credentials.make(options.gavel, options.folder)
+    return asyncio.run(Machine(options).run() if options.command == "machine" else fences.record(options.gavel, options.folder))

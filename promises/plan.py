@@ -1,0 +1,149 @@
+"""What every machine, and later the checker, works out alike from the seed: who runs where, and the timetable of faults."""
+
+import random
+from dataclasses import dataclass, field
+
+FOUNDERS = [f"replica-{n}" for n in range(5)]
+REPLICAS = [*FOUNDERS, "replica-5", "replica-6"]
+POSTGRES_SHARDS = ["prepared-0", "reserve-0"]
+KEY_RETENTION_S = 30
+SCENARIOS = ["faults", "members", "restore"]
+# Between steps: time to recover, and then to move the leadership to the next victim.
+CALM_S, LEAD_S = 4, 1.5
+
+
+def number(node):
+    return int(node.rsplit("-", 1)[1])
+
+
+@dataclass
+class Act:
+    """Something done to a node by its own machine, from `begin` to `end` seconds into a step."""
+
+    verb: str
+    node: str
+    begin: float
+    end: float
+    options: dict = field(default_factory=dict)
+    # While all such acts of a step are in force, the step's stranded replicas have no majority.
+    strands: bool = False
+
+
+@dataclass
+class Step:
+    name: str
+    acts: list
+    leader: str | None = None
+    stranded: list = field(default_factory=list)
+    members: list = field(default_factory=lambda: FOUNDERS)
+    at: float = 0
+
+    @property
+    def end(self):
+        return self.at + max(act.end for act in self.acts)
+
+
+def _cut(node, others, end, strands=False, **options):
+    return Act("cut", node, 0, end, {"others": others, **options}, strands)
+
+
+def _leader_faults(a, b, c, d, e):
+    others = [b, c, d, e]
+    return [
+        Step("kill the leader", [Act("kill", a, 0, 2)], a),
+        Step("pause the leader", [Act("pause", a, 0, 8)], a),
+        Step("cut the leader off, and restart it", [_cut(a, others, 4), Act("kill", a, 1, 4)], a),
+        Step("cut off two", [_cut(node, [c, d, e], 6, True) for node in (a, b)], a, [a, b]),
+        Step("deafen the leader", [_cut(a, others, 6, one_way=True)], a),
+        Step("leave the leader one follower", [_cut(a, [c, d, e], 6)], a),
+        Step("kill three", [Act("kill", node, 0, 4, strands=True) for node in (c, d, e)], a, FOUNDERS),
+        Step("cut all apart", [_cut(node, FOUNDERS, 4, True) for node in FOUNDERS], None, FOUNDERS),
+    ]
+
+
+def _forgetful_majority(a, b, c, d, e, verb, **options):
+    """Only a, b and c save some work. Then c forgets it, and is left with the two that never had it."""
+    acts = [Act("copy", c, 0, 0), Act("kill", d, 0, 4), Act("kill", e, 0, 4)]
+    acts += [Act("kill", a, 2.5, 7, strands=True), Act("kill", b, 2.5, 7, strands=True), Act(verb, c, 2.5, 7, options, True)]
+    return Step(f"a majority that has forgotten: {' '.join([verb, *options])}", acts, a, FOUNDERS)
+
+
+def _disk_faults(a, b, c, d, e):
+    copies = [Act("copy", a, 0, 0), Act("copy", b, 0, 0)]
+    return [
+        Step("power off two", [Act("power", node, 0, 3) for node in (a, b)], a),
+        Step("wipe two", [Act("wipe", a, 0, 2), Act("wipe", b, 0, 2, {"reboot": True})], a),
+        Step("roll back two", [*copies, Act("rollback", a, 2, 4), Act("rollback", b, 2, 4, {"reboot": True})], a),
+        _forgetful_majority(a, b, c, d, e, "wipe", reboot=True),
+        _forgetful_majority(a, b, c, d, e, "rollback"),
+        _forgetful_majority(a, b, c, d, e, "rollback", reboot=True),
+    ]
+
+
+def _participant_faults(a, b, c, d, e):
+    def on(verb, kind, replica, end, begin=0):
+        return Act(verb, f"{kind}-{number(replica)}", begin, end)
+
+    def everywhere(verb, end):
+        return [on(verb, "shard", b, end), on(verb, "worker", b, end), on(verb, "worker", c, end), Act(verb, a, 0.3, end)]
+
+    old_disks = [on("copy", "shard", d, 0), on("swap_disk", "shard", d, 6, 2), on("swap_disk", "shard", e, 6, 2)]
+    old_disks[-1].options = {"empty": True}
+    return [
+        Step("kill participants and the leader", [*everywhere("kill", 3), Act("kill", "postgres-0", 0, 2)], a),
+        Step("pause participants and the leader", [*everywhere("pause", 6), Act("pause", "prepared-0", 0, 3)], a),
+        Step("cut off the leader's machine", [_cut(a, REPLICAS, 6, whole_machine=True)], a),
+        Step("shards on old and empty disks", old_disks + [Act("kill", name, 0, 2) for name in POSTGRES_SHARDS]),
+    ]
+
+
+def _blackout(members, machines):
+    acts = [Act("power", f"machine-{n}", 0, 2, strands=True) for n in range(machines)]
+    return Step("power off everything", acts, None, members, members)
+
+
+def _changes_of_members():
+    r0, r1, r2, r3, r4, r5, r6 = REPLICAS
+    replace = [Act("retire", r1, 0, 0), Act("join", r5, 0, 8, {"replaces": r1}), Act("kill", r2, 0.3, 3)]
+    second, last = [r0, r2, r3, r4, r5], [r2, r3, r4, r5, r6]
+    return last, [
+        Step("replace a dead replica, and kill the leader", replace, r2),
+        Step("add a replica, and pause the leader", [Act("join", r6, 0, 6), Act("pause", r3, 0.3, 3)], r3, members=second),
+        Step("remove the leader, and kill another", [Act("leave", r0, 0, 6), Act("kill", r4, 0.2, 3)], r0, members=[r0, *last]),
+        Step("kill two founders", [Act("kill", r2, 0, 6), Act("kill", r3, 0, 6)], r2, members=last),
+        Step("wipe a newcomer", [Act("wipe", r5, 0, 2)], r5, members=last),
+    ]
+
+
+def _disaster():
+    first, *rest = FOUNDERS
+    # A paused shard keeps transactions open in the backup, and half done at the disaster.
+    lose = [Act("lose_all", node, 1, 5, strands=True) for node in rest] + [Act("restore", first, 1, 5, strands=True)]
+    return [
+        Step("kill the leader", [Act("kill", first, 0, 2)], first),
+        Step("back up", [Act("pause", "shard-1", 0, 3), Act("backup", first, 1, 4)]),
+        Step("lose every replica, and restore", [Act("pause", "shard-2", 0.5, 3), *lose], stranded=FOUNDERS),
+        Step("settle the doubts", [Act("settle", first, 0, 8)]),
+        Step("pause the leader", [Act("pause", rest[0], 0, 3)], rest[0]),
+    ]
+
+
+def timetable(scenario, seed, machines):
+    """The steps in order, and who is a member after the last."""
+    rng = random.Random(seed)
+
+    def drawn(family):
+        return [family(*rng.sample(FOUNDERS, 5))[n] for n in range(len(family(*FOUNDERS)))]
+
+    members, steps = FOUNDERS, drawn(_leader_faults) + drawn(_disk_faults) + drawn(_participant_faults)
+    rng.shuffle(steps)
+    if scenario == "members":
+        members, changes = _changes_of_members()
+        steps = steps[:5] + changes
+    # The blackout is last so that no request is still in a socket when the final reads begin.
+    steps = _disaster() if scenario == "restore" else [*steps, _blackout(members, machines)]
+    at = 5
+    for step in steps:
+        step.at = at
+        at = step.end + CALM_S
+    return steps, members

@@ -1,0 +1,182 @@
+"""Carries out this machine's acts of the timetable. Each verb is a context: entering does the harm, and leaving undoes it."""
+
+import asyncio
+import json
+import shutil
+import signal
+import time
+from contextlib import asynccontextmanager
+
+from ..plan import FOUNDERS, LEAD_S
+from . import host
+from .site import command, sleep_until
+
+
+class Faults:
+    def __init__(self, site, client, nodes, disk):
+        self.site, self.client, self.nodes, self.disk = site, client, nodes, disk
+
+    async def perform(self, step, index, start):
+        acts = [act for act in step.acts if self.site.is_mine(act.node) and (act.node in self.nodes or act.verb == "power")]
+        await sleep_until(start + step.at - LEAD_S)
+        if step.leader and self.site.is_mine(step.leader):
+            code, _ = await self.site.admin("cluster", "lead", step.leader, "--timeout", "1s")
+            self.site.note("admin", command="lead", ok=code == 0)
+        # Losing a disk is fair only while no other is in doubt.
+        may_lose = any(act.verb in ("wipe", "rollback") for act in acts) and await self._all_confirmed(step.members)
+        await asyncio.gather(*(self._act(act, index, start + step.at, may_lose) for act in acts))
+
+    async def _all_confirmed(self, members):
+        statuses = await asyncio.gather(*(self.client.look(name, "/v1/status") for name in members))
+        return all(status and status["role"] != "recovering" for status in statuses)
+
+    async def _act(self, act, index, at, may_lose):
+        verb, options = act.verb, act.options
+        if verb in ("wipe", "rollback") and not may_lose:
+            verb, options = "kill", {}
+        await sleep_until(at + act.begin)
+        facts = {"step": index, "node": act.node, "strands": act.strands, "planned": act.verb, "asked": time.time()}
+        async with getattr(self, verb)(self.nodes.get(act.node), **options):
+            facts["began"] = time.time()
+            await sleep_until(at + act.end)
+            facts["ended"] = time.time()
+        verb = "reboot" if verb == "power" and not self.disk.can_lose_power else verb
+        self.site.note("fault", verb=verb, whole_machine=act.verb == "power" or "whole_machine" in options, **facts)
+
+    @asynccontextmanager
+    async def kill(self, node):
+        await node.kill()
+        yield
+        await node.start()
+
+    @asynccontextmanager
+    async def pause(self, node):
+        node.signal(signal.SIGSTOP)
+        yield
+        node.signal(signal.SIGCONT)
+
+    @asynccontextmanager
+    async def cut(self, node, others, **options):
+        await host.cut({self.site.hosts[self.site.home(other)] for other in others if not self.site.is_mine(other)}, **options)
+        yield
+        await host.heal()
+
+    @asynccontextmanager
+    async def power(self, _):
+        running = [node for node in self.nodes.values() if node.running]
+        await asyncio.gather(*(node.kill() for node in running))
+        await self.disk.lose_power()
+        for node in running:
+            node.witness.unlink(missing_ok=True)
+        yield
+        for node in running:
+            await node.start()
+
+    def _copy_of(self, node):
+        return self.site.data / f"{node.name}.copy"
+
+    @asynccontextmanager
+    async def copy(self, node):
+        await command("rm", "-rf", self._copy_of(node))
+        async with self.pause(node):
+            await asyncio.sleep(0.05)
+            await command("cp", "-a", "--sparse=always", node.data, self._copy_of(node))
+        yield
+
+    async def _replace_data(self, node, empty):
+        await command("rm", "-rf", node.data)
+        if not empty:
+            await command("cp", "-a", self._copy_of(node), node.data)
+            await command("sync", "-f", node.data)
+
+    @asynccontextmanager
+    async def rollback(self, node, reboot=False, empty=False):
+        async with self.kill(node):
+            await self._replace_data(node, empty)
+            if reboot:
+                node.witness.unlink(missing_ok=True)
+        yield
+
+    def wipe(self, node, reboot=False):
+        return self.rollback(node, reboot, empty=True)
+
+    @asynccontextmanager
+    async def swap_disk(self, shard, empty=False):
+        """Runs a shard on an old or empty disk for a while, and then gives it back its own."""
+        own = shard.data.with_suffix(".own")
+        async with self.kill(shard):
+            shard.data.rename(own)
+            await self._replace_data(shard, empty)
+            shard.may_exit = True
+        yield
+        async with self.kill(shard):
+            await command("rm", "-rf", shard.data)
+            own.rename(shard.data)
+            await command("sync", "-f", shard.data)
+            shard.may_exit = False
+
+    async def _operate(self, *argv):
+        """Repeats a command until it succeeds, as an operator would."""
+        for _ in range(10):
+            code, output = await self.site.admin("cluster", *argv, "--timeout", "10s")
+            if code == 0:
+                break
+            await asyncio.sleep(0.5)
+        self.site.note("admin", command=argv[0], ok=code == 0, output=output[:500])
+        return json.loads(output) if code == 0 else None
+
+    @asynccontextmanager
+    async def retire(self, node):
+        await node.kill()
+        yield
+
+    @asynccontextmanager
+    async def join(self, node, replaces=None):
+        await node.start()
+        await self._operate(*(["replace", replaces] if replaces else ["add"]), self.site.peer(node.name))
+        yield
+
+    @asynccontextmanager
+    async def leave(self, node):
+        node.may_exit = True
+        await self._operate("remove", node.name)
+        yield
+
+    @asynccontextmanager
+    async def backup(self, _):
+        await self._operate("backup", self.site.data / "backup")
+        yield
+
+    @asynccontextmanager
+    async def lose_all(self, node):
+        async with self.kill(node):
+            shutil.rmtree(node.data)
+            node.witness.unlink(missing_ok=True)
+            yield
+
+    @asynccontextmanager
+    async def restore(self, node):
+        async with self.lose_all(node):
+            yield
+            argv = ["--data", node.data, "--name", node.name, "--witness", node.witness, self.site.data / "backup"]
+            await command(self.site.options.gavel, "cluster", "restore", "--peers", ",".join(map(self.site.peer, FOUNDERS)), *argv)
+
+    @asynccontextmanager
+    async def settle(self, _):
+        """Commits what some shard's own data shows to have been committed, and aborts the rest."""
+        for _ in range(40):
+            if (report := await self._operate("doubts")) and not report["silent_shards"]:
+                if not report["doubts"]:
+                    break
+                postgres = [await self.nodes["postgres-0"].stock(shard) for shard in self.site.postgres_shards]
+                for first in range(0, len(report["doubts"]), 8):
+                    await asyncio.gather(*(self._settle(doubt["key"], postgres) for doubt in report["doubts"][first : first + 8]))
+            await asyncio.sleep(0.5)
+        yield
+
+    async def _settle(self, key, postgres):
+        item = key.split(".done-")[0]
+        stocks = [await self.client.look(shard, f"/stock/{item}") for shard in self.site.stock_shards]
+        if all(stocks):
+            applied = any(stock["count"] for stock in stocks) or any(rows.get(item, [0])[0] for rows in postgres)
+            await self._operate("settle", key, "commit" if applied else "abort")

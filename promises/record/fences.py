@@ -1,0 +1,141 @@
+"""Plays a replica that misbehaves to a real stock shard and a real worker, since a sound cluster seldom tests their fences."""
+
+import asyncio
+import json
+import socket
+import tempfile
+import time
+from pathlib import Path
+
+from ..wire.grpc import Call
+from ..wire.http import Http
+
+
+class Impostor:
+    """Serves one participant, and opens its every claim in `epoch`."""
+
+    def __init__(self):
+        self.epoch, self.opened, self.process = 5, asyncio.Event(), None
+        self.call = self.id = None
+
+    async def start(self, gavel, command, *argv):
+        server = await asyncio.start_server(self._serve, "127.0.0.1", 0)
+        endpoint = "{}:{}".format(*server.sockets[0].getsockname())
+        self.opened.clear()
+        argv = [gavel, command, "--name", "victim", "--endpoints", endpoint, *argv]
+        self.process = await asyncio.create_subprocess_exec(*argv, stderr=asyncio.subprocess.DEVNULL)
+        await asyncio.wait_for(self.opened.wait(), 30)
+
+    async def stop(self):
+        if self.process and self.process.returncode is None:
+            self.process.kill()
+            await self.process.wait()
+
+    def send(self, kind, epoch, cluster="a", **body):
+        self.call.send({"items": [{"id": self.id, kind: {"cluster": cluster, "epoch": epoch, **body}}], "patience_ms": 2000})
+
+    async def _serve(self, reader, writer):
+        call, listening = await Call.accept(reader, writer), None
+        while True:
+            listening = listening or asyncio.create_task(call.receive())
+            await asyncio.wait([listening], timeout=0.05)
+            call.send({"patience_ms": 2000})
+            if listening.done():
+                if listening.exception():
+                    return
+                for item in listening.result()["items"]:
+                    self._answer(call, item)
+                listening = None
+
+    def _answer(self, call, item):
+        if "hello" in item:
+            call.send({"items": [{"id": 0, "welcome": {"cluster": "a", "replica": "impostor"}}], "patience_ms": 2000})
+        elif "open_shard" in item or "open_worker" in item:
+            self.call, self.id = call, item["id"]
+            self.send("session_opened", self.epoch, session=1, lease_ms=60000)
+            self.opened.set()
+
+
+async def _until(condition):
+    deadline = time.time() + 20
+    while not await condition() and time.time() < deadline:
+        await asyncio.sleep(0.05)
+
+
+async def _shard(impostor, gavel, folder):
+    """Each bad message is followed by a good one with the same numbers, so that only one of them can take effect."""
+    with socket.create_server(("127.0.0.1", 0)) as spare:
+        address = spare.getsockname()
+    http, argv = Http(address), [gavel, "shard", "--data", folder / "shard", "--http", "{}:{}".format(*address)]
+
+    def deliver(item, number, epoch, **options):
+        prepare = {"number": number, "part": number, "prepare": json.dumps({"item": item, "add": 1}).encode()}
+        commit = {"number": number + 1, "part": number, "commit": True}
+        impostor.send("deliveries", epoch, items=[each | {"transaction_key": item} for each in (prepare, commit)], **options)
+
+    async def count(item):
+        return (await http.get(f"/stock/{item}") or {}).get("count")
+
+    async def outcome(item, number):
+        deliver(f"good-{number}", number, 6)
+        await _until(lambda: count(f"good-{number}"))
+        return [await count(item), await count(f"good-{number}")]
+
+    await impostor.start(*argv)
+    deliver("twice", 1, 6)
+    deliver("twice", 1, 6)
+    yield "a shard is sent a decision twice", [1, 1], await outcome("twice", 3)
+    deliver("stale", 5, 5)
+    yield "a shard is sent an older epoch", [0, 1], await outcome("stale", 5)
+    deliver("foreign", 7, 6, cluster="b")
+    yield "a shard is sent another cluster's work", [0, 1], await outcome("foreign", 7)
+    await impostor.stop()
+    await impostor.start(*argv)
+    deliver("late", 9, 5)
+    yield "a restarted shard is sent an older epoch", [0, 1], await outcome("late", 9)
+    deliver("twice", 1, 6)
+    yield "a restarted shard is sent an old decision", [1, 1], await outcome("twice", 11)
+
+
+async def _worker(impostor, gavel, folder):
+    effects = folder / "effects"
+    effects.touch()
+
+    def dispatch(key, number, epoch, **options):
+        job = {"number": number, "job_key": key, "queue": "default", "attempt": 1, "token": number}
+        impostor.send("assignments", epoch, session=1, dispatches=[job], **options)
+
+    async def count(key):
+        return effects.read_text().split().count(key)
+
+    async def outcome(key, number):
+        dispatch(f"good-{number}", number, 6)
+        await _until(lambda: count(f"good-{number}"))
+        await asyncio.sleep(0.5)
+        return [await count(key), await count(f"good-{number}")]
+
+    await impostor.start(gavel, "worker", "--slots", "16", "--", "sh", "-c", f'echo "$GAVEL_JOB_KEY" >>{effects}')
+    dispatch("early", 1, 4)
+    yield "a new worker is sent an epoch older than its session", [0, 1], await outcome("early", 1)
+    dispatch("twice", 2, 6)
+    dispatch("twice", 2, 6)
+    yield "a worker is sent a dispatch twice", [1, 1], await outcome("twice", 3)
+    dispatch("stale", 4, 5)
+    yield "a worker is sent an older epoch", [0, 1], await outcome("stale", 4)
+    dispatch("foreign", 5, 6, cluster="b")
+    yield "a worker is sent another cluster's work", [0, 1], await outcome("foreign", 5)
+
+
+async def record(gavel, out):
+    events = [{"kind": "run", "scenario": "fences", "seed": 0, "machines": 1, "secure": False}]
+    for victim in _shard, _worker:
+        impostor = Impostor()
+        with tempfile.TemporaryDirectory() as folder:
+            try:
+                async for what, wanted, got in victim(impostor, gavel, Path(folder)):
+                    events.append({"kind": "trial", "promise": "fences", "what": what, "wanted": [wanted], "got": got})
+            finally:
+                await impostor.stop()
+    out.mkdir(parents=True)
+    lines = [json.dumps(event | {"machine": 0, "at": time.time()}) + "\n" for event in [*events, {"kind": "done"}]]
+    (out / "record.jsonl").write_text("".join(lines))

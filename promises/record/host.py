@@ -1,0 +1,52 @@
+"""The machine's own disk and firewall. Both need root."""
+
+import fcntl
+import os
+import struct
+
+from .site import API_PORT, PEER_PORT, SHARD_PORT, command
+
+EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+TABLE = "inet gavel_promises"
+
+
+class Disk:
+    """A file system in a file, which can lose whatever has not been synced. Failing that, a plain folder."""
+
+    def __init__(self, site):
+        self.path, self.image, self.can_lose_power = site.disk, site.data / "disk.img", False
+
+    async def create(self):
+        self.path.mkdir(parents=True)
+        with open(self.image, "x") as image:
+            image.truncate(4 << 30)
+        await command("mkfs.ext4", "-q", "-E", "lazy_itable_init=1,lazy_journal_init=1", self.image)
+        self.can_lose_power = await self._mount(check=False) == 0
+
+    async def lose_power(self):
+        if self.can_lose_power:
+            handle = os.open(self.path, os.O_RDONLY)
+            fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+            os.close(handle)
+            await command("umount", self.path)
+            await self._mount()
+
+    async def remove(self):
+        await command("umount", self.path, check=False)
+
+    async def _mount(self, check=True):
+        return (await command("mount", "-o", "loop,noinit_itable", self.image, self.path, check=check))[0]
+
+
+async def cut(hosts, one_way=False, whole_machine=False):
+    """Drops what goes between here and those hosts on the replicas' ports for each other, or on all of this run's ports."""
+    ports = f"{API_PORT}-{SHARD_PORT}" if whole_machine else f"{PEER_PORT}-{SHARD_PORT - 1}"
+    chains = ""
+    for hook, side in [("input", "saddr")] + ([] if one_way else [("output", "daddr")]):
+        rules = "".join(f"ip {side} {{ {', '.join(hosts)} }} tcp {end} {ports} drop\n" for end in ("sport", "dport"))
+        chains += f"chain {hook} {{\ntype filter hook {hook} priority 0\n{rules}}}\n"
+    await command("nft", "-f", "-", stdin=f"table {TABLE} {{\n{chains}}}\n")
+
+
+async def heal():
+    await command("nft", "-f", "-", stdin=f"table {TABLE}\ndelete table {TABLE}\n")

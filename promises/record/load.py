@@ -1,0 +1,144 @@
+"""The clients: new work at a steady rate with a burst at each fault, retried, repeated, contradicted and read back."""
+
+import asyncio
+import itertools
+import math
+import random
+import time
+import uuid
+from dataclasses import dataclass, field
+
+from ..plan import FOUNDERS, POSTGRES_SHARDS
+
+MOST_IN_FLIGHT, BURST, RIVAL_AMOUNT = 3000, 6, 1000
+FINAL_CODES = {"ok", "key_reused", "key_expired", "invalid"}
+
+
+@dataclass
+class Work:
+    noun: str
+    key: str
+    body: dict
+    # The stock shards on which the item named by the key may change.
+    stock_shards: list = field(default_factory=list)
+    amount: int = 1
+    began: float = field(default_factory=time.time)
+    saved_at: float = math.inf
+
+
+def timed_key(moment, rng):
+    return str(uuid.UUID(int=int(moment * 1000) << 80 | 7 << 76 | rng.getrandbits(12) << 64 | 2 << 62 | rng.getrandbits(62)))
+
+
+def part(shard, item, amount):
+    if shard in POSTGRES_SHARDS:
+        return {"shard": shard, "payload": {"function": "put", "args": {"item": item, "amount": amount}}}
+    return {"shard": shard, "payload": {"item": item, "add": amount}}
+
+
+class Load:
+    def __init__(self, site, client):
+        self.site, self.client = site, client
+        self.rng = random.Random(f"{site.options.seed} {site.index}")
+        self.serials, self.tasks, self.works, self.saved = itertools.count(), set(), [], []
+        self.replicas = FOUNDERS
+        # A restore forgets keys, so nothing from between these two moments is sent after the second.
+        self.backup_at = self.disaster_at = math.inf
+
+    async def run(self, until, bursts):
+        owed, last = 0, time.time()
+        while last < until:
+            await asyncio.sleep(0.01)
+            now = time.time()
+            owed += min(now - last, 0.5) * self.site.options.rate * (BURST if any(abs(now - at) < 0.4 for at in bursts) else 1)
+            last = now
+            while owed >= 1:
+                owed -= 1
+                if len(self.tasks) < MOST_IN_FLIGHT:
+                    story = self.rng.choices([self._transaction, self._job, self._rivals, self._old_key], [55, 35, 3, 7])[0]
+                    task = asyncio.create_task(story())
+                    self.tasks.add(task)
+                    task.add_done_callback(self.tasks.discard)
+        await asyncio.gather(*self.tasks)
+
+    def declare(self, work, **facts):
+        self.works.append(work)
+        self.site.note("work", noun=work.noun, key=work.key, **facts)
+        return work
+
+    def new_key(self):
+        return f"k{self.site.index}-{next(self.serials)}"
+
+    def is_forgotten(self, work):
+        return work.began < self.disaster_at < time.time() and work.saved_at > self.backup_at
+
+    async def attempt(self, verb, work, wait=None):
+        replica, via = self.rng.choice(self.replicas), self.rng.choice(["http", "grpc"])
+        if verb != "submit":
+            return await self.client.call(verb, work.noun, work.key, replica, via)
+        answer = await self.client.call(verb, work.noun, work.key, replica, via, work.body, wait, amount=work.amount)
+        if answer["code"] == "ok" and work.saved_at == math.inf:
+            work.saved_at = time.time()
+            self.saved.append(work)
+        return answer
+
+    async def submit(self, work, wait, tries=8):
+        answer = {"code": "unsent"}
+        for n in range(tries):
+            if self.is_forgotten(work) or (answer := await self.attempt("submit", work, wait))["code"] in FINAL_CODES:
+                break
+            await asyncio.sleep(self.rng.uniform(0.5, 1.5) * min(0.05 * 2**n, 1))
+        return answer
+
+    async def _follow(self, work, waits):
+        """A quarter of the keys get one try, so that a refusal or a silence is the last word on them."""
+        wait, tries = self.rng.choice(waits), self.rng.choice([1, 8, 8, 8])
+        twins = 2 if self.rng.random() < 0.1 else 1
+        answer, *_ = await asyncio.gather(*(self.submit(work, wait, tries) for _ in range(twins)))
+        if answer.get("applied") and work.stock_shards:
+            await self.client.read_stock(self.rng.choice(work.stock_shards), work.key, after=answer["state"])
+        if self.rng.random() < 0.4:
+            await self.attempt("get", work)
+
+    def _new_transaction(self, key, doomed=False, **extras):
+        site = self.site
+        shards = self.rng.sample(site.stock_shards * 2 + site.probe_shards + site.postgres_shards, self.rng.choice([2, 2, 3]))
+        shards = list(dict.fromkeys(shards))
+        parts = [part(shard, key, -1 if doomed and shard == shards[0] else 1) for shard in shards]
+        work = Work("transaction", key, {"parts": parts} | extras, [s for s in shards if s in site.stock_shards])
+        return self.declare(work, shards=shards, doomed=doomed, vote_timeout_ms=extras.get("vote_timeout_ms", 30000))
+
+    async def _transaction(self):
+        key, extras, draw = self.new_key(), {}, self.rng.random()
+        if draw < 0.1:
+            key = timed_key(time.time(), self.rng)
+        elif draw < 0.2:
+            extras["vote_timeout_ms"] = 1000
+        elif draw < 0.5:
+            extras["jobs"] = [{"queue": "probes", "payload": "0 0 -"}]
+            self.declare(Work("job", f"{key}.job-0", {}), parent=key, **extras["jobs"][0])
+        await self._follow(self._new_transaction(key, self.rng.random() < 0.1, **extras), ["saved", "decided", "applied"])
+
+    async def _rivals(self):
+        """Two bodies race for one key."""
+        work = self._new_transaction(self.new_key())
+        parts = [part(each["shard"], work.key, RIVAL_AMOUNT) for each in work.body["parts"]]
+        rival = Work(work.noun, work.key, {"parts": parts}, amount=RIVAL_AMOUNT)
+        await asyncio.gather(self.submit(work, "decided"), self.submit(rival, "decided"))
+
+    async def _job(self):
+        rng = self.rng
+        queue = rng.choice(["programs", "probes", "probes"])
+        shards = [rng.choice(self.site.stock_shards)] if queue == "programs" and rng.random() < 0.15 else []
+        payload = f"{rng.choice([0, 0, 0.2, 1.5])} {rng.choice([0] * 8 + [1, 2])} {shards[0] if shards else '-'}"
+        extras = [{}, {}, {}, {"at_most_once": True}, {"delay_ms": 2000}, {"max_attempts": 2}]
+        body = {"queue": queue, "payload": payload, "backoff_ms": 50} | rng.choice(extras)
+        work = self.declare(Work("job", self.new_key(), body, shards), shards=shards, **body)
+        await self._follow(work, ["saved", "saved", "started", "finished"])
+        if rng.random() < 0.08:
+            await self.attempt("cancel", work)
+
+    async def _old_key(self):
+        if self.saved:
+            work = self.rng.choice(self.saved)
+            await (self.submit(work, "saved", 2) if self.rng.random() < 0.7 else self.attempt("get", work))

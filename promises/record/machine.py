@@ -1,0 +1,157 @@
+"""One machine's whole run. Machines share nothing but the seed, the clock and the cluster under test."""
+
+import asyncio
+import signal
+import time
+
+from .. import plan
+from . import ending, host, nodes, postgres
+from .client import Client
+from .faults import Faults
+from .load import Load
+from .probes import ProbeShard, ProbeWorker
+from .refusals import Refusals
+from .site import Site, command, sleep_until
+
+SET_UP_S = 120
+
+
+class Machine:
+    def __init__(self, options):
+        site = self.site = Site(options)
+        self.steps, self.members = plan.timetable(options.scenario, options.seed, len(site.hosts))
+        self.client, self.disk, self.nodes = Client(site), host.Disk(site), {}
+        self.load = Load(site, self.client)
+        self.probe_shard = ProbeShard(site, self.load)
+
+    async def run(self):
+        site, options = self.site, self.site.options
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+        site.note("run", scenario=options.scenario, seed=options.seed, machines=len(site.hosts), secure=bool(site.credentials))
+        try:
+            await self._start_nodes()
+            async with asyncio.TaskGroup() as group:
+                watchers = [self._watch(), ProbeWorker(site, self.load).run()]
+                watchers = [group.create_task(each) for each in watchers + ([self.probe_shard.run()] if site.probe_shards else [])]
+                await self._load_and_break(await asyncio.wait_for(self._agree_on_start(), SET_UP_S))
+                await self._finish()
+                for watcher in watchers:
+                    watcher.cancel()
+        finally:
+            await asyncio.gather(*(node.kill() for node in self.nodes.values()))
+            site.file.close()
+            await host.heal()
+            await self.disk.remove()
+
+    async def _start_nodes(self):
+        await host.heal()
+        await self.disk.create()
+        self.nodes = await nodes.create(self.site)
+        if self.site.postgres_shards and self.site.index == 0:
+            server = self.nodes["postgres-0"] = postgres.Server(self.site)
+            self.nodes |= {adapter.name: adapter for adapter in await server.create()}
+        await command("sync", "-f", self.site.disk)
+        for name, node in self.nodes.items():
+            if name in plan.FOUNDERS or name not in plan.REPLICAS:
+                await node.start()
+
+    async def _post(self, key, text="-"):
+        """Leaves a word for the other machines, as a job's result."""
+        for _ in range(100):
+            body = {"queue": "probes", "payload": f"0 0 {text}"}
+            answer = await self.client.call("submit", "job", key, self.load.rng.choice(self.load.replicas), "http", body)
+            if answer["code"] == "ok":
+                return
+            await asyncio.sleep(0.2)
+
+    async def _posted(self, key):
+        job = await self.client.look(self.load.rng.choice(self.load.replicas), f"/v1/jobs/{key}")
+        return job and job["result"] and job["result"]["payload"].split()[2]
+
+    async def _meet(self, name, patience_s):
+        await self._post(f"signal-{name}-{self.site.index}")
+        deadline = time.time() + patience_s
+        for other in range(len(self.site.hosts)):
+            while not await self._posted(f"signal-{name}-{other}") and time.time() < deadline:
+                await asyncio.sleep(0.2)
+
+    async def _agree_on_start(self):
+        site = self.site
+        shards = len(site.stock_shards + site.probe_shards + site.postgres_shards)
+        while ((await self.client.look(plan.FOUNDERS[0], "/v1/status")) or {}).get("shards", 0) < shards:
+            await asyncio.sleep(0.2)
+        await Refusals(site, self.client, self.load).run()
+        await self._meet("ready", SET_UP_S)
+        if site.index == 0:
+            await self._post("signal-start", time.time() + 1)
+        while not (start := await self._posted("signal-start")):
+            await asyncio.sleep(0.1)
+        return float(start)
+
+    async def _load_and_break(self, start):
+        self.site.note("began", start=start)
+        moments = {act.verb: start + step.at + act.begin for step in self.steps for act in step.acts}
+        if "restore" in moments:
+            self.load.backup_at, self.load.disaster_at = moments["backup"] - 0.5, moments["restore"] + 2
+        faults = Faults(self.site, self.client, self.nodes, self.disk)
+
+        async def inject():
+            for index, step in enumerate(self.steps):
+                joining = [act.node for act in step.acts if act.verb == "join"]
+                self.load.replicas = step.members + joining
+                await faults.perform(step, index, start)
+                await sleep_until(start + step.end)
+
+        await sleep_until(start)
+        until = start + self.steps[-1].end + 10
+        bursts = [start + step.at + act.begin for step in self.steps for act in step.acts]
+        await asyncio.gather(self.load.run(until, bursts), inject())
+        self.site.note("load_ended", until=until)
+
+    async def _finish(self):
+        site, client = self.site, self.client
+        self.load.replicas = self.members
+        await ending.repeat_keys(self.load)
+        await self._meet("quiet", 60)
+        await ending.drain(site, client, self.members)
+        await ending.read_everything(client, self.load, self.members)
+        if site.probe_shards:
+            ending.note_stock(site, self.probe_shard.name, self.probe_shard.stock())
+        if server := self.nodes.get("postgres-0"):
+            for shard in site.postgres_shards:
+                ending.note_stock(site, shard, await server.stock(shard))
+            [[held]] = await server.sql("postgres", "SELECT count(*) FROM pg_prepared_xacts")
+            site.note("trial", promise="leftovers", what="prepared in PostgreSQL", wanted=["0"], got=held)
+        held = await client.look(f"shard-{site.index}", "/status")
+        site.note("trial", promise="leftovers", what=f"prepared on shard-{site.index}", wanted=[0], got=held and held["prepared"])
+        await self._meet("read", 130)
+        if site.index == 0:
+            await ending.audit(site, client, self.members)
+        site.note("done")
+        # No machine may take its replica away while another still needs it.
+        await self._meet("done", 30)
+        await asyncio.sleep(2)
+
+    async def _watch(self):
+        """Records what this machine's replicas and stock shard say of themselves, whenever that changes."""
+        last, shard = {}, self.nodes[f"shard-{self.site.index}"]
+
+        def changed(kind, node, **facts):
+            if last.get((kind, node)) != facts:
+                last[kind, node] = facts
+                self.site.note(kind, node=node, **facts)
+
+        async def watch_replica(name):
+            if status := await self.client.look(name, "/v1/status"):
+                changed("status", name, **{field: status[field] for field in ("role", "epoch", "truncated_operations")})
+            if epochs := await self.client.look(name, "/v1/epochs"):
+                changed("epochs", name, leaders=[[each["epoch"], each["leader"]] for each in epochs["epochs"]])
+
+        async def watch_shard():
+            process, on_own_disk = shard.process, not shard.may_exit
+            if (status := await self.client.look(shard.name, "/status")) and on_own_disk and process is shard.process:
+                changed("fence", shard.name, epoch=status["epoch"], fenced=status["fenced"])
+
+        while True:
+            replicas = [watch_replica(name) for name, node in self.nodes.items() if name in plan.REPLICAS and node.running]
+            await asyncio.gather(watch_shard(), *replicas, asyncio.sleep(0.25))

@@ -1,0 +1,75 @@
+"""This machine's processes."""
+
+import asyncio
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+from ..plan import FOUNDERS, KEY_RETENTION_S, REPLICAS
+from .site import CLUSTER, command
+
+
+class Node:
+    def __init__(self, site, name, argv, **options):
+        self.site, self.name, self.argv, self.options = site, name, argv, options
+        self.data, self.witness = site.disk / name, site.data / f"{name}.witness"
+        self.process = self.watcher = None
+        self.may_exit = False
+
+    @property
+    def running(self):
+        return self.process is not None and self.process.returncode is None
+
+    async def start(self):
+        if not self.running:
+            with open(self.site.out / f"{self.name}.log", "a") as log:
+                argv = map(str, self.argv)
+                self.process = await asyncio.create_subprocess_exec(*argv, stdout=log, stderr=log, **self.options)
+            self.watcher = asyncio.create_task(self._watch(self.process))
+
+    def signal(self, which):
+        if self.running:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.process.pid, which)
+
+    async def kill(self):
+        if self.running:
+            self.signal(signal.SIGKILL)
+            await self.process.wait()
+
+    async def _watch(self, process):
+        code = await process.wait()
+        if code != -signal.SIGKILL:
+            self.site.note("exit", node=self.name, code=code, expected=self.may_exit)
+
+
+def replica(site, name):
+    peers = ",".join(map(site.peer, FOUNDERS if name in FOUNDERS else REPLICAS[: REPLICAS.index(name) + 1]))
+    node = Node(site, name, [site.options.gavel, "server", "--name", name, "--cluster", CLUSTER, "--peers", peers])
+    node.argv += ["--data", node.data, "--witness", node.witness, "--listen", site.listen(name)]
+    # Small, so that a short run sees keys expire and snapshots made.
+    node.argv += ["--key-retention", f"{KEY_RETENTION_S}s", "--snapshot-every-mib", 1, "--log-mib", 2]
+    node.argv += ["--certs", site.credentials / name] if site.credentials else ["--insecure"]
+    return node
+
+
+def stock_shard(site, name):
+    argv = [site.options.gavel, "shard", "--name", name, "--data", site.disk / name, "--http", site.listen(name)]
+    return Node(site, name, [*argv, "--insecure", *site.reach("shard", FOUNDERS)])
+
+
+def worker(site, name):
+    argv = [site.options.gavel, "worker", "--name", name, "--queue", "programs", "--slots", 64]
+    program = ["sh", Path(__file__).with_name("job.sh"), site.options.gavel, site.out / "effects.jsonl", name]
+    return Node(site, name, [*argv, *site.reach("worker", FOUNDERS), "--", *program])
+
+
+async def create(site):
+    """Every node that will ever run here, by name. None has been started."""
+    nodes = [replica(site, name) for name in REPLICAS if site.is_mine(name)]
+    for node in nodes:
+        if node.name in FOUNDERS:
+            await command(site.options.gavel, "cluster", "init", "--data", node.data, "--name", node.name, "--cluster", CLUSTER)
+    nodes += [stock_shard(site, f"shard-{site.index}"), worker(site, f"worker-{site.index}")]
+    return {node.name: node for node in nodes}

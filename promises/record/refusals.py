@@ -1,0 +1,72 @@
+"""Requests that must be refused. Their keys join the load's, so the final reads show whether they left a trace."""
+
+import asyncio
+import json
+import time
+
+from ..plan import FOUNDERS, KEY_RETENTION_S
+from ..wire.exchange import PARTICIPANT, Exchange
+from ..wire.http import Http
+from .load import Work, part, timed_key
+from .site import command
+
+
+class Refusals:
+    def __init__(self, site, client, load):
+        self.site, self.client, self.load, self.replica = site, client, load, FOUNDERS[site.index % len(FOUNDERS)]
+
+    async def run(self):
+        await self._submit("errors", "a shard that has never joined", "invalid", parts=[part("nobody-0", "x", 1)])
+        await self._submit("errors", "65 parts", "invalid too_large", parts=[part("shard-0", "x", 1)] * 65)
+        await self._submit("errors", "over 1 MiB", "too_large", jobs=[{"queue": "probes", "payload": "x" * 1_100_000}])
+        old = timed_key(time.time() - 10 * KEY_RETENTION_S, self.load.rng)
+        await self._submit("errors", "a key that is too old", "key_expired", key=old)
+        if self.site.credentials:
+            await self._security()
+
+    async def _security(self):
+        token = self.site.token
+        await self._submit("roles", "no token", "unauthenticated", token=None)
+        forged = token("client")[:-12] + token("viewer")[-12:]
+        await self._submit("roles", "a forged token", "unauthenticated", token=forged)
+        for holder in "viewer", "shard":
+            await self._submit("roles", f"a {holder} submits", "forbidden", token=token(holder))
+        await self._submit("roles", "a client completes a job", "forbidden", completes={"job_key": "start", "token": 1})
+        for holder, role, name in ("client", "shard", "shard-0"), ("probe", "shard", "shard-0"), ("worker", "worker", "other"):
+            await self._claim(holder, role, name)
+        plain = await Http(self.site.address(self.replica)).get("/v1/status", token("admin"))
+        self._note("roles", "a request without TLS", "unanswered", "ok" if plain else "unanswered")
+        if self.site.index == 0:
+            await self._revoke()
+
+    async def _revoke(self):
+        site = self.site
+        listed = json.loads((await command(site.options.gavel, "token", "list", "--json", "--authority", site.credentials))[1])
+        await site.admin("token", "revoke", next(each["id"] for each in listed["tokens"] if each["name"] == "revoked"))
+        await asyncio.sleep(1)
+        for self.replica in FOUNDERS:
+            await self._submit("roles", "a revoked token", "unauthenticated", token=site.token("revoked"))
+
+    def _note(self, promise, what, wanted, got):
+        self.site.note("trial", promise=promise, what=what, wanted=wanted.split(), got=got)
+
+    async def _submit(self, promise, what, wanted, key=None, token=..., **body):
+        key = key or self.load.new_key()
+        work = Work("transaction", key, {"parts": [part("shard-0", key, 1)]} | body, ["shard-0"])
+        self.load.declare(work, shards=["shard-0"], doomed=False, vote_timeout_ms=30000)
+        for _ in range(10):
+            answer = await self.client.call("submit", work.noun, key, self.replica, "http", work.body, "saved", token, amount=1)
+            if answer["code"] not in ("unsent", "unanswered", "no_quorum", "recovering", "overloaded"):
+                break
+            await asyncio.sleep(0.5)
+        self._note(promise, what, wanted, answer["code"])
+
+    async def _claim(self, holder, role, name):
+        site = self.site
+        while not (stream := await Exchange.open(site.address(self.replica), site.tls("h2"), site.token(holder))):
+            await asyncio.sleep(0.2)
+        opening = {"claim": {"name": name, "incarnation": 1, "serial": 1}}
+        opening |= {"queues": ["probes"], "slots": 1} if role == "worker" else {}
+        reply = await asyncio.wait_for(stream.ask({f"open_{role}": opening}, PARTICIPANT), 10)
+        stream.close()
+        self._note("roles", f"a {holder}'s token claims the {role} {name}", "forbidden", reply.get("problem", {}).get("code", "ok"))

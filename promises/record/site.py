@@ -1,0 +1,77 @@
+"""Where things are, as seen from one machine, and the file that its record goes to."""
+
+import asyncio
+import json
+import ssl
+import time
+
+from ..plan import POSTGRES_SHARDS, REPLICAS, number
+
+CLUSTER = "promises"
+API_PORT, PEER_PORT, SHARD_PORT = 7700, 7720, 7740
+
+
+async def sleep_until(moment):
+    await asyncio.sleep(max(0, moment - time.time()))
+
+
+async def command(*argv, stdin="", check=True, **options):
+    """Runs a program to its end, and gives its exit code and output."""
+    pipe = asyncio.subprocess.PIPE
+    process = await asyncio.create_subprocess_exec(*map(str, argv), stdin=pipe, stdout=pipe, stderr=pipe, **options)
+    out, errors = await process.communicate(stdin.encode())
+    if check and process.returncode:
+        raise RuntimeError(f"{' '.join(map(str, argv))} failed: {errors.decode()}")
+    return process.returncode, out.decode() or errors.decode()
+
+
+class Site:
+    def __init__(self, options):
+        self.options, self.index, self.hosts = options, options.index, options.addresses
+        self.data, self.out, self.credentials = options.data, options.out, options.credentials
+        self.disk = self.data / "disk"
+        self.stock_shards = [f"shard-{n}" for n in range(len(self.hosts))]
+        self.postgres_shards = POSTGRES_SHARDS if options.postgres else []
+        # A probe does not take an inventory, so it could not serve after a restore.
+        self.probe_shards = [] if options.scenario == "restore" else [f"probe-{n}" for n in range(len(self.hosts))]
+        self.out.mkdir(parents=True, exist_ok=True)
+        self.file = open(self.out / "record.jsonl", "x")
+
+    def note(self, kind, **facts):
+        self.file.write(json.dumps({"kind": kind, "machine": self.index, "at": time.time()} | facts) + "\n")
+
+    def home(self, node):
+        return number(node) % len(self.hosts)
+
+    def is_mine(self, node):
+        return self.home(node) == self.index
+
+    def address(self, node):
+        port = API_PORT + number(node) if node in REPLICAS else SHARD_PORT
+        return self.hosts[self.home(node)], port
+
+    def listen(self, node):
+        return "{}:{}".format(*self.address(node))
+
+    def peer(self, replica):
+        return f"{replica}={self.hosts[self.home(replica)]}:{PEER_PORT + number(replica)}"
+
+    def tls(self, protocol):
+        if not self.credentials:
+            return None
+        context = ssl.create_default_context(cafile=self.credentials / "ca.pem")
+        context.set_alpn_protocols([protocol])
+        return context
+
+    def token(self, holder):
+        return (self.credentials / f"{holder}.token").read_text().strip() if self.credentials else None
+
+    def reach(self, holder, replicas):
+        """The options with which a `gavel` command reaches the cluster."""
+        flags = ["--endpoints", ",".join(map(self.listen, replicas))]
+        if self.credentials:
+            flags += ["--ca-file", self.credentials / "ca.pem", "--token-file", self.credentials / f"{holder}.token"]
+        return flags
+
+    async def admin(self, *argv):
+        return await command(self.options.gavel, *argv, "--json", *self.reach("admin", REPLICAS), check=False)
