@@ -16,6 +16,10 @@ def number(node):
     return int(node.rsplit("-", 1)[1])
 
 
+def is_timed(key):
+    return len(key) == 36 and key[14] == "7"
+
+
 @dataclass
 class Act:
     """Something done to a node by its own machine, from `begin` to `end` seconds into a step."""
@@ -97,6 +101,19 @@ def _participant_faults(a, b, c, d, e):
     ]
 
 
+def _storm(rng, a, b, c, d, e):
+    """Short faults in quick succession, two at a time, so that they land in the middle of elections and of catching up."""
+    acts = []
+    for victims in [a, b, c], [d, e]:
+        at = 0
+        while at < 15:
+            node, verb, end = rng.choice(victims), rng.choice(["kill", "pause", "cut"]), at + rng.uniform(0.6, 1.6)
+            options = {"others": FOUNDERS, "one_way": rng.random() < 0.3} if verb == "cut" else {}
+            acts += [Act("lead", node, at, at), Act(verb, node, at + rng.uniform(0, 0.4), end, options)]
+            at = end + 0.2
+    return Step("a storm", acts)
+
+
 def _blackout(members, machines):
     acts = [Act("power", f"machine-{n}", 0, 2, strands=True) for n in range(machines)]
     return Step("power off everything", acts, None, members, members)
@@ -137,6 +154,7 @@ def timetable(scenario, seed, machines):
 
     members, steps = FOUNDERS, drawn(_leader_faults) + drawn(_disk_faults) + drawn(_participant_faults)
     rng.shuffle(steps)
+    steps.insert(rng.randrange(4), _storm(rng, *rng.sample(FOUNDERS, 5)))
     if scenario == "members":
         members, changes = _changes_of_members()
         steps = steps[:5] + changes

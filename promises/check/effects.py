@@ -26,8 +26,10 @@ def transactions_apply_once_everywhere_or_nowhere(history, expect):
 
 
 def applied_means_applied(history, expect):
+    # While a shard has been put on another disk, its HTTP port shows that disk.
+    swaps = grouped((fault for fault in history.events["fault"] if fault["verb"] == "swap_disk"), "node")
     for stock in history.events["stock"]:
-        if "after" in stock:
+        if "after" in stock and not any(f["asked"] - SKEW_S < stock["at"] < f["at"] + SKEW_S for f in swaps[stock["shard"]]):
             expect(stock["count"] == (stock["after"] == "committed") and not stock["reserved"], "not on the shard", stock)
 
 

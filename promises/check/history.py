@@ -34,6 +34,9 @@ class Key:
         self.is_job = work["noun"] == "job"
         # Set if it was not known to have finished when a backup began that was later restored.
         self.shaken = False
+        # Set if it was made before a restore, which refuses the timed keys that it does not know.
+        self.predates_restore = False
+        self.time = int(self.name.replace("-", "")[:12], 16) / 1000 if plan.is_timed(self.name) else None
         self._index(sorted(calls, key=lambda call: call["at"]))
 
     def _index(self, calls):
@@ -51,10 +54,8 @@ class Key:
         self._index([c | withdrawn if c["code"] == "ok" and c["at"] > backup_at and c["began"] < lost_at else c for c in self.calls])
 
     def may_be_forgotten(self, moment):
-        if len(self.name) != 36 or self.name[14] != "7":
-            return False
         open_at = [call["began"] for call in self.answers if call["state"] not in FINISHED]
-        return moment + SKEW_S > max([int(self.name.replace("-", "")[:12], 16) / 1000, *open_at]) + plan.KEY_RETENTION_S
+        return self.time is not None and moment + SKEW_S > max([self.time, *open_at]) + plan.KEY_RETENTION_S
 
 
 class History:
@@ -77,6 +78,7 @@ class History:
             backup_at = faults["backup"][0]["asked"] - SKEW_S
             lost_at = max(fault["began"] for fault in faults["restore"] + faults["lose_all"]) + SKEW_S
             for key in self.keys.values():
+                key.predates_restore = key.work["at"] < faults["restore"][0]["at"] + SKEW_S
                 if key.work["at"] < lost_at and not any(c["state"] in FINISHED and c["at"] < backup_at for c in key.answers):
                     key.shake(backup_at, lost_at)
 

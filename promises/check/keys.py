@@ -45,7 +45,7 @@ def a_repeat_is_a_duplicate(history, expect):
                 rivals = [c for c in key.submissions if c["amount"] != call["amount"] and c["code"] not in REFUSALS]
                 expect(rivals and all(c["amount"] != call["amount"] for c in saved), "key_reused for the same body", call)
             elif call["code"] == "key_expired":
-                expect(key.may_be_forgotten(call["at"]), "expired early", call)
+                expect(key.may_be_forgotten(call["at"]) or (key.time and key.predates_restore), "expired early", call)
 
 
 def a_refusal_has_no_effect(history, expect):

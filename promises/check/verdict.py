@@ -4,7 +4,7 @@ import json
 from collections import Counter
 
 from . import doctor, effects, keys, timing
-from .history import History, read
+from .history import History, grouped, read
 
 SHOWN = 3
 
@@ -54,6 +54,8 @@ def _describe(history):
     yield "calls", _tally(call["code"] for call in events["call"] if not call.get("final"))
     yield "final reads", f"{sum(len(key.finals) for key in history.keys.values()):,}"
     yield "seen by participants", _tally(e["kind"] for kind in ("delivery", "dispatch", "start", "stale") for e in events[kind])
+    fenced = sum(max(view["fenced"] for view in views) for views in grouped(events["fence"], "node").values())
+    yield "rejected by stock shards' fences", f"at least {fenced}"
     yield "faults", _tally(faults)
     yield "faults made milder", _tally(f"{f['planned']} to {f['verb']}" for f in events["fault"] if f["planned"] != f["verb"])
     yield "commands", _tally(event["command"] + ("" if event["ok"] else " (failed)") for event in events["admin"])

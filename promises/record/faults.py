@@ -20,11 +20,14 @@ class Faults:
         acts = [act for act in step.acts if self.site.is_mine(act.node) and (act.node in self.nodes or act.verb == "power")]
         await sleep_until(start + step.at - LEAD_S)
         if step.leader and self.site.is_mine(step.leader):
-            code, _ = await self.site.admin("cluster", "lead", step.leader, "--timeout", "1s")
-            self.site.note("admin", command="lead", ok=code == 0)
+            await self._lead(step.leader)
         # Losing a disk is fair only while no other is in doubt.
         may_lose = any(act.verb in ("wipe", "rollback") for act in acts) and await self._all_confirmed(step.members)
         await asyncio.gather(*(self._act(act, index, start + step.at, may_lose) for act in acts))
+
+    async def _lead(self, name):
+        code, _ = await self.site.admin("cluster", "lead", name, "--timeout", "1s")
+        self.site.note("admin", command="lead", ok=code == 0)
 
     async def _all_confirmed(self, members):
         statuses = await asyncio.gather(*(self.client.look(name, "/v1/status") for name in members))
@@ -35,6 +38,8 @@ class Faults:
         if verb in ("wipe", "rollback") and not may_lose:
             verb, options = "kill", {}
         await sleep_until(at + act.begin)
+        if verb == "lead":
+            return await self._lead(act.node)
         facts = {"step": index, "node": act.node, "strands": act.strands, "planned": act.verb, "asked": time.time()}
         async with getattr(self, verb)(self.nodes.get(act.node), **options):
             facts["began"] = time.time()

@@ -1,5 +1,6 @@
 """The machine's own disk and firewall. Both need root."""
 
+import asyncio
 import fcntl
 import os
 import struct
@@ -26,7 +27,7 @@ class Disk:
     async def lose_power(self):
         if self.can_lose_power:
             handle = os.open(self.path, os.O_RDONLY)
-            fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+            await asyncio.to_thread(fcntl.ioctl, handle, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
             os.close(handle)
             await command("umount", self.path)
             await self._mount()

@@ -8,7 +8,7 @@ import time
 import uuid
 from dataclasses import dataclass, field
 
-from ..plan import FOUNDERS, POSTGRES_SHARDS
+from ..plan import FOUNDERS, POSTGRES_SHARDS, is_timed
 
 MOST_IN_FLIGHT, BURST, RIVAL_AMOUNT = 3000, 6, 1000
 FINAL_CODES = {"ok", "key_reused", "key_expired", "invalid"}
@@ -42,7 +42,7 @@ class Load:
         self.rng = random.Random(f"{site.options.seed} {site.index}")
         self.serials, self.tasks, self.works, self.saved = itertools.count(), set(), [], []
         self.replicas = FOUNDERS
-        # A restore forgets keys, so nothing from between these two moments is sent after the second.
+        # A restore forgets keys, so those from between these two moments are sent after the second only if they carry their time.
         self.backup_at = self.disaster_at = math.inf
 
     async def run(self, until, bursts):
@@ -70,7 +70,7 @@ class Load:
         return f"k{self.site.index}-{next(self.serials)}"
 
     def is_forgotten(self, work):
-        return work.began < self.disaster_at < time.time() and work.saved_at > self.backup_at
+        return work.began < self.disaster_at < time.time() and work.saved_at > self.backup_at and not is_timed(work.key)
 
     async def attempt(self, verb, work, wait=None):
         replica, via = self.rng.choice(self.replicas), self.rng.choice(["http", "grpc"])

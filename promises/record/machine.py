@@ -104,7 +104,7 @@ class Machine:
 
         await sleep_until(start)
         until = start + self.steps[-1].end + 10
-        bursts = [start + step.at + act.begin for step in self.steps for act in step.acts]
+        bursts = [start + step.at + act.begin for step in self.steps for act in step.acts[:6]]
         await asyncio.gather(self.load.run(until, bursts), inject())
         self.site.note("load_ended", until=until)
 
