@@ -30,15 +30,22 @@ def _path(text):
 def _addresses(text):
     if len(names := text.split(",")) < len(plan.FOUNDERS):
         raise argparse.ArgumentTypeError(f"give at least {len(plan.FOUNDERS)} machines")
-    return [socket.gethostbyname(name) for name in names]
+    addresses = [socket.gethostbyname(name) for name in names]
+    if any(address.startswith("127.") for address in addresses):
+        raise argparse.ArgumentTypeError(f"these are {addresses} here; give addresses that other machines can reach")
+    return addresses
 
 
 def _parser():
     gavel = argparse.ArgumentParser(add_help=False)
-    gavel.add_argument("--gavel", type=_path, help="the binary; by default, `all` builds target/debug/gavel and the rest use it")
+    gavel.add_argument(
+        "--gavel", type=_path, help="the binary; by default, `all` builds target/debug/gavel and the rest use it"
+    )
     load = argparse.ArgumentParser(add_help=False, parents=[gavel])
     load.add_argument("--seed", type=int, default=1, help="chooses the order of the faults, and their victims")
-    load.add_argument("--rate", type=int, default=40, help="new keys a second on each machine; six times that around each fault")
+    load.add_argument(
+        "--rate", type=int, default=40, help="new keys a second on each machine; six times that around each fault"
+    )
     parser = argparse.ArgumentParser(prog="promises/run", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
 
@@ -50,15 +57,18 @@ def _parser():
     machine = commands.add_parser("machine", parents=[load], help="record one machine's share of a scenario, as root")
     machine.add_argument("--scenario", choices=plan.SCENARIOS, required=True)
     machine.add_argument("--index", type=int, required=True, help="this machine's place in --addresses, from 0")
-    machine.add_argument("--addresses", type=_addresses, required=True, help="every machine's name or IPv4 address, with commas")
+    machine.add_argument(
+        "--addresses", type=_addresses, required=True, help="every machine's name or IPv4 address, with commas"
+    )
     machine.add_argument("--data", type=_path, required=True, help="a new folder for the nodes' disks")
     machine.add_argument("--out", type=_path, required=True, help="a new folder for the record and the logs")
     machine.add_argument("--credentials", type=_path, help="use TLS and tokens, from a copy of what `credentials` made")
     machine.add_argument("--postgres", action="store_true", help="machine 0 also runs two PostgreSQL shards")
 
-    commands.add_parser("credentials", parents=[gavel], help="make certificates and tokens").add_argument("folder", type=_path)
-    commands.add_parser("check", help="check one run, from a folder that holds every machine's --out").add_argument("folder", type=_path)
-    commands.add_parser("fences", parents=[gavel], help="record a shard and a worker under a stale leader").add_argument("folder", type=_path)
+    for name, help_ in {"credentials": "make certificates and tokens", "fences": "record the fences' trials"}.items():
+        commands.add_parser(name, parents=[gavel], help=help_).add_argument("folder", type=_path)
+    check = commands.add_parser("check", help="check the record of one run")
+    check.add_argument("folders", nargs="+", type=_path, help="every machine's --out, or a folder that holds them")
     return parser
 
 
@@ -82,13 +92,18 @@ def _all(options):
     options.out = options.out or Path(tempfile.mkdtemp(prefix="gavel-promises-"))
     options.out.mkdir(parents=True, exist_ok=True)
     options.out.chmod(0o755)
-    print(f"recording to {options.out}" + ("" if postgres.programs() else ", without PostgreSQL, which is not installed"), flush=True)
+    print(
+        f"recording to {options.out}" + ("" if postgres.programs() else ", without PostgreSQL, which is not installed"),
+        flush=True,
+    )
 
     def lane(names):
         codes = []
         for name in names:
             _record(options, name)
-            checked = subprocess.run([*local.RUN, "check", options.out / name / "record"], stdout=subprocess.PIPE, text=True)
+            checked = subprocess.run(
+                [*local.RUN, "check", options.out / name / "record"], stdout=subprocess.PIPE, text=True
+            )
             print(checked.stdout, flush=True)
             codes.append(checked.returncode)
             if checked.returncode in (0, 3):
@@ -99,7 +114,11 @@ def _all(options):
     with ThreadPoolExecutor() as pool:
         lanes = pool.map(lane, [options.only[:1], options.only[1:]])
     worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index)
-    print(["every promise was kept", "SAFETY WAS BREACHED", "THE CHECK DID NOT FINISH", "safe, but TIMING WAS MISSED"][worst])
+    print(
+        ["every promise was kept", "SAFETY WAS BREACHED", "THE CHECK DID NOT FINISH", "safe, but TIMING WAS MISSED"][
+            worst
+        ]
+    )
     return worst
 
 
@@ -111,7 +130,7 @@ def main():
         argv = ["all", *argv]
     options = _parser().parse_args(argv)
     if options.command == "check":
-        return verdict.judge(options.folder)
+        return verdict.judge(options.folders)
     if not options.gavel:
         options.gavel = _path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug/gavel"
         if options.command == "all":
@@ -120,4 +139,6 @@ def main():
         return _all(options)
     if options.command == "credentials":
         return credentials.make(options.gavel, options.folder)
-    return asyncio.run(Machine(options).run() if options.command == "machine" else fences.record(options.gavel, options.folder))
+    return asyncio.run(
+        Machine(options).run() if options.command == "machine" else fences.record(options.gavel, options.folder)
+    )

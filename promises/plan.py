@@ -68,7 +68,11 @@ def _leader_faults(a, b, c, d, e):
 def _forgetful_majority(a, b, c, d, e, verb, **options):
     """Only a, b and c save some work. Then c forgets it, and is left with the two that never had it."""
     acts = [Act("copy", c, 0, 0), Act("kill", d, 0, 4), Act("kill", e, 0, 4)]
-    acts += [Act("kill", a, 2.5, 7, strands=True), Act("kill", b, 2.5, 7, strands=True), Act(verb, c, 2.5, 7, options, True)]
+    acts += [
+        Act("kill", a, 2.5, 7, strands=True),
+        Act("kill", b, 2.5, 7, strands=True),
+        Act(verb, c, 2.5, 7, options, True),
+    ]
     return Step(f"a majority that has forgotten: {' '.join([verb, *options])}", acts, a, FOUNDERS)
 
 
@@ -89,7 +93,12 @@ def _participant_faults(a, b, c, d, e):
         return Act(verb, f"{kind}-{number(replica)}", begin, end)
 
     def everywhere(verb, end):
-        return [on(verb, "shard", b, end), on(verb, "worker", b, end), on(verb, "worker", c, end), Act(verb, a, 0.3, end)]
+        return [
+            on(verb, "shard", b, end),
+            on(verb, "worker", b, end),
+            on(verb, "worker", c, end),
+            Act(verb, a, 0.3, end),
+        ]
 
     old_disks = [on("copy", "shard", d, 0), on("swap_disk", "shard", d, 6, 2), on("swap_disk", "shard", e, 6, 2)]
     old_disks[-1].options = {"empty": True}
@@ -125,8 +134,15 @@ def _changes_of_members():
     second, last = [r0, r2, r3, r4, r5], [r2, r3, r4, r5, r6]
     return last, [
         Step("replace a dead replica, and kill the leader", replace, r2),
-        Step("add a replica, and pause the leader", [Act("join", r6, 0, 6), Act("pause", r3, 0.3, 3)], r3, members=second),
-        Step("remove the leader, and kill another", [Act("leave", r0, 0, 6), Act("kill", r4, 0.2, 3)], r0, members=[r0, *last]),
+        Step(
+            "add a replica, and pause the leader", [Act("join", r6, 0, 6), Act("pause", r3, 0.3, 3)], r3, members=second
+        ),
+        Step(
+            "remove the leader, and kill another",
+            [Act("leave", r0, 0, 6), Act("kill", r4, 0.2, 3)],
+            r0,
+            members=[r0, *last],
+        ),
         Step("kill two founders", [Act("kill", r2, 0, 6), Act("kill", r3, 0, 6)], r2, members=last),
         Step("wipe a newcomer", [Act("wipe", r5, 0, 2)], r5, members=last),
     ]

@@ -20,7 +20,11 @@ def forges(check):
 
 
 def _firm(keys_, outcome):
-    return (key for key in keys_ if key.outcome == outcome and not key.shaken and key.name[0] == "k" and key.answers[0] not in key.finals)
+    return (
+        key
+        for key in keys_
+        if key.outcome == outcome and not key.shaken and key.name[0] == "k" and key.answers[0] not in key.finals
+    )
 
 
 def _final_stock(key):
@@ -34,18 +38,30 @@ def an_acknowledged_transaction_vanishes(h):
 
 @forges(keys.each_key_has_one_outcome)
 def a_commit_becomes_an_abort(h):
-    return ([(call, {"state": "aborted"}) for call in key.finals] for key in _firm(h.transactions, "committed") if key.answers[0]["state"] in FINISHED)
+    return (
+        [(call, {"state": "aborted"}) for call in key.finals]
+        for key in _firm(h.transactions, "committed")
+        if key.answers[0]["state"] in FINISHED
+    )
 
 
 @forges(keys.reads_never_go_back)
 def a_stale_read(h):
-    return ([(key.finals[0], {"state": "pending"})] for key in _firm(h.transactions, "committed") if key.answers[0]["state"] in FINISHED)
+    return (
+        [(key.finals[0], {"state": "pending"})]
+        for key in _firm(h.transactions, "committed")
+        if key.answers[0]["state"] in FINISHED
+    )
 
 
 @forges(keys.a_repeat_is_a_duplicate)
 def a_key_is_forgotten(h):
     for key in _firm(h.transactions, "committed"):
-        yield [(call, {"duplicate": False}) for call in key.submissions[1:] if call["began"] > key.answers[0]["at"] and call["code"] == "ok"]
+        yield [
+            (call, {"duplicate": False})
+            for call in key.submissions[1:]
+            if call["began"] > key.answers[0]["at"] and call["code"] == "ok"
+        ]
 
 
 @forges(keys.a_refusal_has_no_effect)
@@ -56,7 +72,11 @@ def a_refused_write_commits(h):
 @forges(keys.nothing_is_saved_without_a_majority)
 def a_minority_acknowledges(h):
     accepted = {"code": "ok", "state": "pending", "duplicate": False}
-    return ([(call, accepted)] for call, _, end in h.stranded_writes() if call["at"] < end and not h.keys[call["key"]].shaken)
+    return (
+        [(call, accepted)]
+        for call, _, end in h.stranded_writes()
+        if call["at"] < end and not h.keys[call["key"]].shaken
+    )
 
 
 @forges(keys.replicas_converge)
@@ -71,7 +91,11 @@ def a_job_waits_for_ever(h):
 
 @forges(keys.each_epoch_has_one_leader)
 def two_leaders(h):
-    return ([(view, {"again": True, "leaders": [[view["leaders"][0][0], "usurper"]]})] for view in h.events["epochs"] if view["leaders"])
+    return (
+        [(view, {"again": True, "leaders": [[view["leaders"][0][0], "usurper"]]})]
+        for view in h.events["epochs"]
+        if view["leaders"]
+    )
 
 
 @forges(effects.transactions_apply_once_everywhere_or_nowhere)
@@ -103,7 +127,11 @@ def a_failover_aborts(h):
 
 @forges(effects.jobs_are_enqueued_only_by_a_commit)
 def a_commit_loses_its_job(h):
-    return ([(c, {"code": "not_found"}) for c in job.finals] for job in h.jobs if "parent" in job.work and job.outcome == "succeeded")
+    return (
+        [(c, {"code": "not_found"}) for c in job.finals]
+        for job in h.jobs
+        if "parent" in job.work and job.outcome == "succeeded"
+    )
 
 
 @forges(effects.participants_see_only_committed_work)
@@ -150,7 +178,11 @@ for _promise, _check in effects.TRIALS.items():
 
     @forges(_check)
     def a_trial_goes_wrong(h, promise=_promise):
-        return ([(trial, {"got": "ok"})] for trial in h.events["trial"] if trial["promise"] == promise and trial["got"] in trial["wanted"])
+        return (
+            [(trial, {"got": "ok"})]
+            for trial in h.events["trial"]
+            if trial["promise"] == promise and trial["got"] in trial["wanted"]
+        )
 
 
 @forges(timing.service_resumes_within_5_s)
@@ -193,4 +225,7 @@ def examine(events, breaches):
     history = History(events)
     for check, forgery in FORGERIES:
         if edits := next(filter(None, forgery(history)), None):
-            yield forgery.__name__, len(breaches(check, History(_forged(events, edits)))) > len(breaches(check, history))
+            yield (
+                forgery.__name__,
+                len(breaches(check, History(_forged(events, edits)))) > len(breaches(check, history)),
+            )

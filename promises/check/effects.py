@@ -29,8 +29,12 @@ def applied_means_applied(history, expect):
     # While a shard has been put on another disk, its HTTP port shows that disk.
     swaps = grouped((fault for fault in history.events["fault"] if fault["verb"] == "swap_disk"), "node")
     for stock in history.events["stock"]:
-        if "after" in stock and not any(f["asked"] - SKEW_S < stock["at"] < f["at"] + SKEW_S for f in swaps[stock["shard"]]):
-            expect(stock["count"] == (stock["after"] == "committed") and not stock["reserved"], "not on the shard", stock)
+        if "after" in stock and not any(
+            f["asked"] - SKEW_S < stock["at"] < f["at"] + SKEW_S for f in swaps[stock["shard"]]
+        ):
+            expect(
+                stock["count"] == (stock["after"] == "committed") and not stock["reserved"], "not on the shard", stock
+            )
 
 
 def aborts_have_a_cause(history, expect):
@@ -52,7 +56,9 @@ def jobs_are_enqueued_only_by_a_commit(history, expect):
     for job in history.jobs:
         if parent := history.keys.get(job.work.get("parent")):
             if parent.outcome == "committed":
-                expect(all(call["code"] == "ok" for call in job.finals), "committed without its job", parent.last, job.name)
+                expect(
+                    all(call["code"] == "ok" for call in job.finals), "committed without its job", parent.last, job.name
+                )
             elif parent.outcome or not parent.shaken:
                 expect(not job.answers and not job.starts, "a job without a commit", job.name, parent.outcome)
 
@@ -61,10 +67,14 @@ def participants_see_only_committed_work(history, expect):
     for event in history.events["delivery"] + history.events["dispatch"] + history.events["start"]:
         if event["key"] and not event["key"].startswith("signal-") and event.get("step") != "skip":
             key = history.keys.get(event["key"])
-            on_record = key and (key.shaken or all(c["code"] == "ok" or key.may_be_forgotten(c["at"]) for c in key.finals))
+            on_record = key and (
+                key.shaken or all(c["code"] == "ok" or key.may_be_forgotten(c["at"]) for c in key.finals)
+            )
             expect(on_record, "sent, but not in the log", event)
             if key and key.outcome and event.get("step") in ("commit", "abort"):
-                expect((event["step"] == "commit") == (key.outcome == "committed"), "the wrong decision", event, key.last)
+                expect(
+                    (event["step"] == "commit") == (key.outcome == "committed"), "the wrong decision", event, key.last
+                )
             if key and key.last and "attempt" in event and not key.shaken:
                 expect(event["attempt"] <= key.last["attempts"], "an attempt that the log lacks", event, key.last)
 
@@ -92,7 +102,9 @@ def attempts_start_once_with_rising_tokens(history, expect):
         most = 1 if job.work.get("at_most_once") else job.work.get("max_attempts", 10)
         expect(len(starts) <= most, "started too often", job.work, *starts)
         for earlier, later in pairwise(starts):
-            expect(earlier["attempt"] < later["attempt"] and earlier["token"] < later["token"], "repeated", earlier, later)
+            expect(
+                earlier["attempt"] < later["attempt"] and earlier["token"] < later["token"], "repeated", earlier, later
+            )
     for same in grouped(history.events["start"], "token").values():
         expect(len(same) == 1, "one token, two starts", *same)
 
@@ -130,7 +142,11 @@ def a_forgetful_shard_stops_and_nothing_else_does(history, expect):
         expect(exit_["expected"], "a node stopped by itself", exit_)
     for fault in history.events["fault"]:
         if fault["verb"] == "swap_disk":
-            exits = [e for e in history.events["exit"] if e["node"] == fault["node"] and fault["asked"] < e["at"] < fault["at"]]
+            exits = [
+                e
+                for e in history.events["exit"]
+                if e["node"] == fault["node"] and fault["asked"] < e["at"] < fault["at"]
+            ]
             expect(exits and exits[0]["code"] == 1, "not quarantined", fault)
 
 

@@ -3,6 +3,8 @@
 Every call about a key comes from one machine, so their order is exact. Times from two machines are trusted to SKEW_S.
 """
 
+import contextlib
+import gzip
 import json
 from collections import defaultdict
 
@@ -16,7 +18,10 @@ REFUSALS |= {"key_reused", "key_expired", "unauthenticated", "forbidden"}
 
 
 def read(folder):
-    return [json.loads(line) for path in sorted(folder.rglob("*.jsonl")) for line in path.read_text().splitlines()]
+    for path in sorted(folder.rglob("*.jsonl*")):
+        # A recorder that was killed leaves a ragged end, and no word that it is done.
+        with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as lines, contextlib.suppress(EOFError):
+            yield from map(json.loads, lines)
 
 
 def grouped(events, *fields):
@@ -43,7 +48,9 @@ class Key:
         self.calls = calls
         self.submissions = [call for call in calls if call["verb"] == "submit"]
         self.answers = [call for call in calls if call["code"] == "ok"]
-        self.finals = [call for call in calls if call.get("final") and call["code"] in ("ok", "not_found", "key_expired")]
+        self.finals = [
+            call for call in calls if call.get("final") and call["code"] in ("ok", "not_found", "key_expired")
+        ]
         self.last = next((call for call in reversed(self.answers) if call["state"] in FINISHED), None)
         self.outcome = self.last and self.last["state"]
 
@@ -51,7 +58,12 @@ class Key:
         """Withdraws what the lost cluster said after its backup began."""
         self.shaken = True
         withdrawn = {"code": "unanswered"}
-        self._index([c | withdrawn if c["code"] == "ok" and c["at"] > backup_at and c["began"] < lost_at else c for c in self.calls])
+        self._index(
+            [
+                c | withdrawn if c["code"] == "ok" and c["at"] > backup_at and c["began"] < lost_at else c
+                for c in self.calls
+            ]
+        )
 
     def may_be_forgotten(self, moment):
         open_at = [call["began"] for call in self.answers if call["state"] not in FINISHED]
@@ -79,7 +91,9 @@ class History:
             lost_at = max(fault["began"] for fault in faults["restore"] + faults["lose_all"]) + SKEW_S
             for key in self.keys.values():
                 key.predates_restore = key.work["at"] < faults["restore"][0]["at"] + SKEW_S
-                if key.work["at"] < lost_at and not any(c["state"] in FINISHED and c["at"] < backup_at for c in key.answers):
+                if key.work["at"] < lost_at and not any(
+                    c["state"] in FINISHED and c["at"] < backup_at for c in key.answers
+                ):
                     key.shake(backup_at, lost_at)
 
     def counts(self, key):
@@ -98,4 +112,8 @@ class History:
             begin, end = max(f["began"] for f in faults) + SKEW_S, min(f["ended"] for f in faults) - SKEW_S
             for key in self.keys.values():
                 if begin < key.work["at"] < end:
-                    yield from ((call, step, end) for call in key.submissions if call["replica"] in step.stranded and call["began"] < end)
+                    yield from (
+                        (call, step, end)
+                        for call in key.submissions
+                        if call["replica"] in step.stranded and call["began"] < end
+                    )

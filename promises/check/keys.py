@@ -38,12 +38,19 @@ def a_repeat_is_a_duplicate(history, expect):
         if len(saved) > 1:
             new = [call for call in saved if not call["duplicate"]]
             expect(len(new) <= 1, "taken for new twice", *new)
-            expect(all(call["began"] < key.answers[0]["at"] for call in new), "taken for new when on record", key.answers[0], *new)
+            expect(
+                all(call["began"] < key.answers[0]["at"] for call in new),
+                "taken for new when on record",
+                key.answers[0],
+                *new,
+            )
             expect(len({call["amount"] for call in saved}) == 1, "two bodies were accepted", *saved)
         for call in key.submissions:
             if call["code"] == "key_reused":
                 rivals = [c for c in key.submissions if c["amount"] != call["amount"] and c["code"] not in REFUSALS]
-                expect(rivals and all(c["amount"] != call["amount"] for c in saved), "key_reused for the same body", call)
+                expect(
+                    rivals and all(c["amount"] != call["amount"] for c in saved), "key_reused for the same body", call
+                )
             elif call["code"] == "key_expired":
                 expect(key.may_be_forgotten(call["at"]) or (key.time and key.predates_restore), "expired early", call)
 
@@ -73,14 +80,22 @@ def replicas_converge(history, expect):
 def all_work_finishes(history, expect):
     for key in history.keys.values():
         for call in key.finals[:1]:
-            expect(call["code"] != "ok" or (call["state"] in FINISHED and call.get("applied", True)), "never finished", call)
+            expect(
+                call["code"] != "ok" or (call["state"] in FINISHED and call.get("applied", True)),
+                "never finished",
+                call,
+            )
     for drained in history.events["drained"]:
         for status in drained["statuses"].values():
-            expect(status and status["open_transactions"] + status["open_jobs"] == 0, "a replica is absent or busy", status)
+            expect(
+                status and status["open_transactions"] + status["open_jobs"] == 0, "a replica is absent or busy", status
+            )
 
 
 def each_epoch_has_one_leader(history, expect):
-    reigns = [{"epoch": epoch, "leader": leader} for view in history.events["epochs"] for epoch, leader in view["leaders"]]
+    reigns = [
+        {"epoch": epoch, "leader": leader} for view in history.events["epochs"] for epoch, leader in view["leaders"]
+    ]
     for claims in grouped(reigns, "epoch").values():
         leaders = {claim["leader"] for claim in claims}
         expect(len(leaders) == 1, "two leaders", claims[0]["epoch"], sorted(leaders))

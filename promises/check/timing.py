@@ -13,10 +13,17 @@ def gaps(history):
     if not history.events["load_ended"]:
         return
     start, until = history.events["began"][0]["start"], history.events["load_ended"][0]["until"]
-    saved = [call["at"] for call in history.events["call"] if call["verb"] == "submit" and call.get("duplicate") is False]
-    outages = [(min(f["asked"] for f in faults), max(f["at"] for f in faults))
-               for step, faults in history.strandings() if step.stranded == step.members]  # fmt: skip
-    moments = sorted([start, until, *(at for at in saved if start < at < until), *(edge for outage in outages for edge in outage)])
+    saved = [
+        call["at"] for call in history.events["call"] if call["verb"] == "submit" and call.get("duplicate") is False
+    ]
+    outages = [
+        (min(f["asked"] for f in faults), max(f["at"] for f in faults))
+        for step, faults in history.strandings()
+        if step.stranded == step.members
+    ]
+    moments = sorted(
+        [start, until, *(at for at in saved if start < at < until), *(edge for outage in outages for edge in outage)]
+    )
     for earlier, later in pairwise(moments):
         if later - earlier > 0.1 and not any(begin <= earlier and later <= end for begin, end in outages):
             steps = [step.name for step in history.steps if start + step.at - 2 <= earlier]
@@ -43,10 +50,12 @@ def writes_are_refused_within_2_s(history, expect):
 
 def elections_rerun_nothing(history, expect):
     """An attempt that would have succeeded is followed by another only if its own worker or machine was hit."""
-    hits = grouped((f | {"where": f["machine"]} for f in history.events["fault"] if f["whole_machine"] or f["node"].startswith("worker")), "where")
+    hits = grouped((f for f in history.events["fault"] if f["whole_machine"] or "worker" in f["node"]), "machine")
     for job in history.jobs:
         _, failures, shard = job.work["payload"].split()
-        for start in job.starts if job.last and job.work["queue"] == "programs" and shard == "-" and not job.shaken else []:
+        for start in (
+            job.starts if job.last and job.work["queue"] == "programs" and shard == "-" and not job.shaken else []
+        ):
             if start["attempt"] > int(failures):
                 rerun = start["attempt"] < job.last["attempts"] or job.outcome in ("lost", "failed")
                 hit = any(f["asked"] - LEASE_S < start["at"] < f["at"] + 1 for f in hits[number(start["worker"])])

@@ -28,7 +28,9 @@ def the_record_is_whole(history, expect):
     done = {event["machine"] for event in history.events["done"]}
     expect(done == set(range(history.run["machines"])), "only these machines finished", sorted(done))
     for key in history.keys.values():
-        heard = {call["replica"] for call in key.finals} == set(history.members) and None not in history.counts(key).values()
+        heard = {call["replica"] for call in key.finals} == set(history.members) and None not in history.counts(
+            key
+        ).values()
         expect(heard, "not read back from every replica and shard", key.name)
     for event in history.events["admin"]:
         expect(event["ok"] or event["command"] == "lead", "an operator's command kept failing", event)
@@ -36,7 +38,10 @@ def the_record_is_whole(history, expect):
         for status in filter(None, drained["statuses"].values()):
             expect(sorted(status["replicas"]) == history.members, "the members are not as planned", status["replicas"])
     if history.steps:
-        expect(sum(key.outcome == "committed" for key in history.transactions) > len(history.transactions) / 4, "few commits")
+        expect(
+            sum(key.outcome == "committed" for key in history.transactions) > len(history.transactions) / 4,
+            "few commits",
+        )
 
 
 def _tally(items):
@@ -46,39 +51,58 @@ def _tally(items):
 def _describe(history):
     events = history.events
     cut = sum(event["truncated_operations"] > 0 for event in events["status"])
-    faults = (f"{f['verb']} {'machine' if f['whole_machine'] else f['node'].split('-')[0]}" for f in events["fault"] if f["verb"] != "copy")
+    faults = (
+        f"{f['verb']} {'machine' if f['whole_machine'] else f['node'].split('-')[0]}"
+        for f in events["fault"]
+        if f["verb"] != "copy"
+    )
     gap, step = max(timing.gaps(history), default=(0, "none"))
     refusal = max((seconds for seconds, _ in timing.refusal_times(history)), default=0)
     yield "transactions", _tally(key.outcome or "absent or forgotten" for key in history.transactions)
     yield "jobs", _tally(key.outcome or "absent" for key in history.jobs)
     yield "calls", _tally(call["code"] for call in events["call"] if not call.get("final"))
     yield "final reads", f"{sum(len(key.finals) for key in history.keys.values()):,}"
-    yield "seen by participants", _tally(e["kind"] for kind in ("delivery", "dispatch", "start", "stale") for e in events[kind])
+    yield (
+        "seen by participants",
+        _tally(e["kind"] for kind in ("delivery", "dispatch", "start", "stale") for e in events[kind]),
+    )
     fenced = sum(max(view["fenced"] for view in views) for views in grouped(events["fence"], "node").values())
     yield "rejected by stock shards' fences", f"at least {fenced}"
     yield "faults", _tally(faults)
-    yield "faults made milder", _tally(f"{f['planned']} to {f['verb']}" for f in events["fault"] if f["planned"] != f["verb"])
+    yield (
+        "faults made milder",
+        _tally(f"{f['planned']} to {f['verb']}" for f in events["fault"] if f["planned"] != f["verb"]),
+    )
     yield "commands", _tally(event["command"] + ("" if event["ok"] else " (failed)") for event in events["admin"])
-    yield "epochs", f"{len({epoch for view in events['epochs'] for epoch, _ in view['leaders']})}; statuses that showed a cut log: {cut}"
+    yield (
+        "epochs",
+        f"{len({epoch for view in events['epochs'] for epoch, _ in view['leaders']})}; statuses that showed a cut log: {cut}",
+    )
     yield "longest gap", f"{gap:.2f} s, at '{step}'"
     yield "slowest refusal", f"{refusal:.2f} s"
 
 
-def judge(folder):
-    events = read(folder)
+def judge(folders):
+    events = [event for folder in folders for event in read(folder)]
     if len(runs := {(e["scenario"], e["seed"], e["machines"], e["secure"]) for e in events if e["kind"] == "run"}) != 1:
-        print(f"{folder} holds the records of {len(runs)} runs; give the folder of one")
+        print(f"found the records of {len(runs)} runs; give the folders of one")
         return 2
     history = History(events)
     print("== {}, seed {}, {} machines, TLS and tokens: {}".format(*runs.pop()))
     for label, text in _describe(history) if history.steps else []:
         print(f"{label}: {text}")
     found = {}
-    for group, checks in {"record": [the_record_is_whole], "safety": keys.CHECKS + effects.CHECKS, "timing": timing.CHECKS}.items():
+    for group, checks in {
+        "record": [the_record_is_whole],
+        "safety": keys.CHECKS + effects.CHECKS,
+        "timing": timing.CHECKS,
+    }.items():
         for check in checks:
             examined, breaches = _run(check, history)
             if examined:
-                print(f"{group}  {f'{len(breaches):,} BROKEN' if breaches else 'ok':>12} of {examined:<9,} {check.__name__.replace('_', ' ')}")
+                print(
+                    f"{group}  {f'{len(breaches):,} BROKEN' if breaches else 'ok':>12} of {examined:<9,} {check.__name__.replace('_', ' ')}"
+                )
             for breach in breaches[:SHOWN]:
                 print(f"    {breach['what']}: {json.dumps(breach['evidence'])[:1200]}")
             if breaches:
@@ -86,5 +110,7 @@ def judge(folder):
     forgeries = list(doctor.examine(events, lambda check, history: _run(check, history)[1]))
     missed = [name for name, caught in forgeries if not caught]
     print(f"doctored records: {len(forgeries) - len(missed)} of {len(forgeries)} caught", *missed, sep="; MISSED ")
-    (folder / "breaches.json").write_text(json.dumps(found, indent=1))
+    if found:
+        (folders[0] / "breaches.json").write_text(json.dumps(found, indent=1))
+        print(f"every breach is in {folders[0]}/breaches.json")
     return 1 if "safety" in found else 2 if "record" in found or missed else 3 if found else 0

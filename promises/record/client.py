@@ -45,7 +45,9 @@ class Client:
         began = time.time()
         try:
             if via == "http":
-                answer = await self._over_http(verb, noun, key, replica, body, wait, self.token if token is ... else token)
+                answer = await self._over_http(
+                    verb, noun, key, replica, body, wait, self.token if token is ... else token
+                )
             else:
                 answer = await self._over_grpc(verb, noun, key, replica, body, wait)
         except Unsent:
@@ -66,7 +68,9 @@ class Client:
         return stock
 
     async def audit(self, replica):
-        call = await Call.dial(self.site.address(replica), "Audit", "AuditRequest", "AuditResponse", self.tls, self.admin_token)
+        call = await Call.dial(
+            self.site.address(replica), "Audit", "AuditRequest", "AuditResponse", self.tls, self.admin_token
+        )
         try:
             call.send({})
             call.finish()
@@ -76,7 +80,9 @@ class Client:
 
     async def _over_http(self, verb, noun, key, replica, body, wait, token):
         method = {"submit": "PUT", "get": "GET", "cancel": "POST"}[verb]
-        path = f"/v1/{noun}s/{key}" + ("/cancel" if verb == "cancel" else f"?wait={wait}&wait_ms={WAIT_MS}" if wait else "")
+        path = f"/v1/{noun}s/{key}" + (
+            "/cancel" if verb == "cancel" else f"?wait={wait}&wait_ms={WAIT_MS}" if wait else ""
+        )
         return (await self.http[replica].request(method, path, body, token, TIMEOUT_S))[1]
 
     async def _over_grpc(self, verb, noun, key, replica, body, wait):
@@ -95,7 +101,9 @@ class Client:
     async def _stream(self, replica):
         dial = self.streams.get(replica)
         if not dial or (dial.done() and not (dial.result() and dial.result().usable)):
-            dial = self.streams[replica] = asyncio.create_task(Exchange.open(self.site.address(replica), self.tls, self.token))
+            dial = self.streams[replica] = asyncio.create_task(
+                Exchange.open(self.site.address(replica), self.tls, self.token)
+            )
         if stream := await asyncio.shield(dial):
             return stream
         raise Unsent

@@ -35,7 +35,11 @@ async def read_everything(client, load, members):
 
     async def read_key(work, replica):
         while time.time() < deadline:
-            if (await client.call("get", work.noun, work.key, replica, "grpc", final=True))["code"] in ("ok", "not_found", "key_expired"):
+            if (await client.call("get", work.noun, work.key, replica, "grpc", final=True))["code"] in (
+                "ok",
+                "not_found",
+                "key_expired",
+            ):
                 return
             await asyncio.sleep(0.2)
 

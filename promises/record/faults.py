@@ -17,7 +17,9 @@ class Faults:
         self.site, self.client, self.nodes, self.disk = site, client, nodes, disk
 
     async def perform(self, step, index, start):
-        acts = [act for act in step.acts if self.site.is_mine(act.node) and (act.node in self.nodes or act.verb == "power")]
+        acts = [
+            act for act in step.acts if self.site.is_mine(act.node) and (act.node in self.nodes or act.verb == "power")
+        ]
         await sleep_until(start + step.at - LEAD_S)
         if step.leader and self.site.is_mine(step.leader):
             await self._lead(step.leader)
@@ -62,7 +64,9 @@ class Faults:
 
     @asynccontextmanager
     async def cut(self, node, others, **options):
-        await host.cut({self.site.hosts[self.site.home(other)] for other in others if not self.site.is_mine(other)}, **options)
+        await host.cut(
+            {self.site.hosts[self.site.home(other)] for other in others if not self.site.is_mine(other)}, **options
+        )
         yield
         await host.heal()
 
@@ -164,7 +168,9 @@ class Faults:
         async with self.lose_all(node):
             yield
             argv = ["--data", node.data, "--name", node.name, "--witness", node.witness, self.site.data / "backup"]
-            await command(self.site.options.gavel, "cluster", "restore", "--peers", ",".join(map(self.site.peer, FOUNDERS)), *argv)
+            await command(
+                self.site.options.gavel, "cluster", "restore", "--peers", ",".join(map(self.site.peer, FOUNDERS)), *argv
+            )
 
     @asynccontextmanager
     async def settle(self, _):
@@ -175,7 +181,9 @@ class Faults:
                     break
                 postgres = [await self.nodes["postgres-0"].stock(shard) for shard in self.site.postgres_shards]
                 for first in range(0, len(report["doubts"]), 8):
-                    await asyncio.gather(*(self._settle(doubt["key"], postgres) for doubt in report["doubts"][first : first + 8]))
+                    await asyncio.gather(
+                        *(self._settle(doubt["key"], postgres) for doubt in report["doubts"][first : first + 8])
+                    )
             await asyncio.sleep(0.5)
         yield
 

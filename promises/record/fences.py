@@ -32,7 +32,9 @@ class Impostor:
             await self.process.wait()
 
     def send(self, kind, epoch, cluster="a", **body):
-        self.call.send({"items": [{"id": self.id, kind: {"cluster": cluster, "epoch": epoch, **body}}], "patience_ms": 2000})
+        self.call.send(
+            {"items": [{"id": self.id, kind: {"cluster": cluster, "epoch": epoch, **body}}], "patience_ms": 2000}
+        )
 
     async def _serve(self, reader, writer):
         call, listening = await Call.accept(reader, writer), None
@@ -71,7 +73,9 @@ async def _shard(impostor, gavel, folder):
     def deliver(item, number, epoch, **options):
         prepare = {"number": number, "part": number, "prepare": json.dumps({"item": item, "add": 1}).encode()}
         commit = {"number": number + 1, "part": number, "commit": True}
-        impostor.send("deliveries", epoch, items=[each | {"transaction_key": item} for each in (prepare, commit)], **options)
+        impostor.send(
+            "deliveries", epoch, items=[each | {"transaction_key": item} for each in (prepare, commit)], **options
+        )
 
     async def count(item):
         return (await http.get(f"/stock/{item}") or {}).get("count")

@@ -27,7 +27,9 @@ class Work:
 
 
 def timed_key(moment, rng):
-    return str(uuid.UUID(int=int(moment * 1000) << 80 | 7 << 76 | rng.getrandbits(12) << 64 | 2 << 62 | rng.getrandbits(62)))
+    return str(
+        uuid.UUID(int=int(moment * 1000) << 80 | 7 << 76 | rng.getrandbits(12) << 64 | 2 << 62 | rng.getrandbits(62))
+    )
 
 
 def part(shard, item, amount):
@@ -50,12 +52,18 @@ class Load:
         while last < until:
             await asyncio.sleep(0.01)
             now = time.time()
-            owed += min(now - last, 0.5) * self.site.options.rate * (BURST if any(abs(now - at) < 0.4 for at in bursts) else 1)
+            owed += (
+                min(now - last, 0.5)
+                * self.site.options.rate
+                * (BURST if any(abs(now - at) < 0.4 for at in bursts) else 1)
+            )
             last = now
             while owed >= 1:
                 owed -= 1
                 if len(self.tasks) < MOST_IN_FLIGHT:
-                    story = self.rng.choices([self._transaction, self._job, self._rivals, self._old_key], [55, 35, 3, 7])[0]
+                    story = self.rng.choices(
+                        [self._transaction, self._job, self._rivals, self._old_key], [55, 35, 3, 7]
+                    )[0]
                     task = asyncio.create_task(story())
                     self.tasks.add(task)
                     task.add_done_callback(self.tasks.discard)
@@ -102,7 +110,9 @@ class Load:
 
     def _new_transaction(self, key, doomed=False, **extras):
         site = self.site
-        shards = self.rng.sample(site.stock_shards * 2 + site.probe_shards + site.postgres_shards, self.rng.choice([2, 2, 3]))
+        shards = self.rng.sample(
+            site.stock_shards * 2 + site.probe_shards + site.postgres_shards, self.rng.choice([2, 2, 3])
+        )
         shards = list(dict.fromkeys(shards))
         parts = [part(shard, key, -1 if doomed and shard == shards[0] else 1) for shard in shards]
         work = Work("transaction", key, {"parts": parts} | extras, [s for s in shards if s in site.stock_shards])
@@ -117,7 +127,9 @@ class Load:
         elif draw < 0.5:
             extras["jobs"] = [{"queue": "probes", "payload": "0 0 -"}]
             self.declare(Work("job", f"{key}.job-0", {}), parent=key, **extras["jobs"][0])
-        await self._follow(self._new_transaction(key, self.rng.random() < 0.1, **extras), ["saved", "decided", "applied"])
+        await self._follow(
+            self._new_transaction(key, self.rng.random() < 0.1, **extras), ["saved", "decided", "applied"]
+        )
 
     async def _rivals(self):
         """Two bodies race for one key."""

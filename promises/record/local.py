@@ -22,6 +22,15 @@ def run_machines(count, folder, arguments):
         for line in f"address add {address}/24 dev eth0", "link set eth0 up", "link set lo up":
             _ip(f"-n m{n} {line}")
     for n in range(count):
-        own = ["--index", str(n), "--addresses", ",".join(addresses), "--data", folder / f"data/{n}", "--out", folder / f"record/{n}"]
+        own = [
+            "--index",
+            str(n),
+            "--addresses",
+            ",".join(addresses),
+            "--data",
+            folder / f"data/{n}",
+            "--out",
+            folder / f"record/{n}",
+        ]
         machines.append(subprocess.Popen(["ip", "netns", "exec", f"m{n}", *RUN, "machine", *own, *arguments]))
     return max(abs(machine.wait()) for machine in machines)

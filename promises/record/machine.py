@@ -27,12 +27,17 @@ class Machine:
     async def run(self):
         site, options = self.site, self.site.options
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
-        site.note("run", scenario=options.scenario, seed=options.seed, machines=len(site.hosts), secure=bool(site.credentials))
+        site.note(
+            "run", scenario=options.scenario, seed=options.seed, machines=len(site.hosts), secure=bool(site.credentials)
+        )
         try:
             await self._start_nodes()
             async with asyncio.TaskGroup() as group:
                 watchers = [self._watch(), ProbeWorker(site, self.load).run()]
-                watchers = [group.create_task(each) for each in watchers + ([self.probe_shard.run()] if site.probe_shards else [])]
+                watchers = [
+                    group.create_task(each)
+                    for each in watchers + ([self.probe_shard.run()] if site.probe_shards else [])
+                ]
                 await self._load_and_break(await asyncio.wait_for(self._agree_on_start(), SET_UP_S))
                 await self._finish()
                 for watcher in watchers:
@@ -59,7 +64,9 @@ class Machine:
         """Leaves a word for the other machines, as a job's result."""
         for _ in range(100):
             body = {"queue": "probes", "payload": f"0 0 {text}"}
-            answer = await self.client.call("submit", "job", key, self.load.rng.choice(self.load.replicas), "http", body)
+            answer = await self.client.call(
+                "submit", "job", key, self.load.rng.choice(self.load.replicas), "http", body
+            )
             if answer["code"] == "ok":
                 return
             await asyncio.sleep(0.2)
@@ -123,7 +130,13 @@ class Machine:
             [[held]] = await server.sql("postgres", "SELECT count(*) FROM pg_prepared_xacts")
             site.note("trial", promise="leftovers", what="prepared in PostgreSQL", wanted=["0"], got=held)
         held = await client.look(f"shard-{site.index}", "/status")
-        site.note("trial", promise="leftovers", what=f"prepared on shard-{site.index}", wanted=[0], got=held and held["prepared"])
+        site.note(
+            "trial",
+            promise="leftovers",
+            what=f"prepared on shard-{site.index}",
+            wanted=[0],
+            got=held and held["prepared"],
+        )
         await self._meet("read", 130)
         if site.index == 0:
             await ending.audit(site, client, self.members)
@@ -153,5 +166,7 @@ class Machine:
                 changed("fence", shard.name, epoch=status["epoch"], fenced=status["fenced"])
 
         while True:
-            replicas = [watch_replica(name) for name, node in self.nodes.items() if name in plan.REPLICAS and node.running]
+            replicas = [
+                watch_replica(name) for name, node in self.nodes.items() if name in plan.REPLICAS and node.running
+            ]
             await asyncio.gather(watch_shard(), *replicas, asyncio.sleep(0.25))

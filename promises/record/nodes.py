@@ -70,6 +70,8 @@ async def create(site):
     nodes = [replica(site, name) for name in REPLICAS if site.is_mine(name)]
     for node in nodes:
         if node.name in FOUNDERS:
-            await command(site.options.gavel, "cluster", "init", "--data", node.data, "--name", node.name, "--cluster", CLUSTER)
+            await command(
+                site.options.gavel, "cluster", "init", "--data", node.data, "--name", node.name, "--cluster", CLUSTER
+            )
     nodes += [stock_shard(site, f"shard-{site.index}"), worker(site, f"worker-{site.index}")]
     return {node.name: node for node in nodes}

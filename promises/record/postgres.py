@@ -22,7 +22,12 @@ BEGIN
 END $$;
 """ + "".join(
     f"CREATE FUNCTION api.{name}(item text, amount int) RETURNS void LANGUAGE sql AS 'SELECT move(item, amount, {change})';"
-    for name, change in {"put": "amount, 0", "put_try": "0, 1", "put_confirm": "amount, -1", "put_cancel": "0, -1"}.items()
+    for name, change in {
+        "put": "amount, 0",
+        "put_try": "0, 1",
+        "put_confirm": "amount, -1",
+        "put_cancel": "0, -1",
+    }.items()
 )
 
 

@@ -40,7 +40,9 @@ class Probe:
 
     def claim(self):
         self.serial += 1
-        self.stream.tell(self.opening({"name": self.name, "incarnation": self.incarnation, "serial": self.serial} | self.intent))
+        self.stream.tell(
+            self.opening({"name": self.name, "incarnation": self.incarnation, "serial": self.serial} | self.intent)
+        )
 
     def tick(self):
         pass
@@ -100,7 +102,15 @@ class ProbeShard(Probe):
 
     def record(self, deliveries):
         for item in deliveries["items"]:
-            step = "prepare" if "prepare" in item else "skip" if "skip" in item else "commit" if item["commit"] else "abort"
+            step = (
+                "prepare"
+                if "prepare" in item
+                else "skip"
+                if "skip" in item
+                else "commit"
+                if item["commit"]
+                else "abort"
+            )
             facts = {"key": item["transaction_key"], "number": item["number"], "part": item["part"], "step": step}
             self.site.note("delivery", shard=self.name, epoch=deliveries["epoch"], **facts)
 
@@ -121,7 +131,11 @@ class ProbeShard(Probe):
                     self.counts[payload["item"]] += payload["add"]
                 applied.append(item["part"])
         for first in range(0, max(len(votes), 1), 64):
-            report = {"position": self.position, "votes": votes[first : first + 64], "applied": [] if first else applied}
+            report = {
+                "position": self.position,
+                "votes": votes[first : first + 64],
+                "applied": [] if first else applied,
+            }
             self.stream.tell({"shard_report": report})
 
 
@@ -152,7 +166,12 @@ class ProbeWorker(Probe):
 
     def record(self, assignments):
         for each in assignments["dispatches"]:
-            facts = {"key": each["job_key"], "attempt": each["attempt"], "token": each["token"], "epoch": assignments["epoch"]}
+            facts = {
+                "key": each["job_key"],
+                "attempt": each["attempt"],
+                "token": each["token"],
+                "epoch": assignments["epoch"],
+            }
             self.site.note("dispatch", worker=self.name, place=[assignments["session"], each["number"]], **facts)
 
     def take(self, assignments):
@@ -162,7 +181,9 @@ class ProbeWorker(Probe):
         if fresh != list(range(self.position + 1, self.position + 1 + len(fresh))):
             return self.claim()
         for each in assignments["dispatches"]:
-            if (each["number"] in fresh or each["number"] in self.announced) and each["number"] not in assignments["revoked"]:
+            if (each["number"] in fresh or each["number"] in self.announced) and each["number"] not in assignments[
+                "revoked"
+            ]:
                 self._start(each, assignments["epoch"])
             self.announced.discard(each["number"])
         self.position += len(fresh)
@@ -172,7 +193,9 @@ class ProbeWorker(Probe):
 
     def _start(self, dispatch, epoch):
         number, attempt, payload = dispatch["number"], dispatch["attempt"], json.loads(dispatch["payload"])
-        self.site.note("start", worker=self.name, key=dispatch["job_key"], attempt=attempt, token=dispatch["token"], epoch=epoch)
+        self.site.note(
+            "start", worker=self.name, key=dispatch["job_key"], attempt=attempt, token=dispatch["token"], epoch=epoch
+        )
         seconds, failures, _ = payload.split()
         ending = self.held[number] = {"dispatch": number}
 

@@ -32,7 +32,11 @@ class Refusals:
         for holder in "viewer", "shard":
             await self._submit("roles", f"a {holder} submits", "forbidden", token=token(holder))
         await self._submit("roles", "a client completes a job", "forbidden", completes={"job_key": "start", "token": 1})
-        for holder, role, name in ("client", "shard", "shard-0"), ("probe", "shard", "shard-0"), ("worker", "worker", "other"):
+        for holder, role, name in (
+            ("client", "shard", "shard-0"),
+            ("probe", "shard", "shard-0"),
+            ("worker", "worker", "other"),
+        ):
             await self._claim(holder, role, name)
         plain = await Http(self.site.address(self.replica)).get("/v1/status", token("admin"))
         self._note("roles", "a request without TLS", "unanswered", "ok" if plain else "unanswered")
@@ -41,7 +45,9 @@ class Refusals:
 
     async def _revoke(self):
         site = self.site
-        listed = json.loads((await command(site.options.gavel, "token", "list", "--json", "--authority", site.credentials))[1])
+        listed = json.loads(
+            (await command(site.options.gavel, "token", "list", "--json", "--authority", site.credentials))[1]
+        )
         await site.admin("token", "revoke", next(each["id"] for each in listed["tokens"] if each["name"] == "revoked"))
         await asyncio.sleep(1)
         for self.replica in FOUNDERS:
@@ -55,7 +61,9 @@ class Refusals:
         work = Work("transaction", key, {"parts": [part("shard-0", key, 1)]} | body, ["shard-0"])
         self.load.declare(work, shards=["shard-0"], doomed=False, vote_timeout_ms=30000)
         for _ in range(10):
-            answer = await self.client.call("submit", work.noun, key, self.replica, "http", work.body, "saved", token, amount=1)
+            answer = await self.client.call(
+                "submit", work.noun, key, self.replica, "http", work.body, "saved", token, amount=1
+            )
             if answer["code"] not in ("unsent", "unanswered", "no_quorum", "recovering", "overloaded"):
                 break
             await asyncio.sleep(0.5)
@@ -69,4 +77,9 @@ class Refusals:
         opening |= {"queues": ["probes"], "slots": 1} if role == "worker" else {}
         reply = await asyncio.wait_for(stream.ask({f"open_{role}": opening}, PARTICIPANT), 10)
         stream.close()
-        self._note("roles", f"a {holder}'s token claims the {role} {name}", "forbidden", reply.get("problem", {}).get("code", "ok"))
+        self._note(
+            "roles",
+            f"a {holder}'s token claims the {role} {name}",
+            "forbidden",
+            reply.get("problem", {}).get("code", "ok"),
+        )

@@ -1,6 +1,7 @@
 """Where things are, as seen from one machine, and the file that its record goes to."""
 
 import asyncio
+import gzip
 import json
 import ssl
 import time
@@ -35,7 +36,7 @@ class Site:
         # A probe does not take an inventory, so it could not serve after a restore.
         self.probe_shards = [] if options.scenario == "restore" else [f"probe-{n}" for n in range(len(self.hosts))]
         self.out.mkdir(parents=True, exist_ok=True)
-        self.file = open(self.out / "record.jsonl", "x")
+        self.file = gzip.open(self.out / "record.jsonl.gz", "xt", compresslevel=1)  # noqa: SIM115
 
     def note(self, kind, **facts):
         self.file.write(json.dumps({"kind": kind, "machine": self.index, "at": time.time()} | facts) + "\n")
