@@ -171,7 +171,7 @@ def a_delay_is_ignored(h):
 
 @forges(effects.a_forgetful_shard_stops_and_nothing_else_does)
 def a_shard_serves_from_an_old_disk(h):
-    yield [(event, None) for event in h.events["exit"] if event["node"].startswith("shard")]
+    yield [(event, None) for event in h.events["exit"] if event["expected"] and "shard" in event["node"]]
 
 
 for _promise, _check in effects.TRIALS.items():
