@@ -135,6 +135,9 @@ def main():
         options.gavel = _path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug/gavel"
         if options.command == "all":
             subprocess.run(["cargo", "build", "--locked", "-p", "gavel"], cwd=ROOT, check=True)
+    if not options.gavel.is_file():
+        print(f"there is no {options.gavel}: build it, or give --gavel", file=sys.stderr)
+        return 2
     if options.command == "all":
         return _all(options)
     if options.command == "credentials":

@@ -15,6 +15,8 @@ from .site import command, sleep_until
 class Faults:
     def __init__(self, site, client, nodes, disk):
         self.site, self.client, self.nodes, self.disk = site, client, nodes, disk
+        # On a slow disk, a copy can still be under way when it is due to be put back.
+        self.copying = asyncio.Lock()
 
     async def perform(self, step, index, start):
         acts = [
@@ -25,7 +27,9 @@ class Faults:
             await self._lead(step.leader)
         # Losing a disk is fair only while no other is in doubt.
         may_lose = any(act.verb in ("wipe", "rollback") for act in acts) and await self._all_confirmed(step.members)
-        await asyncio.gather(*(self._act(act, index, start + step.at, may_lose) for act in acts))
+        async with asyncio.TaskGroup() as group:
+            for act in acts:
+                group.create_task(self._act(act, index, start + step.at, may_lose))
 
     async def _lead(self, name):
         code, _ = await self.site.admin("cluster", "lead", name, "--timeout", "1s")
@@ -86,10 +90,11 @@ class Faults:
 
     @asynccontextmanager
     async def copy(self, node):
-        await command("rm", "-rf", self._copy_of(node))
-        async with self.pause(node):
-            await asyncio.sleep(0.05)
-            await command("cp", "-a", "--sparse=always", node.data, self._copy_of(node))
+        async with self.copying:
+            await command("rm", "-rf", self._copy_of(node))
+            async with self.pause(node):
+                await asyncio.sleep(0.05)
+                await command("cp", "-a", "--sparse=always", node.data, self._copy_of(node))
         yield
 
     async def _replace_data(self, node, empty):
@@ -100,7 +105,7 @@ class Faults:
 
     @asynccontextmanager
     async def rollback(self, node, reboot=False, empty=False):
-        async with self.kill(node):
+        async with self.copying, self.kill(node):
             await self._replace_data(node, empty)
             if reboot:
                 node.witness.unlink(missing_ok=True)
@@ -111,12 +116,13 @@ class Faults:
 
     @asynccontextmanager
     async def swap_disk(self, shard, empty=False):
-        """Runs a shard on an old or empty disk for a while, and then gives it back its own."""
+        """Runs a shard on an old or empty disk until it stops, or for ten seconds, and then gives it back its own."""
         own = shard.data.with_suffix(".own")
-        async with self.kill(shard):
+        async with self.copying, self.kill(shard):
             shard.data.rename(own)
             await self._replace_data(shard, empty)
             shard.may_exit = True
+        await asyncio.wait([shard.watcher], timeout=10)
         yield
         async with self.kill(shard):
             await command("rm", "-rf", shard.data)

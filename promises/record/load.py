@@ -48,26 +48,20 @@ class Load:
         self.backup_at = self.disaster_at = math.inf
 
     async def run(self, until, bursts):
+        stories, shares = [self._transaction, self._job, self._rivals, self._old_key], [55, 35, 3, 7]
         owed, last = 0, time.time()
-        while last < until:
-            await asyncio.sleep(0.01)
-            now = time.time()
-            owed += (
-                min(now - last, 0.5)
-                * self.site.options.rate
-                * (BURST if any(abs(now - at) < 0.4 for at in bursts) else 1)
-            )
-            last = now
-            while owed >= 1:
-                owed -= 1
-                if len(self.tasks) < MOST_IN_FLIGHT:
-                    story = self.rng.choices(
-                        [self._transaction, self._job, self._rivals, self._old_key], [55, 35, 3, 7]
-                    )[0]
-                    task = asyncio.create_task(story())
-                    self.tasks.add(task)
-                    task.add_done_callback(self.tasks.discard)
-        await asyncio.gather(*self.tasks)
+        async with asyncio.TaskGroup() as group:
+            while last < until:
+                await asyncio.sleep(0.01)
+                now = time.time()
+                factor = BURST if any(abs(now - at) < 0.4 for at in bursts) else 1
+                owed, last = owed + min(now - last, 0.5) * self.site.options.rate * factor, now
+                while owed >= 1:
+                    owed -= 1
+                    if len(self.tasks) < MOST_IN_FLIGHT:
+                        task = group.create_task(self.rng.choices(stories, shares)[0]())
+                        self.tasks.add(task)
+                        task.add_done_callback(self.tasks.discard)
 
     def declare(self, work, **facts):
         self.works.append(work)

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 UNSHARE = ["unshare", "--net", "--mount", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -33,4 +34,9 @@ def run_machines(count, folder, arguments):
             folder / f"record/{n}",
         ]
         machines.append(subprocess.Popen(["ip", "netns", "exec", f"m{n}", *RUN, "machine", *own, *arguments]))
+    while None in (codes := [machine.poll() for machine in machines]) and not any(codes):
+        time.sleep(0.5)
+    # If one recorder has failed, the others would only wait for it.
+    for machine in machines:
+        machine.terminate()
     return max(abs(machine.wait()) for machine in machines)

@@ -13,7 +13,7 @@ from .probes import ProbeShard, ProbeWorker
 from .refusals import Refusals
 from .site import Site, command, sleep_until
 
-SET_UP_S = 120
+SET_UP_S, FINISH_S = 120, 270
 
 
 class Machine:
@@ -39,7 +39,7 @@ class Machine:
                     for each in watchers + ([self.probe_shard.run()] if site.probe_shards else [])
                 ]
                 await self._load_and_break(await asyncio.wait_for(self._agree_on_start(), SET_UP_S))
-                await self._finish()
+                await asyncio.wait_for(self._finish(), FINISH_S)
                 for watcher in watchers:
                     watcher.cancel()
         finally:
@@ -112,7 +112,9 @@ class Machine:
         await sleep_until(start)
         until = start + self.steps[-1].end + 10
         bursts = [start + step.at + act.begin for step in self.steps for act in step.acts[:6]]
-        await asyncio.gather(self.load.run(until, bursts), inject())
+        async with asyncio.TaskGroup() as group:
+            group.create_task(inject())
+            await self.load.run(until, bursts)
         self.site.note("load_ended", until=until)
 
     async def _finish(self):
