@@ -119,3 +119,33 @@ In six runs without crowding, nothing changed in 12 s.
   whenever a shard or worker attaches or a worker leaves, and balancing causes that by itself for seconds. The response does not say which entry it reflects, so a caller cannot tell a change from a divergence.
 
 Both defects in the lab were then mended. A fault that had to wait lasts its full time, which the test now asserts, and a `follower` that finds itself leading ends the run.
+
+**Verdict on that mend,** by reading. Nothing is weaker, and the new assertion would have failed on the 3 ms kill. But both defects are only partly mended:
+
+- A late fault lasts its time less 0.1 s, unless the load ends first. Then it is lifted at once, and the run passes. The wait is still 30 s, and the merge checks neither when a fault came nor how long it lasted.
+- A `follower` is spared only if its latest answer says that it leads. One that is silent, which was the case described, is still hit. That check has no test.
+
+## Three alarms of the outside check
+
+[All three](release-check.md) were false, says a second reader who had the failed runs' output, and the records of the first and third.
+
+| change | why the alarm was false | verdict |
+| --- | --- | --- |
+| Reads of a shard are not judged during its swap. | The read came 0.15 s after the shard started on the wrong disk, and 0.09 s before it exited. On its own disk it had the commit. Gavel promises quarantine, and does not hold a shard's data. | Justified. It excuses only that shard, from 0.25 s before the swap to 0.25 s after. Final counts are still judged. |
+| The swap lasts until the shard exits, or for 10 s. | Swapping took 3.6 s of the 4 s, and left the shard 4 ms. | Justified, and status 1 is still demanded. But the shard now has **10 s where it had under 4**, though no time is promised. The recorder's other faults can still shrink unnoticed when they begin late. |
+| `key_expired` is allowed for timed keys made before a restore. | It is the documented answer, and all 26 came from the restored cluster. | **Wider than it need be.** It ignores when the answer was given, so the old cluster may expire a fresh key too: two forged histories of that kind passed. It should hold only for answers after the restore, as all 111 in three records were. A key that the backup held, or one made after the restore, is still caught. |
+
+The last applies only to `restore`. There, too, a lost timed key that is taken for new is noticed only if a shard's count shows it, since nothing demands `key_expired`.
+The storm that came with these changes takes the place of one of the five drawn steps in `members`.
+
+## Other changes since 588b1a4
+
+No existing workload file changed, no seed was dropped, and no limit was loosened. These had no entry here:
+
+| what changed | verdict |
+| --- | --- |
+| e2e, a dead shard's listing was compared on four fields for a while, and is now compared whole again. | As strict as at first. Of four new fields, three must be null and `owed_for_ms` a number. |
+| e2e, two tests in `connections`, and `client_of`, turn off the learning of addresses. | As strict. Otherwise they would escape the replicas or the slow proxies that they were given. |
+| e2e, a newer format is forged by putting 999 before the number. | As strict. |
+| Planted bugs: two moved to another file, and one follows a changed line. | The same bugs. |
+| The simulator's campaign waits for three entries at birth instead of two, since the first roster is one more. | The same limits. But old seeds [draw other faults](review-of-membership.md), so the kept ones no longer tell their stories. |
