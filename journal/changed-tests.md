@@ -118,7 +118,7 @@ In six runs without crowding, nothing changed in 12 s.
 - **Two comments mislead.** `AuditResponse` says that replicas idle "for a moment" agree, and `Image::digest` says that it hashes work. It hashes sessions too, so it changes with no work at all
   whenever a shard or worker attaches or a worker leaves, and balancing causes that by itself for seconds. The response does not say which entry it reflects, so a caller cannot tell a change from a divergence.
 
-Both defects in the lab were then mended. A fault that had to wait lasts its full time, which the test now asserts, and a `follower` that finds itself leading ends the run.
+Both were then partly mended. A fault that had to wait lasts its time less 0.1 s, unless the load ends first, and a `follower` that says it leads ends the run. One that is silent is still hit.
 
 **Verdict on that mend,** by reading. Nothing is weaker, and the new assertion would have failed on the 3 ms kill. But both defects are only partly mended:
 

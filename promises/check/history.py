@@ -39,8 +39,8 @@ class Key:
         self.is_job = work["noun"] == "job"
         # Set if it was not known to have finished when a backup began that was later restored.
         self.shaken = False
-        # Set if it was made before a restore, which refuses the timed keys that it does not know.
-        self.predates_restore = False
+        # When a restore ended that it was made before. That refuses the timed keys which it does not know.
+        self.restored_at = None
         self.time = int(self.name.replace("-", "")[:12], 16) / 1000 if plan.is_timed(self.name) else None
         self._index(sorted(calls, key=lambda call: call["at"]))
 
@@ -90,7 +90,8 @@ class History:
             backup_at = faults["backup"][0]["asked"] - SKEW_S
             lost_at = max(fault["began"] for fault in faults["restore"] + faults["lose_all"]) + SKEW_S
             for key in self.keys.values():
-                key.predates_restore = key.work["at"] < faults["restore"][0]["at"] + SKEW_S
+                if key.work["at"] < faults["restore"][0]["at"] + SKEW_S:
+                    key.restored_at = faults["restore"][0]["at"]
                 if key.work["at"] < lost_at and not any(
                     c["state"] in FINISHED and c["at"] < backup_at for c in key.answers
                 ):

@@ -1,6 +1,6 @@
 """Promises about any key. Each check calls `expect(holds, what, *evidence)` once for each thing that it examines."""
 
-from .history import FINISHED, REFUSALS, grouped
+from .history import FINISHED, REFUSALS, SKEW_S, grouped
 
 
 def saved_work_is_never_lost(history, expect):
@@ -52,7 +52,8 @@ def a_repeat_is_a_duplicate(history, expect):
                     rivals and all(c["amount"] != call["amount"] for c in saved), "key_reused for the same body", call
                 )
             elif call["code"] == "key_expired":
-                expect(key.may_be_forgotten(call["at"]) or (key.time and key.predates_restore), "expired early", call)
+                is_restored = key.time and key.restored_at and call["at"] > key.restored_at - SKEW_S
+                expect(key.may_be_forgotten(call["at"]) or is_restored, "expired early", call)
 
 
 def a_refusal_has_no_effect(history, expect):

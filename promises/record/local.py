@@ -16,7 +16,7 @@ def _ip(line):
 def run_machines(count, folder, arguments):
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
     _ip("link add switch up type bridge")
-    addresses, machines = [f"10.77.0.{n + 1}" for n in range(count)], []
+    addresses, machines = [f"192.0.2.{n + 1}" for n in range(count)], []
     for n, address in enumerate(addresses):
         _ip(f"netns add m{n}")
         _ip(f"link add port{n} up master switch type veth peer name eth0 netns m{n}")
