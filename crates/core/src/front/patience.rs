@@ -8,7 +8,9 @@ use std::time::Duration;
 
 /// What every stream grants without being asked.
 const LEAST: Duration = Duration::from_millis(250);
-const MOST: Duration = Duration::from_secs(1);
+const LONG: Duration = Duration::from_secs(1);
+/// The SDKs grant no more.
+const MOST: Duration = Duration::from_secs(2);
 /// A stream that has been sent nothing for 2 s goes back to the least. The front does so sooner, to be safe.
 const LAPSES_AFTER: Duration = Duration::from_millis(1500);
 
@@ -24,7 +26,7 @@ pub struct Patience {
 }
 
 impl Patience {
-    pub(super) const MOST: Self = Self { beyond_least: MOST.saturating_sub(LEAST) };
+    pub(super) const LONG: Self = Self { beyond_least: LONG.saturating_sub(LEAST) };
 
     /// A worker is mostly sent signs of life, so where there are hundreds, each waits up to twice as long.
     pub(super) fn among_workers(streams: usize) -> Self {

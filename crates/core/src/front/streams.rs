@@ -170,7 +170,7 @@ impl Streams {
                 let patience = match stream {
                     _ if stream.is_one_worker() => usual.max(Patience::among_workers(self.lone_workers)),
                     // A client that has been told once to wait need not be told again soon.
-                    _ if stream.replies.is_empty() && !stream.has_participants() => Patience::MOST,
+                    _ if stream.replies.is_empty() && !stream.has_participants() => usual.max(Patience::LONG),
                     _ => usual,
                 };
                 (stream.quiet_since, stream.patience) = (now, patience);

@@ -15,6 +15,10 @@ use crate::{
 
 /// How long requests are held while nothing commits, as during an election.
 const HOLD: Duration = Duration::from_millis(1200);
+/// A front under strain holds them for up to 3.5 s more. The others are probably as slow, and its streams would sink them.
+const HOLD_PER_STRAIN: u32 = 2;
+/// Without a majority, requests must still be refused within 2 s.
+const LONGEST_GRACE: Duration = Duration::from_millis(750);
 /// A replica whose state is older than the leader's by this much is catching up.
 const LAG: Duration = Duration::from_millis(500);
 const SLOW_LOOK_UP: Duration = Duration::from_millis(1500);
@@ -121,7 +125,8 @@ impl Replica {
     fn trouble(&mut self) -> Option<Trouble> {
         let health = &mut self.health;
         // Sending its streams away costs the others dearly, so a front that may only be congested is slow to do it.
-        let grace = self.front.strain();
+        let grace = self.front.strain().min(LONGEST_GRACE);
+        let hold = HOLD + self.front.strain() * HOLD_PER_STRAIN;
         let has_lasted = |since: &mut Option<Duration>, holds: bool, span| {
             *since = holds.then(|| since.unwrap_or(self.uptime));
             since.is_some_and(|since| self.uptime >= since + span)
@@ -130,14 +135,14 @@ impl Replica {
         // In an ordinary failover the others give up on the leader a moment after we do, and apply nothing meanwhile.
         let moment = self.settings.failure_timeout / 2;
         let is_cut_off = has_lasted(&mut health.cut_off_since, self.consensus.is_cut_off_from_leader(), moment + grace);
-        let is_fresh = health.fresh_at.is_some_and(|at| self.uptime < at + HOLD);
+        let is_fresh = health.fresh_at.is_some_and(|at| self.uptime < at + hold);
         Some(match self.consensus.durable_standing() {
             Standing::Stale => Trouble::StaleDisk,
             Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent() },
             _ if is_outnumbered => Trouble::NoMajority,
             _ if is_cut_off && self.trails_by(moment) => Trouble::CutOffFromLeader,
             // After a pause it still seems fresh, because its own timers stood still.
-            _ if self.trails_by(LAG + HOLD) => Trouble::Behind,
+            _ if self.trails_by(LAG + hold) => Trouble::Behind,
             _ if !is_fresh && self.is_behind() => Trouble::Behind,
             _ if !is_fresh => Trouble::NoLeader,
             _ if self.front.look_up_delay() > SLOW_LOOK_UP => Trouble::SlowDisk,
