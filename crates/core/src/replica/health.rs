@@ -15,8 +15,9 @@ use crate::{
 
 /// How long requests are held while nothing commits, as during an election.
 const HOLD: Duration = Duration::from_millis(1200);
-/// A front under strain holds them for up to 3.5 s more. The others are probably as slow, and its streams would sink them.
-const HOLD_PER_STRAIN: u32 = 2;
+/// A crowded front holds them for longer. Its streams would land on the others all at once, and make them late in turn.
+const HOLD_PER_STREAM: Duration = Duration::from_micros(600);
+const LONGEST_HOLD: Duration = Duration::from_secs(4);
 /// Without a majority, requests must still be refused within 2 s.
 const LONGEST_GRACE: Duration = Duration::from_millis(750);
 /// A replica whose state is older than the leader's by this much is catching up.
@@ -126,7 +127,7 @@ impl Replica {
         let health = &mut self.health;
         // Sending its streams away costs the others dearly, so a front that may only be congested is slow to do it.
         let grace = self.front.strain().min(LONGEST_GRACE);
-        let hold = HOLD + self.front.strain() * HOLD_PER_STRAIN;
+        let hold = (HOLD + HOLD_PER_STREAM * self.front.streams() as u32).min(LONGEST_HOLD);
         let has_lasted = |since: &mut Option<Duration>, holds: bool, span| {
             *since = holds.then(|| since.unwrap_or(self.uptime));
             since.is_some_and(|since| self.uptime >= since + span)
