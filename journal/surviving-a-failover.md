@@ -112,3 +112,32 @@ On those machines the host took up to a third of one replica's time, and the slo
 streams twice for a minute, so that balancing halved its share. At the peak, with ten busy loops on one replica, p99 was 1,003 and 600 with it, and 513 and 423 without; stolen time was also higher in the runs with it.
 Three failover runs with it gave 1,772, 3,654 and 3,260, on machines that had grown noisier still. When every front is near its limit, the streams only make the next one slow, and two or three were marked at once.
 It showed no gain, so the commit that adds this paragraph removes it.
+
+## 7. A hundred machines
+
+We had guessed that a hundred small machines would load the replicas much as 32 did, since the connections and requests are the same. They did not: each replica's tunnel was 80 to 90% busy
+before any fault, and the host took a large share of its time besides. At `d3709ce`, all three runs at the peak collapsed, one of them during warm-up. The one that we let finish ended at 163 transactions a second.
+It broke the promises that service resumes and that an error comes within 2 s, and ran 56 jobs again. Its final reads went unanswered, so its keys are unchecked; nothing that was answered was wrong.
+
+1. The leader's link to one follower loses packets, and the follower falls behind.
+2. It stops serving, as it should, and sends its 5,600 streams away.
+3. They land on three fronts that had no room, and those fall behind too.
+4. Every replica is now closed, and takes 5,000 to 9,000 connections a second only to refuse them, out of 25,000 to 67,000 attempts. That fills the network, so none catches up.
+
+It is the mistake of step 6 again, one level down: a refused connection costs more than a served one. Two changes make step 2 rarer. A front under strain waits up to 2 s before it sends streams away (`63f7ac1`), and
+holds requests 0.6 ms longer for each stream that it has, up to 4 s (`51d231e`). With them the steady state held for 15 s, and the first kill brought it down. That is one run, and no evidence of a cure.
+
+At half the rate, with every connection, three runs passed every check:
+
+| `p99_next_5s` | kill | pause | isolate | split | deafen | p50 and p99 of the whole run |
+| --- | --: | --: | --: | --: | --: | --- |
+| run 1 | 822 | 573 | 1,001 | 586 | 816 | 137, 717 |
+| run 2 | 312 | 515 | 928 | 1,235 | 1,431 | 144, 1,039 |
+| run 3 | 264 | 1,522 | 701 | 657 | 424 | 102, 1,032 |
+
+Next, in this order:
+
+1. Break the loop at step 4. A closed front should keep a new stream, silent, until it opens, unless it knows of a front with room.
+2. Have an SDK that finds every replica closed back off for seconds, not milliseconds.
+3. Let the leader have more of the log in flight to each follower, so that one lost packet does not leave it behind.
+4. Reproduce it on one machine, with a cap on packets a second, so that it can be a test.
