@@ -58,7 +58,20 @@ Checks are named as `promises/run` prints them. B marks the brief's own promises
 | `fences` | | | | | 9 trials | | | |
 
 The gap is the longest time with a majority and no new key acknowledged. On e7990a6, the same command passed, and so did `faults` with TLS at seed 3 (1.09 s), and `members` on seven namespaces at seed 2 and twice the load.
-It has not yet been run on separate machines.
+
+It was run again on **51d231e**, after the last change to the server, with a release build and seed 1. **Every promise was kept,** in namespaces and on separate machines.
+
+| where | scenario | transactions | jobs | final reads | epochs | longest gap | forgeries caught |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| six namespaces, on a busy machine | `faults` | 44,320 | 39,027 | 416,735 | 66 | 0.31 s | 28 of 28 |
+| | `members` | 25,859 | 23,156 | 245,075 | 41 | 0.46 s | 27 of 27 |
+| | `restore` | 11,184 | 9,726 | 104,550 | 6 | 0.46 s | 26 of 26 |
+| six machines for each, with TLS | `faults` | 110,425 | 97,911 | 1,041,680 | 58 | 0.32 s | 29 of 29 |
+| | `members` | 17,637 | 15,482 | 165,595 | 26 | 0.80 s | 27 of 27 |
+| | `restore` | 7,759 | 6,705 | 72,320 | 6 | 1.06 s | 26 of 26 |
+
+`fences` passed too. The separate machines had no PostgreSQL shards, and one rollback in their `members` was only a kill. All of these loads are light: at the full peak on a hundred machines,
+the lab saw [timing promises broken](surviving-a-failover.md#7-a-hundred-machines).
 
 ## That the checker can fail
 
