@@ -2,7 +2,7 @@
 
 These follow [the earlier runs](benchmarks.md), and use their notation. Since then Gavel has gained metrics, times in histories, traces, a new accept loop and TLS.
 
-Machine: an otherwise idle 32-vCPU AMD EPYC VM, a fresh one for each table's commits; release builds. The first had 125 GiB, Linux 6.18.44, ext4 and 20,000 files a process
+Machine: an otherwise idle 32-vCPU AMD EPYC VM, a fresh one for each of parts 1 and 2 and for each set in part 3; release builds. The first had 125 GiB, Linux 6.18.44, ext4 and 20,000 files a process
 (the details were not read on the others). The host has other tenants. "CPU wait" is the seconds that the vCPUs, summed, waited for the host.
 Every run is listed, and none was repeated for a better figure. Times are ms; pairs are p50 / p99. A fault's cell is gap / p99_next_5s / normal_after;
 ">" means that it never became normal while watched. Every run that started passed its check, with 0 unanswered and 0 unforced aborts.
@@ -136,3 +136,31 @@ Each run below had the 5 leader changes that were called for, and ran no job aga
 The goal (750) is met in all six, and the aim (400) in five. Plain 1 missed it, with six times the CPU wait of any other; its p99 had risen to about 650 before the isolation began.
 "Normal within 2 s" is missed by 8 of 15 plain faults, and by all 15 with TLS, where no second's decided p99 was under 50, with a fault or without.
 TLS does not lengthen the gaps. It takes the median decided p50 from 33.5 to 42.1, and the replicas' CPU up by 3%.
+
+### At `e13c90e`, on a busier host
+
+After `7c01ae6`, crowded fronts were made to hold requests for longer, which bears on a failover, so the set was run on that code too.
+This VM waited far more for its host, in every run.
+
+| run | CPU wait, s | tx/s | jobs/s | decided | started | generator late | replicas' CPU s |
+|---|---|---|---|---|---|---|---|
+| plain 1 | 110.7 | 30011 | 15020 | 51.0 / 232.1 | 25.4 / 147.0 | 0.2 / 4.7 | 944.0 |
+| plain 2 | 150.4 | 29981 | 15012 | 45.6 / 318.9 | 22.9 / 203.1 | 0.2 / 6.8 | 900.3 |
+| plain 3 | 87.8 | 30002 | 15016 | 47.1 / 205.1 | 23.2 / 124.3 | 0.2 / 4.9 | 901.3 |
+| TLS 1 | 282.3 | 29804 | 14940 | 107.8 / 867.3 | 51.3 / 617.4 | 0.3 / 378.9 | 930.5 |
+| TLS 2 | 375.9 | 29974 | 15010 | 121.4 / 1261.1 | 58.5 / 852.5 | 0.5 / 252.1 | 904.6 |
+| TLS 3 | 465.5 | 29972 | 15010 | 124.1 / 843.0 | 58.3 / 515.6 | 0.5 / 110.6 | 883.5 |
+
+| run | kill | pause | isolate | split | deafen | worst p99 |
+|---|---|---|---|---|---|---|
+| plain 1 | 25 / 139 / >13002 | 200 / 356 / >13004 | 196 / 311 / >13110 | 216 / 354 / >13061 | 209 / 295 / >13044 | 356 |
+| plain 2 | 21 / 87 / >13003 | 207 / 282 / >13007 | 199 / 312 / >13066 | 217 / 320 / >13047 | 203 / 275 / >13052 | 320 |
+| plain 3 | 22 / 77 / >13003 | 204 / 279 / >13002 | 200 / 297 / >13074 | 218 / 342 / >13046 | 187 / 289 / >13041 | 342 |
+| TLS 1 | 21 / 186 / >13005 | 202 / 314 / >13001 | 184 / 431 / >13080 | 197 / 522 / >13041 | 192 / 335 / >13046 | 522 |
+| TLS 2 | 23 / 151 / >13003 | 177 / 357 / >13010 | 199 / 321 / >13089 | 180 / 514 / >13054 | 115 / 701 / >13104 | 701 |
+| TLS 3 | 22 / 171 / >13005 | 200 / 322 / >13003 | 197 / 343 / >13087 | 211 / 507 / >13047 | 168 / 491 / >13049 | 507 |
+
+The goal (750) is met in all six. The aim (400) is met by the plain runs and missed by all with TLS. None of the 30 faults became normal.
+The worst seconds fell outside the five that the figure covers, mostly after a fault was lifted: a decided p99 of 887 plain, and 1,651, 2,138 and 1,380 with TLS.
+The gaps are no longer than before. The waits are, and were so before the first fault too; with TLS the generator itself was late, so the machine was at its limit.
+The host is the likely cause, but the two commits were not run alternately on one machine, so these runs do not rule out the change.
