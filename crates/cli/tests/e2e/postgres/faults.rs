@@ -12,18 +12,14 @@ use gavel_sdk::{Client, TransactionState};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
 use tokio::task::JoinSet;
 
-use super::*;
+use super::{transfers::*, *};
 
-const CLIENTS: u64 = 48;
-const ACCOUNTS: i32 = 100;
-const NAMES: [&str; 2] = ["east", "west"];
 /// How many transfers must finish after a fault before the next.
 const BETWEEN_FAULTS: usize = 200;
 
 struct Transfer {
     key: String,
-    /// An account and an amount on each server.
-    sides: [(i32, i64); 2],
+    sides: Sides,
     committed: bool,
 }
 
@@ -39,13 +35,7 @@ impl Load {
         while !self.must_stop.load(Relaxed) {
             let (key, amount) = (format!("{seed}-{}", transfers.len()), random.i64(-60..=60));
             let sides = [amount, -amount].map(|amount| (random.i32(0..ACCOUNTS), amount));
-            let mut spec = TransactionSpec::default().key(&key);
-            for (name, (account, amount)) in NAMES.into_iter().zip(sides) {
-                let mut payload = add(account, amount);
-                payload["args"]["tag"] = key.as_str().into();
-                spec = spec.part(name, payload.to_string());
-            }
-            let outcome = client.submit_transaction(spec, TransactionWait::Applied).await.unwrap();
+            let outcome = client.submit_transaction(transfer(&key, sides), TransactionWait::Applied).await.unwrap();
             assert!(outcome.applied, "{outcome:?}");
             // No fault may abort anything. Only an overdraft does.
             assert!(outcome.reason().is_none_or(|why| why.contains("accounts_check")), "{outcome:?}");
@@ -63,10 +53,7 @@ impl Load {
 
 async fn survives_every_fault(mode: &str, steps_of_a_commit: &str, steps_of_an_abort: &[&str]) {
     let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
-    // Fewer prepared transactions than clients, so that parts wait for those too.
-    let settings = "max_prepared_transactions = 32";
-    let mut banks =
-        [Bank::create(&cluster, NAMES[0], 0, settings).await, Bank::create(&cluster, NAMES[1], 1, settings).await];
+    let mut banks = two_banks(&cluster).await;
     let options = format!("--mode {mode} --connections 8 --lock-timeout 20s");
     let mut adapters = [banks[0].adapter(&cluster, &options).await, banks[1].adapter(&cluster, &options).await];
     let (load, client) = (Arc::new(Load::default()), cluster.client());

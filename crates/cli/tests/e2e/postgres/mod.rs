@@ -8,6 +8,7 @@ mod recovery;
 mod restores;
 mod tls;
 mod traces;
+mod transfers;
 
 use std::process::Command;
 

@@ -9,23 +9,8 @@ use gavel_sdk::{
 use nix::sys::signal::Signal::SIGKILL;
 use tokio::task::JoinSet;
 
-use super::*;
+use super::{transfers::*, *};
 use crate::disaster::restore;
-
-const CLIENTS: u64 = 48;
-const ACCOUNTS: i32 = 100;
-const NAMES: [&str; 2] = ["east", "west"];
-
-/// An account and an amount on each server.
-type Sides = [(i32, i64); 2];
-
-fn transfer(key: &str, sides: Sides) -> TransactionSpec {
-    NAMES.into_iter().zip(sides).fold(TransactionSpec::default().key(key), |spec, (name, (account, amount))| {
-        let mut payload = add(account, amount);
-        payload["args"]["tag"] = key.into();
-        spec.part(name, payload.to_string())
-    })
-}
 
 /// It ends at its first failure, with all that it sent.
 async fn load(client: Client, seed: u64) -> Vec<(String, Sides)> {
@@ -74,10 +59,7 @@ async fn until_finished(cluster: &Cluster) {
 
 async fn survives_a_restore(mode: &str, steps_of_a_commit: &str, steps_of_an_abort: &[&str]) {
     let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
-    // Fewer prepared transactions than clients, so that parts are waiting when the cluster is lost.
-    let settings = "max_prepared_transactions = 32";
-    let mut banks =
-        [Bank::create(&cluster, NAMES[0], 0, settings).await, Bank::create(&cluster, NAMES[1], 1, settings).await];
+    let mut banks = two_banks(&cluster).await;
     let options = format!("--mode {mode} --connections 8 --lock-timeout 20s");
     let mut adapters = [banks[0].adapter(&cluster, &options).await, banks[1].adapter(&cluster, &options).await];
     let client = cluster.client().deadline(Duration::from_secs(10)).retry_for(Duration::from_secs(1));
