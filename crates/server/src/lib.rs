@@ -86,15 +86,16 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
         );
     }
     let keys = opened.keys.clone();
-    let monitor = api::Monitor::new(config.settings(&group).address.into(), config.data.clone());
-    let (replica, mut ended) = host::start(&directory, opened, config.settings(&group), group.clone(), peer_listener)?;
+    let settings = config.settings(&group);
+    let address = settings.address.to_string();
+    let (replica, mut ended) = host::start(&directory, opened, settings, group.clone(), peer_listener)?;
     let stop = async {
         shutdown.await;
         tracing::info!("stopping");
         replica.send(Input::Stop);
         std::future::pending().await
     };
-    let serve = api::serve(api_listener, replica.clone(), keys, group, monitor, config.security.insecure);
+    let serve = api::serve(api_listener, replica.clone(), keys, group, &config, address);
     let mut serve = std::pin::pin!(serve);
     let outcome = tokio::select! {
         outcome = &mut ended => outcome.context("the replica's thread died")?,

@@ -1,4 +1,4 @@
-//! The public API: gRPC and HTTP/JSON on one port, both over the same [`Service`].
+//! The public API: gRPC and HTTP/JSON on one port, both over the same [`Service`] and the [`Monitor`] that watches it.
 
 mod access;
 mod backup;
@@ -22,9 +22,9 @@ use tokio::net::{TcpListener, TcpSocket};
 use tonic::service::Routes;
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::{group::Group, handle::Handle, tcp};
+use crate::{Config, group::Group, handle::Handle, tcp};
 use access::{Passes, Policy};
-pub(crate) use monitor::Monitor;
+use monitor::Monitor;
 use service::Service;
 
 /// When a replica fails, thousands of its clients arrive here at once.
@@ -44,39 +44,44 @@ pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
     listen().with_context(|| format!("cannot listen on {address}; free that port, or choose another with --listen"))
 }
 
+/// `address` is where clients reach this replica.
 pub(crate) async fn serve(
     listener: TcpListener,
     core: Handle,
     keys: KeyStore,
     group: Arc<Group>,
-    monitor: Monitor,
-    is_insecure: bool,
+    config: &Config,
+    address: String,
 ) -> anyhow::Result<()> {
     let trust = group.trust.clone();
     let policy = match trust.clone() {
         Some(trust) => Policy::Tokens(Passes::start(group.cluster.clone(), trust, core.revoked())),
-        None if is_insecure => Policy::Insecure,
+        None if config.security.insecure => Policy::Insecure,
         None => Policy::Loopback,
     };
-    let service = Arc::new(Service::new(core, keys, group, monitor));
+    let service = Arc::new(Service::new(core, keys, group));
+    let monitor = Arc::new(Monitor::new(service.clone(), address, config.data.clone()));
     let (reporter, health) = tonic_health::server::health_reporter();
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(gavel_proto::DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let grpc =
-        Routes::new(GavelServer::new(grpc::Grpc(service.clone())).max_decoding_message_size(limits::FRAME_BYTES))
-            .add_service(health.max_decoding_message_size(HEALTH_CHECK_BYTES))
-            .add_service(reflection().build_v1()?)
-            .add_service(reflection().build_v1alpha()?);
+    let grpc = Routes::new(
+        GavelServer::new(grpc::Grpc { service: service.clone(), monitor: monitor.clone() })
+            .max_decoding_message_size(limits::FRAME_BYTES),
+    )
+    .add_service(health.max_decoding_message_size(HEALTH_CHECK_BYTES))
+    .add_service(reflection().build_v1()?)
+    .add_service(reflection().build_v1alpha()?);
     let guard = middleware::from_fn_with_state(policy, access::guard);
     // Without the last step, each request would build its route anew.
-    let routes = grpc.into_axum_router().merge(http::router(service.clone())).layer(guard).with_state(());
+    let routes =
+        grpc.into_axum_router().merge(http::router(service.clone(), monitor.clone())).layer(guard).with_state(());
 
     tokio::select! {
         () = gate::serve(listener, routes, trust) => unreachable!("it never completes"),
-        () = service.keep_watch() => unreachable!("it never completes"),
+        () = monitor.keep_watch() => unreachable!("it never completes"),
         () = report_health(reporter, &service) => unreachable!("it never completes"),
     }
 }

@@ -13,7 +13,7 @@ use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
 use tokio::sync::Semaphore;
 
-use super::{access::Caller, monitor::Monitor};
+use super::access::Caller;
 use crate::{
     group::Group,
     handle::Handle,
@@ -31,7 +31,6 @@ pub(super) type Result<T> = std::result::Result<T, Problem>;
 pub(super) struct Service {
     pub(super) core: Handle,
     pub(super) sender: wire::Sender,
-    pub(super) monitor: Monitor,
     pub(super) keys: KeyStore,
     pub(super) backups: Arc<Semaphore>,
     disk_reads: Arc<Semaphore>,
@@ -48,10 +47,10 @@ pub(super) fn page_size(limit: Option<u32>) -> Result<usize> {
 }
 
 impl Service {
-    pub(super) fn new(core: Handle, keys: KeyStore, group: Arc<Group>, monitor: Monitor) -> Self {
+    pub(super) fn new(core: Handle, keys: KeyStore, group: Arc<Group>) -> Self {
         let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.own.name.to_string() };
         let [backups, disk_reads] = [1, DISK_READS_AT_ONCE].map(|turns| Arc::new(Semaphore::new(turns)));
-        Self { core, sender, monitor, keys, backups, disk_reads, group }
+        Self { core, sender, keys, backups, disk_reads, group }
     }
 
     /// Puts one request to the front, on a stream of its own.

@@ -19,18 +19,17 @@ use gavel_proto::{
     SubmitJobRequest, SubmitTransactionRequest, Transaction, TransactionState, TransactionWait, request::Body,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
 use super::failure::Failure;
 use extract::{JsonBody, Key, Params, Traceparent};
 
-use super::{access::Caller, service::Service};
+use super::{access::Caller, monitor::Monitor, service::Service};
 
 type Api = State<Arc<Service>>;
 type Who = Extension<Caller>;
 type Answer = Result<Response, Failure>;
 
-pub(super) fn router(service: Arc<Service>) -> Router {
+pub(super) fn router(service: Arc<Service>, monitor: Arc<Monitor>) -> Router {
     let json = [(header::CONTENT_TYPE, "application/json")];
     Router::new()
         .route("/v1/transactions/{key}", get(get_transaction).put(put_transaction))
@@ -38,19 +37,11 @@ pub(super) fn router(service: Arc<Service>) -> Router {
         .route("/v1/jobs/{key}", get(get_job).put(put_job))
         .route("/v1/jobs/{key}/cancel", post(cancel_job))
         .route("/v1/jobs/{key}/retry", post(retry_job))
-        .route("/v1/queues", get(async |State(api): Api| ok(json!({ "queues": api.queues().await? }))))
-        .route("/v1/shards", get(async |State(api): Api| ok(json!({ "shards": api.shards().await? }))))
         .route("/v1/status", get(async |State(api): Api| ok(api.status().await?)))
-        .route("/healthz", get(async |State(api): Api| api.probe().await.map(|_| "ok\n").map_err(Failure::from)))
-        .route("/readyz", get(get_readiness))
         .route("/openapi.json", get((json, include_str!("openapi.json"))))
-        .merge(monitor::router())
+        .merge(monitor::router().with_state(monitor))
         .merge(console::router())
         .with_state(service)
-}
-
-async fn get_readiness(State(api): Api) -> Result<&'static str, Failure> {
-    api.probe().await?.map_or(Ok("ok\n"), |why| Err(why.into()))
 }
 
 fn ok(body: impl Serialize) -> Answer {

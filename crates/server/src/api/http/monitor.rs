@@ -6,21 +6,32 @@ use axum::{Router, extract::State, http::header, response::IntoResponse, routing
 use gavel_core::Kind;
 use gavel_proto::{GetActivityRequest, ListTransactionsRequest};
 use serde::Deserialize;
+use serde_json::json;
 
-use super::{Answer, Api, Key, Params, ok};
-use crate::api::{monitor::metrics, service::Service};
+use super::{Answer, Failure, Key, Params, ok};
+use crate::api::monitor::{Monitor, metrics};
 
-pub(super) fn router() -> Router<Arc<Service>> {
+type Api = State<Arc<Monitor>>;
+
+pub(super) fn router() -> Router<Arc<Monitor>> {
     let history = |kind| get(async move |State(api): Api, Key(key)| ok(api.history(kind, key).await?));
     Router::new()
         .route("/v1/cluster", get(async |State(api): Api| ok(api.cluster().await?)))
         .route("/v1/activity", get(get_activity))
         .route("/v1/epochs", get(async |State(api): Api| ok(api.epochs().await?)))
+        .route("/v1/queues", get(async |State(api): Api| ok(json!({ "queues": api.queues().await? }))))
+        .route("/v1/shards", get(async |State(api): Api| ok(json!({ "shards": api.shards().await? }))))
         .route("/v1/workers", get(async |State(api): Api| ok(api.workers().await?)))
         .route("/v1/transactions", get(list_transactions))
         .route("/v1/transactions/{key}/history", history(Kind::Transaction))
         .route("/v1/jobs/{key}/history", history(Kind::Job))
         .route("/metrics", get(get_metrics))
+        .route("/healthz", get(async |State(api): Api| api.probe().await.map(|_| "ok\n").map_err(Failure::from)))
+        .route("/readyz", get(get_readiness))
+}
+
+async fn get_readiness(State(api): Api) -> Result<&'static str, Failure> {
+    api.probe().await?.map_or(Ok("ok\n"), |why| Err(why.into()))
 }
 
 #[derive(Default, Deserialize)]

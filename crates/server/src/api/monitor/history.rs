@@ -11,10 +11,10 @@ use gavel_core::{
 };
 use gavel_proto::{self as proto, Code, Event, History, JobState, Problem, TransactionState, reply, request::Body};
 
-use super::words::list;
+use super::{Monitor, words::list};
 use crate::api::{
     access::Caller,
-    service::{Result, Service, stopped},
+    service::{Result, stopped},
 };
 
 struct Known {
@@ -41,13 +41,13 @@ fn about_job(kind: &str, text: &str, key: &str) -> Event {
     Event { job: Some(key.into()), ..event(kind, text) }
 }
 
-impl Service {
+impl Monitor {
     pub(in crate::api) async fn history(&self, kind: Kind, key: String) -> Result<History> {
         let known = self.find(kind, &key).await?;
         let status = Reply::Status { key: key.as_str().into(), status: known.status.clone(), duplicate: false };
         let mut events = vec![timed("saved", "Saved in the log", known.saved.at, Some(known.saved.epoch))];
         let mut history = History::default();
-        match self.sender.reply(status) {
+        match self.service.sender.reply(status) {
             reply::Body::Transaction(transaction) => {
                 tell_transaction(&transaction, &known, &mut events);
                 history.transaction = Some(transaction);
@@ -65,32 +65,33 @@ impl Service {
 
     /// An ordinary read, which is linearizable.
     async fn read(&self, kind: Kind, key: &str) -> Result<Reply> {
-        self.call(
-            &Caller::UNRESTRICTED,
-            match kind {
-                Kind::Transaction => {
-                    Body::GetTransaction(proto::GetTransactionRequest { key: key.into(), ..Default::default() })
-                }
-                Kind::Job => Body::GetJob(proto::GetJobRequest { key: key.into(), ..Default::default() }),
-            },
-        )
-        .await
+        self.service
+            .call(
+                &Caller::UNRESTRICTED,
+                match kind {
+                    Kind::Transaction => {
+                        Body::GetTransaction(proto::GetTransactionRequest { key: key.into(), ..Default::default() })
+                    }
+                    Kind::Job => Body::GetJob(proto::GetJobRequest { key: key.into(), ..Default::default() }),
+                },
+            )
+            .await
     }
 
     async fn find(&self, kind: Kind, key: &str) -> Result<Known> {
         let id = KeyId::new(kind, key);
         self.read(kind, key).await?;
         if let Some(Progress { status, saved, underway, waits_for }) =
-            self.inspect(move |replica| replica.state().progress(id)).await?
+            self.service.inspect(move |replica| replica.state().progress(id)).await?
         {
             return Ok(Known { status, saved, underway, end: End::Awaits(waits_for) });
         }
         // It may have finished only since it was read.
-        self.core.wait_for_keys().await.ok_or_else(stopped)?;
+        self.service.core.wait_for_keys().await.ok_or_else(stopped)?;
         let expired = || Problem::new(Code::KeyExpired, format!("key {key:?} has just passed the retention period"));
-        let record = self.read_keys(move |keys| keys.get(id)).await?.ok_or_else(expired)?;
+        let record = self.service.read_keys(move |keys| keys.get(id)).await?.ok_or_else(expired)?;
         let (times, Record { finished_at, status, .. }) = (record.times(), record);
-        let epoch = self.inspect(move |replica| replica.state().epoch_at(finished_at)).await?;
+        let epoch = self.service.inspect(move |replica| replica.state().epoch_at(finished_at)).await?;
         let saved = Saved { epoch: times.saved_in, at: times.saved };
         Ok(Known { status, saved, underway: times.underway, end: End::Finished(times.finished, epoch) })
     }
@@ -101,7 +102,7 @@ impl Service {
             return Ok(None);
         }
         let retry = match self.read(Kind::Job, &format!("{}.retry", job.key)).await {
-            Ok(reply) => Some(self.as_job(reply)).filter(|retry| retry.retry_of == job.key),
+            Ok(reply) => Some(self.service.as_job(reply)).filter(|retry| retry.retry_of == job.key),
             Err(problem) if problem.code().is_retryable() => return Err(problem),
             Err(_) => None,
         };

@@ -9,8 +9,8 @@ use gavel_core::{
 };
 use gavel_proto::{self as proto, TransactionState, list_queues_response::Queue, list_shards_response::Shard};
 
-use super::{bulletin::Heard, survey::Survey, words::owed_for_ms};
-use crate::api::service::{Result, Service, page_size};
+use super::{Monitor, bulletin::Heard, survey::Survey, words::owed_for_ms};
+use crate::api::service::{Result, page_size};
 
 #[derive(Default)]
 pub(super) struct Surveys {
@@ -43,9 +43,9 @@ pub(super) fn attachments(heard: &[Heard]) -> HashMap<u64, Name> {
     attachments
 }
 
-impl Service {
+impl Monitor {
     pub(in crate::api) async fn queues(&self) -> Result<Vec<Queue>> {
-        let queues = self.monitor.listings.queues.take(&self.core, (), |replica| replica.state().queues()).await?;
+        let queues = self.listings.queues.take(&self.service.core, (), |replica| replica.state().queues()).await?;
         let queues = queues.iter().map(|(name, queue)| Queue {
             name: name.to_string(),
             ready: queue.ready as u64,
@@ -63,11 +63,11 @@ impl Service {
             let oldest_open_ms = oldest.map(|oldest| as_of.0.saturating_sub(oldest.saved.at.0));
             Shards { reviews: state.review_shards(), oldest_open_ms, as_of }
         };
-        self.monitor.listings.shards.take(&self.core, (), look).await
+        self.listings.shards.take(&self.service.core, (), look).await
     }
 
     async fn attachments(&self) -> Result<HashMap<u64, Name>> {
-        Ok(attachments(&self.monitor.bulletins(&*self.glance().await?)))
+        Ok(attachments(&self.bulletins(&*self.glance().await?)))
     }
 
     pub(in crate::api) async fn shards(&self) -> Result<Vec<Shard>> {
@@ -87,7 +87,7 @@ impl Service {
     }
 
     pub(in crate::api) async fn workers(&self) -> Result<proto::ListWorkersResponse> {
-        let survey = self.monitor.listings.workers.take(&self.core, (), |replica| replica.state().review_workers());
+        let survey = self.listings.workers.take(&self.service.core, (), |replica| replica.state().review_workers());
         let (reviews, attachments) = tokio::try_join!(survey, self.attachments())?;
         let worker = |worker: &WorkerReview| proto::WorkerView {
             name: worker.name.to_string(),
@@ -112,7 +112,7 @@ impl Service {
             let saved_by = UnixMillis(state.wall().0.saturating_sub(request.older_than_ms));
             (state.open_transactions_by_age(shard, saved_by).take(limit + 1).collect(), state.wall())
         };
-        let (found, as_of) = &*self.monitor.listings.transactions.take(&self.core, query, look).await?;
+        let (found, as_of) = &*self.listings.transactions.take(&self.service.core, query, look).await?;
         let transaction = |open: &OpenTransaction| {
             let (state, since) = match open.decided {
                 None => (TransactionState::Pending, open.saved.at),
@@ -134,7 +134,7 @@ impl Service {
     }
 
     pub(in crate::api) async fn epochs(&self) -> Result<proto::ListEpochsResponse> {
-        let survey = self.monitor.listings.epochs.take(&self.core, (), |replica| replica.state().reigns().to_vec());
+        let survey = self.listings.epochs.take(&self.service.core, (), |replica| replica.state().reigns().to_vec());
         let reign = |reign: &Reign| proto::Reign {
             epoch: reign.epoch.0,
             leader: reign.leader.to_string(),

@@ -11,12 +11,12 @@ use prometheus_client::{
 };
 
 use super::{
-    Glance,
+    Glance, Monitor,
     listings::{Shards, attachments},
     words::{Quorum, is_stalled, owed_for_ms},
 };
 use crate::{
-    api::service::{Result, Service},
+    api::service::Result,
     meters::{
         METERS, Operation,
         histogram::{BOUNDS, Histogram},
@@ -43,22 +43,27 @@ struct Scrape {
     core_inputs: usize,
 }
 
-impl Service {
+impl Monitor {
     pub(in crate::api) async fn metrics(&self) -> Result<String> {
-        let (core_inputs, data) = (self.core.waiting(), self.monitor.data.clone());
-        let usage = self.read_disk(move || system::usage(&data));
+        let (core_inputs, data) = (self.service.core.waiting(), self.data.clone());
+        let usage = self.service.read_disk(move || system::usage(&data));
         let (glance, shards, queues, usage) =
             tokio::try_join!(self.glance(), self.survey_shards(), self.queues(), usage)?;
-        let heard = self.monitor.bulletins(&glance);
+        let heard = self.bulletins(&glance);
         let attached = attachments(&heard);
-        let mut memory = self.monitor.memory();
+        let mut memory = self.memory();
         let scrape = Scrape {
             replicas: memory.roster.update(&glance, &heard),
             detached_shards: shards.reviews.iter().filter(|shard| !attached.contains_key(&shard.session.0)).count(),
             queues: deepest(queues),
             space: memory.space,
-            started_at_ms: self.monitor.started_at_ms,
-            certificate_expiry: self.group.trust.as_ref().map_or(f64::INFINITY, |it| it.current().expiry() as f64),
+            started_at_ms: self.started_at_ms,
+            certificate_expiry: self
+                .service
+                .group
+                .trust
+                .as_ref()
+                .map_or(f64::INFINITY, |it| it.current().expiry() as f64),
             glance,
             shards,
             usage,

@@ -32,7 +32,8 @@ const GLANCE_EVERY: Duration = Duration::from_millis(250);
 const GLANCES_PER_SAMPLE: u64 = 4;
 const CHECK_SPACE_EVERY: Duration = Duration::from_secs(5);
 
-pub(crate) struct Monitor {
+pub(super) struct Monitor {
+    service: Arc<Service>,
     /// Where clients reach this replica.
     address: String,
     data: PathBuf,
@@ -67,9 +68,9 @@ fn now_ms() -> u64 {
 }
 
 impl Monitor {
-    pub(crate) fn new(address: String, data: PathBuf) -> Self {
+    pub(super) fn new(service: Arc<Service>, address: String, data: PathBuf) -> Self {
         let (glance, listings, memory) = Default::default();
-        Self { address, data, started_at_ms: now_ms(), glance, listings, memory }
+        Self { service, address, data, started_at_ms: now_ms(), glance, listings, memory }
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {
@@ -82,11 +83,9 @@ impl Monitor {
         let own = Heard { bulletin, is_in_touch: true, is_serving: glance.status.unavailable.is_none() };
         [own].into_iter().chain(glance.bulletins.iter().filter_map(Heard::decode)).collect()
     }
-}
 
-impl Service {
     async fn glance(&self) -> Result<Arc<Glance>> {
-        let describe = self.describer();
+        let describe = self.service.describer();
         let look = move |replica: &Replica| Glance {
             status: describe(replica),
             load: replica.load(),
@@ -95,7 +94,7 @@ impl Service {
             attached: replica.attached(),
             bulletins: replica.bulletins(),
         };
-        self.monitor.glance.take(&self.core, (), look).await
+        self.glance.take(&self.service.core, (), look).await
     }
 
     /// Why the replica takes no requests, if it does not. Strangers may ask, so they share a glance.
@@ -117,9 +116,9 @@ impl Service {
         // Apart from the rest, because a sick disk can block it.
         let watch_disk = async {
             loop {
-                let data = self.monitor.data.clone();
+                let data = self.data.clone();
                 let space = tokio::task::spawn_blocking(move || system::space(&data)).await;
-                self.monitor.memory().space = space.ok().flatten();
+                self.memory().space = space.ok().flatten();
                 sleep(CHECK_SPACE_EVERY).await;
             }
         };
@@ -128,14 +127,14 @@ impl Service {
 
     async fn watch(&self, is_sampled: bool) -> Result<()> {
         let glance = self.glance().await?;
-        let heard = self.monitor.bulletins(&glance);
-        self.core.send(Input::Announce(heard[0].bulletin.encode_to_vec().into()));
-        self.monitor.memory().roster.update(&glance, &heard);
+        let heard = self.bulletins(&glance);
+        self.service.core.send(Input::Announce(heard[0].bulletin.encode_to_vec().into()));
+        self.memory().roster.update(&glance, &heard);
         if is_sampled {
-            let conditions = self.monitor.memory().roster.sample().collect();
-            self.monitor.memory().activity.sample(now_ms(), &glance, &heard, conditions);
+            let conditions = self.memory().roster.sample().collect();
+            self.memory().activity.sample(now_ms(), &glance, &heard, conditions);
             let shards = self.survey_shards().await?;
-            let mut memory = self.monitor.memory();
+            let mut memory = self.memory();
             // A replica that is behind would tell of troubles that are over.
             if heard[0].is_serving {
                 memory.shard_warnings.update(&shards.reviews, shards.as_of);
@@ -149,8 +148,8 @@ impl Service {
 
     pub(super) async fn cluster(&self) -> Result<proto::ClusterView> {
         let glance = self.glance().await?;
-        let (status, heard) = (&glance.status, self.monitor.bulletins(&glance));
-        let mut memory = self.monitor.memory();
+        let (status, heard) = (&glance.status, self.bulletins(&glance));
+        let mut memory = self.memory();
         let replicas = memory.roster.update(&glance, &heard);
         let takes_writes = heard.iter().any(|replica| replica.is_serving);
         Ok(proto::ClusterView {
@@ -170,6 +169,6 @@ impl Service {
     }
 
     pub(super) fn activity(&self, request: proto::GetActivityRequest) -> proto::Activity {
-        proto::Activity { samples: self.monitor.memory().activity.after(request.after_ms) }
+        proto::Activity { samples: self.memory().activity.after(request.after_ms) }
     }
 }
