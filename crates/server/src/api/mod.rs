@@ -2,6 +2,7 @@
 
 mod access;
 mod backup;
+mod drain;
 mod exchange;
 mod failure;
 mod gate;

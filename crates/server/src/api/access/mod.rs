@@ -16,7 +16,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use gavel_core::front;
-use gavel_proto::{Code, Problem, request};
+use gavel_proto::{Code, Problem, limits, request};
 use gavel_trust::token::Role;
 
 pub(super) use passes::Passes;
@@ -25,7 +25,10 @@ use rules::Need;
 
 pub(super) use visit::{Visit, Visitor};
 
-use super::failure::{Failure, no_such_method, no_such_path};
+use super::{
+    drain::drain,
+    failure::{Failure, no_such_method, no_such_path},
+};
 use crate::{meters::METERS, wire};
 
 /// Whom a replica lets in.
@@ -134,7 +137,7 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
         Err(problem) => {
             METERS.note_refusal(&problem);
             if !is_grpc {
-                prompt::discard(request.into_body()).await;
+                let _ = drain(request.into_body(), 0, limits::FRAME_BYTES).await;
             }
             problem
         }

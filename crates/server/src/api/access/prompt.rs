@@ -8,26 +8,14 @@ use std::{
 
 use axum::body::Body;
 use bytes::Bytes;
-use gavel_proto::limits;
 use http_body::{Frame, SizeHint};
 use tokio::time::{Sleep, sleep};
-use tokio_stream::StreamExt;
 
 const SEND_WITHIN: Duration = Duration::from_secs(10);
 
 /// A stream may be idle between its messages.
 pub(super) fn require(body: Body, is_stream: bool) -> Body {
     Body::new(Prompt { body, framing: is_stream.then(Framing::default), deadline: None })
-}
-
-/// Before a refusal, which some clients cannot hear while they are still sending.
-pub(super) async fn discard(body: Body) {
-    let (mut chunks, mut bytes) = (body.into_data_stream(), 0);
-    while bytes <= limits::FRAME_BYTES
-        && let Some(Ok(chunk)) = chunks.next().await
-    {
-        bytes += chunk.len();
-    }
 }
 
 struct Prompt {

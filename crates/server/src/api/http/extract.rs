@@ -6,14 +6,15 @@ use axum::{
     extract::{FromRequest, FromRequestParts, Path, Query, Request},
     http::request::Parts,
 };
-use bytes::BytesMut;
 use gavel_proto::{Code, Problem, limits};
 use serde::de::DeserializeOwned;
-use tokio_stream::StreamExt;
 
-use crate::api::failure::{Failure, invalid};
+use crate::api::{
+    drain::drain,
+    failure::{Failure, invalid},
+};
 
-/// An oversized body is read this far and thrown away, since many clients cannot hear an answer while still sending.
+/// An oversized body is read this far and thrown away.
 const DISCARD_BYTES: usize = 64 << 20;
 
 /// The key in the path.
@@ -59,21 +60,11 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = Failure;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
-        let mut chunks = request.into_body().into_data_stream();
-        let (mut body, mut length) = (BytesMut::new(), 0);
-        while length <= DISCARD_BYTES
-            && let Some(chunk) = chunks.next().await
-        {
-            let chunk = chunk.map_err(|why| invalid(format!("the body could not be read: {why}")))?;
-            length += chunk.len();
-            if length <= limits::FRAME_BYTES {
-                body.extend_from_slice(&chunk);
-            }
-        }
-        if length > limits::FRAME_BYTES {
+        let body = drain(request.into_body(), limits::FRAME_BYTES, DISCARD_BYTES).await;
+        let Some(body) = body.map_err(|why| invalid(format!("the body could not be read: {why}")))? else {
             let detail = format!("a request's payloads may total {} bytes; send less", limits::PAYLOAD_BYTES);
             return Err(Problem::new(Code::TooLarge, detail).into());
-        }
+        };
         let parsed = serde_json::from_slice(&body);
         parsed.map(Self).map_err(|why| invalid(format!("the body is not as /openapi.json describes: {why}")))
     }
