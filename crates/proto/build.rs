@@ -9,6 +9,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let descriptors = protox::compile(["gavel/v1/gavel.proto"], ["../../proto"])?;
     let out = PathBuf::from(env::var("OUT_DIR")?);
     fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;
-    tonic_prost_build::configure().bytes(".").compile_fds(descriptors)?;
+    let mut messages = tonic_prost_build::Config::new();
+    messages.enable_type_names();
+    // The server generates its side itself, around a codec of its own.
+    tonic_prost_build::configure().bytes(".").build_server(false).compile_fds_with_config(descriptors, messages)?;
     Ok(())
 }

@@ -22,6 +22,12 @@ pub const INVENTORY_PARTS: usize = 1 << 20;
 pub const FRAME_BYTES: usize = 4 << 20;
 /// The most requests in one frame.
 pub const FRAME_ITEMS: usize = 4096;
+/// The most entries in all the lists of one request on a stream, numbers aside. More are refused without being decoded.
+pub const ITEM_ENTRIES: usize = 2048;
+/// The same for a unary call.
+pub const CALL_ENTRIES: usize = 256;
+/// The most numbers in all the lists of one request.
+pub const LISTED_NUMBERS: usize = 1 << 16;
 /// A sender stops adding items to a frame once it is this big.
 pub const FRAME_TARGET_BYTES: usize = 256 << 10;
 

@@ -120,10 +120,14 @@ impl Handle {
 }
 
 impl Stream {
-    /// Waits while the core is behind, which in turn slows the sender. Returns false if the front has closed the stream.
-    pub(crate) async fn send(&self, requests: Vec<(u64, Request)>, bytes: usize) -> bool {
-        let cost = (bytes + requests.len() * REQUEST_BYTES).min(ALLOWANCE_BYTES as usize) as u32;
-        let share = self.handle.allowance.clone().acquire_many_owned(cost).await.expect("it is never closed");
+    /// Waits while the core is behind, which in turn slows the sender.
+    pub(crate) async fn reserve(&self, requests: usize, bytes: usize) -> OwnedSemaphorePermit {
+        let cost = (bytes + requests * REQUEST_BYTES).min(ALLOWANCE_BYTES as usize) as u32;
+        self.handle.allowance.clone().acquire_many_owned(cost).await.expect("it is never closed")
+    }
+
+    /// Returns false if the front has closed the stream.
+    pub(crate) fn send(&self, requests: Vec<(u64, Request)>, share: OwnedSemaphorePermit) -> bool {
         self.handle.post(Event::Input(Input::Requests(self.id, requests), Some(share)));
         self.replies.strong_count() > 0
     }

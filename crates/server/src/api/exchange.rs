@@ -4,14 +4,14 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
+    time::Instant,
 };
 
 use gavel_proto::{self as proto, limits, reply::Body};
-use prost::Message;
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
-use super::{access::Caller, service::Service, stopwatches::Stopwatches};
+use super::{access::Caller, decode::Frame, service::Service, stopwatches::Stopwatches};
 use crate::{
     handle::{Replies, Stream},
     meters::METERS,
@@ -20,7 +20,7 @@ use crate::{
 /// How many answers to bad requests may be unread before the stream's further requests wait.
 const UNREAD_PROBLEMS: usize = 64;
 
-pub(super) fn open(service: Arc<Service>, caller: Caller, requests: Streaming<proto::Requests>) -> Frames {
+pub(super) fn open(service: Arc<Service>, caller: Caller, requests: Streaming<Frame>) -> Frames {
     let (stream, replies) = service.core.open_stream();
     let (rejections, rejected) = mpsc::channel(UNREAD_PROBLEMS);
     let stopwatches = Arc::new(Stopwatches::default());
@@ -29,7 +29,11 @@ pub(super) fn open(service: Arc<Service>, caller: Caller, requests: Streaming<pr
         tokio::select! {
             biased;
             why = caller.lapse() => drop(rejections.try_send(Err(why.into()))),
-            () = read(&reading, &caller, requests, stream, &rejections, &timing) => {}
+            outcome = read(&reading, &caller, requests, &stream, &rejections, &timing) => {
+                if let Err(status) = outcome {
+                    let _ = rejections.send(Err(status)).await;
+                }
+            }
         }
     });
     Frames { service, stopwatches, replies, rejected, ready: Replies::default(), patience_ms: 0, reader }
@@ -38,42 +42,49 @@ pub(super) fn open(service: Arc<Service>, caller: Caller, requests: Streaming<pr
 async fn read(
     service: &Service,
     caller: &Caller,
-    mut requests: Streaming<proto::Requests>,
-    stream: Stream,
+    mut requests: Streaming<Frame>,
+    stream: &Stream,
     rejections: &mpsc::Sender<Result<proto::Reply, Status>>,
     stopwatches: &Stopwatches,
-) {
-    loop {
-        let frame = match requests.message().await {
-            Ok(Some(frame)) if frame.items.len() <= limits::FRAME_ITEMS => frame,
-            Ok(Some(_)) => {
-                let detail = format!("a frame may hold {} requests; send fewer at once", limits::FRAME_ITEMS);
-                return drop(rejections.try_send(Err(proto::Problem::new(proto::Code::TooLarge, detail).into())));
-            }
-            // The sender has no more to say, but may be waiting for answers.
-            Ok(None) => return rejections.closed().await,
-            Err(status) => return drop(rejections.send(Err(status)).await),
-        };
-        let bytes = frame.encoded_len();
-        let mut accepted = Vec::with_capacity(frame.items.len());
-        for proto::Request { id, body } in frame.items {
-            let is_hello = matches!(body, Some(proto::request::Body::Hello(_)));
-            match caller.request(body, &service.sender.cluster) {
-                Ok(request) => accepted.push((id, request)),
-                Err(problem) => {
-                    METERS.note_refusal(&problem);
-                    let _ = rejections.send(Ok(proto::Reply { id, body: Some(Body::Problem(problem)) })).await;
-                    if is_hello {
-                        return;
+) -> Result<(), Status> {
+    while let Some(mut frame) = requests.message().await? {
+        let read_at = Instant::now();
+        while frame.items() > 0 {
+            let mut batch = frame.take_batch()?;
+            // First, so that a stream that must wait holds only the bytes that it sent.
+            let share = stream.reserve(batch.items(), batch.bytes()).await;
+            let (mut accepted, mut refused) = (Vec::with_capacity(batch.items()), Vec::new());
+            let mut is_welcome = true;
+            while is_welcome && let Some((id, body)) = batch.decode_next()? {
+                let is_hello = matches!(body, Ok(Some(proto::request::Body::Hello(_))));
+                match body.and_then(|body| caller.request(body, &service.sender.cluster)) {
+                    Ok(request) => accepted.push((id, request)),
+                    Err(problem) => {
+                        refused.push((id, problem));
+                        is_welcome = !is_hello;
                     }
                 }
             }
-        }
-        stopwatches.start(&accepted);
-        if !stream.send(accepted, bytes).await {
-            return;
+            stopwatches.start(&accepted, read_at);
+            // Either way, the share is given up before anything waits for the sender to read.
+            let goes_on = if is_welcome {
+                stream.send(accepted, share)
+            } else {
+                drop(share);
+                false
+            };
+            for (id, problem) in refused {
+                METERS.note_refusal(&problem);
+                let _ = rejections.send(Ok(proto::Reply { id, body: Some(Body::Problem(problem)) })).await;
+            }
+            if !goes_on {
+                return Ok(());
+            }
         }
     }
+    // The sender has no more to say, but may be waiting for answers.
+    rejections.closed().await;
+    Ok(())
 }
 
 /// Sends whatever has queued up as one frame.

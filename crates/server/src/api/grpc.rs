@@ -3,15 +3,19 @@
 use std::sync::Arc;
 
 use gavel_core::Kind;
-use gavel_proto::{gavel_server::Gavel, request::Body, *};
+use gavel_proto::{request::Body, *};
 use tonic::{Request, Response, Streaming};
 
 use super::{
     access::Caller,
-    backup, exchange,
+    backup,
+    decode::Frame,
+    exchange,
     monitor::Monitor,
     service::{self, Service},
 };
+
+tonic::include_proto!("gavel.v1");
 
 type Answer<T> = Result<Response<T>, tonic::Status>;
 
@@ -29,11 +33,11 @@ pub(super) struct Grpc {
 }
 
 #[tonic::async_trait]
-impl Gavel for Grpc {
+impl gavel_server::Gavel for Grpc {
     type ExchangeStream = exchange::Frames;
     type BackupStream = backup::Chunks;
 
-    async fn exchange(&self, request: Request<Streaming<Requests>>) -> Answer<exchange::Frames> {
+    async fn exchange(&self, request: Request<Streaming<Frame>>) -> Answer<exchange::Frames> {
         answer(Ok(exchange::open(self.service.clone(), caller(&request), request.into_inner())))
     }
 

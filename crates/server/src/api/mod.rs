@@ -2,6 +2,7 @@
 
 mod access;
 mod backup;
+mod decode;
 mod drain;
 mod exchange;
 mod failure;
@@ -17,7 +18,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use axum::middleware;
-use gavel_proto::{gavel_server::GavelServer, limits};
+use gavel_proto::limits;
 use gavel_storage::KeyStore;
 use tokio::net::{TcpListener, TcpSocket};
 use tonic::service::Routes;
@@ -25,6 +26,7 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::{Config, group::Group, handle::Handle, tcp};
 use access::{Passes, Policy};
+use grpc::gavel_server::{GavelServer, SERVICE_NAME};
 use monitor::Monitor;
 use service::Service;
 
@@ -32,6 +34,8 @@ use service::Service;
 const ACCEPT_BACKLOG: u32 = 16_384;
 /// Anybody may send one, and all that it holds is the name of a service.
 const HEALTH_CHECK_BYTES: usize = 256;
+/// It holds the name of a file or a symbol, and its answer repeats it.
+const REFLECTION_REQUEST_BYTES: usize = 1024;
 const REPORT_HEALTH_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
@@ -73,8 +77,8 @@ pub(crate) async fn serve(
             .max_decoding_message_size(limits::FRAME_BYTES),
     )
     .add_service(health.max_decoding_message_size(HEALTH_CHECK_BYTES))
-    .add_service(reflection().build_v1()?)
-    .add_service(reflection().build_v1alpha()?);
+    .add_service(reflection().build_v1()?.max_decoding_message_size(REFLECTION_REQUEST_BYTES))
+    .add_service(reflection().build_v1alpha()?.max_decoding_message_size(REFLECTION_REQUEST_BYTES));
     let guard = middleware::from_fn_with_state(policy, access::guard);
     // Without the last step, each request would build its route anew.
     let routes =
@@ -94,7 +98,7 @@ async fn report_health(reporter: HealthReporter, service: &Service) {
             if service.check_ready().await.is_ok() { ServingStatus::Serving } else { ServingStatus::NotServing };
         if reported.replace(status) != Some(status) {
             reporter.set_service_status("", status).await;
-            reporter.set_service_status(gavel_proto::gavel_server::SERVICE_NAME, status).await;
+            reporter.set_service_status(SERVICE_NAME, status).await;
         }
         tokio::time::sleep(REPORT_HEALTH_EVERY).await;
     }

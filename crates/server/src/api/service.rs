@@ -56,7 +56,7 @@ impl Service {
     /// Puts one request to the front, on a stream of its own.
     async fn ask(&self, request: Request, bytes: usize) -> Result<Reply> {
         let (stream, mut replies) = self.core.open_stream();
-        stream.send(vec![(0, request)], bytes).await;
+        stream.send(vec![(0, request)], stream.reserve(1, bytes).await);
         match replies.recv().await.and_then(|mut replies| replies.items.pop_front()) {
             Some((_, Reply::Refused(why))) => Err(wire::problem(why)),
             Some((_, reply)) => Ok(reply),

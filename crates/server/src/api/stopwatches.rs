@@ -16,11 +16,11 @@ const IDLE_CAPACITY: usize = 64;
 pub(super) struct Stopwatches(Mutex<HashMap<u64, (Operation, Instant)>>);
 
 impl Stopwatches {
-    pub(super) fn start(&self, requests: &[(u64, Request)]) {
+    pub(super) fn start(&self, requests: &[(u64, Request)], read_at: Instant) {
         let mut calls = requests.iter().filter_map(|(id, request)| Some((*id, Operation::of(request)?))).peekable();
         if calls.peek().is_some() {
-            let (now, mut running) = (Instant::now(), self.0.lock().expect("nothing panics under this lock"));
-            running.extend(calls.map(|(id, operation)| (id, (operation, now))));
+            let mut running = self.0.lock().expect("nothing panics under this lock");
+            running.extend(calls.map(|(id, operation)| (id, (operation, read_at))));
         }
     }
 

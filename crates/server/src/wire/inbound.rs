@@ -104,7 +104,7 @@ pub(crate) fn retry(original: Keyed<JobSpec>, new_key: &str) -> Result<Request> 
 
 fn same_cluster(expected: &str, cluster: &str) -> Result<()> {
     let detail =
-        || format!("this is cluster {cluster:?}, not {expected:?}; check the endpoints, and any data directory");
+        || format!("this is cluster {cluster:?}, not \"{expected:.200}\"; check the endpoints, and any data directory");
     if expected.is_empty() || expected == cluster { Ok(()) } else { Err(invalid(detail())) }
 }
 

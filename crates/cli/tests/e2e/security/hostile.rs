@@ -13,7 +13,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use super::*;
 
-const ALONE: &str = "--secure --replicas 1 --shards 0 --workers 0";
+pub(super) const ALONE: &str = "--secure --replicas 1 --shards 0 --workers 0";
 
 impl Cluster {
     pub(super) async fn tls(&self) -> TlsStream<TcpStream> {
@@ -24,21 +24,21 @@ impl Cluster {
         TlsConnector::from(identity.unwrap().dialling).connect(name, socket).await.unwrap()
     }
 
-    async fn http2(&self) -> SendRequest<Bytes> {
+    pub(super) async fn http2(&self) -> SendRequest<Bytes> {
         let (requests, connection) = h2::client::handshake(self.tls().await).await.unwrap();
         tokio::spawn(connection);
         requests
     }
 
     /// A number from the replica's `/proc/PID/status`.
-    fn usage(&self, name: &str) -> u64 {
+    pub(super) fn usage(&self, name: &str) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.node("replica-1").pid)).unwrap();
         let value = status.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().nth(1));
         value.unwrap().parse().unwrap()
     }
 }
 
-fn request(method: &str, path: &str, token: Option<&str>) -> Request<()> {
+pub(super) fn request(method: &str, path: &str, token: Option<&str>) -> Request<()> {
     let mut request = Request::builder().method(method).uri(format!("https://replica{path}"));
     if let Some(token) = token {
         request = request.header("authorization", format!("Bearer {token}"));

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod browsers;
+mod decoding;
 mod hostile;
 mod lapsing;
 mod peer_port;

@@ -1,15 +1,20 @@
 //! The JSON bodies of submissions. A field that is not known here is refused, so a misspelt one is never ignored.
 
+use std::fmt;
+
 use bytes::Bytes;
-use gavel_proto::{self as proto, Code, Problem, json};
-use serde::Deserialize;
+use gavel_proto::{self as proto, Code, Problem, json, limits};
+use serde::{
+    Deserialize, Deserializer,
+    de::{Error, SeqAccess, Visitor},
+};
 use serde_json::value::RawValue;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Transaction {
-    parts: Vec<Part>,
-    jobs: Option<Vec<Job>>,
+    parts: Few<Part>,
+    jobs: Option<Few<Job>>,
     completes: Option<Completion>,
     vote_timeout_ms: Option<u64>,
 }
@@ -43,13 +48,40 @@ pub(super) struct Job {
     at_most_once: Option<bool>,
 }
 
+/// Parts or jobs. Too many are refused as soon as that shows, since each takes more memory than its text.
+struct Few<T>(Vec<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Few<T> {
+    fn deserialize<D: Deserializer<'de>>(list: D) -> Result<Self, D::Error> {
+        list.deserialize_seq(Self(Vec::new()))
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for Few<T> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a list")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut list: A) -> Result<Self, A::Error> {
+        while let Some(entry) = list.next_element()? {
+            if self.0.len() == limits::PARTS {
+                return Err(Error::custom(format!("a transaction has at most {0} parts and {0} jobs", limits::PARTS)));
+            }
+            self.0.push(entry);
+        }
+        Ok(self)
+    }
+}
+
 impl Transaction {
     pub(super) fn spec(self, key: String) -> Result<proto::TransactionSpec, Problem> {
         let part = |part: Part| Ok(proto::Part { shard: part.shard, payload: json::payload(&part.payload)? });
         Ok(proto::TransactionSpec {
             key,
-            parts: self.parts.into_iter().map(part).collect::<Result<_, Problem>>()?,
-            jobs: self.jobs.into_iter().flatten().map(Job::spec).collect::<Result<_, _>>()?,
+            parts: self.parts.0.into_iter().map(part).collect::<Result<_, Problem>>()?,
+            jobs: self.jobs.into_iter().flat_map(|jobs| jobs.0).map(Job::spec).collect::<Result<_, _>>()?,
             completes: self.completes.map(Completion::spec).transpose()?,
             vote_timeout_ms: self.vote_timeout_ms,
             traceparent: String::new(),

@@ -66,6 +66,8 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
             return Err(Problem::new(Code::TooLarge, detail).into());
         };
         let parsed = serde_json::from_slice(&body);
-        parsed.map(Self).map_err(|why| invalid(format!("the body is not as /openapi.json describes: {why}")))
+        // It may quote any part of the body.
+        let complain = |why: String| invalid(format!("the body is not as /openapi.json describes: {why:.500}"));
+        parsed.map(Self).map_err(|why| complain(why.to_string()))
     }
 }
