@@ -14,6 +14,12 @@ use crate::handle::{Handle, Replies};
 /// A small request can have a large answer, so those of this size share an allowance until they are sent.
 const LARGE_ANSWER_BYTES: usize = 4 << 10;
 const LARGE_ANSWERS_BYTES: usize = 256 << 20;
+/// What a reply is taken to cost until it is sent, besides what it quotes.
+const REPLY_BYTES: usize = 512;
+/// Each stream's own room for replies, so that those who read nothing cannot take it from those who do.
+const OWN_REPLIES_BYTES: usize = 2 << 20;
+/// The room that all streams share beyond that.
+const SHARED_REPLIES_BYTES: usize = 128 << 20;
 
 enum Errand {
     Open(mpsc::Sender<Replies>),
@@ -77,16 +83,43 @@ impl Dispatcher {
     }
 }
 
+/// A stream's unread replies.
+struct Queue {
+    unread: mpsc::Sender<Replies>,
+    room: Arc<Semaphore>,
+}
+
+impl Queue {
+    fn new(unread: mpsc::Sender<Replies>) -> Self {
+        Self { unread, room: Arc::new(Semaphore::new(OWN_REPLIES_BYTES)) }
+    }
+
+    /// Returns whether there was room.
+    fn push(&self, mut replies: Replies, shared: &Arc<Semaphore>) -> bool {
+        let cost = |(_, reply): &(u64, Reply)| match reply {
+            // A large answer has paid for the rest already.
+            Reply::Status { status, .. } => REPLY_BYTES + status.bytes().min(LARGE_ANSWER_BYTES),
+            _ => REPLY_BYTES,
+        };
+        let bytes = replies.items.iter().map(cost).sum::<usize>().try_into().unwrap_or(u32::MAX);
+        let share = [&self.room, shared].into_iter().find_map(|room| room.clone().try_acquire_many_owned(bytes).ok());
+        share.is_some_and(|share| {
+            replies.shares.push(share);
+            self.unread.try_send(replies).is_ok()
+        })
+    }
+}
+
 async fn run_errands(mut batches: mpsc::UnboundedReceiver<Vec<(StreamId, Errand)>>, core: Handle) {
-    let mut queues = HashMap::default();
+    let (mut queues, shared) = (HashMap::default(), Arc::new(Semaphore::new(SHARED_REPLIES_BYTES)));
     while let Some(batch) = batches.recv().await {
         for (stream, errand) in batch {
             match errand {
-                Errand::Open(queue) => _ = queues.insert(stream, queue),
+                Errand::Open(queue) => _ = queues.insert(stream, Queue::new(queue)),
                 Errand::Close => _ = queues.remove(&stream),
                 Errand::Send(replies) => {
                     // Nothing may be skipped on a stream, so one that is not being read is closed.
-                    if queues.get(&stream).is_some_and(|queue| queue.try_send(replies).is_err()) {
+                    if queues.get(&stream).is_some_and(|queue| !queue.push(replies, &shared)) {
                         queues.remove(&stream);
                         core.send(Input::StreamClosed(stream));
                     }

@@ -123,6 +123,24 @@ async fn streams_that_read_no_answers_hold_little_more_than_they_sent() {
 }
 
 #[tokio::test]
+async fn a_stream_that_asks_and_never_reads_is_closed() {
+    let attacker = Attacker::start(Role::Viewer).await;
+    let (connection, reads) = (attacker.cluster.http2().await, nest(&[1, 6, 1], b"k").repeat(limits::FRAME_ITEMS));
+    let hello = proto::Hello { protocol_version: proto::PROTOCOL_VERSION, ..Default::default() };
+    let (_answer, mut body) = attacker.send(&connection, EXCHANGE, &nest(&[1, 2], &hello.encode_to_vec())).await;
+    attacker.cluster.until_status("replica-1", "has the stream", |status| status.streams == 1).await;
+    for _ in 0..400 {
+        body.send_data(framed(&reads), false).unwrap();
+    }
+    let is_closed = |status: &proto::Status| {
+        attacker.assert_took_under(300, "one stream");
+        status.streams == 0
+    };
+    attacker.cluster.until_status("replica-1", "closes the stream", is_closed).await;
+    attacker.cluster.client().enqueue(job("j")).await.unwrap();
+}
+
+#[tokio::test]
 async fn unary_calls_that_are_left_open_hold_little_memory() {
     let attacker = Attacker::start(Role::Client).await;
     let (connection, mut calls) = (attacker.cluster.http2().await, Vec::new());
