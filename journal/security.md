@@ -94,8 +94,52 @@ Nothing let one role act as another. What gave way was memory, timing, and the r
 The first answer to strangers' calls was 64 for each connection. Measured, 500 connections then held 558 MiB, so 8,192 would have held 9 GiB. A limit for each
 is no limit while there can be thousands.
 
-**Left as it is.** A viewer's single frame of two million empty items took 832 MiB, because prost decodes it before the items are counted. Counting first would take a codec of
-our own that knows every repeated field, and would gain little alone: the same token can hold 1,024 frames on each connection. The cure is an allowance for each token.
+**Left at the time:** a viewer's single frame of two million empty items took 832 MiB. See [below](#small-requests-that-took-much-memory).
 
 **What held.** Twenty odd methods and paths, as text and as gRPC, are now a test. A replica that restarted with no majority still refused a revoked token. By reading alone: the
 peer port, the three SDKs' TLS settings, the console's handling of text, and every way in which a report reaches the state.
+
+## Small requests that took much memory
+
+An empty entry in a list is two bytes on the wire, and up to 200 in memory, and prost decoded a whole frame before anything was counted. These are the growth of a replica's peak
+resident memory, in MiB, in debug builds.
+
+| what was sent | before | after |
+| --- | --: | --: |
+| one frame of two million empty items | 724 | 12 |
+| 100 of those at once | 4,729 | 52 |
+| 100 streams that read nothing, each with 1,000 transactions of 64 empty jobs: 14 MB in all | 786 | 50 |
+| a unary call with two million empty jobs, and 300 with 10,000, all left open | 1,459 | 36 |
+| one stream that asks for a key for 10 s, and reads nothing | 1,484, and growing | 177, and it is closed |
+| JSON with 590,000 parts | 140 | 20 |
+| JSON with a 4 MB string in place of a list, and the size of the answer, which quoted it | 138; 28 MB | 104; 803 bytes |
+| JSON with a payload of two million zeros; 100 of those at once | 85; 643 | 90; 617 |
+| 100 streams, each with one frame of 4 MB | 450 | 448 |
+
+Now a request's lists are counted first, by walking its bytes as the protocol's descriptors direct, so a list that is added later is covered too. A request too short to exceed the limit is not walked.
+A frame stays as bytes, and 256 items at a time are decoded once they have their share of the core's allowance.
+
+| considered | why not |
+| --- | --- |
+| one limit for a whole frame | An SDK may put 50,000 small jobs in a frame, so it would have to allow about 10 MiB, which every stream could then hold. And one user's bad transaction would end a stream that others share. |
+| one limit for items and unary calls alike | Tonic holds a decoded unary request until its sender finishes, which may take 10 s. So those get 256 entries, and items 2,048. |
+| making large frames wait for a shared allowance | Streams on a connection share its window, so those that wait would starve those whose turn it is. |
+| not reading from a stream whose replies are unread | Votes and heartbeats come on the same stream, so a slow way back would cost leases. |
+
+**The wrong guess** was that decoding was the only multiplier. Measuring the fix showed that seven bytes of request still became about 400 of unread reply, in a queue that counted batches.
+Small replies now have an allowance, as large ones did. Each stream has some of its own, so that one that reads is not closed because of one that does not.
+
+**The cost,** in a release build, in nanoseconds to decode a transaction with two parts (the best of 60 rounds). The frame's size no longer has to be worked out afterwards.
+
+| frame | before | after |
+| --- | --: | --: |
+| 1 item, with payloads of 128 bytes | 397 | 432 |
+| 20 | 452 | 389 |
+| 1,000 | 428 | 390 |
+| 1 item, with payloads of 8 KiB, which is walked | 399 | 736 |
+
+At a tenth of the peak on a shared machine, no difference could be told from the noise. In the last four pairs of runs, the five replicas used 58, 58, 59 and 59 s of processor after, and 33, 54, 59 and 61 s before;
+the 33 was a run that was starved, with five times the latency. The full peak has not been run again.
+
+**Left as it is.** The last two rows of the first table. A JSON payload is put in order before its size is known, but on six threads at most, and nothing of that is kept. What calls hold of
+their own bytes is bounded only by their number. The cure for that is an allowance for each token.

@@ -66,4 +66,25 @@ We ran the console at the full peak, through a pause and a kill of the leader, o
 - a restart can fit between two samples. A sample now shows a replica as silent if it was for any of that second.
 
 Every test passed, and `promtool` was content, while every histogram was useless: its last bucket was labelled with the largest float instead of `+Inf`. We saw that only by running each of the dashboard's
-queries in a real Prometheus. Nobody has yet looked at the dashboard in Grafana itself.
+queries in a real Prometheus.
+
+## The dashboard, without Grafana
+
+Nobody has opened it in Grafana itself: the server could not be installed where this was built. Its libraries for plugins could, so we came as near as they allow (`@grafana/schema`, `data` and `ui`, 13.2.2).
+
+Prometheus scraped three loaded replicas every 5 s for five minutes, while we killed the leader, paused a shard, and then killed a majority. A throwaway page ran all 35 queries of the 29 panels,
+applied each panel's settings with Grafana's code, and drew it with Grafana's graph and number components, in headless Chromium. We looked at it during the outage and after.
+
+| seen | now |
+| --- | --- |
+| With no majority, the oldest transaction and the stalled and quarantined shards said "No data" **in green** | green starts at 0, and no data has no colour |
+| Cancelled jobs were green, and those that succeeded were orange | succeeded is green, and failed is red |
+| The leader was a thin line that sloped from 1 to 0, on an axis in fifths | a filled band for each replica, with a gap where there was none |
+| A lag of nothing had an axis of 100 s, and one of 3 ms filled the panel | the axis goes to at least 1 s |
+| The schema requires `overrides` of every panel, and `collapsed` and `panels` of every row | they are there |
+
+An empty graph of refusals should now say "None", not "No data". TypeScript accepts the file as the schema's `Dashboard`, but for the annotation's Prometheus settings, which the schema does not describe.
+That annotation's query found both elections, up to a minute late.
+
+**Not checked:** the import, and its migration from schema version 39; the menus for the data source and the cluster; the drawing of annotations; the word "None"; and Grafana's own panels and Prometheus plugin,
+for which the page stood in. It filled in `$job` and `$__rate_interval` itself. Grafana's dashboard linter was not run.

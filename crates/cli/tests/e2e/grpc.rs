@@ -100,4 +100,12 @@ async fn reflection_describes_the_service() {
     let described = ask(MessageRequest::FileContainingSymbol("gavel.v1.Gavel".into())).await;
     let MessageResponse::FileDescriptorResponse(files) = described else { panic!("{described:?}") };
     assert_mentions(&String::from_utf8_lossy(&files.file_descriptor_proto[0]), &["SubmitTransaction"]);
+
+    // The answer would repeat it.
+    let long = ServerReflectionRequest {
+        host: "x".repeat(2000),
+        message_request: Some(MessageRequest::ListServices(String::new())),
+    };
+    let mut answers = reflection.server_reflection_info(tokio_stream::once(long)).await.unwrap().into_inner();
+    assert_eq!(answers.message().await.unwrap(), None);
 }
