@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use nix::sys::signal::Signal;
 
 use super::{
-    share::{Duty, START_WITHIN, Share, UNBOUNDED},
+    share::{Duty, Share},
     wire::{Account, Stage},
 };
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
     history::{HISTORY_FOLDER, WORKLOAD_FILE},
     hosts::load::control::{self, Notice},
     rig::{
+        START_WITHIN, UNBOUNDED,
         clients::Clients,
         process::{self, Process},
     },

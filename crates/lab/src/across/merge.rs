@@ -20,6 +20,7 @@ use super::{
 use crate::{
     clock::{self, Micros, SECOND},
     history::{EXTENSION, HISTORY_FOLDER, Injected, OBSERVATIONS_FILE, Observations, WORKLOAD_FILE},
+    workload::Target,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -64,7 +65,7 @@ pub fn run(args: Args) -> Result<PathBuf> {
     let listener = TcpListener::bind(args.listen).with_context(unusable)?;
     ensure!(!histories.exists(), "{} holds an earlier run; choose another --out", args.out.display());
     fs::create_dir_all(&histories).with_context(|| format!("cannot create {}", histories.display()))?;
-    fs::write(args.out.join(WORKLOAD_FILE), plan.as_run())?;
+    fs::write(args.out.join(WORKLOAD_FILE), plan.workload.as_run())?;
 
     let run = clock::now();
     let news = Pong { sent: 0, answered: 0, fingerprint: plan.fingerprint(), run, reached: Vec::new(), failed: None };
@@ -175,7 +176,10 @@ fn combine(accounts: impl Iterator<Item = Account>) -> (Observations, BTreeMap<u
 fn verify_faults(plan: &Plan, faults: &BTreeMap<usize, Injected>) -> Result<()> {
     let hit = |index| faults.get(&index).map_or(0, |fault| fault.nodes.len());
     for (index, fault) in plan.workload.fault.iter().enumerate() {
-        let wanted = plan.workload.fault_named(&fault.target, index).map_or(fault.count as usize, hit);
+        let wanted = match plan.workload.target(index) {
+            Target::VictimsOf(earlier) => hit(earlier),
+            _ => fault.count as usize,
+        };
         ensure!(
             hit(index) == wanted,
             "the {} at {} s hit {} replicas and not {wanted}, as they did not agree on a leader; \

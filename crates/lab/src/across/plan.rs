@@ -42,7 +42,7 @@ impl Plan {
         ensure!(replicas.len() == count as usize, "--replicas must name all {count} replicas");
         for (index, fault) in workload.fault.iter().enumerate() {
             use Action::*;
-            let is_possible = workload.target_kind(index) == Some(Kind::Replica)
+            let is_possible = workload.target_kind(index) == Kind::Replica
                 && matches!(fault.action, Kill | Pause | Stop | Wipe | PowerLoss | Isolate | Split | Deafen | Strand)
                 && fault.burst == 0
                 && !fault.search_disk;
@@ -62,13 +62,9 @@ impl Plan {
         }
     }
 
-    pub fn as_run(&self) -> String {
-        toml::to_string(&self.workload).expect("it was read from TOML")
-    }
-
     /// Differs between machines that were told different things.
     pub fn fingerprint(&self) -> u32 {
-        crc32fast::hash(format!("{} {:?} {}", self.as_run(), self.replicas, self.parts).as_bytes())
+        crc32fast::hash(format!("{} {:?} {}", self.workload.as_run(), self.replicas, self.parts).as_bytes())
     }
 
     pub fn endpoints(&self) -> Vec<String> {

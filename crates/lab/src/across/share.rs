@@ -25,9 +25,6 @@ use crate::{
 /// From the last share being ready until the warm-up, so that all have heard.
 const LEAD_IN: Micros = 2 * SECOND;
 const LONGEST_NAP: Duration = Duration::from_millis(50);
-pub const START_WITHIN: Micros = 120 * SECOND;
-/// For steps that give up by themselves.
-pub const UNBOUNDED: Micros = Micros::MAX;
 
 pub struct Share {
     pub plan: Plan,

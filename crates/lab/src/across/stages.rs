@@ -14,13 +14,16 @@ use super::{
     link::Link,
     plan::{Plan, PlanArgs},
     replica::Replica,
-    share::{Duty, Share, UNBOUNDED},
+    share::{Duty, Share},
     wire::{Account, Stage},
 };
 use crate::{
     clock::{self, Micros},
     history::{HISTORY_FOLDER, WORKLOAD_FILE},
-    rig::layout::{LOGS_FOLDER, gavel_program},
+    rig::{
+        UNBOUNDED,
+        layout::{LOGS_FOLDER, gavel_program},
+    },
 };
 
 #[derive(clap::Args)]
@@ -77,7 +80,7 @@ pub fn run(args: Args) -> Result<()> {
     for folder in [&share.out.join(LOGS_FOLDER), &share.out.join(HISTORY_FOLDER), &share.data] {
         fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     }
-    fs::write(share.out.join(WORKLOAD_FILE), share.plan.as_run())?;
+    fs::write(share.out.join(WORKLOAD_FILE), share.plan.workload.as_run())?;
     let (mut account, outcome) = match args.part {
         Some(part) => perform(Hosts::new(&share, part, args.local_address)),
         None => perform(Replica::new(&share, gavel_program(args.gavel)?)?),

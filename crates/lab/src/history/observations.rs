@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     clock::Micros,
-    workload::{Action, Kind, Node},
+    workload::{Action, Fault, Kind, Node},
 };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -104,6 +104,21 @@ impl Observations {
 }
 
 impl Injected {
+    /// As it begins. Its later times are yet to be filled in.
+    pub fn new(fault: &Fault, nodes: Vec<Node>, began: Micros) -> Self {
+        Self {
+            action: fault.action,
+            name: fault.name.clone(),
+            nodes,
+            reboot: fault.reboot || fault.action == Action::PowerLoss,
+            began,
+            bitten: began,
+            lifting: began,
+            lifted: began,
+            evidence: Vec::new(),
+        }
+    }
+
     pub fn hits(&self, node: Node) -> bool {
         self.nodes.contains(&node)
     }

@@ -37,7 +37,7 @@ pub fn render(report: &Report) -> String {
     let sections = sections.iter().filter(|(_, body)| !body.is_empty());
     let sections: String = sections.map(|(title, body)| format!("<h2>{title}</h2>\n{body}\n")).collect();
     let (mood, verdict) = (if report.passed { "good" } else { "bad" }, report.verdict());
-    let as_run = escape(&toml::to_string(workload).expect("it was read from TOML"));
+    let as_run = escape(&workload.as_run());
     format!(
         r#"<!doctype html>
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">

@@ -41,6 +41,11 @@ pub fn remove(path: &Path) -> Result<()> {
     }
 }
 
+pub fn empty(folder: &Path) -> Result<()> {
+    remove(folder)?;
+    Ok(fs::create_dir(folder)?)
+}
+
 /// Makes `to` a copy of `from`.
 pub fn replace(to: &Path, from: &Path) -> Result<()> {
     remove(to)?;

@@ -25,7 +25,10 @@ use crate::{
 
 /// How often the processes are looked over. A process that keeps failing is restarted no faster.
 const SUPERVISE_EVERY: Micros = 100 * MILLISECOND;
-const SIGNAL_WITHIN: Micros = 30 * SECOND;
+pub const START_WITHIN: Micros = 120 * SECOND;
+pub const SIGNAL_WITHIN: Micros = 30 * SECOND;
+/// For steps that give up by themselves, and take as long as there are keys.
+pub const UNBOUNDED: Micros = Micros::MAX;
 /// After this many, a process is left dead, so that the run can end and be checked.
 const MOST_CRASHES_EACH: usize = 5;
 

@@ -16,14 +16,14 @@ use gavel_trust::token;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
-    task::JoinSet,
 };
 
 use super::process;
 use crate::{
-    clock::{self, MILLISECOND, Micros},
+    clock::{self, MILLISECOND, Micros, SECOND},
     history::{Audit, Sample},
     keyring::Keyring,
+    workload::Node,
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
@@ -31,6 +31,7 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 /// A change of role or epoch is kept whenever it comes.
 const KEEP_EVERY: Micros = 500 * MILLISECOND;
 const AUDIT_WITHIN: Duration = Duration::from_secs(600);
+const AGREE_WITHIN: Micros = 10 * SECOND;
 
 #[derive(Default)]
 struct Watched {
@@ -108,21 +109,34 @@ impl Monitor {
 
     /// Asks all the replicas at once.
     pub fn audit(&self) -> Vec<Audit> {
-        let audit = |(replica, (endpoint, credentials)): (usize, (String, Credentials))| async move {
-            let audit =
-                match async { Admin::with_credentials(&endpoint, AUDIT_WITHIN, &credentials)?.audit().await }.await {
-                    Ok(audit) => {
-                        Audit::Digests { state: audit.state_digest, keys: audit.keys_digest, key_count: audit.keys }
-                    }
-                    Err(problem) => Audit::Failed(problem.to_string()),
-                };
-            (replica, audit)
-        };
-        let asked =
-            self.endpoints.iter().map(|endpoint| (endpoint.clone(), self.credentials.clone())).enumerate().map(audit);
-        let mut audits = self.runtime.block_on(async { JoinSet::from_iter(asked).join_all().await });
-        audits.sort_by_key(|(replica, _)| *replica);
-        audits.into_iter().map(|(_, audit)| audit).collect()
+        let ask = |endpoint: &String| self.runtime.spawn(audit(endpoint.clone(), self.credentials.clone()));
+        let asked = Vec::from_iter(self.endpoints.iter().map(ask));
+        asked.into_iter().map(|answer| self.runtime.block_on(answer).expect("asking does not panic")).collect()
+    }
+}
+
+pub fn is_idle(status: &Status) -> bool {
+    status.open_transactions + status.undelivered_decisions + status.open_jobs == 0
+}
+
+/// Replicas apply the log at slightly different moments, so while the group's digests differ, it asks again, for a while.
+/// `audit_after` waits for as long as it is told, and then asks.
+pub fn audit_until_agreed(
+    group: &[Node],
+    mut audit_after: impl FnMut(Micros) -> Result<Vec<Audit>>,
+) -> Result<Vec<Audit>> {
+    let mut audits = audit_after(0)?;
+    let (first, deadline) = (group[0].index as usize, clock::now() + AGREE_WITHIN);
+    while group.iter().any(|replica| audits[replica.index as usize] != audits[first]) && clock::now() < deadline {
+        audits = audit_after(500 * MILLISECOND)?;
+    }
+    Ok(audits)
+}
+
+async fn audit(endpoint: String, credentials: Credentials) -> Audit {
+    match async { Admin::with_credentials(&endpoint, AUDIT_WITHIN, &credentials)?.audit().await }.await {
+        Ok(audit) => Audit::Digests { state: audit.state_digest, keys: audit.keys_digest, key_count: audit.keys },
+        Err(problem) => Audit::Failed(problem.to_string()),
     }
 }
 

@@ -1,7 +1,5 @@
 //! What each fault does to its victims, how that is confirmed, and how it is undone.
 
-use std::fs;
-
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 
@@ -82,9 +80,8 @@ impl Active {
         }
         stalled.iter().try_for_each(|&node| rig.volume(node).freeze())?;
         let is_stopping = action == Action::Stop && nodes[0].kind != Kind::Client;
-        let reboot = fault.reboot || action == Action::PowerLoss;
-        let (name, lifting, lifted) = (fault.name, bitten, bitten);
-        let injected = Injected { action, name, nodes, reboot, began, bitten, lifting, lifted, evidence };
+        let injected =
+            Injected { bitten, lifting: bitten, lifted: bitten, evidence, ..Injected::new(&fault, nodes, began) };
         let active = Self { injected, rules, order, is_stopping };
         active.lose_witnesses(rig)?;
         Ok(active)
@@ -209,8 +206,7 @@ fn alter_disk(rig: &mut Rig, index: usize, node: Node, rng: &mut Random) -> Resu
     Ok(Some(match fault.action {
         Action::PowerLoss => rig.volume(node).restore_power()?,
         Action::Wipe => {
-            files::remove(&data)?;
-            fs::create_dir(&data)?;
+            files::empty(&data)?;
             "its data directory was emptied".into()
         }
         Action::OldDisk => {

@@ -17,20 +17,16 @@ use gavel_sdk::proto::Status;
 use self::{progress::Progress, timetable::Timetable};
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
-    history::{Audit, HISTORY_FOLDER, OBSERVATIONS_FILE, Observations, WORKLOAD_FILE},
+    history::{HISTORY_FOLDER, OBSERVATIONS_FILE, Observations, WORKLOAD_FILE},
     hosts::load::control::{Command, Notice},
     rig::{
-        Rig, files,
+        Rig, START_WITHIN, UNBOUNDED, files,
         layout::{DATA_FOLDER, LOGS_FOLDER, Layout},
+        monitor::{audit_until_agreed, is_idle},
         sandbox,
     },
     workload::{Kind, Workload},
 };
-
-const START_WITHIN: Micros = 120 * SECOND;
-/// For steps that give up by themselves, and take as long as there are keys.
-const UNBOUNDED: Micros = Micros::MAX;
-const AGREE_WITHIN: Micros = 10 * SECOND;
 
 /// Leaves the histories and observations in `out`. Must be called from the main thread, before any other exists.
 pub fn run(workload: Workload, out: &Path, gavel: Option<PathBuf>) -> Result<()> {
@@ -64,7 +60,7 @@ fn prepare_directory(workload: &Workload, out: &Path) -> Result<()> {
         files::remove(&path)?;
     }
     fs::create_dir_all(out.join(LOGS_FOLDER)).with_context(|| format!("cannot create {}", out.display()))?;
-    Ok(fs::write(out.join(WORKLOAD_FILE), toml::to_string(workload)?)?)
+    Ok(fs::write(out.join(WORKLOAD_FILE), workload.as_run())?)
 }
 
 fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations) -> Result<()> {
@@ -101,7 +97,9 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
         ensure!(rig.group.contains(&replica) || !rig.is_running(replica), "{replica} was replaced, and still runs");
     }
     progress.stage("comparing the replicas");
-    observations.audits = Some(audit(rig)?);
+    let audits =
+        audit_until_agreed(&rig.group.clone(), |pause| rig.wait(pause, |_| false).map(|_| rig.monitor.audit()));
+    observations.audits = Some(audits?);
     observations.disk_mib =
         rig.layout.nodes(Kind::Replica).map(|node| files::size_mib(&rig.layout.data(node))).collect();
     progress.stage("counting the stock");
@@ -146,23 +144,10 @@ fn drain(rig: &mut Rig, progress: &Progress, deadline: Micros) -> Result<()> {
     progress.stage("draining");
     rig.wait(UNBOUNDED, |rig| rig.clients.all_said(Notice::Answered))?;
     // The final reads wait for unfinished work themselves. This only keeps them from slowing it down.
-    let is_idle = |status: &Status| status.open_transactions + status.undelivered_decisions + status.open_jobs == 0;
     let earliest = clock::now() + SECOND;
     rig.wait(deadline - clock::now(), |rig| clock::now() > earliest && every_replica(rig, is_idle))?;
 
     progress.stage("reading every key back");
     rig.clients.tell(|_| Command::ReadBack)?;
     rig.wait(UNBOUNDED, |rig| rig.layout.nodes(Kind::Client).all(|node| !rig.is_running(node))).map(drop)
-}
-
-/// Replicas apply the log at slightly different moments, so digests that differ are asked for again, for a while.
-fn audit(rig: &mut Rig) -> Result<Vec<Audit>> {
-    let mut audits = rig.monitor.audit();
-    let deadline = clock::now() + AGREE_WITHIN;
-    let group = Vec::from_iter(rig.group.iter().map(|replica| replica.index as usize));
-    while group.iter().any(|&replica| audits[replica] != audits[group[0]]) && clock::now() < deadline {
-        rig.wait(500 * MILLISECOND, |_| false)?;
-        audits = rig.monitor.audit();
-    }
-    Ok(audits)
 }

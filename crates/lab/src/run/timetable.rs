@@ -10,7 +10,7 @@ use crate::{
     hosts::load::control::Command,
     rig::Rig,
     script::Random,
-    workload::{Action, Kind, Node, Workload},
+    workload::{Action, Kind, Node, Target, Workload},
 };
 
 pub struct Timetable<'a> {
@@ -75,16 +75,16 @@ impl<'a> Timetable<'a> {
 
     fn choose(&mut self, rig: &mut Rig, index: usize) -> Result<Option<Vec<Node>>> {
         let fault = &self.workload.fault[index];
-        let named = |name: &str| Some(&self.fired[self.workload.fault_named(name, index)?].0.injected.nodes);
-        let (kind, leader) = (self.workload.target_kind(index).expect("it was validated"), rig.leader());
-        let (first, spared) = match fault.target.as_str() {
-            "leader" if leader.is_none() => return Ok(None),
-            "leader" => (leader, leader),
-            "follower" => (None, leader),
-            "replica" | "shard" | "worker" | "client" => (None, None),
-            name => return Ok(named(name).cloned()),
+        let victims_of = |earlier: usize| &self.fired[earlier].0.injected.nodes[..];
+        let (kind, leader) = (self.workload.target_kind(index), rig.leader());
+        let (first, spared) = match self.workload.target(index) {
+            Target::Leader if leader.is_none() => return Ok(None),
+            Target::Leader => (leader, leader),
+            Target::Follower => (None, leader),
+            Target::Any(_) => (None, None),
+            Target::VictimsOf(earlier) => return Ok(Some(victims_of(earlier).into())),
         };
-        let excepted = fault.except.as_deref().and_then(named).cloned().unwrap_or_default();
+        let excepted = self.workload.excepted(index).map(victims_of).unwrap_or_default();
         let clients = (0..self.workload.cluster.clients).map(|index| Node { kind, index });
         let mut others = if kind == Kind::Client { clients.collect() } else { rig.nodes(kind) };
         others.retain(|node| Some(*node) != spared && !excepted.contains(node));

@@ -72,7 +72,7 @@ impl Contender for Gavel {
 
     fn run(&self, workload: &Workload, folder: &Path) -> Result<Trial> {
         let (file, log) = (folder.join("workload.toml"), folder.join("run.log"));
-        fs::write(&file, toml::to_string(workload)?)?;
+        fs::write(&file, workload.as_run())?;
         let mut command = Command::new(env::current_exe()?);
         command.arg("run").arg(&file).arg("--out").arg(folder).arg("--gavel").arg(&self.program);
         let status = Process::spawn(command, &log, false)?.0.wait()?;

@@ -47,6 +47,61 @@ impl Default for Fault {
     }
 }
 
+/// What a fault's `target` means.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Target {
+    Leader,
+    Follower,
+    Any(Kind),
+    /// Those of the earlier fault with this number.
+    VictimsOf(usize),
+}
+
+impl Workload {
+    /// `None` if it means nothing, which validation refuses.
+    pub(super) fn find_target(&self, fault: usize) -> Option<Target> {
+        Some(match self.fault[fault].target.as_str() {
+            "leader" => Target::Leader,
+            "follower" => Target::Follower,
+            "replica" => Target::Any(Kind::Replica),
+            "shard" => Target::Any(Kind::Shard),
+            "worker" => Target::Any(Kind::Worker),
+            "client" => Target::Any(Kind::Client),
+            name => Target::VictimsOf(self.fault_named(name, fault)?),
+        })
+    }
+
+    pub fn target(&self, fault: usize) -> Target {
+        self.find_target(fault).expect("it was validated")
+    }
+
+    pub fn target_kind(&self, fault: usize) -> Kind {
+        match self.target(fault) {
+            Target::Leader | Target::Follower => Kind::Replica,
+            Target::Any(kind) => kind,
+            Target::VictimsOf(earlier) => self.target_kind(earlier),
+        }
+    }
+
+    /// The earlier fault whose victims this one spares.
+    pub fn excepted(&self, fault: usize) -> Option<usize> {
+        self.fault_named(self.fault[fault].except.as_ref()?, fault)
+    }
+
+    fn fault_named(&self, name: &str, before: usize) -> Option<usize> {
+        self.fault[..before].iter().rposition(|fault| fault.name.as_deref() == Some(name))
+    }
+
+    pub fn needs_firewall(&self) -> bool {
+        [Kind::Replica, Kind::Shard, Kind::Worker].into_iter().any(|kind| self.has_fault(kind, Action::needs_firewall))
+    }
+
+    /// Whether some fault that `matches` hits this kind of node.
+    pub fn has_fault(&self, kind: Kind, matches: impl Fn(Action) -> bool) -> bool {
+        (0..self.fault.len()).any(|i| self.target_kind(i) == kind && matches(self.fault[i].action))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Action {

@@ -12,7 +12,7 @@ use std::{fs, ops::Range, path::Path};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-pub use fault::{Action, Fault, Kind, Node};
+pub use fault::{Action, Fault, Kind, Node, Target};
 pub use mix::Mix;
 
 /// What one single-threaded load process carries with room to spare. An operation with a packet to itself costs
@@ -151,6 +151,11 @@ impl Workload {
         Ok(workload)
     }
 
+    /// As TOML, with every default, setting and scaling applied.
+    pub fn as_run(&self) -> String {
+        toml::to_string(self).expect("it was read from TOML")
+    }
+
     pub fn rate(&self) -> f64 {
         self.transactions.rate + self.jobs.rate
     }
@@ -203,31 +208,6 @@ impl Workload {
     /// How late a shard answers. Skew makes the first shards the busiest, so the slow ones are taken from the other end.
     pub fn slowness_ms(&self, shard: u32) -> u64 {
         if shard + self.transactions.slow_shards >= self.cluster.shards { self.transactions.slow_shard_ms } else { 0 }
-    }
-
-    /// The kind of node that a fault hits, following the names of earlier faults.
-    pub fn target_kind(&self, fault: usize) -> Option<Kind> {
-        match self.fault[fault].target.as_str() {
-            "leader" | "follower" | "replica" => Some(Kind::Replica),
-            "shard" => Some(Kind::Shard),
-            "worker" => Some(Kind::Worker),
-            "client" => Some(Kind::Client),
-            name => self.target_kind(self.fault_named(name, fault)?),
-        }
-    }
-
-    /// The latest fault with this name among those before `before`.
-    pub fn fault_named(&self, name: &str, before: usize) -> Option<usize> {
-        self.fault[..before].iter().rposition(|fault| fault.name.as_deref() == Some(name))
-    }
-
-    pub fn needs_firewall(&self) -> bool {
-        [Kind::Replica, Kind::Shard, Kind::Worker].into_iter().any(|kind| self.has_fault(kind, Action::needs_firewall))
-    }
-
-    /// Whether some fault that `matches` hits this kind of node.
-    pub fn has_fault(&self, kind: Kind, matches: impl Fn(Action) -> bool) -> bool {
-        (0..self.fault.len()).any(|i| self.target_kind(i) == Some(kind) && matches(self.fault[i].action))
     }
 }
 

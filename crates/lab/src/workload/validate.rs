@@ -70,15 +70,16 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
 fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     use Action::*;
     let fault = &workload.fault[index];
+    let target = workload.find_target(index);
+    target.context("target must be leader, follower, replica, shard, worker, client or an earlier name")?;
     let kind = workload.target_kind(index);
-    let kind = kind.context("target must be leader, follower, replica, shard, worker, client or an earlier name")?;
     ensure!((0.0..workload.duration_s).contains(&fault.at_s), "at_s must be from 0 to below duration_s");
     ensure!(fault.for_s.is_finite() && fault.for_s >= 0.0, "for_s must be 0 or more");
     ensure!(fault.count > 0, "count must be at least 1");
     ensure!(workload.processes(kind) > 0, "the cluster has no {kind}");
     ensure!(kind != Kind::Replica || fault.count <= workload.cluster.replicas, "there are not that many replicas");
     if let Some(name) = &fault.except {
-        ensure!(workload.fault_named(name, index).is_some(), "no earlier fault is named {name:?}");
+        ensure!(workload.excepted(index).is_some(), "no earlier fault is named {name:?}");
     }
     ensure!(!fault.action.is_order() || fault.count == 1, "its count must be 1");
     let applies = match kind {

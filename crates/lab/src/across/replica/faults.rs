@@ -18,13 +18,13 @@ use crate::{
     },
     clock::{self, MILLISECOND, Micros, SECOND},
     history::Injected,
-    rig::{files, process::Process},
-    workload::{Action, Kind},
+    rig::{SIGNAL_WITHIN, files, process::Process},
+    workload::{Action, Kind, Target},
 };
 
 /// Victims are chosen this long before a fault, so that no share sees its effects first and blames the next leader.
 const CHOOSE_AHEAD: Micros = 100 * MILLISECOND;
-const SIGNAL_WITHIN: Micros = 30 * SECOND;
+const ON_TIME_WITHIN_S: f64 = 0.1;
 const VIGIL_FILE: &str = "vigil.json";
 const VIGIL_EVERY: Micros = 50 * MILLISECOND;
 /// A share that has not added to its vigil for this long is taken to have been dead.
@@ -54,8 +54,6 @@ impl Vigil {
         Ok(File::open(&share.out)?.sync_all()?)
     }
 }
-
-const ON_TIME_WITHIN_S: f64 = 0.1;
 
 struct Active {
     index: usize,
@@ -106,27 +104,16 @@ impl Replica<'_> {
     }
 
     fn begin(&self, index: usize, began: Micros) -> Injected {
-        let fault = &self.share.plan.workload.fault[index];
-        Injected {
-            action: fault.action,
-            name: fault.name.clone(),
-            nodes: vec![self.node],
-            reboot: fault.reboot || fault.action == Action::PowerLoss,
-            began,
-            bitten: began,
-            lifting: began,
-            lifted: began,
-            evidence: Vec::new(),
-        }
+        Injected::new(&self.share.plan.workload.fault[index], vec![self.node], began)
     }
 
     /// Injects the last fault of `chosen`.
     fn inject(&mut self, chosen: &[Vec<u32>], lift_at: Micros) -> Result<Active> {
         let (plan, index, node) = (&self.share.plan, chosen.len() - 1, self.node);
         let fault = &plan.workload.fault[index];
-        if fault.target == "follower" {
+        if plan.workload.target(index) == Target::Follower {
             ensure!(self.status().is_none_or(|status| status.role() != Role::Leader), "{node} has just come to lead");
-        } else if fault.target == "leader" && chosen[index][0] == node.index {
+        } else if plan.workload.target(index) == Target::Leader && chosen[index][0] == node.index {
             let mut status = None;
             self.wait(SIGNAL_WITHIN, |replica| {
                 status = replica.status();
@@ -161,8 +148,7 @@ impl Replica<'_> {
         injected.bitten = clock::now();
         self.bitten_at = injected.bitten;
         if injected.action == Action::Wipe {
-            files::remove(&self.share.data)?;
-            fs::create_dir(&self.share.data)?;
+            files::empty(&self.share.data)?;
         }
         if injected.reboot {
             files::remove(&self.witness())?;

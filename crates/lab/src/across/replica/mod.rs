@@ -14,22 +14,21 @@ use anyhow::{Context, Result, ensure};
 use gavel_sdk::proto::Status;
 
 use super::{
-    share::{Duty, START_WITHIN, Share},
+    share::{Duty, Share},
     wire::{Account, Stage},
 };
 use crate::{
-    clock::{self, MILLISECOND, Micros, SECOND},
+    clock::{self, Micros, SECOND},
     history::{Audit, Exit, Injected, Sample},
     keyring::Keyring,
     rig::{
-        files,
-        monitor::Monitor,
+        START_WITHIN, files,
+        monitor::{Monitor, audit_until_agreed, is_idle},
         process::{self, Process},
     },
     workload::Node,
 };
 
-const AGREE_WITHIN: Micros = 10 * SECOND;
 const MOST_CRASHES: usize = 5;
 
 pub struct Replica<'a> {
@@ -119,26 +118,20 @@ impl<'a> Replica<'a> {
         self.monitor.statuses().pop().flatten()
     }
 
-    fn await_status(&mut self, within: Micros, holds: impl Fn(Status) -> bool) -> Result<bool> {
-        self.wait(within, |replica| replica.status().is_some_and(&holds))
+    fn await_status(&mut self, within: Micros, holds: impl Fn(&Status) -> bool) -> Result<bool> {
+        self.wait(within, |replica| replica.status().as_ref().is_some_and(&holds))
     }
 
     fn drain(&mut self) -> Result<()> {
         let deadline = self.share.measured()[1] + clock::from_seconds(self.share.plan.workload.drain_s);
         self.wait_until(clock::now() + SECOND)?;
-        let is_idle = |status: Status| status.open_transactions + status.undelivered_decisions + status.open_jobs == 0;
         self.await_status(deadline - clock::now(), is_idle).map(drop)
     }
 
-    /// Replicas apply the log at slightly different moments, so digests that differ are asked for again, for a while.
     fn audit_all(&mut self) -> Result<()> {
         let all = Monitor::start(self.share.plan.endpoints(), &self.keyring)?;
-        let mut audits = all.audit();
-        let deadline = clock::now() + AGREE_WITHIN;
-        while audits.iter().any(|audit| *audit != audits[0]) && clock::now() < deadline {
-            self.wait_until(clock::now() + 500 * MILLISECOND)?;
-            audits = all.audit();
-        }
+        let group = Vec::from_iter((0..self.share.plan.workload.cluster.replicas).map(Node::replica));
+        let audits = audit_until_agreed(&group, |pause| self.wait(pause, |_| false).map(|_| all.audit()))?;
         self.audits = Some(audits);
         Ok(())
     }

@@ -2,21 +2,23 @@
 
 use rand::{SeedableRng, seq::SliceRandom};
 
-use crate::{script::Random, workload::Workload};
+use crate::{
+    script::Random,
+    workload::{Target, Workload},
+};
 
 /// `earlier` has the victims of each fault before this one. Empty if it takes a leader to say, and there is none.
 pub fn choose(workload: &Workload, earlier: &[Vec<u32>], leader: Option<u32>) -> Vec<u32> {
     let index = earlier.len();
     let fault = &workload.fault[index];
-    let named = |name: &str| workload.fault_named(name, index).map(|it| earlier[it].clone()).unwrap_or_default();
-    let (first, spared) = match fault.target.as_str() {
-        "leader" | "follower" if leader.is_none() => return Vec::new(),
-        "leader" => (leader, leader),
-        "follower" => (None, leader),
-        "replica" => (None, None),
-        name => return named(name),
+    let (first, spared) = match workload.target(index) {
+        Target::Leader | Target::Follower if leader.is_none() => return Vec::new(),
+        Target::Leader => (leader, leader),
+        Target::Follower => (None, leader),
+        Target::Any(_) => (None, None),
+        Target::VictimsOf(other) => return earlier[other].clone(),
     };
-    let excepted = fault.except.as_deref().map(named).unwrap_or_default();
+    let excepted = workload.excepted(index).map_or(&[][..], |other| &earlier[other]);
     let mut others = Vec::from_iter(0..workload.cluster.replicas);
     others.shuffle(&mut Random::seed_from_u64(workload.seed.wrapping_add(index as u64)));
     others.retain(|replica| Some(*replica) != spared && !excepted.contains(replica));
