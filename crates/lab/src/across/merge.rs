@@ -165,6 +165,7 @@ fn combine(accounts: impl Iterator<Item = Account>) -> (Observations, BTreeMap<u
             (fault.began, fault.lifted) = (fault.began.min(part.began), fault.lifted.max(part.lifted));
             fault.bitten = fault.bitten.max(part.bitten);
             fault.lifting = fault.lifting.min(part.lifting).max(fault.bitten);
+            fault.cut_short = fault.cut_short.max(part.cut_short);
             fault.nodes.extend(part.nodes);
             fault.evidence.extend(part.evidence);
         }

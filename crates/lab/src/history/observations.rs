@@ -7,9 +7,12 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    clock::Micros,
+    clock::{self, MILLISECOND, Micros},
     workload::{Action, Fault, Kind, Node},
 };
+
+/// A fault that is no later than this loses the difference, and is not held to have been cut short.
+pub const ON_TIME_WITHIN: Micros = 100 * MILLISECOND;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -54,6 +57,9 @@ pub struct Injected {
     /// How it is known to have bitten.
     #[serde(default)]
     pub evidence: Vec<String>,
+    /// Set if it came so late that the end of the load took this much of its time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cut_short: Option<Micros>,
 }
 
 /// A process that ended although nobody had signalled it.
@@ -116,7 +122,16 @@ impl Injected {
             lifting: began,
             lifted: began,
             evidence: Vec::new(),
+            cut_short: None,
         }
+    }
+
+    /// For one that is still in force when the load ends, at `end`. It may be meant to last until then.
+    pub fn outlast_load(&mut self, fault: &Fault, due: Micros, end: Micros) {
+        let planned = clock::from_seconds(fault.for_s).min(end - due);
+        let lost = planned - (end - self.began).max(0);
+        let has_length = !self.action.is_order() && !self.hits_a(Kind::Client);
+        self.cut_short = (has_length && lost > (planned / 10).max(ON_TIME_WITHIN)).then_some(lost);
     }
 
     pub fn hits(&self, node: Node) -> bool {

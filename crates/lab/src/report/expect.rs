@@ -3,6 +3,7 @@
 use serde::Serialize;
 use serde_json::Value;
 
+use super::faults::FaultReport;
 use crate::workload::Expectation;
 
 #[derive(Serialize)]
@@ -12,6 +13,17 @@ pub struct Verdict {
     /// `None` if the report has no such figure.
     pub found: Option<f64>,
     pub met: bool,
+}
+
+/// Every workload means its faults to have their time under load. That is spelled out only for those that did not.
+pub fn implied(faults: &[FaultReport]) -> impl Iterator<Item = Expectation> {
+    let cut_short = faults.iter().enumerate().filter(|(_, fault)| fault.cut_short_s.is_some());
+    cut_short.map(|(number, _)| Expectation {
+        figure: format!("faults.{number}.cut_short_s"),
+        at_least: None,
+        at_most: Some(0.0),
+        scales: false,
+    })
 }
 
 pub fn judge(expectation: &Expectation, report: &Value) -> Verdict {

@@ -29,6 +29,8 @@ pub struct FaultReport {
     pub nodes: Vec<String>,
     pub at_s: f64,
     pub for_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cut_short_s: Option<f64>,
     pub longest_gap: u32,
     pub longest_gap_once_resumed: u32,
     pub p99_next_5s: f64,
@@ -66,6 +68,7 @@ impl FaultReport {
             nodes: fault.nodes.iter().flat_map(|node| node.victims(workload)).collect(),
             at_s: figures.seconds(fault.began),
             for_s: clock::to_seconds(fault.lifted - fault.began),
+            cut_short_s: fault.cut_short.map(clock::to_seconds),
             longest_gap: longest_gap(acknowledgements, &watched),
             longest_gap_once_resumed: longest_gap(acknowledgements, &(resumed.unwrap_or(began)..watched.end)),
             p99_next_5s: worst_p99(figures, &(began..began + AFTERMATH_MS)),

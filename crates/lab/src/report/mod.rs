@@ -140,7 +140,8 @@ impl Report {
             samples: observations.samples.iter().map(|sample| (figures.seconds(sample.at), sample.clone())).collect(),
         };
         let json = serde_json::to_value(&report)?;
-        report.expectations = workload.expect.iter().map(|expectation| expect::judge(expectation, &json)).collect();
+        let expectations = workload.expect.iter().cloned().chain(expect::implied(&report.faults));
+        report.expectations = expectations.map(|expectation| expect::judge(&expectation, &json)).collect();
         report.passed = report.violations.is_empty() && report.expectations.iter().all(|verdict| verdict.met);
         Ok(report)
     }

@@ -90,7 +90,7 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
     let used =
         hosts.into_iter().zip(cpu_before).map(|(kind, before)| (kind, (rig.cpu_seconds(kind) - before).max(0.0)));
     observations.lab_cpu_s = used.collect();
-    observations.faults = timetable.finish(rig)?;
+    observations.faults = timetable.finish(rig, end)?;
 
     drain(rig, progress, end + clock::from_seconds(workload.drain_s))?;
     for replica in rig.layout.nodes(Kind::Replica) {

@@ -102,14 +102,17 @@ impl<'a> Timetable<'a> {
         Ok(Some(nodes))
     }
 
-    /// Lifts whatever is still in force.
-    pub fn finish(mut self, rig: &mut Rig) -> Result<Vec<Injected>> {
+    /// Lifts whatever is still in force at the `end` of the load.
+    pub fn finish(mut self, rig: &mut Rig, end: Micros) -> Result<Vec<Injected>> {
         if let Some(fault) = self.workload.fault.get(self.fired.len()) {
             bail!("the load ended before the {} at {} s found its {}", fault.action, fault.at_s, fault.target);
         }
         // The latest first, so that a node's disk and network are back before it restarts.
-        for (active, _) in self.fired.iter_mut().rev().filter(|(_, lift_at)| lift_at.is_some()) {
-            active.lift(rig)?;
+        for ((active, lift_at), fault) in self.fired.iter_mut().zip(&self.workload.fault).rev() {
+            if lift_at.is_some() {
+                active.injected.outlast_load(fault, self.zero + clock::from_seconds(fault.at_s), end);
+                active.lift(rig)?;
+            }
         }
         Ok(self.fired.into_iter().map(|(active, _)| active.injected).collect())
     }

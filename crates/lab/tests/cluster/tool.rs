@@ -69,6 +69,18 @@ fn a_fault_that_cannot_be_injected_is_an_error() {
     assert!(text(&output).contains("cannot inject the pause at 1 s"), "{}", text(&output));
 }
 
+/// The second fault has to wait 2 s for a leader, and the load ends as it would have ended anyway.
+#[test]
+fn a_fault_that_the_end_of_the_load_cuts_short_fails_the_run() {
+    let lab = Lab::new();
+    let faults = "fault = [{ at_s = 0, target = 'replica', count = 3, for_s = 3 }, { at_s = 1, for_s = 7 }]";
+    let output = lab.run(&lab.write_workload(&format!("{TINY}{faults}")), &["--set", "duration_s=8"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{}", text(&output));
+    assert!(text(&output).contains("NOT MET: faults.1.cut_short_s is "), "{}", text(&output));
+    assert!(lab.report()["faults"][0]["cut_short_s"].is_null());
+    assert!(lab.report()["faults"][1]["cut_short_s"].as_f64() >= Some(1.9));
+}
+
 #[test]
 fn nothing_is_left_after_ctrl_c() {
     leaves_nothing(Signal::SIGINT, "pause");

@@ -17,14 +17,13 @@ use crate::{
         wire::Account,
     },
     clock::{self, MILLISECOND, Micros, SECOND},
-    history::Injected,
+    history::{Injected, ON_TIME_WITHIN},
     rig::{SIGNAL_WITHIN, files, process::Process},
     workload::{Action, Kind, Target},
 };
 
 /// Victims are chosen this long before a fault, so that no share sees its effects first and blames the next leader.
 const CHOOSE_AHEAD: Micros = 100 * MILLISECOND;
-const ON_TIME_WITHIN_S: f64 = 0.1;
 const VIGIL_FILE: &str = "vigil.json";
 const VIGIL_EVERY: Micros = 50 * MILLISECOND;
 /// A share that has not added to its vigil for this long is taken to have been dead.
@@ -88,7 +87,11 @@ pub fn follow_timetable(replica: &mut Replica) -> Result<()> {
             replica.wait_until(events.fold(end, Micros::min))?;
         }
     }
-    active.into_iter().rev().try_for_each(|active| replica.lift(active))
+    for mut active in active.into_iter().rev() {
+        active.injected.outlast_load(&workload.fault[active.index], due(active.index), end);
+        replica.lift(active)?;
+    }
+    Ok(())
 }
 
 impl Replica<'_> {
@@ -124,7 +127,7 @@ impl Replica<'_> {
         }
         let (mut injected, mut rules) = (self.begin(index, clock::now()), None);
         // One that had to wait still lasts as long as it should.
-        let lift_at = lift_at.max(injected.began + clock::from_seconds(fault.for_s - ON_TIME_WITHIN_S));
+        let lift_at = lift_at.max(injected.began + clock::from_seconds(fault.for_s) - ON_TIME_WITHIN);
         match injected.action {
             Action::PowerLoss => self.await_power_loss(chosen, lift_at)?,
             Action::Pause => {

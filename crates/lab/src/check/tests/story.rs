@@ -9,7 +9,7 @@ use crate::{
     clock::{MILLISECOND, Micros},
     history::*,
     script::{Op, Origin, Script},
-    workload::{Action, Kind, Node, Workload},
+    workload::{Action, Fault, Kind, Node, Workload},
 };
 
 const WORKLOAD: &str = "
@@ -181,10 +181,8 @@ impl Story {
 
     pub fn fault(&mut self, action: Action, nodes: &[Node], from_ms: i64, to_ms: i64) {
         let (began, lifted) = (ZERO + from_ms * MILLISECOND, ZERO + to_ms * MILLISECOND);
-        let (name, nodes, evidence) = (None, nodes.to_vec(), Vec::new());
-        let fault =
-            Injected { action, name, nodes, reboot: false, began, bitten: began, lifting: lifted, lifted, evidence };
-        self.observations.faults.push(fault);
+        let fault = Injected::new(&Fault { action, ..Fault::default() }, nodes.to_vec(), began);
+        self.observations.faults.push(Injected { lifting: lifted, lifted, ..fault });
     }
 
     /// Goes through real files, and in several passes.
