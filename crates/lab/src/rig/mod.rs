@@ -148,6 +148,13 @@ impl Rig {
         claims.filter(|&(_, node)| is_awake(self.member(node))).max().map(|(_, node)| node)
     }
 
+    /// Whether a replica is running, and has not said that it does not lead. Silence shows nothing.
+    pub fn may_lead(&mut self, replica: Node) -> bool {
+        let status = self.monitor.statuses().swap_remove(replica.index as usize);
+        let is_awake = self.is_running(replica) && self.member(replica).pauses == 0;
+        is_awake && status.is_none_or(|status| status.role() == Role::Leader)
+    }
+
     pub fn cpu_seconds(&self, kind: Kind) -> f64 {
         let members = self.members.iter().filter(|(node, _)| node.kind == kind);
         members.filter_map(|(_, member)| process::cpu_seconds(member.process.as_ref()?.id())).sum()

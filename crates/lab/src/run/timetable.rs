@@ -19,7 +19,7 @@ pub struct Timetable<'a> {
     rng: Random,
     /// In the workload's order, each with the moment to lift it, until it has been lifted.
     fired: Vec<(Active, Option<Micros>)>,
-    /// The next fault is overdue, because there has been no leader to hit.
+    /// The next fault is overdue, because it has not been clear who leads.
     waiting: bool,
 }
 
@@ -47,7 +47,7 @@ impl<'a> Timetable<'a> {
         }
     }
 
-    /// Returns false if the fault has to wait for a leader.
+    /// Returns false if the fault has to wait until it is clear who leads.
     fn fire(&mut self, rig: &mut Rig, due: Micros, progress: &Progress) -> Result<bool> {
         let index = self.fired.len();
         let fault = &self.workload.fault[index];
@@ -77,8 +77,9 @@ impl<'a> Timetable<'a> {
         let fault = &self.workload.fault[index];
         let victims_of = |earlier: usize| &self.fired[earlier].0.injected.nodes[..];
         let (kind, leader) = (self.workload.target_kind(index), rig.leader());
-        let (first, spared) = match self.workload.target(index) {
-            Target::Leader if leader.is_none() => return Ok(None),
+        let target = self.workload.target(index);
+        let (first, spared) = match target {
+            Target::Leader | Target::Follower if leader.is_none() => return Ok(None),
             Target::Leader => (leader, leader),
             Target::Follower => (None, leader),
             Target::Any(_) => (None, None),
@@ -88,7 +89,9 @@ impl<'a> Timetable<'a> {
         let clients = (0..self.workload.cluster.clients).map(|index| Node { kind, index });
         let mut others = if kind == Kind::Client { clients.collect() } else { rig.nodes(kind) };
         others.retain(|node| Some(*node) != spared && !excepted.contains(node));
-        others.shuffle(&mut self.rng);
+        // A copy, so that waiting does not change what this fault or a later one draws.
+        let mut rng = self.rng.clone();
+        others.shuffle(&mut rng);
         if fault.action == Action::Replace {
             others.sort();
         } else if kind != Kind::Client {
@@ -99,6 +102,10 @@ impl<'a> Timetable<'a> {
         let nodes: Vec<_> = first.into_iter().chain(others).take(fault.count as usize).collect();
         let enough = if kind == Kind::Replica { fault.count as usize } else { 1 };
         ensure!(nodes.len() >= enough, "only {} nodes fit its target", nodes.len());
+        if target == Target::Follower && nodes.iter().any(|&node| rig.may_lead(node)) {
+            return Ok(None);
+        }
+        self.rng = rng;
         Ok(Some(nodes))
     }
 

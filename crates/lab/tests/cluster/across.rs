@@ -116,3 +116,41 @@ fn a_leader_that_is_slow_to_answer_is_still_hit() {
         assert!(lab.report()["faults"][1]["for_s"].as_f64().unwrap() >= 0.35, "a late fault must not be cut short");
     }
 }
+
+/// The operator stops a follower until the load is over, so its kill comes too late, and the report has to say so.
+#[test]
+fn a_silent_follower_is_hit_only_once_it_answers() {
+    let workload = r#"
+        warmup_s = 1
+        duration_s = 3
+        cluster = { replicas = 3, shards = 2, workers = 1, clients = 1 }
+        transactions = { rate = 20 }
+        fault = [{ at_s = 2, do = "kill", target = "follower", count = 2, for_s = 0.5 }]
+    "#;
+    let operator = r#"
+        PATH=$PATH:/usr/sbin:/sbin
+        ip link set lo up || exit
+        replicas=127.0.1.1:7401,127.0.1.2:7401,127.0.1.3:7401
+        plan="workload.toml --parts 1 --replicas $replicas"
+        for role in "--part 0" "--replica 0" "--replica 1" "--replica 2"; do
+            "$1" share $plan --merge 127.0.0.1:7400 --out shares --data data $role &
+            shares="$shares $!"
+        done
+        (
+            until grep -qs -e 'reached Ready' -e error merge.log; do sleep 0.1; done
+            follower=$("${1%-lab}" cluster status --endpoints $replicas | awk '$3 == "follower" { print $1; exit }')
+            share=$(echo $shares | cut -d ' ' -f $((${follower#replica-} + 1)))
+            server=$(cat /proc/$share/task/*/children)
+            kill -STOP $server; sleep 6.5; kill -CONT $server
+        ) &
+        "$1" merge $plan --listen 127.0.0.1:7400 --out . 2>merge.log
+        status=$?; cat merge.log; [ $status = 1 ]
+    "#;
+    let lab = Lab::new();
+    if operate(&lab, workload, operator) {
+        let report = lab.report();
+        assert_eq!(report["violations"], Value::Array(Vec::new()));
+        assert_eq!(report["faults"][0]["nodes"].as_array().unwrap().len(), 2);
+        assert_eq!(report["expectations"][0]["figure"], "faults.0.cut_short_s");
+    }
+}

@@ -81,6 +81,25 @@ fn a_fault_that_the_end_of_the_load_cuts_short_fails_the_run() {
     assert!(lab.report()["faults"][1]["cut_short_s"].as_f64() >= Some(1.9));
 }
 
+/// For all that the lab can tell, a replica that was stopped behind its back has come to lead.
+#[test]
+fn a_silent_replica_is_not_taken_for_a_follower() {
+    let lab = Lab::new();
+    let faults = "fault = [{ at_s = 4, do = 'kill', target = 'follower', count = 2, for_s = 0.5 }]";
+    let mut run = lab.run(&lab.write_workload(&format!("{TINY}{faults}")), &["--set", "duration_s=5"]);
+    let mut run = run.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+    lines.find(|line| line.ends_with("warming up")).unwrap();
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", run.id())).unwrap();
+    let is_replica = |id: &&str| fs::read_to_string(format!("/proc/{id}/cmdline")).unwrap().contains("\0server\0");
+    let replica = children.split_whitespace().find(is_replica).unwrap();
+    kill(Pid::from_raw(replica.parse().unwrap()), Signal::SIGSTOP).unwrap();
+
+    let printed = Vec::from_iter(lines).join("\n");
+    assert_eq!(run.wait().unwrap().code(), Some(2), "{printed}");
+    assert!(printed.contains("the load ended before the kill at 4 s found its follower"), "{printed}");
+}
+
 #[test]
 fn nothing_is_left_after_ctrl_c() {
     leaves_nothing(Signal::SIGINT, "pause");

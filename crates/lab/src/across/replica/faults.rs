@@ -102,6 +102,16 @@ impl Replica<'_> {
         (0..self.share.plan.workload.cluster.replicas).find(|&replica| Kind::Replica.name(replica) == leader)
     }
 
+    /// Victims are chosen from what was last heard, which may be old. So one is hit only once it has said what it is.
+    fn await_role(&mut self) -> Result<Role> {
+        let mut status = None;
+        self.wait(SIGNAL_WITHIN, |replica| {
+            status = replica.status();
+            status.is_some()
+        })?;
+        Ok(status.with_context(|| format!("{} does not answer", self.node))?.role())
+    }
+
     fn signal(&self, signal: Signal) -> Result<()> {
         self.server.as_ref().context("the replica is not running")?.signal(signal)
     }
@@ -114,16 +124,12 @@ impl Replica<'_> {
     fn inject(&mut self, chosen: &[Vec<u32>], lift_at: Micros) -> Result<Active> {
         let (plan, index, node) = (&self.share.plan, chosen.len() - 1, self.node);
         let fault = &plan.workload.fault[index];
-        if plan.workload.target(index) == Target::Follower {
-            ensure!(self.status().is_none_or(|status| status.role() != Role::Leader), "{node} has just come to lead");
-        } else if plan.workload.target(index) == Target::Leader && chosen[index][0] == node.index {
-            let mut status = None;
-            self.wait(SIGNAL_WITHIN, |replica| {
-                status = replica.status();
-                status.is_some()
-            })?;
-            let status = status.with_context(|| format!("{node} does not answer"))?;
-            ensure!(status.role() == Role::Leader, "{node} has just ceased to lead");
+        match plan.workload.target(index) {
+            Target::Follower => ensure!(self.await_role()? != Role::Leader, "{node} has just come to lead"),
+            Target::Leader if chosen[index][0] == node.index => {
+                ensure!(self.await_role()? == Role::Leader, "{node} has just ceased to lead");
+            }
+            _ => {}
         }
         let (mut injected, mut rules) = (self.begin(index, clock::now()), None);
         // One that had to wait still lasts as long as it should.
