@@ -69,7 +69,7 @@ fn a_fault_that_cannot_be_injected_is_an_error() {
     assert!(text(&output).contains("cannot inject the pause at 1 s"), "{}", text(&output));
 }
 
-/// The second fault has to wait 2 s for a leader, and the load ends as it would have ended anyway.
+/// The second fault is to last until the load ends, and has to wait at least 2 s for a leader.
 #[test]
 fn a_fault_that_the_end_of_the_load_cuts_short_fails_the_run() {
     let lab = Lab::new();
