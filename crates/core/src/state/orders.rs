@@ -27,6 +27,13 @@ pub enum Wish {
     Leave { since: LogTime },
 }
 
+impl Wish {
+    /// A newcomer does not vote until it has caught up.
+    pub(super) fn join(newcomer: Member, replaces: Option<ReplicaId>) -> Self {
+        Self::Join { newcomer: Member { votes: false, ..newcomer }, replaces }
+    }
+}
+
 impl State {
     /// Repeating an order changes nothing, and is not refused.
     pub(super) fn take_order(&mut self, order: Order) -> Verdict {
@@ -76,7 +83,7 @@ impl State {
         } else if roster.has_voter(*id) {
             return replaces.map_or(Ok(()), |old| self.wish_to_remove(old));
         }
-        self.head.orders.wishes.insert(*id, Wish::Join { newcomer: Member { votes: false, ..newcomer }, replaces });
+        self.head.orders.wishes.insert(*id, Wish::join(newcomer, replaces));
         Ok(())
     }
 

@@ -65,8 +65,7 @@ impl Image {
         state.shards.await_inventories();
 
         let newcomers = plan.others.iter().map(|member| member.id).collect();
-        let join =
-            |member: Member| (member.id, Wish::Join { newcomer: Member { votes: false, ..member }, replaces: None });
+        let join = |member: Member| (member.id, Wish::join(member, None));
         state.head.orders.wishes = plan.others.into_iter().map(join).collect();
         state.head.roster = Some(Roster { lineage: Lineage(term.0), members: vec![plan.first], removed: Vec::new() });
         state.head.admitted.clear();
