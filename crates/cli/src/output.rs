@@ -29,6 +29,16 @@ pub fn table(rows: impl IntoIterator<Item = String>) -> String {
     String::from_utf8_lossy(&aligned.into_inner().expect(IN_MEMORY)).trim_end().into()
 }
 
+/// A table under headings, or `if_none` in place of an empty one.
+pub fn titled(headings: &str, rows: impl Iterator<Item = String>, if_none: &str) -> String {
+    let rows: Vec<_> = [headings.to_owned()].into_iter().chain(rows).collect();
+    if rows.len() == 1 { if_none.into() } else { table(rows) }
+}
+
+pub fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
 /// Makes somebody else's bytes fit on one line, and harmless to a terminal.
 pub fn cell(bytes: impl AsRef<[u8]>) -> String {
     let text = String::from_utf8_lossy(bytes.as_ref());

@@ -2,12 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
+use gavel_sdk::proto::{Reign, list_shards_response::Shard};
 use serde_json::json;
 
-use super::{Common, listings, status};
+use super::{Common, status};
 use crate::{
     exit::Exit,
-    output::{self, Format},
+    output::{self, Format, moment, or_dash, span, titled},
 };
 
 #[derive(clap::Subcommand)]
@@ -59,8 +60,8 @@ impl Command {
         match self {
             Self::Init { data, name, cluster, format } => init(&data, &name, cluster, format),
             Self::Status(common) => common.conclude(status::run(&common).await),
-            Self::Shards(common) => common.conclude(listings::shards(&common).await),
-            Self::Epochs(common) => common.conclude(listings::epochs(&common).await),
+            Self::Shards(common) => common.conclude(shards(&common).await),
+            Self::Epochs(common) => common.conclude(epochs(&common).await),
             Self::Disaster(command) => command.run().await,
             Self::Members(command) => command.run().await,
             Self::TrustDisk { replica, accept_data_loss, common } => {
@@ -81,5 +82,36 @@ fn init(data: &Path, name: &str, cluster: Option<String>, format: Format) -> any
 async fn trust_disk(replica: &str, accept_data_loss: bool, common: &Common) -> anyhow::Result<Exit> {
     let status = common.admin_of(replica).await?.trust_disk(accept_data_loss).await?;
     common.format.print(&status, |status| format!("{} now trusts its disk", status.name));
+    Ok(Exit::Success)
+}
+
+async fn shards(common: &Common) -> anyhow::Result<Exit> {
+    let shards = common.admin().await?.shards().await?;
+    let row = |shard @ Shard { name, backlog, .. }: &Shard| {
+        let (replica, fence) = (or_dash(shard.replica.as_ref()), or_dash(shard.fence));
+        let (waited, quarantined) =
+            (or_dash(shard.owed_for_ms.map(span)), if shard.quarantined { "YES" } else { "no" });
+        format!("{name}\t{replica}\t{fence}\t{backlog}\t{waited}\t{quarantined}")
+    };
+    common.format.print(&json!({"shards": shards}), |_| {
+        let headings = "SHARD\tATTACHED TO\tFENCE\tBACKLOG\tOLDEST\tQUARANTINED";
+        titled(headings, shards.iter().map(row), "no shard has joined; start one with `gavel shard`")
+    });
+    Ok(Exit::Success)
+}
+
+async fn epochs(common: &Common) -> anyhow::Result<Exit> {
+    common.format.print(&common.admin().await?.epochs().await?, |list| {
+        let row = |(at, Reign { epoch, leader, first_at_ms, last_at_ms }): (usize, &Reign)| {
+            let pause = list.epochs.get(at + 1).map(|previous| span(first_at_ms.saturating_sub(previous.last_at_ms)));
+            let led = span(last_at_ms.saturating_sub(*first_at_ms));
+            format!("{epoch}\t{leader}\t{}\t{}\t{led}", moment(*first_at_ms), or_dash(pause))
+        };
+        titled(
+            "EPOCH\tLEADER\tOPENED\tAFTER A PAUSE OF\tLED FOR",
+            list.epochs.iter().enumerate().map(row),
+            "no epoch yet",
+        )
+    });
     Ok(Exit::Success)
 }

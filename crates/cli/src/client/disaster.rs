@@ -5,7 +5,6 @@ use std::{
     io::Write,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::Context;
@@ -20,7 +19,7 @@ use tokio::task::JoinSet;
 use super::Common;
 use crate::{
     exit::Exit,
-    output::{Format, cell, table, warn},
+    output::{Format, cell, moment, table, warn},
 };
 
 const SETTLED_AT_ONCE: usize = 128;
@@ -112,10 +111,6 @@ async fn backup(path: &Path, replica: Option<String>, common: &Common) -> anyhow
     Ok(Exit::Success)
 }
 
-fn time(millis: u64) -> impl std::fmt::Display {
-    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(millis))
-}
-
 fn describe_backup(contents: &Contents) -> String {
     let Contents { cluster, keys, open_transactions, open_jobs, shards, .. } = contents;
     let caveat = if contents.complete {
@@ -126,7 +121,7 @@ fn describe_backup(contents: &Contents) -> String {
     format!(
         "a sound backup of cluster {cluster} as of {}\n\
          finished keys {keys}, open transactions {open_transactions}, open jobs {open_jobs}, shards {shards}{caveat}",
-        time(contents.time_ms)
+        moment(contents.time_ms)
     )
 }
 
@@ -137,7 +132,7 @@ fn what_is_lost(backup_time_ms: u64, lost_jobs: u64) -> String {
          - Cancellations and revocations since then are undone.\n\
          - A key from since then that carries its time is refused as expired. ANY OTHER WOULD RUN AGAIN if it were resent.\n\
          - {lost_jobs} jobs that were open may have run, and have ended as lost: see `gavel job list --state lost`.",
-        time(backup_time_ms)
+        moment(backup_time_ms)
     )
 }
 
@@ -162,7 +157,7 @@ fn describe_doubts(list: &ListDoubtsResponse) -> String {
         return "this cluster has never been restored, so nothing is in doubt".into();
     }
     let mut rows = vec![
-        format!("restored at {}", time(list.restore_time_ms)),
+        format!("restored at {}", moment(list.restore_time_ms)),
         what_is_lost(list.backup_time_ms, list.lost_jobs),
         format!("- Shards have had {lost_deliveries} prepares and decisions that the backup knows nothing of."),
     ];

@@ -7,7 +7,7 @@ use gavel_sdk::{
     proto::{ListJobsRequest, ListJobsResponse},
 };
 
-use super::{Common, listings, millis, payload::Encoding};
+use super::{Common, history, millis, payload::Encoding};
 use crate::{
     exit::Exit,
     output::{cell, table},
@@ -160,7 +160,7 @@ impl Command {
         match self {
             Self::Submit { draft, wait, common } => common.conclude(submit(draft, wait, &common).await),
             Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
-            Self::History { key, common } => common.conclude(listings::job_history(&key, &common).await),
+            Self::History { key, common } => common.conclude(history::of_job(&key, &common).await),
             Self::Cancel { key, common } => common.conclude(cancel(&key, &common).await),
             Self::Retry { key, new_key, common } => common.conclude(retry(&key, new_key.as_deref(), &common).await),
             Self::List { filter, common } => common.conclude(list(filter, &common).await),

@@ -2,8 +2,8 @@
 
 pub mod cluster;
 mod disaster;
+mod history;
 pub mod job;
-mod listings;
 mod members;
 mod payload;
 pub mod queue;

@@ -1,10 +1,13 @@
 //! `gavel queue`: the job queues.
 
-use gavel_sdk::proto::list_queues_response::Queue;
+use gavel_sdk::proto::{WorkerView, list_queues_response::Queue};
 use serde::Serialize;
 
-use super::{Common, listings};
-use crate::{exit::Exit, output::table};
+use super::Common;
+use crate::{
+    exit::Exit,
+    output::{cell, or_dash, titled},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -23,7 +26,7 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
         match self {
             Self::List(common) => common.conclude(list(&common).await),
-            Self::Workers(common) => common.conclude(listings::workers(&common).await),
+            Self::Workers(common) => common.conclude(workers(&common).await),
         }
     }
 }
@@ -31,13 +34,21 @@ impl Command {
 async fn list(common: &Common) -> anyhow::Result<Exit> {
     let queues = common.admin().await?.queues().await?;
     common.format.print(&Queues { queues }, |Queues { queues }| {
-        if queues.is_empty() {
-            return "no queue has jobs or workers".into();
-        }
         let rows = queues.iter().map(|Queue { name, ready, delayed, running, workers }| {
             format!("{name}\t{ready}\t{delayed}\t{running}\t{workers}")
         });
-        table(["QUEUE\tREADY\tDELAYED\tRUNNING\tWORKERS".to_owned()].into_iter().chain(rows))
+        titled("QUEUE\tREADY\tDELAYED\tRUNNING\tWORKERS", rows, "no queue has jobs or workers")
+    });
+    Ok(Exit::Success)
+}
+
+async fn workers(common: &Common) -> anyhow::Result<Exit> {
+    let row = |WorkerView { name, queues, slots, running, replica, .. }: &WorkerView| {
+        format!("{name}\t{}\t{running}\t{slots}\t{}", or_dash(replica.as_ref()), cell(queues.join(", ")))
+    };
+    common.format.print(&common.admin().await?.workers().await?, |list| {
+        let none = "no worker is in session; start one with `gavel worker`";
+        titled("WORKER\tATTACHED TO\tRUNNING\tSLOTS\tQUEUES", list.workers.iter().map(row), none)
     });
     Ok(Exit::Success)
 }

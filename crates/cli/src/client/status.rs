@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     exit::Exit,
-    output::{span, table},
+    output::{or_dash, span, table},
 };
 
 #[derive(Serialize)]
@@ -103,7 +103,7 @@ fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String 
 fn as_seen(seen: &ReplicaView, endpoint: Option<&str>) -> (String, Option<String>) {
     let ReplicaView { epoch, applied_index, streams, .. } = seen;
     let endpoint = endpoint.or(seen.address.as_deref()).unwrap_or("-");
-    let lag = seen.lag_ms.map_or("-".into(), span);
+    let lag = or_dash(seen.lag_ms.map(span));
     match seen.condition() {
         Condition::Silent => {
             let joining = if seen.votes { "" } else { "; it has been added, and will join once it is started" };

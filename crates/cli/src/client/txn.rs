@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use gavel_sdk::{
     JobSpec, Problem, Transaction, TransactionSpec, TransactionState, TransactionWait,
-    proto::{Completion, PartStatus},
+    proto::{Completion, ListTransactionsRequest, OpenTransaction, PartStatus, limits::STUCK_AFTER_MS},
 };
 
 use super::{
-    Common, listings, millis,
+    Common, history, millis,
     payload::{Addressed, Encoding},
 };
 use crate::{
     exit::Exit,
-    output::{cell, table},
+    output::{cell, moment, span, table, titled},
     process,
 };
 
@@ -38,7 +38,7 @@ pub enum Command {
     /// List open transactions, oldest first, with the shards that they wait for
     List {
         #[command(flatten)]
-        filter: listings::OpenFilter,
+        filter: Filter,
         #[command(flatten)]
         common: Common,
     },
@@ -94,6 +94,25 @@ pub struct Draft {
     encoding: Encoding,
 }
 
+#[derive(clap::Args)]
+pub struct Filter {
+    /// Only those that have been open for 5 s or more
+    #[arg(long, conflicts_with = "older_than")]
+    stuck: bool,
+
+    /// Only those that have been open for this long
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    older_than: Option<Duration>,
+
+    /// Only those that this shard has not applied
+    #[arg(long, value_name = "NAME")]
+    shard: Option<String>,
+
+    /// The most to list, up to 1000 [default: 100]
+    #[arg(long, value_name = "N")]
+    limit: Option<u32>,
+}
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Wait {
     /// It is on the disks of a majority
@@ -118,8 +137,8 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
         match self {
             Self::Submit { draft, wait, common } => common.conclude(submit(draft, wait, &common).await),
-            Self::List { filter, common } => common.conclude(listings::transactions(filter, &common).await),
-            Self::History { key, common } => common.conclude(listings::transaction_history(&key, &common).await),
+            Self::List { filter, common } => common.conclude(list(filter, &common).await),
+            Self::History { key, common } => common.conclude(history::of_transaction(&key, &common).await),
             Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
         }
     }
@@ -136,6 +155,27 @@ async fn get(key: &str, wait: Option<Wait>, common: &Common) -> anyhow::Result<E
     let transaction = common.client()?.wait_for_transaction(key, wait.unwrap_or(Wait::Saved).into()).await?;
     common.format.print(&transaction, describe);
     Ok(wait.map_or(Exit::Success, |wait| verdict(&transaction, wait)))
+}
+
+async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
+    let older_than_ms = if filter.stuck { STUCK_AFTER_MS } else { filter.older_than.map_or(0, millis) };
+    let request =
+        ListTransactionsRequest { older_than_ms, shard: filter.shard.unwrap_or_default(), limit: filter.limit };
+    let row = |open: &OpenTransaction| {
+        let (shards, to) = match open.state() {
+            _ if open.in_doubt => ("you".into(), "see `gavel cluster doubts`"),
+            TransactionState::Pending => (open.waits_for.join(", "), "vote"),
+            _ => (open.waits_for.join(", "), "apply it"),
+        };
+        let (since, waited) = (moment(open.waits_since_at_ms), span(open.waited_ms));
+        format!("{}\t{}\t{shards}\t{to}\t{since}\t{waited}", cell(&open.key), open.state().name())
+    };
+    common.format.print(&common.admin().await?.list_transactions(request).await?, |list| {
+        let none = if older_than_ms == 0 { "no transaction is open" } else { "no transaction has been open that long" };
+        let more = if list.more { "\nthese are the oldest; there are more (see --limit and --shard)" } else { "" };
+        titled("KEY\tSTATE\tWAITS FOR\tTO\tSINCE\tWAITED", list.transactions.iter().map(row), none) + more
+    });
+    Ok(Exit::Success)
 }
 
 impl Draft {
