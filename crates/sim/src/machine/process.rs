@@ -21,6 +21,7 @@ use crate::{
     clock::ms,
     disk::{SimDisk, SimWitness},
     env::{Env, Event},
+    group,
 };
 
 const CLUSTER: &str = "sim";
@@ -238,7 +239,7 @@ impl Process {
         let disk = env.profile.disk;
         match output {
             Output::Send(to, envelopes) => {
-                envelopes.into_iter().for_each(|envelope| env.send_to_peer(self.machine, to.0 as usize - 1, envelope))
+                envelopes.into_iter().for_each(|envelope| env.send_to_peer(self.machine, group::machine(to), envelope))
             }
             Output::Adopt(_) | Output::Introduce(_) => {}
             Output::Reply(stream, _, replies) => {
@@ -261,7 +262,7 @@ impl Process {
             Output::FetchSnapshot { from, since, need } => {
                 env.referee.count(if need == Need::Shortcut { "shortcuts begun" } else { "fetches begun" });
                 let (to, run, delay) = (self.machine, env.runs[self.machine], env.latency(disk * 8));
-                let (at, from) = (env.now + delay, from.0 as usize - 1);
+                let (at, from) = (env.now + delay, group::machine(from));
                 let event = Event::Fetch { to, run, from, since, give_up_at: at + TRANSFER_STALL };
                 env.schedule(at, event);
             }

@@ -1,6 +1,10 @@
 //! A shard on the SDK's ledger. It keeps a diary of each part in its own store, where a second effect would show.
 
-use std::{cell::RefCell, io, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    io,
+    rc::Rc,
+};
 
 use gavel_proto::{Deliveries, Vote, reply};
 use gavel_sdk::{
@@ -18,7 +22,10 @@ use crate::{
 
 /// Storage that outlives the process, and can fail just before or just after a batch is durable.
 #[derive(Clone, Default)]
-struct Platter(Rc<RefCell<(Memory, Option<Crash>)>>);
+struct Platter {
+    data: Rc<RefCell<Memory>>,
+    next_crash: Rc<Cell<Option<Crash>>>,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Crash {
@@ -28,19 +35,19 @@ enum Crash {
 
 impl Backend for Platter {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        self.0.borrow().0.get(key)
+        self.data.borrow().get(key)
     }
 
     fn scan(&self, prefix: &[u8]) -> io::Result<Vec<(Vec<u8>, Bytes)>> {
-        self.0.borrow().0.scan(prefix)
+        self.data.borrow().scan(prefix)
     }
 
     fn write(&mut self, writes: Writes) -> io::Result<()> {
-        let (memory, crash) = &mut *self.0.borrow_mut();
-        if *crash != Some(Crash::BeforeSaving) {
-            memory.write(writes)?;
+        let crash = self.next_crash.take();
+        if crash != Some(Crash::BeforeSaving) {
+            self.data.borrow_mut().write(writes)?;
         }
-        crash.take().map_or(Ok(()), |_| Err(io::Error::other("crashed")))
+        crash.map_or(Ok(()), |_| Err(io::Error::other("crashed")))
     }
 }
 
@@ -113,13 +120,13 @@ impl ShardHost {
     }
 
     pub(crate) fn crash_at_next_save(&mut self, env: &mut Env) {
-        self.platter.0.borrow_mut().1 = Some(if env.random.bool() { Crash::BeforeSaving } else { Crash::AfterSaving });
+        self.platter.next_crash.set(Some(if env.random.bool() { Crash::BeforeSaving } else { Crash::AfterSaving }));
     }
 
     /// The process must be restarted next.
     pub(crate) fn swap_in_old_disk(&mut self) {
         if self.put_by.is_none() {
-            self.put_by = Some(std::mem::replace(&mut self.platter.0.borrow_mut().0, self.backup.clone()));
+            self.put_by = Some(self.platter.data.replace(self.backup.clone()));
         }
     }
 
@@ -179,7 +186,7 @@ impl ShardHost {
         }
         // In a story, the old disk is always the empty one.
         if self.put_by.is_none() && env.chance(0.02) && !env.profile.faults.is_empty() {
-            self.backup = self.platter.0.borrow().0.clone();
+            self.backup = self.platter.data.borrow().clone();
         }
         link.send(1, replies, env);
         Ok(())
@@ -191,7 +198,7 @@ impl ShardHost {
             // A dead process's last claim may land just after its successor has asked who holds the name.
             Stopped::Replaced(_) => env.referee.count("participants replaced"),
             Stopped::Quarantined(why) => {
-                self.platter.0.borrow_mut().0 =
+                *self.platter.data.borrow_mut() =
                     self.put_by.take().unwrap_or_else(|| panic!("a sound shard was quarantined: {why}"));
                 env.referee.count("shards quarantined");
             }
