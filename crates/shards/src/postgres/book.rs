@@ -32,8 +32,7 @@ pub struct Voted {
     pub transaction: String,
     pub vote: Vote,
     pub hold: Option<Hold>,
-    /// PostgreSQL's id of its prepared transaction.
-    pub transaction_id: Option<i64>,
+    pub prepared_xid: Option<i64>,
 }
 
 #[derive(Debug)]
@@ -257,7 +256,7 @@ impl Book {
         Some(Task::Prepare { part: number, transaction: part.transaction.clone(), hold })
     }
 
-    pub fn voted(&mut self, number: u64, mut vote: Vote, transaction_id: Option<i64>) {
+    pub fn voted(&mut self, number: u64, mut vote: Vote, prepared_xid: Option<i64>) {
         // A copy, so that the rest of a long one is freed.
         if vote.detail.len() > limits::DETAIL_BYTES {
             vote.detail = vote.detail[..limits::DETAIL_BYTES].to_vec().into();
@@ -275,7 +274,7 @@ impl Book {
         }
         if !is_reserved {
             let transaction = self.parts[&number].transaction.clone();
-            self.unsaved.new_votes.push(Voted { part: number, transaction, vote: vote.clone(), hold, transaction_id });
+            self.unsaved.new_votes.push(Voted { part: number, transaction, vote: vote.clone(), hold, prepared_xid });
         }
         match decision {
             Some(decision) => self.decide(number, decision),

@@ -136,7 +136,7 @@ impl Database {
         let details = Vec::from_iter(new_votes.iter().map(|new| &new.vote.detail[..]));
         let payloads = Vec::from_iter(new_votes.iter().map(|new| Some(new.hold.as_ref()?.call.json.as_bytes())));
         let keys = Vec::from_iter(new_votes.iter().map(|new| new.transaction.as_bytes()));
-        let transactions = Vec::from_iter(new_votes.iter().map(|new| new.transaction_id));
+        let transactions = Vec::from_iter(new_votes.iter().map(|new| new.prepared_xid));
         let finished = Vec::from_iter(finished.iter().map(|&part| part as i64));
         self.client
             .query_typed(
@@ -206,5 +206,5 @@ fn read_vote(row: &Row) -> Result<Voted, Error> {
     let vote = Vote { yes: row.get(1), detail: row.get::<_, Vec<u8>>(2).into() };
     let hold = call.map(|call| Hold { call: Arc::new(call), mode });
     let transaction = String::from_utf8_lossy(row.get(6)).into_owned();
-    Ok(Voted { part: number(row, 0), transaction, vote, hold, transaction_id: row.get(5) })
+    Ok(Voted { part: number(row, 0), transaction, vote, hold, prepared_xid: row.get(5) })
 }

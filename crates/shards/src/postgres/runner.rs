@@ -23,8 +23,11 @@ type Attempt<T> = Result<T, tokio_postgres::Error>;
 type Answer = (String, Option<i64>);
 
 pub enum Outcome {
-    /// With the id of the transaction, if one was prepared.
-    Voted(u64, Vote, Option<i64>),
+    Voted {
+        part: u64,
+        vote: Vote,
+        prepared_xid: Option<i64>,
+    },
     Settled {
         part: u64,
         as_decided: bool,
@@ -92,14 +95,14 @@ impl Runner {
     pub async fn run(&mut self, task: Task) -> Result<Outcome, Error> {
         Ok(match task {
             Task::Prepare { part, transaction, hold } => match self.prepare(part, &transaction, &hold).await {
-                Ok((result, transaction_id)) => Outcome::Voted(part, Vote::yes(result), transaction_id),
+                Ok((result, prepared_xid)) => Outcome::Voted { part, vote: Vote::yes(result), prepared_xid },
                 Err(error) => {
                     let was_cancelled = error.code() == Some(&SqlState::QUERY_CANCELED);
                     let why = self.recover(error).await?;
                     if was_cancelled && let Some(vote) = self.vote_if_done(part).await? {
-                        return Ok(Outcome::Voted(part, vote, None));
+                        return Ok(Outcome::Voted { part, vote, prepared_xid: None });
                     }
-                    Outcome::Voted(part, Vote::no(why), None)
+                    Outcome::Voted { part, vote: Vote::no(why), prepared_xid: None }
                 }
             },
             Task::Settle { part, hold, commit } => match self.settle(part, &hold, commit).await {

@@ -122,7 +122,7 @@ impl<'a> Tenure<'a> {
                     (Task::Prepare { .. }, Some(_)) => {
                         let vote =
                             Vote::no("the shard lost its connection each time it ran this; see PostgreSQL's log");
-                        return Ok(Finished::Task(runner, Outcome::Voted(part, vote, None)));
+                        return Ok(Finished::Task(runner, Outcome::Voted { part, vote, prepared_xid: None }));
                     }
                     (Task::Settle { .. }, Some(delay)) => {
                         tracing::error!(part, "a decision keeps ending its connection; see PostgreSQL's log");
@@ -198,9 +198,9 @@ impl<'a> Tenure<'a> {
 
     fn note(&mut self, outcome: Outcome) -> Result<(), Error> {
         match outcome {
-            Outcome::Voted(part, vote, transaction_id) => {
+            Outcome::Voted { part, vote, prepared_xid } => {
                 self.spare_prepares += 1;
-                self.book.voted(part, vote, transaction_id);
+                self.book.voted(part, vote, prepared_xid);
             }
             Outcome::Settled { part, as_decided } => self.book.settled(part, as_decided)?,
             Outcome::Unsettled(part) => {
