@@ -102,3 +102,24 @@ Three alarms were the check's own mistakes, and each was mended as narrowly as w
 - **A fixed timetable, with `gavel cluster lead` before each step,** in place of "whoever leads". Machines that cannot talk could disagree on the leader, and wipe a majority between them.
 - **Our own HTTP/2 and protobuf,** about 200 lines, since test machines may have no packages, and the SDKs hide the epochs and retries that we want to see.
 - **An impostor for the fences.** A sound cluster gave our own participants fewer than ten stale messages in a run, which proves little.
+
+## Reading the lab, the simulator, the shards and the other SDKs
+
+Read in full, apart from their tests: `crates/lab`, `crates/sim`, `crates/shards`, `crates/sdk/src/shard`, `crates/cli/src`, the console, the Python and Go SDKs, and `examples/`.
+The reading found no lost data, wrong outcome or unbounded queue. A search for names that nothing uses found none, and no file there is over 400 lines. So little changed:
+
+- The lab's `run` and `across` share what a fault's target means, how a fault is first recorded, the asking for digests until they agree, and their time limits.
+- The command line's `listings.rs` is gone: each listing is beside its command. `Wish::join` replaces two spellings of it. A few tuples have names.
+- 300 simulator seeds, half of them with changes to the group, give the same traces and counts as before.
+
+Two gaps that [a second reader had noted](changed-tests.md) are closed, on one machine and on several. Their three tests fail on the earlier code, where each run passed.
+
+| gap | now | why so |
+| --- | --- | --- |
+| The end of the load could shrink a late fault to nothing. | If that takes over a tenth of its time, and over 0.1 s, the report has `cut_short_s`, and the run fails. | Holding the fault for longer would test it without load. The margin is for faults that are meant to last until the end, as those of `versus` are. |
+| A silent replica could be hit as a `follower`, and `run` hit anybody if it knew of no leader. | The fault waits until a running victim says that it does not lead. | The answer can still be half a second old. Each kind of fault already had its own proof that it bit. |
+
+**Left as it was.**
+- `across` still writes its own command lines and firewall rules, beside those of `rig/layout.rs` and `rig/firewall.rs`. The command lines could be one. The rules differ in kind, as do the two ways of drawing victims.
+- In `run`, a fault that is late because the lab itself was busy, as when it copies old disks, is still lifted on time, and so is shorter. Only its `for_s` in the report shows that.
+- `gavel dev --port 740` (or 74, or 7) leaves `GAVEL_ENDPOINTS` out of its suggestions, because it takes that port for the start of 7401.
