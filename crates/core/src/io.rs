@@ -9,7 +9,7 @@ use crate::{
     Epoch, Index, KeyId, LogTime, Name, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis,
     WriteNumber,
     consensus::{Entry, Header, Member, Pulse, RaftMessage, Roster, Write},
-    front::{Patience, Reply, Request},
+    front::{Census, Reply, Request, Terms},
     state::{Image, Parcel},
 };
 
@@ -58,7 +58,7 @@ pub enum Output {
     Adopt(Roster),
     /// Where to find a replica that is in no roster of this one's.
     Introduce(Member),
-    Reply(StreamId, Patience, Vec<(u64, Reply)>),
+    Reply(StreamId, Terms, Vec<(u64, Reply)>),
     Write(WriteNumber, Write),
     /// Read back a run of committed entries of one epoch. Any number from one up will do.
     ReadLog {
@@ -144,6 +144,7 @@ pub struct Gossip {
     pub shortcut_below: u64,
     /// How many streams it has, if it is serving.
     pub streams: Option<usize>,
+    pub census: Census,
     /// It has more to do than its network can carry, so it may not be hearing its workers.
     pub is_strained: bool,
 }

@@ -11,7 +11,7 @@ use std::{
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{
     Input, Name, Replica, StreamId,
-    front::{Patience, Reply, Request},
+    front::{Reply, Request, Terms},
 };
 use gavel_storage::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -44,7 +44,7 @@ pub(crate) struct Handle {
 #[derive(Default)]
 pub(crate) struct Replies {
     pub(crate) items: VecDeque<(u64, Reply)>,
-    pub(crate) patience: Patience,
+    pub(crate) terms: Terms,
     /// Of the allowance for large answers, until they have been sent.
     pub(crate) shares: Vec<OwnedSemaphorePermit>,
 }

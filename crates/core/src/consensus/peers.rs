@@ -10,6 +10,8 @@ const LONGEST_HICCUP: Duration = Duration::from_secs(1);
 const LONGEST_ALLOWANCE: Duration = Duration::from_millis(1400);
 /// The allowance wears off at one part in this many of the time that passes.
 const WEAR: u32 = 25;
+/// How long the backlog of an election may clog a crowded network.
+const SETTLING: Duration = Duration::from_secs(3);
 const FORGET_STRANGER_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
@@ -21,6 +23,8 @@ pub(super) struct Peer {
     newest: Option<Duration>,
     /// How long a silence it is allowed, if that is more than the failure timeout.
     allowance: Duration,
+    /// Until then it is allowed the longest hiccup.
+    excused_until: Duration,
     /// The latest that was addressed to this run of ours.
     pub(super) pulse: Option<Pulse>,
     pulse_written_at: Duration,
@@ -119,8 +123,16 @@ impl Consensus {
         self.peers.keys().copied()
     }
 
+    /// Just after an election, a silence is far more often its backlog than a second failure.
+    pub(crate) fn excuse_the_living(&mut self) {
+        for id in self.peers().filter(|&id| self.hears(id)).collect::<Vec<_>>() {
+            self.peers.get_mut(&id).expect("it was heard").excused_until = self.now + SETTLING;
+        }
+    }
+
     pub(super) fn hears(&self, id: ReplicaId) -> bool {
-        let Some(&Peer { heard_at, allowance, .. }) = self.peers.get(&id) else { return false };
+        let Some(&Peer { heard_at, allowance, excused_until, .. }) = self.peers.get(&id) else { return false };
+        let allowance = if self.now < excused_until { allowance.max(LONGEST_HICCUP) } else { allowance };
         heard_at.is_some_and(|at| self.now < at + self.timers.failure_timeout.max(allowance))
     }
 

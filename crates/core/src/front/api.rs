@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use super::District;
 use crate::{
     Epoch, Fingerprint, JobSpec, Key, KeyId, Keyed, Milestone, Name, Names, Refusal, Sequence, SessionId, Status,
     TransactionSpec,
@@ -14,6 +15,7 @@ pub enum Request {
     Hello {
         leader_only: bool,
         movable: bool,
+        district: District,
     },
     Call(Call),
     OpenShard(OpenShard),

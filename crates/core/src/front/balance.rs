@@ -3,9 +3,12 @@
 //! In a crowded cluster the leader keeps none, if enough others can carry them. Its network is the busiest already,
 //! and then its failure costs an election, but no reconnecting. While a follower is missing it keeps half a share, which
 //! leaves it room to feed that follower when it returns.
+//!
+//! A crowd moves a [district](super::district) at a time, and one that has been scattered gathers where most of it is.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
+use super::{Census, District};
 use crate::Name;
 
 /// With fewer streams than this on each front, they cost too little to be worth the leader's shorter path.
@@ -14,12 +17,21 @@ const CROWD: usize = 256;
 const REST_AFTER_ELECTION: Duration = Duration::from_secs(2);
 /// A front sheds all of its excess in about a second, unless that would be more than this.
 const MOST_MOVES_PER_S: f64 = 1500.0;
+const GATHERED_PER_S: f64 = 500.0;
 
-/// Another front that is serving.
+/// A front that is serving.
 pub(crate) struct Neighbour<'a> {
     pub(crate) address: &'a Name,
     pub(crate) streams: usize,
+    pub(crate) census: &'a Census,
     pub(crate) leads: bool,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Errand {
+    /// Whose streams are to go, if not anybody's.
+    pub(super) district: Option<District>,
+    pub(super) to: Name,
 }
 
 #[derive(Default)]
@@ -28,73 +40,154 @@ pub(super) struct Balance {
     share: Option<usize>,
     /// The address of the front with the most room.
     pub(super) roomiest: Name,
+    pub(super) errand: Errand,
     /// The moves that are due, which may be less than one.
     due: f64,
     rest: Duration,
 }
 
+/// The most streams that a front of a crowded cluster keeps.
+fn fullest(mean: usize) -> usize {
+    mean + mean / 25 + 2
+}
+
 impl Balance {
-    pub(super) fn survey(&mut self, own: usize, leads: bool, neighbours: &[Neighbour]) {
-        let all = own + neighbours.iter().map(|front| front.streams).sum::<usize>();
+    pub(super) fn survey(&mut self, own: &Neighbour, neighbours: &[Neighbour]) {
+        let all = own.streams + neighbours.iter().map(|front| front.streams).sum::<usize>();
         // Once crowded it stays so for longer, or a number that hovers would empty and fill the leader by turns.
         self.is_crowded = all > CROWD * (neighbours.len() + 1) / if self.is_crowded { 2 } else { 1 };
-        let is_crowded = self.is_crowded;
-        let hosts = || neighbours.iter().filter(|front| !(is_crowded && front.leads));
-        let Some(roomiest) = hosts().min_by_key(|front| front.streams) else {
-            self.rest = if is_crowded { REST_AFTER_ELECTION } else { Duration::ZERO };
+        let hosts = Vec::from_iter(neighbours.iter().filter(|front| !(self.is_crowded && front.leads)));
+        let Some(roomiest) = hosts.iter().min_by_key(|front| front.streams) else {
+            self.rest = if self.is_crowded { REST_AFTER_ELECTION } else { Duration::ZERO };
             return self.share = None;
         };
+        // A follower reckons with what the leader is about to give up, or it would shed only to be filled again.
+        let spares_leader = self.is_crowded && (own.leads || hosts.len() < neighbours.len());
+        let (leaders_share, mean) = match neighbours.len() {
+            followers @ 4.. if spares_leader => (Some(0), all / followers),
+            3 if spares_leader => (Some(all / 7), all * 2 / 7),
+            _ => (None, (own.streams + hosts.iter().map(|front| front.streams).sum::<usize>()) / (hosts.len() + 1)),
+        };
+        let usual = if self.is_crowded { fullest(mean) } else { mean + mean / 10 + 2 };
+        let share = leaders_share.filter(|_| own.leads).unwrap_or(usual);
+        self.share = Some(share);
         self.roomiest.clone_from(roomiest.address);
-        let mean = (own + hosts().map(|front| front.streams).sum::<usize>()) / (hosts().count() + 1);
-        self.share = Some(match neighbours.len() {
-            4.. if leads && is_crowded => 0,
-            3 if leads && is_crowded => all / 7,
-            _ => mean + mean / 10 + 2,
-        });
+        let by_district = self.is_crowded.then(|| self.choose(own, &hosts, mean, own.streams > share)).flatten();
+        self.errand = match by_district {
+            Some((district, to)) => Errand { district: Some(district), to: to.unwrap_or(roomiest).address.clone() },
+            None => Errand { district: None, to: roomiest.address.clone() },
+        };
+    }
+
+    /// The district to move next and, unless it is to start afresh wherever there is most room, its host.
+    fn choose<'a>(
+        &self,
+        own: &Neighbour,
+        hosts: &[&'a Neighbour],
+        mean: usize,
+        must_shed: bool,
+    ) -> Option<(District, Option<&'a Neighbour<'a>>)> {
+        let ours = |district| own.census.of(district);
+        let has_room = |host: &Neighbour, district| host.streams + ours(district) <= fullest(mean);
+        let attracts = |host: &Neighbour, district| match host.census.of(district) {
+            // Those that were sent lately have yet to show in its census.
+            _ if self.errand.district == Some(district) && self.errand.to == *host.address && must_shed => true,
+            theirs if must_shed => theirs > 0,
+            theirs => (theirs, host.address) > (ours(district), own.address),
+        };
+        let host_for = |district| {
+            let willing = hosts.iter().copied().filter(|host| has_room(host, district) && attracts(host, district));
+            willing.max_by_key(|host| (host.census.of(district), host.address))
+        };
+        let choices = own.census.districts().map(|district| (district, host_for(district)));
+        choices.filter(|(_, host)| must_shed || host.is_some()).max_by_key(|&(district, host)| {
+            (self.errand.district == Some(district), host.is_some(), Reverse(ours(district)))
+        })
     }
 
     /// How many of its streams to ask to move, `elapsed` after the last time.
     pub(super) fn moves(&mut self, own: usize, elapsed: Duration) -> usize {
         self.rest = self.rest.saturating_sub(elapsed);
-        let excess = self.share.filter(|_| self.rest.is_zero()).map_or(0, |share| own.saturating_sub(share));
-        self.due = self.due.fract() + (excess as f64).min(MOST_MOVES_PER_S) * elapsed.as_secs_f64();
+        let Some(share) = self.share.filter(|_| self.rest.is_zero()) else { return 0 };
+        let least = if self.errand.district.is_some() { GATHERED_PER_S } else { 0.0 };
+        let per_s = (own.saturating_sub(share) as f64).clamp(least, MOST_MOVES_PER_S);
+        self.due = self.due.fract() + per_s * elapsed.as_secs_f64();
         self.due as usize
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
-    /// Where the streams are after 20 s. The first front leads.
-    fn settle<const N: usize>(mut streams: [usize; N]) -> [usize; N] {
+    /// Each front's streams after 20 s, and how many moved in all. The first front leads, and a move takes 200 ms.
+    fn settle<const N: usize>(mut fronts: [Vec<District>; N]) -> ([Vec<District>; N], usize) {
         let addresses: [Name; N] = std::array::from_fn(|front| front.to_string().into());
         let mut balances: [Balance; N] = std::array::from_fn(|_| Balance::default());
+        let (mut under_way, mut moved) = (VecDeque::from(vec![(0, Vec::new()); 10 * N]), 0);
+        let mut censuses: [Census; N] = std::array::from_fn(|at| fronts[at].iter().copied().collect());
         for own in (0..N).cycle().take(1000 * N) {
-            let neighbour = |at: usize| Neighbour { address: &addresses[at], streams: streams[at], leads: at == 0 };
-            let neighbours: Vec<_> = (0..N).filter(|&at| at != own).map(neighbour).collect();
-            balances[own].survey(streams[own], own == 0, &neighbours);
-            let moves = balances[own].moves(streams[own], Duration::from_millis(20));
-            streams[own] -= moves;
-            streams[balances[own].roomiest.parse::<usize>().unwrap()] += moves;
+            censuses[own] = fronts[own].iter().copied().collect();
+            let front = |at: usize| Neighbour {
+                address: &addresses[at],
+                streams: fronts[at].len(),
+                census: &censuses[at],
+                leads: at == 0,
+            };
+            balances[own].survey(&front(own), &Vec::from_iter((0..N).filter(|&at| at != own).map(front)));
+            let moves = balances[own].moves(fronts[own].len(), Duration::from_millis(20));
+            let Errand { district, to } = &balances[own].errand;
+            let going = fronts[own].extract_if(.., |it| district.is_none_or(|district| *it == district)).take(moves);
+            under_way.push_back((to.parse().unwrap(), going.collect()));
+            let (to, arrived) = under_way.pop_front().unwrap();
+            moved += arrived.len();
+            fronts[to].extend(arrived);
         }
-        streams
+        assert!(under_way.iter().all(|(_, streams)| streams.is_empty()), "it must come to rest");
+        (fronts, moved)
+    }
+
+    fn from_one_machine<const N: usize>(streams: [usize; N]) -> [usize; N] {
+        settle(streams.map(|streams| vec![District(0); streams])).0.map(|streams| streams.len())
+    }
+
+    #[track_caller]
+    fn assert_near<const N: usize>(streams: [usize; N], even: [usize; N]) {
+        assert!(streams.iter().zip(even).all(|(it, even)| it.abs_diff(even) <= even / 6), "{streams:?}");
     }
 
     #[test]
     fn a_crowded_leader_gives_its_streams_to_a_replica_that_returns() {
-        assert_eq!(settle([5000, 5000, 5000, 5000, 0]), [0, 5000, 5000, 5000, 5000]);
+        assert_near(from_one_machine([5000, 5000, 5000, 5000, 0]), [0, 5000, 5000, 5000, 5000]);
     }
 
     #[test]
     fn it_keeps_half_while_one_follower_is_missing() {
-        assert_eq!(settle([5250; 4]), [3000, 6000, 6000, 6000]);
+        assert_near(from_one_machine([5250; 4]), [3000, 6000, 6000, 6000]);
     }
 
     #[test]
     fn it_keeps_them_while_two_are_missing_or_they_are_few() {
-        assert_eq!(settle([5000; 3]), [5000; 3]);
-        assert_eq!(settle([20; 5]), [20; 5]);
-        assert!(settle([50, 50, 50, 50, 0])[4] > 10);
+        assert_eq!(from_one_machine([5000; 3]), [5000; 3]);
+        assert_eq!(from_one_machine([20; 5]), [20; 5]);
+        assert!(from_one_machine([50, 50, 50, 50, 0])[4] > 10);
+    }
+
+    #[test]
+    fn a_machines_streams_gather_and_then_move_together() {
+        let (mut fronts, mut random) = (<[Vec<District>; 5]>::default(), fastrand::Rng::with_seed(1));
+        (0..20_000).for_each(|stream| fronts[random.usize(..5)].push(District((stream % 100) as u8)));
+        let pairs = |fronts: &[Vec<District>]| -> usize {
+            fronts.iter().map(|streams| Census::from_iter(streams.iter().copied()).districts().count()).sum()
+        };
+        let (mut fronts, moved) = settle(fronts);
+        assert_near(fronts.each_ref().map(Vec::len), [0, 5000, 5000, 5000, 5000]);
+        assert!(pairs(&fronts) <= 115 && moved < 20_000, "{} pairs, after {moved} moves", pairs(&fronts));
+
+        fronts.swap(0, 1);
+        let (fronts, moved) = settle(fronts);
+        assert!(pairs(&fronts) <= 115 && moved < 6500, "{} pairs, after {moved} moves", pairs(&fronts));
     }
 }

@@ -7,8 +7,10 @@ mod admission;
 mod api;
 mod balance;
 mod calls;
+mod district;
 mod lobby;
 mod outbox;
+mod pace;
 mod participants;
 mod patience;
 mod streams;
@@ -17,7 +19,8 @@ use std::time::Duration;
 
 pub use api::*;
 pub(crate) use balance::Neighbour;
-pub use patience::Patience;
+pub use district::{Census, District};
+pub use patience::{Patience, Terms};
 
 use crate::{
     BootId, Code, Name, Output, Refusal, Relay, Settings, StreamId, Ticket,
@@ -65,6 +68,8 @@ pub(crate) struct Front {
     orders: Vec<Address>,
     outbox: outbox::Outbox,
     balance: balance::Balance,
+    /// Whether another front is known to be serving.
+    has_neighbours: bool,
     /// How much longer than usual its streams were being asked to wait, at the last sweep.
     strain: Duration,
     sweep_at: Duration,
@@ -95,6 +100,7 @@ impl Front {
             orders: Vec::new(),
             outbox: outbox::Outbox::new(boot),
             balance: Default::default(),
+            has_neighbours: false,
             strain: Duration::ZERO,
             sweep_at: Duration::ZERO,
             report_alive_at: Duration::ZERO,
@@ -114,6 +120,7 @@ impl Front {
             let from = Address { stream, id };
             match (request, self.why_closed()) {
                 (Request::Call(_) | Request::Order(_), Some(why)) => self.streams.send(from, Reply::Refused(why)),
+                (Request::Hello { .. }, Some(why)) => self.streams.turn_away(from, why),
                 (_, Some(why)) => self.streams.send(from, Reply::Leave(why)),
                 (Request::Hello { .. }, None) if self.leaving.is_some() => {
                     self.streams.send(from, Reply::Leave(stopping()))
@@ -121,8 +128,8 @@ impl Front {
                 (Request::Hello { leader_only: true, .. }, None) if self.follows => {
                     self.streams.send(from, Reply::Leave(not_the_leader()));
                 }
-                (Request::Hello { leader_only, movable }, None) => {
-                    self.streams.welcome(from, Wishes { leader_only, movable })
+                (Request::Hello { leader_only, movable, district }, None) => {
+                    self.streams.welcome(from, Wishes { leader_only, movable, district })
                 }
                 (Request::Call(call), None) => self.take_call(from, call, state),
                 (Request::OpenShard(open), None) => self.take_claim(from, &Outgoing::OpenShard(open), state),
@@ -205,7 +212,13 @@ impl Front {
     }
 
     pub(crate) fn survey(&mut self, leads: bool, neighbours: &[Neighbour]) {
-        self.balance.survey(self.streams.staying(), leads, neighbours);
+        self.has_neighbours = !neighbours.is_empty();
+        let (address, streams) = (&self.settings.address, self.streams.staying());
+        self.balance.survey(&Neighbour { address, streams, census: &self.streams.census, leads }, neighbours);
+    }
+
+    pub(crate) fn census(&self) -> Census {
+        self.streams.census.clone()
     }
 
     pub(crate) fn announce(&mut self, addresses: &[Name]) {
@@ -281,9 +294,17 @@ impl Front {
             self.sweep_at = self.now + SWEEP_EVERY;
             self.end_overdue_waits(state);
             self.participants.sweep();
-            let moves = self.leaving.unwrap_or_else(|| self.balance.moves(self.streams.staying(), SWEEP_EVERY));
-            self.streams.ask_to_move(moves, &self.balance.roomiest);
-            self.streams.show_signs_of_life(self.now);
+            self.streams.pace.observe(self.outbox.trip(), self.streams.lasting(), SWEEP_EVERY);
+            // With no front serving, everybody goes round them all, and a refusal costs more than seconds of service.
+            self.streams.rest = if self.is_open() || self.has_neighbours { Duration::ZERO } else { self.strain };
+            match self.leaving {
+                Some(moves) => self.streams.ask_to_move(moves, None, &self.balance.roomiest),
+                None => {
+                    let moves = self.balance.moves(self.streams.staying(), SWEEP_EVERY);
+                    self.streams.ask_to_move(moves, self.balance.errand.district, &self.balance.errand.to);
+                }
+            }
+            self.streams.sweep(self.now);
             self.strain = self.streams.strain(self.now);
             self.oldest_look_up = self.calls.oldest_look_up();
         }

@@ -50,6 +50,8 @@ pub(super) struct Outbox {
     remind_at: Duration,
     now: Duration,
     is_congested: bool,
+    /// When the last parcel was applied, and how long it had taken.
+    last_trip: (Duration, Duration),
 }
 
 impl Outbox {
@@ -65,6 +67,7 @@ impl Outbox {
             remind_at: Duration::ZERO,
             now: Duration::ZERO,
             is_congested: false,
+            last_trip: Default::default(),
         }
     }
 
@@ -79,6 +82,12 @@ impl Outbox {
     /// It is judged when a parcel is applied, so a wait in which nothing is, such as an election, does not count.
     pub(super) fn is_congested(&self) -> bool {
         self.is_congested
+    }
+
+    /// How long parcels take. This too leaves out an election.
+    pub(super) fn trip(&self) -> Duration {
+        let (ended, trip) = self.last_trip;
+        if self.sealed.is_empty() && self.now > ended + trip { Duration::ZERO } else { trip }
     }
 
     pub(super) fn push(&mut self, command: &Outgoing, waiter: Waiter) {
@@ -139,13 +148,14 @@ impl Outbox {
 
     /// Who waits for each command of a parcel that has been applied. Nobody does, if it was abandoned.
     pub(super) fn applied(&mut self, number: u64) -> Vec<Waiter> {
-        let Some(Sealed { parcel, waiters, .. }) = self.sealed.pop_front_if(|sealed| sealed.parcel.number <= number)
+        let Some(Sealed { since, parcel, waiters }) = self.sealed.pop_front_if(|sealed| sealed.parcel.number <= number)
         else {
             return Vec::new();
         };
         assert_eq!(parcel.number, number, "a front's parcels are applied in order");
         self.sealed_bytes -= parcel.commands.len();
         self.sent = self.sent.saturating_sub(1);
+        self.last_trip = (self.now, self.now - since);
         self.remind_at = self.now + REMIND_AFTER;
         self.is_congested = self.sealed.len() > PARCELS_IN_FLIGHT && self.now > self.sealed[0].since + CONGESTED_AFTER;
         waiters

@@ -3,7 +3,7 @@
 //! Attaching goes through the log, so it starts from everything committed until then. From there on, each message
 //! is stamped with the epoch of the state that it came from.
 
-use std::{collections::hash_map::Entry, mem};
+use std::{collections::hash_map::Entry, mem, time::Duration};
 
 use super::{Address, Assignments, Front, Reply, Waiter, streams::Presence};
 use crate::{
@@ -30,6 +30,7 @@ struct Line {
     settled: Vec<Sequence>,
     revoked: Vec<Sequence>,
     is_due: bool,
+    sent_at: Duration,
     /// Its deliveries have waited through one sweep.
     was_passed_over: bool,
     /// Until a shard has been sent a floor that is past all it could have held when it attached.
@@ -219,6 +220,7 @@ impl Front {
             settled: vec![],
             revoked: vec![],
             is_due: false,
+            sent_at: Duration::ZERO,
             was_passed_over: false,
             floors,
         };
@@ -287,11 +289,16 @@ impl Front {
     }
 
     pub(super) fn flush_participants(&mut self, state: &State) {
-        let epoch = state.epoch();
-        self.participants.messages_since_sweep += self.participants.due.len();
+        let (epoch, pace) = (state.epoch(), self.streams.pace.for_shards());
+        let mut resting = Vec::new();
         for session in self.participants.due.drain(..) {
             let Some(line) = self.participants.lines.get_mut(&session).filter(|line| line.is_due) else { continue };
-            (line.is_due, line.was_passed_over) = (false, false);
+            if line.grant.participant != Participant::Worker && self.now < line.sent_at + pace {
+                resting.push(session);
+                continue;
+            }
+            (line.is_due, line.was_passed_over, line.sent_at) = (false, false, self.now);
+            self.participants.messages_since_sweep += 1;
             if let Participant::Shard(shard) = line.grant.participant {
                 let size =
                     |delivery: &Delivery| if let Step::Prepare(payload) = &delivery.step { payload.len() } else { 0 };
@@ -313,5 +320,6 @@ impl Front {
                 self.streams.send(line.address, Reply::Assignments(message));
             }
         }
+        self.participants.due.extend(resting);
     }
 }

@@ -19,6 +19,14 @@ const BUDGET: f64 = 3000.0;
 /// A new stream takes about as many packets as this many signs of life.
 const NEWCOMER: f64 = 10.0;
 
+/// What every frame asks of its stream.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Terms {
+    pub patience: Patience,
+    /// How long to hold a frame while the last has had no reply or, after a refusal, to rest before the next dial.
+    pub pace: Duration,
+}
+
 /// What one stream was last asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Patience {
@@ -31,6 +39,10 @@ impl Patience {
     /// A worker is mostly sent signs of life, so where there are hundreds, each waits up to twice as long.
     pub(super) fn among_workers(streams: usize) -> Self {
         Self { beyond_least: Duration::from_millis(streams as u64).saturating_sub(LEAST).min(LEAST) }
+    }
+
+    pub(super) fn of(duration: Duration) -> Self {
+        Self { beyond_least: duration.clamp(LEAST, MOST) - LEAST }
     }
 
     pub fn duration(self) -> Duration {
@@ -66,7 +78,7 @@ impl Strain {
     pub(super) fn patience(&mut self, now: Duration) -> Patience {
         let elapsed = now - std::mem::replace(&mut self.as_of, now);
         self.spent /= 1.0 + elapsed.as_secs_f64();
-        Patience { beyond_least: LEAST.mul_f64(self.spent / BUDGET).clamp(LEAST, MOST) - LEAST }
+        Patience::of(LEAST.mul_f64(self.spent / BUDGET))
     }
 }
 

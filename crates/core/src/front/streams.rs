@@ -1,13 +1,16 @@
 //! The front's connections: what each is owed, and which should move elsewhere.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use super::{Address, Patience, Reply, patience::Strain};
-use crate::{HashMap, HashSet, Name, Output, Refusal, StreamId};
+use super::{Address, Census, District, Patience, Reply, Terms, pace::Pace, patience::Strain};
+use crate::{Code, HashMap, HashSet, Name, Output, Refusal, StreamId};
 
 #[derive(Default)]
 pub(super) struct Stream {
     replies: Vec<(u64, Reply)>,
+    /// It will be sent a frame at the next flush.
+    is_due: bool,
+    is_being_refused: bool,
     /// It has said hello, and has not been told to leave.
     lasting: Option<Wishes>,
     calls: usize,
@@ -29,6 +32,7 @@ pub(super) enum Presence {
 pub(super) struct Wishes {
     pub(super) leader_only: bool,
     pub(super) movable: bool,
+    pub(super) district: District,
 }
 
 #[derive(Default)]
@@ -40,7 +44,12 @@ pub(super) struct Streams {
     /// Where clients reach the replicas.
     addresses: Arc<[Name]>,
     strain: Strain,
+    pub(super) pace: Pace,
+    /// How long those who are turned away should rest before they dial again.
+    pub(super) rest: Duration,
     /// As of the last sweep.
+    pub(super) census: Census,
+    is_strained: bool,
     lone_workers: usize,
 }
 
@@ -76,7 +85,16 @@ impl Streams {
 
     /// How much longer than usual the streams are being asked to wait.
     pub(super) fn strain(&mut self, now: Duration) -> Duration {
-        self.strain.patience(now).duration() - Patience::default().duration()
+        self.usual_patience(now).duration() - Patience::default().duration()
+    }
+
+    fn usual_patience(&mut self, now: Duration) -> Patience {
+        self.strain.patience(now).max(self.pace.patience())
+    }
+
+    pub(super) fn turn_away(&mut self, newcomer: Address, why: Refusal) {
+        self.strain.note_newcomer();
+        self.send(newcomer, Reply::Leave(why));
     }
 
     pub(super) fn welcome(&mut self, to: Address, wishes: Wishes) {
@@ -118,7 +136,10 @@ impl Streams {
 
     pub(super) fn send(&mut self, to: Address, reply: Reply) {
         if let Some(stream) = self.open.get_mut(&to.stream) {
-            if stream.replies.is_empty() {
+            // A refusal costs as many packets as an answer, and brings a retry. So it waits for the next frame.
+            if self.is_strained && stream.lasting.is_some() && is_for_lack_of_room(&reply) {
+                stream.is_being_refused = true;
+            } else if !mem::replace(&mut stream.is_due, true) {
                 self.with_replies.push(to.stream);
             }
             stream.replies.push((to.id, reply));
@@ -139,50 +160,69 @@ impl Streams {
     }
 
     /// Asks up to `most` streams to move when it suits them. None is asked twice.
-    pub(super) fn ask_to_move(&mut self, most: usize, to: &Name) {
-        let asked = self
-            .open
-            .iter_mut()
-            .filter_map(|(&id, stream)| std::mem::take(&mut stream.lasting.as_mut()?.movable).then_some(id));
+    pub(super) fn ask_to_move(&mut self, most: usize, from: Option<District>, to: &Name) {
+        let asked = self.open.iter_mut().filter_map(|(&id, stream)| {
+            let wishes = stream.lasting.as_mut().filter(|wishes| from.is_none_or(|it| it == wishes.district))?;
+            mem::take(&mut wishes.movable).then_some(id)
+        });
         for stream in asked.take(most).collect::<Vec<_>>() {
             self.asked_to_move.insert(stream);
             self.send(Address { stream, id: 0 }, Reply::Move(to.clone()));
         }
     }
 
-    /// Says "still waiting", so that an election moves nobody.
-    pub(super) fn show_signs_of_life(&mut self, now: Duration) {
-        self.lone_workers = 0;
-        for (&id, stream) in &self.open {
+    /// Counts the streams, and says "still waiting" to those that need it, so that an election moves nobody.
+    pub(super) fn sweep(&mut self, now: Duration) {
+        (self.lone_workers, self.is_strained) = (0, !self.strain(now).is_zero());
+        let mut movable = Vec::with_capacity(self.lasting);
+        for (&id, stream) in &mut self.open {
+            movable.extend(stream.lasting.filter(|wishes| wishes.movable).map(|wishes| wishes.district));
             self.lone_workers += usize::from(stream.is_one_worker());
             let is_due = stream.is_owed() && now >= stream.quiet_since + stream.patience.sign_of_life_after();
-            if is_due && stream.lasting.is_some() && stream.replies.is_empty() {
+            if is_due && stream.lasting.is_some() && !mem::replace(&mut stream.is_due, true) {
                 self.strain.note_sign_of_life();
                 self.with_replies.push(id);
             }
         }
+        self.census = movable.into_iter().collect();
     }
 
     pub(super) fn flush(&mut self, now: Duration, out: &mut impl FnMut(Output)) {
-        let usual = self.strain.patience(now);
+        let usual = self.usual_patience(now);
+        let (for_workers, for_clients) = (self.pace.for_workers(), self.pace.for_clients());
         for id in self.with_replies.drain(..) {
             if let Some(stream) = self.open.get_mut(&id) {
+                let is_being_refused = mem::take(&mut stream.is_being_refused);
                 let patience = match stream {
                     _ if stream.is_one_worker() => usual.max(Patience::among_workers(self.lone_workers)),
                     // A client that has been told once to wait need not be told again soon.
-                    _ if stream.replies.is_empty() && !stream.has_participants() => usual.max(Patience::LONG),
+                    _ if (stream.replies.is_empty() || is_being_refused) && !stream.has_participants() => {
+                        usual.max(Patience::LONG)
+                    }
                     _ => usual,
                 };
-                (stream.quiet_since, stream.patience) = (now, patience);
-                out(Output::Reply(id, patience, std::mem::take(&mut stream.replies)));
+                let pace = match stream {
+                    _ if stream.lasting.is_none() => self.rest,
+                    _ if stream.is_one_worker() => for_workers,
+                    // A shard speaks only when spoken to, and its votes must not wait.
+                    _ if stream.has_participants() => Duration::ZERO,
+                    _ if is_being_refused => Pace::SLOWEST,
+                    _ => for_clients,
+                };
+                (stream.quiet_since, stream.patience, stream.is_due) = (now, patience, false);
+                out(Output::Reply(id, Terms { patience, pace }, std::mem::take(&mut stream.replies)));
             }
         }
     }
 }
 
+fn is_for_lack_of_room(reply: &Reply) -> bool {
+    matches!(reply, Reply::Refused(Refusal { code: Code::Overloaded | Code::ShardUnavailable, .. }))
+}
+
 impl Stream {
     fn is_owed(&self) -> bool {
-        self.calls > 0 || self.has_participants()
+        self.calls > 0 || self.is_being_refused || self.has_participants()
     }
 
     fn has_participants(&self) -> bool {

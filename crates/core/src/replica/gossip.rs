@@ -18,6 +18,7 @@ impl Replica {
             time: self.state.time(),
             shortcut_below: self.snapshots.shortcut_below,
             streams: self.front.refusal().is_none().then(|| self.front.streams()),
+            census: self.front.census(),
             is_strained: self.front.is_strained(),
         };
         let peers: Vec<_> = self.consensus.peers().collect();
@@ -38,10 +39,17 @@ impl Replica {
 
     fn survey_fronts(&mut self) {
         let leader = self.consensus.leader();
-        let serving = in_touch(&self.gossip, &self.consensus).filter_map(|(peer, Gossip { address, streams, .. })| {
-            Some(Neighbour { address, streams: (*streams)?, leads: leader == Some(peer) })
+        let serving = in_touch(&self.gossip, &self.consensus).filter_map(|(peer, gossip)| {
+            let Gossip { address, streams, census, .. } = gossip;
+            Some(Neighbour { address, streams: (*streams)?, census, leads: leader == Some(peer) })
         });
         // During an election, nobody knows who will want to be spared.
         self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
+    }
+
+    /// Whether every other replica is serving with ease, and so could take a share of this one's streams.
+    pub(super) fn others_have_room(&self) -> bool {
+        let at_ease = in_touch(&self.gossip, &self.consensus).filter(|(_, it)| it.streams.is_some() && !it.is_strained);
+        at_ease.count() + 1 >= self.consensus.roster().members.len()
     }
 }

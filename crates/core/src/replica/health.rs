@@ -18,6 +18,8 @@ const HOLD: Duration = Duration::from_millis(1200);
 /// A crowded front holds them for longer. Its streams would land on the others all at once, and make them late in turn.
 const HOLD_PER_STREAM: Duration = Duration::from_micros(600);
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
+/// While the log still reaches it, a front with nowhere to send its streams may lag by this much more for each.
+const LAG_PER_STREAM: Duration = Duration::from_micros(1500);
 /// Without a majority, requests must still be refused within 2 s.
 const LONGEST_GRACE: Duration = Duration::from_millis(750);
 /// A replica whose state is older than the leader's by this much is catching up.
@@ -31,6 +33,9 @@ const STOP_WITHIN: Duration = Duration::from_millis(2500);
 pub(super) struct Health {
     /// When this replica last applied an entry that left it level with the current leader.
     fresh_at: Option<Duration>,
+    applied_at: Duration,
+    /// The latest that it has known a leader for.
+    led_term: Epoch,
     cut_off_since: Option<Duration>,
     outnumbered_since: Option<Duration>,
     trouble: Option<Trouble>,
@@ -108,6 +113,7 @@ impl Trouble {
 
 impl Replica {
     pub(super) fn note_freshness(&mut self) {
+        self.health.applied_at = self.uptime;
         if self.settled_leader().is_some() && !self.is_behind() {
             self.health.fresh_at = Some(self.uptime);
         }
@@ -124,10 +130,13 @@ impl Replica {
     }
 
     fn trouble(&mut self) -> Option<Trouble> {
+        let streams = self.front.streams() as u32;
+        let hold = (HOLD + HOLD_PER_STREAM * streams).min(LONGEST_HOLD);
+        let must_carry_on = self.uptime < self.health.applied_at + hold && !self.others_have_room();
+        let hold = if must_carry_on { hold + LAG_PER_STREAM * streams } else { hold };
         let health = &mut self.health;
         // Sending its streams away costs the others dearly, so a front that may only be congested is slow to do it.
         let grace = self.front.strain().min(LONGEST_GRACE);
-        let hold = (HOLD + HOLD_PER_STREAM * self.front.streams() as u32).min(LONGEST_HOLD);
         let has_lasted = |since: &mut Option<Duration>, holds: bool, span| {
             *since = holds.then(|| since.unwrap_or(self.uptime));
             since.is_some_and(|since| self.uptime >= since + span)
@@ -153,6 +162,13 @@ impl Replica {
 
     pub(super) fn check_health(&mut self) {
         self.front.set_following(self.consensus.leader().is_some_and(|leader| leader != self.id));
+        let term = self.consensus.term();
+        if self.consensus.leader().is_some()
+            && std::mem::replace(&mut self.health.led_term, term) != term
+            && self.front.is_strained()
+        {
+            self.consensus.excuse_the_living();
+        }
         let trouble = self.trouble();
         if let Some(since) = self.health.stopping_since {
             let must_end = trouble.is_some() || self.uptime >= since + STOP_WITHIN;

@@ -39,6 +39,7 @@ impl Plan {
             workload.cluster.load_processes = Some(even.min(workload.cluster.clients));
         }
         let count = workload.cluster.replicas;
+        ensure!(workload.cluster.replica_packets_per_s.is_none(), "only `gavel-lab run` can limit packets");
         ensure!(replicas.len() == count as usize, "--replicas must name all {count} replicas");
         for (index, fault) in workload.fault.iter().enumerate() {
             use Action::*;

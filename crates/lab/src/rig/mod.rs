@@ -8,6 +8,7 @@ pub mod monitor;
 pub mod process;
 pub mod sandbox;
 pub mod sys;
+mod throttle;
 mod volume;
 
 use std::{collections::BTreeMap, fs, mem, thread, time::Duration};
@@ -65,6 +66,9 @@ impl Rig {
         let freezable = with_disks().filter(|node| layout.workload.has_fault(node.kind, |a| a == Action::StallDisk));
         let janitor = Janitor::hire(&layout.witnesses, &Vec::from_iter(freezable.map(|node| layout.disk(node))))?;
         fs::create_dir(&layout.witnesses).context("cannot make a folder for the witnesses in /dev/shm")?;
+        if let Some(limit) = layout.workload.cluster.replica_packets_per_s {
+            throttle::install(layout.nodes(Kind::Replica).map(|replica| layout.address(replica)), limit)?;
+        }
         let monitor = Monitor::start(layout.endpoints(), &layout.create_keyring()?)?;
         let mut members = BTreeMap::new();
         for node in with_disks() {

@@ -93,7 +93,9 @@ impl Workload {
     }
 
     pub fn needs_firewall(&self) -> bool {
-        [Kind::Replica, Kind::Shard, Kind::Worker].into_iter().any(|kind| self.has_fault(kind, Action::needs_firewall))
+        let kinds = [Kind::Replica, Kind::Shard, Kind::Worker];
+        self.cluster.replica_packets_per_s.is_some()
+            || kinds.into_iter().any(|kind| self.has_fault(kind, Action::needs_firewall))
     }
 
     /// Whether some fault that `matches` hits this kind of node.

@@ -55,6 +55,7 @@ pub struct Cluster {
     pub tls: bool,
     pub load_processes: Option<u32>,
     pub patience_ms: Option<u64>,
+    pub replica_packets_per_s: Option<u32>,
     pub server_flags: Vec<String>,
 }
 
@@ -246,6 +247,7 @@ impl Default for Cluster {
             tls: false,
             load_processes: None,
             patience_ms: None,
+            replica_packets_per_s: None,
             server_flags: Vec::new(),
         }
     }

@@ -3,7 +3,9 @@
 use std::{
     error::Error,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use gavel_proto::{Code, Hello, Leave, Problem, Replies, Request, Requests, Welcome, limits, reply, request};
@@ -11,16 +13,33 @@ use prost::Message;
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
-use super::{Endpoint, switchboard::MAX_CALLS};
+use super::{
+    Endpoint,
+    switchboard::MAX_CALLS,
+    turns::{self, Turns},
+};
 
 const UNREACHABLE: &str = "cannot reach";
 
 pub(super) struct Stream {
     pub(super) requests: mpsc::Sender<Request>,
     pub(super) replies: Streaming<Replies>,
+    pub(super) turns: Arc<Turns>,
     pub(super) welcome: Welcome,
     /// The frame that the welcome came in, until it has been acted on like any other.
     pub(super) greeting: Option<Replies>,
+}
+
+pub(super) struct Failure {
+    pub(super) problem: Problem,
+    /// How long the replica asked to have before any other is dialled.
+    pub(super) rest: Duration,
+}
+
+impl From<Problem> for Failure {
+    fn from(problem: Problem) -> Self {
+        Self { problem, rest: Duration::ZERO }
+    }
 }
 
 pub(super) fn unreachable(endpoint: &Endpoint, why: &str) -> Problem {
@@ -36,7 +55,7 @@ pub(super) fn is_unreachable(problem: &Problem) -> bool {
     problem.detail.starts_with(UNREACHABLE)
 }
 
-pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<Stream, Problem> {
+pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<Stream, Failure> {
     let broken = |error: &dyn Error| {
         let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
         unreachable(endpoint, &root_cause.to_string())
@@ -49,7 +68,9 @@ pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<Stream, Pr
     let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
     requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
     let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
-    let mut replies = client.exchange(Frames(queued)).await.map_err(refused)?.into_inner();
+    let turns = Arc::new(Turns::default());
+    let frames = Frames { queued, first: None, turns: turns.clone() };
+    let mut replies = client.exchange(frames).await.map_err(refused)?.into_inner();
     loop {
         let frame = replies.message().await.map_err(|error| broken(&error))?;
         let frame = frame.ok_or_else(|| unreachable(endpoint, "it closed the stream"))?;
@@ -58,33 +79,46 @@ pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<Stream, Pr
             match body {
                 reply::Body::Welcome(welcome) => welcomed = Some(welcome.clone()),
                 reply::Body::Problem(problem) | reply::Body::Leave(Leave { problem: Some(problem), .. }) => {
-                    return Err(problem.clone());
+                    return Err(Failure { problem: problem.clone(), rest: turns::pace(frame.pace_ms) });
                 }
                 _ => {}
             }
         }
         if let Some(welcome) = welcomed {
-            return Ok(Stream { requests, replies, welcome, greeting: Some(frame) });
+            return Ok(Stream { requests, replies, turns, welcome, greeting: Some(frame) });
         }
     }
 }
 
 /// Sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it.
-struct Frames(mpsc::Receiver<Request>);
+struct Frames {
+    queued: mpsc::Receiver<Request>,
+    /// It is waiting for its turn.
+    first: Option<Request>,
+    turns: Arc<Turns>,
+}
 
 impl tokio_stream::Stream for Frames {
     type Item = Requests;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Requests>> {
-        let Some(first) = ready!(self.0.poll_recv(cx)) else { return Poll::Ready(None) };
+        if self.first.is_none() {
+            self.first = ready!(self.queued.poll_recv(cx));
+        }
+        ready!(self.turns.poll_ours(cx));
+        let Some(first) = self.first.take() else { return Poll::Ready(None) };
         let mut bytes = first.encoded_len();
         let mut items = vec![first];
         while bytes < limits::FRAME_TARGET_BYTES
             && items.len() < limits::FRAME_ITEMS
-            && let Ok(next) = self.0.try_recv()
+            && let Ok(next) = self.queued.try_recv()
         {
             bytes += next.encoded_len();
             items.push(next);
+        }
+        // What did not fit goes in the same turn.
+        if bytes < limits::FRAME_TARGET_BYTES && items.len() < limits::FRAME_ITEMS {
+            self.turns.note_sent();
         }
         Poll::Ready(Some(Requests { items }))
     }

@@ -20,7 +20,7 @@ const MOVE_WITHIN: Duration = Duration::from_millis(300);
 /// A connection that nobody is waiting for lets the others go first, for up to this long.
 const IDLE_REDIAL_WITHIN: Duration = Duration::from_secs(3);
 const GRACE: Duration = Duration::from_millis(5);
-/// How long a silent stream stays in use while no other can be had.
+/// How long a silent stream stays in use while no other can be had, unless its replica asked for more patience.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(30);
 /// Connections that cannot reach the replica with room would otherwise be passed to and fro among the rest for ever.
@@ -128,7 +128,7 @@ impl Driver {
             leader_only: self.options.leader_only,
             movable: has_choice && !self.options.leader_only && self.blind_moves < MOST_BLIND_MOVES,
         };
-        Search::new(choices, hello, self.patience.starting_at(Instant::now()) / 2)
+        Search::new(choices, hello, self.patience.starting_at(Instant::now()).max(self.patience.asked()) / 2)
     }
 
     async fn connect(&mut self, next: Next) -> Stream {
@@ -170,6 +170,7 @@ impl Driver {
             };
             observe(&self.options.tap, &frame);
             self.patience.grant(frame.patience_ms);
+            stream.turns.note_received(frame.pace_ms);
             let mut leave = None;
             for reply in &frame.items {
                 match &reply.body {
@@ -225,6 +226,7 @@ impl Driver {
     /// A silence is often one lost packet, and leaving means sending everything again. So the stream is kept meanwhile.
     async fn look_elsewhere(&mut self) -> Parting {
         let mut search = self.search(None);
+        let benefit = BENEFIT_OF_DOUBT.max(2 * self.patience.asked());
         self.patience.note_silence();
         let succeed = async {
             loop {
@@ -234,7 +236,7 @@ impl Driver {
             }
         };
         let found = tokio::select! {
-            found = timeout(BENEFIT_OF_DOUBT, succeed) => found.ok(),
+            found = timeout(benefit, succeed) => found.ok(),
             () = self.board.given_up() => None,
         };
         Parting {

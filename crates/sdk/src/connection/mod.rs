@@ -11,6 +11,7 @@ mod endpoint;
 mod patience;
 mod search;
 mod switchboard;
+mod turns;
 
 use std::{fmt, net::IpAddr, sync::Arc, time::Duration};
 

@@ -31,6 +31,11 @@ impl Patience {
         (self.asked, self.asked_at) = (Duration::from_millis(patience_ms.into()).min(MOST_GRANTED), Instant::now());
     }
 
+    /// What the last frame asked for, however long ago. It tells of the crowd that would move with this stream.
+    pub(super) fn asked(&self) -> Duration {
+        self.asked
+    }
+
     pub(super) fn note_silence(&mut self) {
         let now = Instant::now();
         (self.silences, self.last_silence) = ((self.doublings(now) + 1).min(MOST_DOUBLINGS), now);

@@ -6,20 +6,20 @@ use gavel_proto::{Code, Hello, Problem};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     task::JoinSet,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use super::{
     Endpoint,
     addresses::Choice,
-    dial::{self, Stream},
+    dial::{self, Failure, Stream},
 };
 
 pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A dial that is slow is joined by another, and not given up until this long has passed.
 const DIAL_WITHIN: Duration = Duration::from_secs(4);
-const LONGEST_HEAD_START: Duration = Duration::from_secs(1);
+const LONGEST_HEAD_START: Duration = Duration::from_secs(2);
 const MOST_EXCUSES: u32 = 4;
 
 /// A process with thousands of connections starts their searches a few at a time. Started together, they would share
@@ -29,7 +29,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(50);
 /// Turns go slowly when dials meet silence, and never come back from a runtime that is not being run.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(2);
 
-type Dialled = Result<Stream, Problem>;
+type Dialled = Result<Stream, Failure>;
 
 pub(super) struct Found {
     pub(super) endpoint: Endpoint,
@@ -49,6 +49,8 @@ pub(super) struct Search {
     /// When the next dial starts, whether it is waiting for a turn or for an earlier dial.
     dial_at: Instant,
     excuses: u32,
+    /// A replica has asked that none be dialled before this.
+    rest_until: Option<Instant>,
 }
 
 impl Search {
@@ -59,6 +61,7 @@ impl Search {
             dials: JoinSet::new(),
             dial_at: Instant::now() + LONGEST_WAIT_FOR_TURN,
             excuses: 0,
+            rest_until: None,
             choices,
             hello,
             head_start,
@@ -69,6 +72,9 @@ impl Search {
     /// Nothing is lost if the future is dropped.
     pub(super) async fn next(&mut self) -> Result<Found, Problem> {
         if self.dials.is_empty() {
+            if let Some(until) = self.rest_until {
+                sleep_until(until).await;
+            }
             let turn = timeout_at(self.dial_at, TURNS.acquire()).await;
             self.dial_next(turn.ok().map(|turn| turn.expect("it is never closed")));
         }
@@ -81,10 +87,13 @@ impl Search {
                 Ok((place, _, Ok(stream))) => {
                     return Ok(Found { endpoint: self.choices[place].endpoint.clone(), stream });
                 }
-                Ok((place, pause, Err(problem))) => {
+                Ok((place, pause, Err(Failure { problem, rest }))) => {
                     self.problems[place] = Some(problem);
                     self.due.push_back((place, (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)));
-                    if !self.goes_with_next(place) {
+                    if !rest.is_zero() {
+                        self.dial_at = Instant::now() + rest.mul_f64(0.5 + fastrand::f64());
+                        self.rest_until = Some(self.dial_at);
+                    } else if self.rest_until.is_none() && !self.goes_with_next(place) {
                         self.dial_next(None);
                     }
                     return Err(self.most_telling());
@@ -112,7 +121,7 @@ impl Search {
     }
 
     fn dial_next(&mut self, mut turn: Option<SemaphorePermit<'static>>) {
-        (self.dial_at, self.excuses) = (Instant::now() + self.head_start, 0);
+        (self.dial_at, self.excuses, self.rest_until) = (Instant::now() + self.head_start, 0, None);
         while let Some((place, pause)) = self.due.pop_front() {
             let (endpoint, hello, turn) = (self.choices[place].endpoint.clone(), self.hello.clone(), turn.take());
             self.dials.spawn(async move {
@@ -148,7 +157,7 @@ async fn dial_after(pause: Duration, endpoint: &Endpoint, hello: Hello) -> Diall
     if !pause.is_zero() {
         sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
     }
-    timeout(DIAL_WITHIN, dial::dial(endpoint, hello)).await.unwrap_or_else(|_| Err(dial::silent(endpoint)))
+    timeout(DIAL_WITHIN, dial::dial(endpoint, hello)).await.unwrap_or_else(|_| Err(dial::silent(endpoint).into()))
 }
 
 #[cfg(test)]

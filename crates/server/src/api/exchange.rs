@@ -7,6 +7,7 @@ use std::{
     time::Instant,
 };
 
+use gavel_core::front::{District, Request, Terms};
 use gavel_proto::{self as proto, limits, reply::Body};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
@@ -20,7 +21,7 @@ use crate::{
 /// How many answers to bad requests may be unread before the stream's further requests wait.
 const UNREAD_PROBLEMS: usize = 64;
 
-pub(super) fn open(service: Arc<Service>, caller: Caller, requests: Streaming<Frame>) -> Frames {
+pub(super) fn open(service: Arc<Service>, caller: Caller, district: District, requests: Streaming<Frame>) -> Frames {
     let (stream, replies) = service.core.open_stream();
     let (rejections, rejected) = mpsc::channel(UNREAD_PROBLEMS);
     let stopwatches = Arc::new(Stopwatches::default());
@@ -29,19 +30,20 @@ pub(super) fn open(service: Arc<Service>, caller: Caller, requests: Streaming<Fr
         tokio::select! {
             biased;
             why = caller.lapse() => drop(rejections.try_send(Err(why.into()))),
-            outcome = read(&reading, &caller, requests, &stream, &rejections, &timing) => {
+            outcome = read(&reading, &caller, district, requests, &stream, &rejections, &timing) => {
                 if let Err(status) = outcome {
                     let _ = rejections.send(Err(status)).await;
                 }
             }
         }
     });
-    Frames { service, stopwatches, replies, rejected, ready: Replies::default(), patience_ms: 0, reader }
+    Frames { service, stopwatches, replies, rejected, ready: Replies::default(), terms: Terms::default(), reader }
 }
 
 async fn read(
     service: &Service,
     caller: &Caller,
+    district: District,
     mut requests: Streaming<Frame>,
     stream: &Stream,
     rejections: &mpsc::Sender<Result<proto::Reply, Status>>,
@@ -58,6 +60,9 @@ async fn read(
             while is_welcome && let Some((id, body)) = batch.decode_next()? {
                 let is_hello = matches!(body, Ok(Some(proto::request::Body::Hello(_))));
                 match body.and_then(|body| caller.request(body, &service.sender.cluster)) {
+                    Ok(Request::Hello { leader_only, movable, .. }) => {
+                        accepted.push((id, Request::Hello { leader_only, movable, district }))
+                    }
                     Ok(request) => accepted.push((id, request)),
                     Err(problem) => {
                         refused.push((id, problem));
@@ -95,8 +100,15 @@ pub(super) struct Frames {
     rejected: mpsc::Receiver<Result<proto::Reply, Status>>,
     /// Taken from the core, and left over from the last frame.
     ready: Replies,
-    patience_ms: u32,
+    terms: Terms,
     reader: tokio::task::JoinHandle<()>,
+}
+
+impl Frames {
+    fn frame(&self, items: Vec<proto::Reply>) -> proto::Replies {
+        let Terms { patience, pace } = self.terms;
+        proto::Replies { items, patience_ms: patience.duration().as_millis() as u32, pace_ms: pace.as_millis() as u32 }
+    }
 }
 
 impl tokio_stream::Stream for Frames {
@@ -104,9 +116,7 @@ impl tokio_stream::Stream for Frames {
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         if let Poll::Ready(Some(rejection)) = self.rejected.poll_recv(cx) {
-            return Poll::Ready(Some(
-                rejection.map(|reply| proto::Replies { items: vec![reply], patience_ms: self.patience_ms }),
-            ));
+            return Poll::Ready(Some(rejection.map(|reply| self.frame(vec![reply]))));
         }
         if self.ready.items.is_empty() {
             match std::task::ready!(self.replies.poll_recv(cx)) {
@@ -128,12 +138,12 @@ impl tokio_stream::Stream for Frames {
             }
         }
         self.stopwatches.stop(&items);
-        self.patience_ms = self.ready.patience.duration().as_millis() as u32;
+        self.terms = self.ready.terms;
         if self.ready.items.is_empty() {
             // An idle stream must not keep its share of the allowance for large answers.
             self.ready = Replies::default();
         }
-        Poll::Ready(Some(Ok(proto::Replies { items, patience_ms: self.patience_ms })))
+        Poll::Ready(Some(Ok(self.frame(items))))
     }
 }
 

@@ -11,6 +11,7 @@ use std::{
 };
 
 use axum::Router;
+use gavel_core::front::District;
 use hyper::{Request, body::Incoming};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -47,6 +48,13 @@ const WINDOW_BYTES: u32 = 2 << 20;
 const CALLS_PER_CONNECTION: u32 = 1024;
 const HEADER_BYTES: usize = 16 << 10;
 
+#[derive(Clone, Copy)]
+struct Arrival {
+    number: u64,
+    district: District,
+    at: Instant,
+}
+
 struct Gate {
     routes: Router,
     trust: Option<Trust>,
@@ -64,7 +72,7 @@ pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<T
     let gate = Arc::new(Gate { routes, trust, http: http(), strangers: Mutex::default(), strangers_calls });
     let mut was_full = false;
     for number in 0.. {
-        let Ok((socket, _)) = listener.accept().await else {
+        let Ok((socket, from)) = listener.accept().await else {
             sleep(AFTER_FAILED_ACCEPT).await;
             continue;
         };
@@ -80,7 +88,7 @@ pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<T
         if let Some(place) = place {
             let (mut strangers, gate) = (gate.strangers(), gate.clone());
             let visit = async move {
-                gate.receive(socket, number).await;
+                gate.receive(socket, Arrival { number, district: from.ip().into(), at: Instant::now() }).await;
                 gate.strangers().remove(&number);
                 drop(place);
             };
@@ -119,21 +127,22 @@ impl Gate {
     }
 
     /// The futures are boxed, or every connection would take the memory of all three.
-    async fn receive(&self, socket: TcpStream, number: u64) {
-        let introduce_by = Instant::now() + INTRODUCE_WITHIN;
+    async fn receive(&self, socket: TcpStream, arrival: Arrival) {
+        let introduce_by = arrival.at + INTRODUCE_WITHIN;
         // These fail only if the connection already has.
         let _ = socket.set_nodelay(true);
         let _ = SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE));
-        let Some(trust) = &self.trust else { return Box::pin(self.converse(socket, number, introduce_by)).await };
+        let Some(trust) = &self.trust else { return Box::pin(self.converse(socket, arrival)).await };
         match Box::pin(timeout_at(introduce_by, TlsAcceptor::from(trust.current().api.clone()).accept(socket))).await {
-            Ok(Ok(stream)) => Box::pin(self.converse(Box::new(stream), number, introduce_by)).await,
+            Ok(Ok(stream)) => Box::pin(self.converse(Box::new(stream), arrival)).await,
             Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
             Err(_) => tracing::debug!("a TLS handshake took too long"),
         }
     }
 
-    async fn converse(&self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, number: u64, by: Instant) {
+    async fn converse(&self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, arrival: Arrival) {
         let visitor = Arc::new(Visitor {
+            district: arrival.district,
             latest: watch::Sender::default(),
             strangers_calls: self.strangers_calls.clone(),
             share: Mutex::default(),
@@ -145,8 +154,8 @@ impl Gate {
             self.routes.clone().oneshot(request)
         });
         let outstay = async {
-            if timeout_at(by, latest.changed()).await.is_ok() {
-                self.strangers().remove(&number);
+            if timeout_at(arrival.at + INTRODUCE_WITHIN, latest.changed()).await.is_ok() {
+                self.strangers().remove(&arrival.number);
                 visitor.share.lock().expect("nothing panics under this lock").take();
                 let standing = || latest.borrow().clone().filter(|caller| !caller.has_lapsed());
                 while let Some(caller) = standing() {

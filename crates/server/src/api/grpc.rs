@@ -7,7 +7,7 @@ use gavel_proto::{request::Body, *};
 use tonic::{Request, Response, Streaming};
 
 use super::{
-    access::Caller,
+    access::{Caller, Visit},
     backup,
     decode::Frame,
     exchange,
@@ -38,7 +38,8 @@ impl gavel_server::Gavel for Grpc {
     type BackupStream = backup::Chunks;
 
     async fn exchange(&self, request: Request<Streaming<Frame>>) -> Answer<exchange::Frames> {
-        answer(Ok(exchange::open(self.service.clone(), caller(&request), request.into_inner())))
+        let district = request.extensions().get::<Visit>().expect("the gate adds it").0.district;
+        answer(Ok(exchange::open(self.service.clone(), caller(&request), district, request.into_inner())))
     }
 
     async fn submit_transaction(&self, request: Request<SubmitTransactionRequest>) -> Answer<Transaction> {

@@ -125,7 +125,7 @@ impl Outputs {
             Output::Send(to, envelopes) => self.peers.send(to, envelopes),
             Output::Adopt(roster) => self.group.adopt(roster),
             Output::Introduce(member) => self.group.note_stranger(member),
-            Output::Reply(stream, patience, replies) => self.replies.send(stream, patience, replies),
+            Output::Reply(stream, terms, replies) => self.replies.send(stream, terms, replies),
             Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),
             Output::Trim { snapshot, wanted_after } => self.log.send(log::Task::Trim { snapshot, wanted_after }),

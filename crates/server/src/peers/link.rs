@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Raised whenever the encoding of anything that replicas exchange changes.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const FRAME_BYTES: usize = 32 << 20;
 const CONNECT_WITHIN: Duration = Duration::from_millis(300);
 /// TCP's own retries back off for minutes. A fresh connection notices a healed network much sooner.

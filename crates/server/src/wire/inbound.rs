@@ -116,7 +116,7 @@ fn hello(hello: &proto::Hello, cluster: &str) -> Result<Request> {
         )));
     }
     same_cluster(&hello.cluster, cluster)?;
-    Ok(Request::Hello { leader_only: hello.leader_only, movable: hello.movable })
+    Ok(Request::Hello { leader_only: hello.leader_only, movable: hello.movable, district: Default::default() })
 }
 
 fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u64>) -> Request {

@@ -137,7 +137,10 @@ type Replies struct {
 	Items []*Reply `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// While the stream has a participant or an unanswered request, the replica is never silent for this long.
 	// It is 250 unless the replica is under strain, and goes back to 250 if the stream is then idle for 2 s.
-	PatienceMs    uint32 `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	PatienceMs uint32 `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// Set by a replica whose network is full. After sending a frame, hold the next until one arrives, but no longer than this.
+	// With the refusal of a `Hello`, it means that no replica seems to be serving: wait this long before dialling any.
+	PaceMs        uint32 `protobuf:"varint,3,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +185,13 @@ func (x *Replies) GetItems() []*Reply {
 func (x *Replies) GetPatienceMs() uint32 {
 	if x != nil {
 		return x.PatienceMs
+	}
+	return 0
+}
+
+func (x *Replies) GetPaceMs() uint32 {
+	if x != nil {
+		return x.PaceMs
 	}
 	return 0
 }
@@ -2046,11 +2056,12 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\n" +
 	"\x17gavel/v1/exchange.proto\x12\bgavel.v1\x1a\x14gavel/v1/types.proto\"3\n" +
 	"\bRequests\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.gavel.v1.RequestR\x05items\"Q\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.gavel.v1.RequestR\x05items\"j\n" +
 	"\aReplies\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.gavel.v1.ReplyR\x05items\x12\x1f\n" +
 	"\vpatience_ms\x18\x02 \x01(\rR\n" +
-	"patienceMs\"\xb8\x05\n" +
+	"patienceMs\x12\x17\n" +
+	"\apace_ms\x18\x03 \x01(\rR\x06paceMs\"\xb8\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use gavel_core::front::District;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use super::Caller;
@@ -11,6 +12,7 @@ use super::Caller;
 pub(crate) struct Visit(pub(crate) Arc<Visitor>);
 
 pub(crate) struct Visitor {
+    pub(crate) district: District,
     pub(crate) latest: watch::Sender<Option<Caller>>,
     pub(crate) strangers_calls: Arc<Semaphore>,
     /// Its share of those, once it has made its first call, which is free so that probes always get through.
@@ -21,7 +23,7 @@ pub(crate) struct Visitor {
 impl Visit {
     /// For a call without a good token in HTTP/2, where calls can be left open side by side.
     pub(super) fn count_call(&self) {
-        let Visitor { latest, strangers_calls, share, has_called_too_much } = &*self.0;
+        let Visitor { latest, strangers_calls, share, has_called_too_much, .. } = &*self.0;
         match &mut *share.lock().expect("nothing panics under this lock") {
             _ if latest.borrow().is_some() => {}
             first @ None => *first = Some(Vec::new()),

@@ -1,0 +1,81 @@
+//! How far apart a crowded front spaces its messages, and asks its streams to space theirs.
+//!
+//! Thousands of quiet streams send a packet for each item, so batches never form by themselves, and a network that is
+//! full stays full. The front sees its queues in how long its parcels take. The longer that is, the longer items wait
+//! for company, until the network has room again. The wait is no part of a parcel's trip, so it does not feed itself.
+
+use std::time::Duration;
+
+use super::Patience;
+
+/// Fewer streams than this cannot fill a network without forming batches.
+const CROWD: usize = 100;
+/// A trip this quick has met no queue worth avoiding.
+const QUICK: Duration = Duration::from_millis(10);
+const RISES_WITHIN: Duration = Duration::from_millis(100);
+/// Any sooner, and the queues would fill and empty by turns.
+const FALLS_WITHIN: Duration = Duration::from_secs(3);
+/// By then a shard's messages are too few to matter.
+const SLOWEST_FOR_SHARDS: Duration = Duration::from_millis(100);
+const SLOWEST_FOR_WORKERS: Duration = Duration::from_millis(500);
+/// A client's requests are far apart, so only a long wait finds them company. That is the last resort.
+const CLIENTS_WAIT_FROM: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Pace {
+    /// How much longer than quick the trips have lately been.
+    delay: Duration,
+}
+
+impl Pace {
+    pub(super) const SLOWEST: Duration = Duration::from_secs(1);
+
+    /// `trip` is how long a parcel takes now, `elapsed` after the last time.
+    pub(super) fn observe(&mut self, trip: Duration, streams: usize, elapsed: Duration) {
+        let delay = if streams >= CROWD { trip.saturating_sub(QUICK).min(Self::SLOWEST) } else { Duration::ZERO };
+        let within = if delay > self.delay { RISES_WITHIN } else { FALLS_WITHIN };
+        let weight = elapsed.div_duration_f64(within + elapsed);
+        self.delay = self.delay.mul_f64(1.0 - weight) + delay.mul_f64(weight);
+    }
+
+    /// The least time between two messages to one shard.
+    pub(super) fn for_shards(self) -> Duration {
+        (3 * self.delay).min(SLOWEST_FOR_SHARDS)
+    }
+
+    /// A worker with no job left has no result to hold back, so this keeps none idle for long.
+    pub(super) fn for_workers(self) -> Duration {
+        (12 * self.delay).min(SLOWEST_FOR_WORKERS)
+    }
+
+    pub(super) fn for_clients(self) -> Duration {
+        (8 * self.delay.saturating_sub(CLIENTS_WAIT_FROM)).min(Self::SLOWEST)
+    }
+
+    /// About twice what a transaction takes, so that few need a sign of life.
+    pub(super) fn patience(self) -> Patience {
+        Patience::of(12 * self.delay)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(mut pace: Pace, seconds: u32, trip_ms: u64, streams: usize) -> Pace {
+        let (trip, sweep) = (Duration::from_millis(trip_ms), Duration::from_millis(20));
+        (0..50 * seconds).for_each(|_| pace.observe(trip, streams, sweep));
+        pace
+    }
+
+    #[test]
+    fn only_a_crowd_with_slow_trips_waits_and_clients_last_of_all() {
+        let waits = |pace: Pace| [pace.for_shards(), pace.for_workers(), pace.for_clients()].map(|it| it.as_millis());
+        assert_eq!(waits(after(Pace::default(), 1, 5, 5000)), [0, 0, 0]);
+        assert_eq!(waits(after(Pace::default(), 1, 900, 10)), [0, 0, 0]);
+        assert_eq!(waits(after(Pace::default(), 1, 100, 5000)), [100, 500, 0]);
+        let swamped = after(Pace::default(), 1, 60_000, 5000);
+        assert_eq!(waits(swamped), [100, 500, 1000]);
+        assert_eq!(waits(after(swamped, 30, 5, 5000)), [0, 0, 0]);
+    }
+}
