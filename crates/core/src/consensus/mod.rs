@@ -41,8 +41,7 @@ use ready::Unwritten;
 
 /// Together these limit what a laggard's catching up can put in the network's queues, ahead of everybody else.
 const APPEND_BYTES: u64 = 128 << 10;
-/// Enough for the peak to reach a follower whose network takes half a second over a round trip.
-const APPENDS_IN_FLIGHT: usize = 128;
+const APPENDS_IN_FLIGHT: usize = 32;
 /// A follower with this much committed work unapplied, or this much unwritten, takes no more for now.
 const BACKLOG_BYTES: usize = 64 << 20;
 

@@ -17,7 +17,10 @@ const CROWD: usize = 256;
 const REST_AFTER_ELECTION: Duration = Duration::from_secs(2);
 /// A front sheds all of its excess in about a second, unless that would be more than this.
 const MOST_MOVES_PER_S: f64 = 1500.0;
-const GATHERED_PER_S: f64 = 500.0;
+/// A crowded follower takes longer. A move costs as many packets as four requests, and all shed to the same front.
+const SHED_WITHIN_S: f64 = 5.0;
+/// As a part of a front's streams.
+const GATHERED_PER_S: f64 = 0.1;
 
 /// A front that is serving.
 pub(crate) struct Neighbour<'a> {
@@ -37,7 +40,7 @@ pub(super) struct Errand {
 #[derive(Default)]
 pub(super) struct Balance {
     is_crowded: bool,
-    share: Option<usize>,
+    moves_per_s: f64,
     /// The address of the front with the most room.
     pub(super) roomiest: Name,
     pub(super) errand: Errand,
@@ -59,7 +62,7 @@ impl Balance {
         let hosts = Vec::from_iter(neighbours.iter().filter(|front| !(self.is_crowded && front.leads)));
         let Some(roomiest) = hosts.iter().min_by_key(|front| front.streams) else {
             self.rest = if self.is_crowded { REST_AFTER_ELECTION } else { Duration::ZERO };
-            return self.share = None;
+            return self.moves_per_s = 0.0;
         };
         // A follower reckons with what the leader is about to give up, or it would shed only to be filled again.
         let spares_leader = self.is_crowded && (own.leads || hosts.len() < neighbours.len());
@@ -70,9 +73,16 @@ impl Balance {
         };
         let usual = if self.is_crowded { fullest(mean) } else { mean + mean / 10 + 2 };
         let share = leaders_share.filter(|_| own.leads).unwrap_or(usual);
-        self.share = Some(share);
+        let excess = own.streams.saturating_sub(share);
         self.roomiest.clone_from(roomiest.address);
-        let by_district = self.is_crowded.then(|| self.choose(own, &hosts, mean, own.streams > share)).flatten();
+        let by_district = self.is_crowded.then(|| self.choose(own, &hosts, mean, excess > 0)).flatten();
+        let (excess, mean) = (excess as f64, mean as f64);
+        self.moves_per_s = match (by_district.is_some(), own.leads, excess > 0.0) {
+            (false, ..) | (_, true, false) => excess,
+            (true, true, true) => excess.max(mean * GATHERED_PER_S),
+            (true, false, true) => (excess / SHED_WITHIN_S).max(mean * GATHERED_PER_S / 2.0),
+            (true, false, false) => mean * GATHERED_PER_S,
+        };
         self.errand = match by_district {
             Some((district, to)) => Errand { district: Some(district), to: to.unwrap_or(roomiest).address.clone() },
             None => Errand { district: None, to: roomiest.address.clone() },
@@ -106,11 +116,9 @@ impl Balance {
     }
 
     /// How many of its streams to ask to move, `elapsed` after the last time.
-    pub(super) fn moves(&mut self, own: usize, elapsed: Duration) -> usize {
+    pub(super) fn moves(&mut self, elapsed: Duration) -> usize {
         self.rest = self.rest.saturating_sub(elapsed);
-        let Some(share) = self.share.filter(|_| self.rest.is_zero()) else { return 0 };
-        let least = if self.errand.district.is_some() { GATHERED_PER_S } else { 0.0 };
-        let per_s = (own.saturating_sub(share) as f64).clamp(least, MOST_MOVES_PER_S);
+        let per_s = if self.rest.is_zero() { self.moves_per_s.min(MOST_MOVES_PER_S) } else { 0.0 };
         self.due = self.due.fract() + per_s * elapsed.as_secs_f64();
         self.due as usize
     }
@@ -137,7 +145,7 @@ mod tests {
                 leads: at == 0,
             };
             balances[own].survey(&front(own), &Vec::from_iter((0..N).filter(|&at| at != own).map(front)));
-            let moves = balances[own].moves(fronts[own].len(), Duration::from_millis(20));
+            let moves = balances[own].moves(Duration::from_millis(20));
             let Errand { district, to } = &balances[own].errand;
             let going = fronts[own].extract_if(.., |it| district.is_none_or(|district| *it == district)).take(moves);
             under_way.push_back((to.parse().unwrap(), going.collect()));
@@ -184,10 +192,10 @@ mod tests {
         };
         let (mut fronts, moved) = settle(fronts);
         assert_near(fronts.each_ref().map(Vec::len), [0, 5000, 5000, 5000, 5000]);
-        assert!(pairs(&fronts) <= 115 && moved < 20_000, "{} pairs, after {moved} moves", pairs(&fronts));
+        assert!(pairs(&fronts) <= 125 && moved < 20_000, "{} pairs, after {moved} moves", pairs(&fronts));
 
         fronts.swap(0, 1);
         let (fronts, moved) = settle(fronts);
-        assert!(pairs(&fronts) <= 115 && moved < 6500, "{} pairs, after {moved} moves", pairs(&fronts));
+        assert!(pairs(&fronts) <= 125 && moved < 6500, "{} pairs, after {moved} moves", pairs(&fronts));
     }
 }

@@ -300,7 +300,7 @@ impl Front {
             match self.leaving {
                 Some(moves) => self.streams.ask_to_move(moves, None, &self.balance.roomiest),
                 None => {
-                    let moves = self.balance.moves(self.streams.staying(), SWEEP_EVERY);
+                    let moves = self.balance.moves(SWEEP_EVERY);
                     self.streams.ask_to_move(moves, self.balance.errand.district, &self.balance.errand.to);
                 }
             }

@@ -40,7 +40,7 @@ impl Pace {
 
     /// The least time between two messages to one shard.
     pub(super) fn for_shards(self) -> Duration {
-        (3 * self.delay).min(SLOWEST_FOR_SHARDS)
+        (2 * self.delay).min(SLOWEST_FOR_SHARDS)
     }
 
     /// A worker with no job left has no result to hold back, so this keeps none idle for long.

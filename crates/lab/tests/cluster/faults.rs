@@ -54,6 +54,7 @@ workloads!(
     leader_signals,
     participants_lose_disks,
     participants_restart,
+    short_of_packets,
     three_killed,
     total_power_loss,
     worker_wakes_late,
