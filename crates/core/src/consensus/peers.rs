@@ -123,7 +123,7 @@ impl Consensus {
         self.peers.keys().copied()
     }
 
-    /// Just after an election, a silence is far more often its backlog than a second failure.
+    /// While the network is full, as just after an election, a silence is far more often a queue than a failure.
     pub(crate) fn excuse_the_living(&mut self) {
         for id in self.peers().filter(|&id| self.hears(id)).collect::<Vec<_>>() {
             self.peers.get_mut(&id).expect("it was heard").excused_until = self.now + SETTLING;

@@ -9,11 +9,13 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::Ticket;
 
-/// For this long after a backlog, new work may fill the outbox only so far. A slow network alone sets no such limit.
+/// For this long after a backlog, new work may fill the outbox only so far.
 const WARY_FOR: Duration = Duration::from_millis(100);
 /// A shorter backlog is only a burst from the network, where a small window would cost most of the throughput.
 const WARY_AFTER: Duration = Duration::from_millis(40);
 const WINDOW_BYTES: usize = 128 << 10;
+/// Otherwise this far. Whatever is on its way holds up votes, and this replica's own acknowledgements of the log.
+const WIDE_WINDOW_BYTES: usize = 4 << 20;
 /// With a line this long, further work is refused.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// Work that was let in all the same is refused after this long, which paces its retries.
@@ -60,7 +62,8 @@ impl Lobby {
 
     /// The next call that may go on, given how much is on its way to the log.
     pub(super) fn admit(&mut self, bytes_under_way: usize, now: Duration) -> Option<Ticket> {
-        if self.backlog_since.is_some() || (now < self.wary_until && bytes_under_way > WINDOW_BYTES) {
+        let window = if now < self.wary_until { WINDOW_BYTES } else { WIDE_WINDOW_BYTES };
+        if self.backlog_since.is_some() || bytes_under_way > window {
             return None;
         }
         let (ticket, _) = self.waiting.pop_front()?;
@@ -92,11 +95,12 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_network_alone_holds_nobody() {
+    fn a_slow_network_alone_has_a_wide_window() {
         let mut lobby = Lobby::default();
         lobby.enter(Ticket(1), ms(0));
         [(true, 0), (true, 5), (false, 10)].into_iter().for_each(|(burst, at)| lobby.note_backlog(burst, ms(at)));
-        assert_eq!(lobby.admit(100 * WINDOW_BYTES, ms(10)), Some(Ticket(1)));
+        assert_eq!(lobby.admit(WIDE_WINDOW_BYTES + 1, ms(10)), None);
+        assert_eq!(lobby.admit(WIDE_WINDOW_BYTES, ms(10)), Some(Ticket(1)));
     }
 
     #[test]

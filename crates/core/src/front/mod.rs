@@ -275,6 +275,10 @@ impl Front {
         self.strain >= SEVERE_STRAIN
     }
 
+    pub(crate) fn is_swamped(&self) -> bool {
+        !self.streams.pace.for_clients().is_zero()
+    }
+
     pub(crate) fn calls(&self) -> usize {
         self.calls.len()
     }

@@ -3,7 +3,7 @@
 //! Only liveness is at stake. A front that served when it should not would still say nothing untrue: it would only
 //! keep its clients waiting.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use super::Replica;
 use crate::{
@@ -163,10 +163,8 @@ impl Replica {
     pub(super) fn check_health(&mut self) {
         self.front.set_following(self.consensus.leader().is_some_and(|leader| leader != self.id));
         let term = self.consensus.term();
-        if self.consensus.leader().is_some()
-            && std::mem::replace(&mut self.health.led_term, term) != term
-            && self.front.is_strained()
-        {
+        let has_new_leader = self.consensus.leader().is_some() && mem::replace(&mut self.health.led_term, term) != term;
+        if self.front.is_swamped() || (has_new_leader && self.front.is_strained()) {
             self.consensus.excuse_the_living();
         }
         let trouble = self.trouble();

@@ -20,9 +20,10 @@ use crate::{
 /// Raised whenever the encoding of anything that replicas exchange changes.
 const VERSION: u32 = 4;
 const FRAME_BYTES: usize = 32 << 20;
-const CONNECT_WITHIN: Duration = Duration::from_millis(300);
+/// A full network can take most of this over a round trip, and that is no time to be without a link.
+const CONNECT_WITHIN: Duration = Duration::from_millis(900);
 /// TCP's own retries back off for minutes. A fresh connection notices a healed network much sooner.
-const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(1);
+const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(2);
 const TRANSFER_STALL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
