@@ -57,7 +57,7 @@ fn suggestions(nodes: &[Node], home: &Home) -> Vec<String> {
         lines.push(format!("{curl} {api}/jobs/ship-1"));
         lines.push("# The same cluster from the command line.".into());
     }
-    if !DEV_ENDPOINTS.starts_with(replicas[0]) {
+    if DEV_ENDPOINTS.split(',').next() != Some(replicas[0]) {
         lines.push(format!("export GAVEL_ENDPOINTS={}", replicas.join(",")));
     }
     let wait = if of_kind(Kind::Worker).next().is_some() { " --wait finished" } else { "" };
