@@ -8,6 +8,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
+use tokio_util::sync::CancellationToken;
 
 use super::{
     Endpoint,
@@ -29,7 +30,8 @@ const LONGEST_TURN: Duration = Duration::from_millis(50);
 /// Turns go slowly when dials meet silence, and never come back from a runtime that is not being run.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(2);
 
-type Dialled = Result<Stream, Failure>;
+/// Nothing, if it was called off before it began.
+type Dialled = Option<Result<Stream, Failure>>;
 
 pub(super) struct Found {
     pub(super) endpoint: Endpoint,
@@ -51,6 +53,8 @@ pub(super) struct Search {
     excuses: u32,
     /// A replica has asked that none be dialled before this.
     rest_until: Option<Instant>,
+    /// Calls off the dials that are still in their pauses.
+    pausing: CancellationToken,
 }
 
 impl Search {
@@ -62,6 +66,7 @@ impl Search {
             dial_at: Instant::now() + LONGEST_WAIT_FOR_TURN,
             excuses: 0,
             rest_until: None,
+            pausing: CancellationToken::new(),
             choices,
             hello,
             head_start,
@@ -84,18 +89,23 @@ impl Search {
                 continue;
             };
             match joined.expect("a dial is in flight") {
-                Ok((place, _, Ok(stream))) => {
+                Ok((place, _, Some(Ok(stream)))) => {
                     return Ok(Found { endpoint: self.choices[place].endpoint.clone(), stream });
                 }
-                Ok((place, pause, Err(Failure { problem, rest }))) => {
+                Ok((place, pause, Some(Err(Failure { problem, rest })))) => {
                     self.problems[place] = Some(problem);
                     self.due.push_back((place, (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)));
                     if !rest.is_zero() {
                         self.dial_at = Instant::now() + rest.mul_f64(0.5 + fastrand::f64());
                         self.rest_until = Some(self.dial_at);
+                        std::mem::take(&mut self.pausing).cancel();
                     } else if self.rest_until.is_none() && !self.goes_with_next(place) {
                         self.dial_next(None);
                     }
+                    return Err(self.most_telling());
+                }
+                Ok((place, pause, None)) => {
+                    self.due.push_front((place, pause));
                     return Err(self.most_telling());
                 }
                 Err(crash) if crash.is_panic() => std::panic::resume_unwind(crash.into_panic()),
@@ -124,8 +134,9 @@ impl Search {
         (self.dial_at, self.excuses, self.rest_until) = (Instant::now() + self.head_start, 0, None);
         while let Some((place, pause)) = self.due.pop_front() {
             let (endpoint, hello, turn) = (self.choices[place].endpoint.clone(), self.hello.clone(), turn.take());
+            let pausing = self.pausing.clone();
             self.dials.spawn(async move {
-                let mut dial = pin!(dial_after(pause, &endpoint, hello));
+                let mut dial = pin!(dial_after(pause, pausing, &endpoint, hello));
                 let within_turn = timeout(LONGEST_TURN, &mut dial).await;
                 drop(turn);
                 (place, pause, if let Ok(dialled) = within_turn { dialled } else { dial.await })
@@ -153,11 +164,12 @@ impl Search {
     }
 }
 
-async fn dial_after(pause: Duration, endpoint: &Endpoint, hello: Hello) -> Dialled {
+async fn dial_after(pause: Duration, pausing: CancellationToken, endpoint: &Endpoint, hello: Hello) -> Dialled {
     if !pause.is_zero() {
-        sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
+        pausing.run_until_cancelled(sleep(pause.mul_f64(0.5 + fastrand::f64()))).await?;
     }
-    timeout(DIAL_WITHIN, dial::dial(endpoint, hello)).await.unwrap_or_else(|_| Err(dial::silent(endpoint).into()))
+    let dialled = timeout(DIAL_WITHIN, dial::dial(endpoint, hello)).await;
+    Some(dialled.unwrap_or_else(|_| Err(dial::silent(endpoint).into())))
 }
 
 #[cfg(test)]
