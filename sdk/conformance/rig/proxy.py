@@ -3,6 +3,7 @@
 import functools
 import queue
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -21,7 +22,10 @@ class Stream:
 
     def __init__(self, endpoint: str, replica: str) -> None:
         self.endpoint, self.replica = endpoint, replica
+        self.opened_at = time.monotonic()
         self.requests: list[pb.Request] = []
+        self.arrivals: list[tuple[float, int]] = []
+        """When each frame of requests came, and how many it held."""
         self.replies: list[pb.Reply] = []
         self.is_cut = False
         self.flowing = threading.Event()
@@ -47,6 +51,8 @@ class Proxy:
         """Says what to send in a reply's place."""
         self.patience_ms = 2000
         """Asked of the SDK in every frame. By default it is so much that a slow machine moves no stream."""
+        self.pace_ms = 0
+        """Also asked of the SDK in every frame."""
         self._servers = []
         self.replicas = replicas
         self.endpoints: list[str] = []
@@ -93,13 +99,14 @@ class Proxy:
             threading.Thread(target=self._pass_replies, args=(stream, call)).start()
             while (frame := stream.frames.get()) is not None:
                 stream.flowing.wait()
-                frame.patience_ms = self.patience_ms
+                frame.patience_ms, frame.pace_ms = self.patience_ms, self.pace_ms
                 yield frame
 
     def _pass_requests(self, stream: Stream, frames: Iterator[pb.Requests]) -> Iterator[pb.Requests]:
         try:
             for frame in frames:
                 stream.requests.extend(frame.items)
+                stream.arrivals.append((time.monotonic(), len(frame.items)))
                 yield pb.Requests(items=[request for request in frame.items if self.on_request(stream, request)])
         except grpc.RpcError:
             stream.cut()

@@ -11,7 +11,7 @@ import (
 const (
 	// How long a move that is not urgent waits for a moment with no call in flight.
 	moveWithin = 300 * time.Millisecond
-	// How long a silent stream stays in use while no other can be had.
+	// How long a silent stream stays in use while no other can be had, unless its replica asked for more patience.
 	benefitOfDoubt = 500 * time.Millisecond
 	// How long a link that nobody is waiting for lets the others redial first, on average.
 	idleRedialAfter = 1500 * time.Millisecond
@@ -92,7 +92,7 @@ func (d *driver) startSearching() {
 		// A replica lists the others before it sends anyone to them.
 		movable := (len(choices) > 1 || !d.options.FixedEndpoints) && d.blindMoves < mostBlindMoves
 		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Movable: movable}
-		d.search = newSearch(choices, d.creds, hello, d.patience.now()/2)
+		d.search = newSearch(choices, d.creds, hello, max(d.patience.now(), d.patience.asked)/2)
 	}
 }
 
@@ -176,10 +176,10 @@ func (d *driver) listen(ctx context.Context, s *stream) (*stream, *pb.Leave) {
 			if asked := d.route(ctx, frame); asked != nil {
 				leave, leaveBy = asked, time.After(moveWithin)
 			}
+			d.patience.grant(frame.PatienceMs)
 			if leave != nil && (leave.Problem != nil || !d.hasCalls()) {
 				return nil, leave
 			}
-			d.patience.grant(frame.PatienceMs)
 			silence.Reset(d.patience.now())
 		case <-d.wanted:
 			silence.Reset(d.patience.now())
@@ -188,7 +188,7 @@ func (d *driver) listen(ctx context.Context, s *stream) (*stream, *pb.Leave) {
 			if giveUpBy == nil && d.isOwed() {
 				d.startSearching()
 				d.patience.noteSilence()
-				giveUpBy = time.After(benefitOfDoubt)
+				giveUpBy = time.After(max(benefitOfDoubt, 2*d.patience.asked))
 			}
 		case next := <-d.search.found:
 			return next, nil

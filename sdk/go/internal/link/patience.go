@@ -17,7 +17,7 @@ type patience struct {
 	least       time.Duration
 	silences    int
 	lastSilence time.Time
-	asked       time.Duration
+	asked       time.Duration // by the last frame, however old: it tells of the crowd that would move with this stream
 	askedAt     time.Time
 }
 
@@ -36,7 +36,7 @@ func (p *patience) doublings() int {
 // now is the patience for a wait that begins now.
 func (p *patience) now() time.Duration {
 	if time.Since(p.askedAt) > askLapsesAfter {
-		p.asked = 0
+		return p.least << p.doublings()
 	}
 	return max(p.asked, p.least<<p.doublings())
 }

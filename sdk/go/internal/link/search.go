@@ -13,12 +13,14 @@ import (
 const (
 	firstPause       = 20 * time.Millisecond
 	longestPause     = 500 * time.Millisecond
-	longestHeadStart = time.Second
+	longestHeadStart = 2 * time.Second
 )
 
 // A search dials replicas until one welcomes it.
 type search struct {
 	choices  []choice
+	creds    credentials
+	hello    *pb.Hello
 	found    chan *stream
 	refusals chan refusal
 	cancel   context.CancelFunc
@@ -27,52 +29,84 @@ type search struct {
 type refusal struct {
 	endpoint string
 	problem  *pb.Problem
+	rest     time.Duration // how long the replica asked to have before any is dialled
 }
 
-// newSearch dials the endpoints in order: the next as soon as one fails, or has had its head start. That doubles,
-// since slow dials are more often a crowd than several dead replicas. Each is then dialled again for as long as it fails.
+// A candidate is an endpoint in the round.
+type candidate struct {
+	endpoint     string
+	goesWithNext bool          // a spare gets no head start over a first choice
+	pause        time.Duration // before it is due again, if it fails
+	rest         time.Duration // what it asked for when it last failed
+}
+
 func newSearch(choices []choice, creds credentials, hello *pb.Hello, headStart time.Duration) search {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := search{choices: choices, found: make(chan *stream), refusals: make(chan refusal), cancel: cancel}
-	go func() {
-		for place, choice := range choices {
-			// A spare gets no head start over a first choice.
-			if choice.isSpare && place+1 < len(choices) && !choices[place+1].isSpare {
-				go s.keepDialling(ctx, choice.endpoint, creds, hello, func() {})
-				continue
-			}
-			slow, failed := context.WithTimeout(ctx, headStart)
-			go s.keepDialling(ctx, choice.endpoint, creds, hello, failed)
-			<-slow.Done()
-			if ctx.Err() != nil {
-				return
-			} else if slow.Err() == context.DeadlineExceeded {
-				headStart = min(2*headStart, longestHeadStart)
-			}
-		}
-	}()
+	s := search{choices, creds, hello, make(chan *stream), make(chan refusal), cancel}
+	var due []candidate
+	for place, choice := range choices {
+		goesWithNext := choice.isSpare && place+1 < len(choices) && !choices[place+1].isSpare
+		due = append(due, candidate{endpoint: choice.endpoint, goesWithNext: goesWithNext, pause: firstPause})
+	}
+	go s.goRound(ctx, due, headStart)
 	return s
 }
 
-func (s search) keepDialling(ctx context.Context, endpoint string, creds credentials, hello *pb.Hello, failed func()) {
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		stream, problem := dial(ctx, endpoint, creds, hello)
-		if stream != nil {
-			select {
-			case s.found <- stream:
-			case <-ctx.Done():
-				stream.close()
+// goRound allows one more dial whenever one has failed, or has had its head start. That doubles, since slow dials are
+// more often a crowd than several dead replicas. A rest takes back all that were allowed, and ends with one.
+func (s search) goRound(ctx context.Context, due []candidate, headStart time.Duration) {
+	failed, dueAgain := make(chan candidate), make(chan candidate, len(due))
+	allowed, isResting, timer := 1, false, time.NewTimer(headStart)
+	for ctx.Err() == nil {
+		for ; allowed > 0 && len(due) > 0; due = due[1:] {
+			go s.try(ctx, due[0], failed, dueAgain)
+			if !due[0].goesWithNext {
+				allowed--
+				timer.Reset(headStart)
 			}
-			return
 		}
-		failed()
 		select {
-		case s.refusals <- refusal{endpoint, problem}:
+		case c := <-failed:
+			if c.rest > 0 {
+				allowed, isResting = 0, true
+				timer.Reset(Jitter(c.rest))
+			} else if !isResting && !c.goesWithNext {
+				allowed++
+			}
+		case c := <-dueAgain:
+			due = append(due, c)
+		case <-timer.C:
+			if !isResting {
+				headStart = min(2*headStart, longestHeadStart)
+			}
+			allowed, isResting = allowed+1, false
 		case <-ctx.Done():
 		}
-		if !Sleep(ctx, pause) {
-			return
+	}
+}
+
+func (s search) try(ctx context.Context, c candidate, failed, dueAgain chan<- candidate) {
+	stream, refusal := dial(ctx, c.endpoint, s.creds, s.hello)
+	if stream != nil {
+		select {
+		case s.found <- stream:
+		case <-ctx.Done():
+			stream.close()
 		}
+		return
+	}
+	c.rest = refusal.rest
+	select {
+	case failed <- c:
+	case <-ctx.Done():
+	}
+	select {
+	case s.refusals <- refusal:
+	case <-ctx.Done():
+	}
+	if Sleep(ctx, c.pause) {
+		c.pause = min(2*c.pause, longestPause)
+		dueAgain <- c
 	}
 }
 

@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,6 +21,7 @@ const (
 	// A frame is closed once it is this big.
 	frameTargetBytes = 256 << 10
 	maxUnsent        = 1 << 14
+	slowestPace      = 2 * time.Second
 )
 
 // LargestRequest leaves room in a frame for the items before it.
@@ -33,6 +35,8 @@ type stream struct {
 	requests chan *pb.Request
 	frames   chan *pb.Replies // closed when the stream has ended
 	ending   error            // why, once frames is closed
+	paceMs   atomic.Uint32    // what the last frame asked for
+	heard    chan struct{}    // a frame has come since the last was sent
 	close    func()
 }
 
@@ -44,17 +48,18 @@ func connect(endpoint string, creds credentials) (*grpc.ClientConn, error) {
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*pb.FrameBytes)))...)
 }
 
-// dial returns a stream that has been welcomed. The context governs only the dial.
-func dial(ctx context.Context, endpoint string, creds credentials, hello *pb.Hello) (*stream, *pb.Problem) {
+// dial returns a stream that has been welcomed, or else a refusal. The context governs only the dial.
+func dial(ctx context.Context, endpoint string, creds credentials, hello *pb.Hello) (*stream, refusal) {
 	conn, err := connect(endpoint, creds)
 	if err != nil {
-		return nil, unreachable(endpoint, err.Error())
+		return nil, refusal{endpoint: endpoint, problem: unreachable(endpoint, err.Error())}
 	}
 	life, cancel := context.WithCancel(context.Background())
 	s := &stream{
 		endpoint: endpoint,
 		requests: make(chan *pb.Request, maxUnsent),
 		frames:   make(chan *pb.Replies),
+		heard:    make(chan struct{}, 1),
 		close:    func() { cancel(); conn.Close() },
 	}
 	ctx, done := context.WithTimeout(ctx, dialWithin)
@@ -66,9 +71,9 @@ func dial(ctx context.Context, endpoint string, creds credentials, hello *pb.Hel
 	}
 	if problem != nil {
 		s.close()
-		return nil, problem
+		return nil, refusal{endpoint, problem, s.pace()}
 	}
-	return s, nil
+	return s, refusal{}
 }
 
 func (s *stream) greet(ctx context.Context, conn *grpc.ClientConn, hello *pb.Hello) *pb.Problem {
@@ -113,12 +118,35 @@ func (s *stream) write(ctx context.Context, call grpc.ClientStream) {
 				next := <-s.requests
 				items, size = append(items, next), size+proto.Size(next)
 			}
+			select {
+			case <-s.heard:
+			default:
+			}
 			// A failure ends the call, which the reader sees.
 			if call.SendMsg(&pb.Requests{Items: items}) != nil {
 				return
 			}
+			// What did not fit goes in the same turn.
+			if size < frameTargetBytes && len(items) < pb.FrameItems {
+				s.waitForTurn(ctx)
+			}
 		}
 	}
+}
+
+// waitForTurn takes turns with a replica whose network is full, so that each frame holds more.
+func (s *stream) waitForTurn(ctx context.Context) {
+	if pace := s.pace(); pace > 0 {
+		select {
+		case <-s.heard:
+		case <-time.After(pace):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *stream) pace() time.Duration {
+	return min(time.Duration(s.paceMs.Load())*time.Millisecond, slowestPace)
 }
 
 func (s *stream) read(ctx context.Context, call grpc.ClientStream) {
@@ -127,6 +155,11 @@ func (s *stream) read(ctx context.Context, call grpc.ClientStream) {
 		frame := new(pb.Replies)
 		if s.ending = call.RecvMsg(frame); s.ending != nil {
 			return
+		}
+		s.paceMs.Store(frame.PaceMs)
+		select {
+		case s.heard <- struct{}{}:
+		default:
 		}
 		select {
 		case s.frames <- frame:

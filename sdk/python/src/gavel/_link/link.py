@@ -21,7 +21,7 @@ _MAX_CALLS = 1 << 17
 _MOVE_WITHIN = 0.3
 """How long a move that is not urgent waits for a moment with no call in flight."""
 _BENEFIT_OF_DOUBT = 0.5
-"""How long a silent stream stays in use while no other can be had."""
+"""How long a silent stream stays in use while no other can be had, unless its replica asked for more patience."""
 _REDIAL_AFTER = 0.02
 _IDLE_REDIAL_AFTER = 1.5
 """A client that nobody is waiting for keeps out of the crowd. It must dial in the end, or it would learn nothing."""
@@ -89,9 +89,8 @@ class Link:
             # A replica lists the others before it sends anyone to them.
             movable = (len(choices) > 1 or self._learns) and self._blind_moves < _MOST_BLIND_MOVES
             hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self._cluster, movable=movable)
-            self._search = Search(
-                choices, self._credentials, hello, self._patience.now() / 2, self._adopt, self._note_refusal
-            )
+            head_start = max(self._patience.now(), self._patience.asked) / 2
+            self._search = Search(choices, self._credentials, hello, head_start, self._adopt, self._note_refusal)
 
     def close(self) -> None:
         self._is_closed = True
@@ -206,7 +205,7 @@ class Link:
         self.connect()
         self._patience.note_silence()
         why = unreachable(silent.endpoint, "it does not answer")
-        self._silence = _later(_BENEFIT_OF_DOUBT, self._lose, silent, why)
+        self._silence = _later(max(_BENEFIT_OF_DOUBT, 2 * self._patience.asked), self._lose, silent, why)
 
     def _stop_searching(self) -> None:
         if self._search:

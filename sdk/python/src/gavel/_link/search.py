@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from collections import deque
 from collections.abc import Callable
 
 from .. import _thread, _wire
@@ -14,7 +15,7 @@ from .stream import Stream, unreachable
 _DIAL_WITHIN = 4.0
 _FIRST_PAUSE = 0.02
 _LONGEST_PAUSE = 0.5
-_LONGEST_HEAD_START = 1.0
+_LONGEST_HEAD_START = 2.0
 
 
 def jitter(seconds: float) -> float:
@@ -23,10 +24,10 @@ def jitter(seconds: float) -> float:
 
 
 class Search:
-    """Dials the endpoints in order: the next as soon as one fails, or has had its head start.
+    """Goes round the endpoints, and allows one more dial whenever one has failed, or has had its head start.
 
-    That doubles, since slow dials are more often a crowd than several dead replicas. Each endpoint is dialled again for
-    as long as it fails. `refused` is given the most telling refusal so far.
+    That doubles, since slow dials are more often a crowd than several dead replicas. A rest takes back all that were
+    allowed, and ends with one. `refused` is given the most telling refusal so far.
     """
 
     def __init__(
@@ -42,45 +43,70 @@ class Search:
         self.choices = choices
         self._heard: dict[str, Error] = {}
         self._is_over = False
-        self._tasks = [_thread.spawn(self._widen(head_start))]
+        self._due = deque((place, _FIRST_PAUSE) for place in range(len(choices)))
+        """Each with the pause that it will have if it fails."""
+        self._allowed, self._head_start, self._is_resting = 0, head_start, False
+        self._timer: asyncio.TimerHandle | None = None
+        self._dials: dict[int, asyncio.Task[None]] = {}
+        self._allow_another()
 
     def cancel(self) -> None:
         self._is_over = True
-        for task in self._tasks:
-            task.cancel()
+        for waiting in [self._timer, *self._dials.values()]:
+            if waiting:
+                waiting.cancel()
 
-    async def _widen(self, head_start: float) -> None:
-        for place, (endpoint, is_spare) in enumerate(self.choices):
-            failed = asyncio.get_running_loop().create_future()
-            self._tasks.append(_thread.spawn(self._keep_dialling(endpoint, failed)))
-            if is_spare and any(not after.is_spare for after in self.choices[place + 1 :]):
-                continue  # A spare gets no head start over a first choice.
-            await asyncio.wait([failed], timeout=head_start)
-            if not failed.done():
-                head_start = min(2 * head_start, _LONGEST_HEAD_START)
+    def _set_timer(self, seconds: float, action: Callable[[], None]) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(seconds, action)
 
-    async def _keep_dialling(self, endpoint: str, failed: asyncio.Future[None]) -> None:
-        pause = _FIRST_PAUSE
-        while not self._is_over:
-            stream, is_kept = Stream(endpoint, self._credentials), False
-            try:
-                await asyncio.wait_for(stream.greet(self._hello), _DIAL_WITHIN)
-                is_kept = not self._is_over
-            except asyncio.TimeoutError:
-                self._heard[endpoint] = unreachable(endpoint, "it does not answer")
-            except Error as refusal:
-                self._heard[endpoint] = refusal
-            finally:
-                if not is_kept:
-                    stream.close()
-            if is_kept:
-                return self._found(stream)
-            if not failed.done():
-                failed.set_result(None)
-            if not self._is_over:
-                self._refused(self._most_telling())
-                await asyncio.sleep(jitter(pause))
-                pause = min(2 * pause, _LONGEST_PAUSE)
+    def _note_slow_dial(self) -> None:
+        self._head_start = min(2 * self._head_start, _LONGEST_HEAD_START)
+        self._allow_another()
+
+    def _allow_another(self) -> None:
+        self._allowed, self._is_resting = self._allowed + 1, False
+        self._start_dials()
+
+    def _start_dials(self) -> None:
+        while self._allowed and self._due and not self._is_over:
+            place, pause = self._due.popleft()
+            self._dials[place] = _thread.spawn(self._try(place, pause))
+            if not self._goes_with_next(place):
+                self._allowed -= 1
+                self._set_timer(self._head_start, self._note_slow_dial)
+
+    def _goes_with_next(self, place: int) -> bool:
+        """A spare gets no head start over a first choice."""
+        return self.choices[place].is_spare and any(not after.is_spare for after in self.choices[place + 1 :])
+
+    async def _try(self, place: int, pause: float) -> None:
+        endpoint = self.choices[place].endpoint
+        stream, is_kept = Stream(endpoint, self._credentials), False
+        try:
+            await asyncio.wait_for(stream.greet(self._hello), _DIAL_WITHIN)
+            is_kept = not self._is_over
+        except asyncio.TimeoutError:
+            self._heard[endpoint] = unreachable(endpoint, "it does not answer")
+        except Error as refusal:
+            self._heard[endpoint] = refusal
+        finally:
+            if not is_kept:
+                stream.close()
+        if is_kept:
+            return self._found(stream)
+        if self._is_over:
+            return
+        if stream.pace:
+            self._allowed, self._is_resting = 0, True
+            self._set_timer(jitter(stream.pace), self._allow_another)
+        elif not self._is_resting and not self._goes_with_next(place):
+            self._allow_another()
+        self._refused(self._most_telling())
+        await asyncio.sleep(jitter(pause))
+        self._due.append((place, min(2 * pause, _LONGEST_PAUSE)))
+        self._start_dials()
 
     def _most_telling(self) -> Error:
         """A spare that could not be reached gives no hope."""

@@ -1,6 +1,7 @@
 """One Exchange call, on a connection of its own to one replica."""
 
 import asyncio
+import contextlib
 
 import grpc
 
@@ -11,6 +12,7 @@ from ..v1 import exchange_pb2 as pb
 
 _FRAME_TARGET_BYTES = 256 << 10
 _MAX_UNSENT = 1 << 14
+_SLOWEST_PACE = 2.0
 LARGEST_REQUEST = _wire.FRAME_BYTES - 2 * _FRAME_TARGET_BYTES
 """Leaves room in a frame for the items before it."""
 
@@ -41,6 +43,9 @@ class Stream:
         self.welcome = pb.Welcome()
         self.greeting = pb.Replies()
         """The frame that the welcome came in."""
+        self.pace = 0.0
+        """What the last frame asked for."""
+        self._heard = asyncio.Event()
         self._unsent: asyncio.Queue[pb.Request] = asyncio.Queue(_MAX_UNSENT)
         ca, token = credentials._read_files()
         self._channel = _connect(endpoint, ca)
@@ -73,6 +78,8 @@ class Stream:
             raise unreachable(self.endpoint, error.details()) from None
         if not isinstance(frame, pb.Replies):
             raise unreachable(self.endpoint, "it closed the stream")
+        self.pace = min(frame.pace_ms / 1000, _SLOWEST_PACE)
+        self._heard.set()
         return frame
 
     def send(self, request: pb.Request) -> bool:
@@ -96,7 +103,12 @@ class Stream:
             while not self._unsent.empty() and size < _FRAME_TARGET_BYTES and len(items) < _wire.FRAME_ITEMS:
                 items.append(self._unsent.get_nowait())
                 size += items[-1].ByteSize()
+            self._heard.clear()
             try:
                 await self._call.write(pb.Requests(items=items))
             except (grpc.aio.BaseError, asyncio.InvalidStateError):
                 return  # The call has ended, which the reader sees.
+            # A replica whose network is full takes turns with it. What did not fit goes in the same turn.
+            if self.pace and size < _FRAME_TARGET_BYTES and len(items) < _wire.FRAME_ITEMS:
+                with contextlib.suppress(asyncio.TimeoutError):
+                    await asyncio.wait_for(self._heard.wait(), self.pace)
