@@ -69,4 +69,8 @@ All of the checking above was done by the SDKs' author. A [second reader](review
 Later, on a busy machine, a test once found that a Python worker's last report was not its goodbye. Unlike the other SDKs, it went on with its heartbeats while it waited
 for the answer. A new test withholds that answer, which showed the fault every time, and the SDK was mended.
 
+When a replica came to be able to ask for a rest, the ports' searches had to change shape: each endpoint had a loop of its own, so all would have dialled as the rest ended.
+They now count the dials that are allowed. A test written for them showed that the Rust SDK still made a dial that had been waiting out its pause, 252 ms into a rest
+of at least 1 s, and that was mended. Nine faults in pacing, resting and patience were then planted in each of the three SDKs, and `test_crowds.py` caught all 27.
+
 [Learning addresses](learning-addresses.md) and [carrying a trace](traces.md) have entries of their own.
