@@ -29,6 +29,8 @@ use crate::{
 use streams::Wishes;
 
 const SWEEP_EVERY: Duration = Duration::from_millis(20);
+/// Looking through a long backlog at every sweep would take the time that is needed to clear it.
+const REST_PER_CALL: Duration = Duration::from_nanos(1500);
 const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
 const TIDY_EVERY: Duration = Duration::from_millis(400);
 const SEVERE_STRAIN: Duration = Duration::from_millis(250);
@@ -73,6 +75,7 @@ pub(crate) struct Front {
     /// How much longer than usual its streams were being asked to wait, at the last sweep.
     strain: Duration,
     sweep_at: Duration,
+    check_calls_at: Duration,
     report_alive_at: Duration,
     tidy_at: Duration,
     oldest_look_up: Option<Duration>,
@@ -103,6 +106,7 @@ impl Front {
             has_neighbours: false,
             strain: Duration::ZERO,
             sweep_at: Duration::ZERO,
+            check_calls_at: Duration::ZERO,
             report_alive_at: Duration::ZERO,
             tidy_at: Duration::ZERO,
             oldest_look_up: None,
@@ -296,7 +300,6 @@ impl Front {
     pub(crate) fn flush(&mut self, state: &State, out: &mut impl FnMut(Output)) {
         if self.now >= self.sweep_at {
             self.sweep_at = self.now + SWEEP_EVERY;
-            self.end_overdue_waits(state);
             self.participants.sweep();
             self.streams.pace.observe(self.outbox.trip(), self.streams.lasting(), SWEEP_EVERY);
             // With no front serving, everybody goes round them all, and a refusal costs more than seconds of service.
@@ -310,6 +313,10 @@ impl Front {
             }
             self.streams.sweep(self.now);
             self.strain = self.streams.strain(self.now);
+        }
+        if self.now >= self.check_calls_at {
+            self.check_calls_at = self.now + SWEEP_EVERY.max(REST_PER_CALL * self.calls.len() as u32);
+            self.end_overdue_waits(state);
             self.oldest_look_up = self.calls.oldest_look_up();
         }
         if self.now >= self.tidy_at {
