@@ -61,11 +61,7 @@ impl Action {
 #[derive(Clone, Debug)]
 pub enum Reply {
     /// With the addresses of the replicas. It is repeated when they change.
-    Welcome {
-        addresses: Arc<[Name]>,
-        /// Where the stream should go if it loses this front.
-        refuge: Option<Name>,
-    },
+    Welcome(Arc<[Name]>),
     /// An order is in the log, and was not refused.
     Obeyed,
     /// Go to another replica at once.

@@ -7,11 +7,6 @@ use std::{net::IpAddr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Name;
-
-/// Fewer than this would not share out evenly.
-const LEAST_DISTRICTS: usize = 12;
-
 /// A machine or, where there are hundreds, a few.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct District(pub u8);
@@ -34,12 +29,6 @@ pub struct Census(Arc<[u32]>);
 impl Census {
     pub(super) fn of(&self, district: District) -> usize {
         self.0.get(usize::from(district.0)).map_or(0, |&streams| streams as usize)
-    }
-
-    /// Where a district's streams should all go if their front is lost. A large district had better scatter.
-    pub(super) fn refuge<'a>(&self, district: District, others: &'a [Name]) -> Option<&'a Name> {
-        let is_small = LEAST_DISTRICTS * (self.of(district) + 1) <= self.0.iter().sum::<u32>() as usize;
-        others.get(usize::from(district.0).checked_rem(others.len())?).filter(|_| is_small)
     }
 
     /// Those that have any streams.

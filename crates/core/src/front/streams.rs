@@ -101,24 +101,16 @@ impl Streams {
         if let Some(stream) = self.open.get_mut(&to.stream) {
             self.lasting += usize::from(stream.lasting.replace(wishes).is_none());
             self.strain.note_newcomer();
-            self.send(to, self.greeting(wishes));
-        }
-    }
-
-    fn greeting(&self, wishes: Wishes) -> Reply {
-        let others = self.addresses.get(1..).unwrap_or_default();
-        Reply::Welcome {
-            addresses: self.addresses.clone(),
-            refuge: self.census.refuge(wishes.district, others).cloned(),
+            self.send(to, Reply::Welcome(self.addresses.clone()));
         }
     }
 
     pub(super) fn announce(&mut self, addresses: &[Name]) {
         if *self.addresses != *addresses {
             self.addresses = addresses.into();
-            let lasting = self.open.iter().filter_map(|(&id, stream)| Some((id, stream.lasting?)));
-            for (stream, wishes) in lasting.collect::<Vec<_>>() {
-                self.send(Address { stream, id: 0 }, self.greeting(wishes));
+            let lasting = self.open.iter().filter(|(_, stream)| stream.lasting.is_some()).map(|(&id, _)| id);
+            for stream in lasting.collect::<Vec<_>>() {
+                self.send(Address { stream, id: 0 }, Reply::Welcome(self.addresses.clone()));
             }
         }
     }

@@ -67,10 +67,6 @@ impl Addresses {
         self.known.iter().any(|known| known.is_given && known.leads_to(address))
     }
 
-    pub(super) fn is_trusted(&self, address: &str) -> bool {
-        self.known.iter().any(|known| known.leads_to(address) && self.is_first_choice(known))
-    }
-
     pub(super) fn adopt(&mut self, endpoint: &Endpoint) {
         let place = self.known.iter().position(|known| known.address() == endpoint.address());
         self.known.rotate_left(place.expect("nothing is learned during a search") + 1);

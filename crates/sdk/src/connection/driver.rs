@@ -33,8 +33,6 @@ pub(super) struct Driver {
     patience: Patience,
     /// How many times running it has been sent to an address that it was not given, and has not got there.
     blind_moves: u32,
-    /// Where the replica in use would have it go first.
-    refuge: Option<String>,
 }
 
 /// Why a stream was left, and how far the search for the next had got by then.
@@ -67,7 +65,7 @@ impl Driver {
         let addresses = Addresses::new(endpoints);
         board.endpoints.send_replace(addresses.best());
         let patience = Patience::new(options.patience);
-        Ok(Self { options, addresses, board, patience, blind_moves: 0, refuge: None })
+        Ok(Self { options, addresses, board, patience, blind_moves: 0 })
     }
 
     pub(super) async fn run(mut self) {
@@ -104,7 +102,6 @@ impl Driver {
             self.addresses.learn(&welcome.addresses, parse);
             self.board.endpoints.send_replace(self.addresses.best());
         }
-        self.refuge = Some(&welcome.refuge).filter(|refuge| self.addresses.is_trusted(refuge)).cloned();
     }
 
     /// A replica that was given up may only have been slow, and what it sends is committed work. If it has been
@@ -122,7 +119,7 @@ impl Driver {
     }
 
     fn search(&self, aim: Option<&str>) -> Search {
-        let choices = self.addresses.order(aim.or(self.refuge.as_deref()));
+        let choices = self.addresses.order(aim);
         // A replica lists the others before it sends anyone to them.
         let has_choice = choices.len() > 1 || !self.options.fixed_endpoints;
         let hello = Hello {

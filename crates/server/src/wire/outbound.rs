@@ -21,11 +21,10 @@ impl Sender {
     pub fn reply(&self, reply: Reply) -> Body {
         let cluster = || self.cluster.clone();
         match reply {
-            Reply::Welcome { addresses, refuge } => Body::Welcome(proto::Welcome {
+            Reply::Welcome(addresses) => Body::Welcome(proto::Welcome {
                 cluster: cluster(),
                 replica: self.replica.clone(),
                 addresses: addresses.iter().map(ToString::to_string).collect(),
-                refuge: refuge.map(Into::into).unwrap_or_default(),
             }),
             Reply::Obeyed => unreachable!("the public protocol has no orders on its streams"),
             Reply::Leave(why) => Body::Leave(proto::Leave { problem: Some(problem(why)), address: String::new() }),
