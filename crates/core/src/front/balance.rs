@@ -66,10 +66,12 @@ impl Balance {
         };
         // A follower reckons with what the leader is about to give up, or it would shed only to be filled again.
         let spares_leader = self.is_crowded && (own.leads || hosts.len() < neighbours.len());
+        let even = (own.streams + hosts.iter().map(|front| front.streams).sum::<usize>()) / (hosts.len() + 1);
         let (leaders_share, mean) = match neighbours.len() {
             followers @ 4.. if spares_leader => (Some(0), all / followers),
-            3 if spares_leader => (Some(all / 7), all * 2 / 7),
-            _ => (None, (own.streams + hosts.iter().map(|front| front.streams).sum::<usize>()) / (hosts.len() + 1)),
+            // None is sent to a leader that has less than its share, so the followers must make do among themselves.
+            3 if spares_leader => (Some(all / 7), even.max(all * 2 / 7)),
+            _ => (None, even),
         };
         let usual = if self.is_crowded { fullest(mean) } else { mean + mean / 10 + 2 };
         let share = leaders_share.filter(|_| own.leads).unwrap_or(usual);
@@ -174,6 +176,11 @@ mod tests {
     #[test]
     fn it_keeps_half_while_one_follower_is_missing() {
         assert_near(from_one_machine([5250; 4]), [3000, 6000, 6000, 6000]);
+    }
+
+    #[test]
+    fn followers_keep_what_a_leader_with_less_than_half_does_not_have() {
+        assert_near(from_one_machine([1200, 6200, 6300, 6300]), [1200, 6267, 6267, 6267]);
     }
 
     #[test]
