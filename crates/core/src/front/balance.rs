@@ -21,6 +21,9 @@ const MOST_MOVES_PER_S: f64 = 1500.0;
 const SHED_WITHIN_S: f64 = 5.0;
 /// As a part of a front's streams.
 const GATHERED_PER_S: f64 = 0.1;
+/// A front that gains no stream in this long, although it is being sent some, is probably out of their reach.
+const ARRIVE_WITHIN: Duration = Duration::from_secs(2);
+const SCOUTS_PER_S: f64 = 10.0;
 
 /// A front that is serving.
 pub(crate) struct Neighbour<'a> {
@@ -43,6 +46,9 @@ pub(super) struct Balance {
     moves_per_s: f64,
     /// The address of the front with the most room.
     pub(super) roomiest: Name,
+    /// How many streams it has, and how long it has been sent more without gaining any.
+    roomiest_streams: usize,
+    in_vain: Duration,
     pub(super) errand: Errand,
     /// The moves that are due, which may be less than one.
     due: f64,
@@ -76,7 +82,11 @@ impl Balance {
         let usual = if self.is_crowded { fullest(mean) } else { mean + mean / 10 + 2 };
         let share = leaders_share.filter(|_| own.leads).unwrap_or(usual);
         let excess = own.streams.saturating_sub(share);
+        if self.roomiest != *roomiest.address || roomiest.streams > self.roomiest_streams {
+            self.in_vain = Duration::ZERO;
+        }
         self.roomiest.clone_from(roomiest.address);
+        self.roomiest_streams = roomiest.streams;
         let by_district = self.is_crowded.then(|| self.choose(own, &hosts, mean, excess > 0)).flatten();
         let (excess, mean) = (excess as f64, mean as f64);
         self.moves_per_s = match (by_district.is_some(), own.leads, excess > 0.0) {
@@ -120,7 +130,11 @@ impl Balance {
     /// How many of its streams to ask to move, `elapsed` after the last time.
     pub(super) fn moves(&mut self, elapsed: Duration) -> usize {
         self.rest = self.rest.saturating_sub(elapsed);
-        let per_s = if self.rest.is_zero() { self.moves_per_s.min(MOST_MOVES_PER_S) } else { 0.0 };
+        let mut per_s = if self.rest.is_zero() { self.moves_per_s.min(MOST_MOVES_PER_S) } else { 0.0 };
+        if per_s > 0.0 && self.errand.to == self.roomiest {
+            self.in_vain += elapsed;
+            per_s = if self.in_vain > ARRIVE_WITHIN { per_s.min(SCOUTS_PER_S) } else { per_s };
+        }
         self.due = self.due.fract() + per_s * elapsed.as_secs_f64();
         self.due as usize
     }
@@ -188,6 +202,23 @@ mod tests {
         assert_eq!(from_one_machine([5000; 3]), [5000; 3]);
         assert_eq!(from_one_machine([20; 5]), [20; 5]);
         assert!(from_one_machine([50, 50, 50, 50, 0])[4] > 10);
+    }
+
+    #[test]
+    fn a_front_that_nobody_reaches_is_sent_only_a_few_until_somebody_does() {
+        let (addresses, census) = (["a", "b", "c"].map(Name::from), Census::default());
+        let front = |at: usize, streams| Neighbour { address: &addresses[at], streams, census: &census, leads: false };
+        let mut balance = Balance::default();
+        let mut moves_in = |seconds: usize, arrived: usize| -> usize {
+            let sweep = |_| {
+                balance.survey(&front(0, 6000), &[front(1, 6000), front(2, arrived)]);
+                balance.moves(Duration::from_millis(20))
+            };
+            (0..50 * seconds).map(sweep).sum()
+        };
+        moves_in(5, 0);
+        let (in_vain, once_reached) = (moves_in(10, 0), moves_in(1, 1));
+        assert!((1..=200).contains(&in_vain) && once_reached > 1000, "{in_vain}, then {once_reached}");
     }
 
     #[test]
