@@ -131,7 +131,8 @@ impl Search {
     }
 
     fn dial_next(&mut self, mut turn: Option<SemaphorePermit<'static>>) {
-        (self.dial_at, self.excuses, self.rest_until) = (Instant::now() + self.head_start, 0, None);
+        let has_rested = self.rest_until.take().is_some();
+        (self.dial_at, self.excuses) = (Instant::now() + self.head_start, 0);
         while let Some((place, pause)) = self.due.pop_front() {
             let (endpoint, hello, turn) = (self.choices[place].endpoint.clone(), self.hello.clone(), turn.take());
             let pausing = self.pausing.clone();
@@ -141,7 +142,9 @@ impl Search {
                 drop(turn);
                 (place, pause, if let Ok(dialled) = within_turn { dialled } else { dial.await })
             });
-            if !self.goes_with_next(place) {
+            // A rest leaves no time for the head starts of those that are probably still down.
+            let is_hopeless = has_rested && self.problems[place].as_ref().is_some_and(dial::is_unreachable);
+            if !(is_hopeless || self.goes_with_next(place)) {
                 break;
             }
         }
@@ -188,6 +191,24 @@ mod tests {
 
     fn runtime() -> Runtime {
         Builder::new_current_thread().enable_all().build().unwrap()
+    }
+
+    /// A rest can take 2.6 s, and a majority may be back the moment that it begins.
+    #[test]
+    fn after_a_rest_replicas_that_were_silent_hold_up_no_other() {
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [first, second] = listeners.each_ref().map(|silent| silent.local_addr().unwrap().to_string());
+        let choices = [&first, &second, "127.0.0.1:1"].into_iter().flat_map(|address| search(address).choices);
+        let mut search = Search::new(choices.collect(), Hello::default(), LONGEST_HEAD_START);
+        search.problems = search.choices.iter().map(|choice| Some(dial::silent(&choice.endpoint))).collect();
+        search.problems[2] = Some(Problem::new(Code::NoQuorum, "it has no majority"));
+        search.rest_until = Some(Instant::now());
+        let dialled = runtime().block_on(async {
+            // With no turn, because the other test counts them.
+            search.dial_next(None);
+            timeout(Duration::from_millis(2400), search.next()).await
+        });
+        assert!(dialled.is_ok(), "the one that answered must be dialled within what is left of 5 s");
     }
 
     /// As in a program that gives each thread a runtime, and runs it only during a call.
