@@ -17,6 +17,8 @@ use crate::{clock::ms, env::Event, fault::Fault, group, party::Role, profile::Pr
 
 /// From this seed on, an operator also changes the group.
 pub const REGROUPING_SEEDS: u64 = 1_000_000_000;
+/// From this seed on, the fronts are crowded instead.
+pub const CROWDED_SEEDS: u64 = 2_000_000_000;
 
 const FAULTS_FOR: Duration = ms(8000);
 const RESUME_WITHIN: Duration = ms(5000);
@@ -54,7 +56,9 @@ impl Tally {
 pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
     let mut random = fastrand::Rng::with_seed(seed);
     let mut profile = Profile::draw(&mut random);
-    if seed >= REGROUPING_SEEDS {
+    if seed >= CROWDED_SEEDS {
+        profile.crowd = [120, 400, 1500][random.usize(..3)];
+    } else if seed >= REGROUPING_SEEDS {
         profile.add_regrouping(&mut random);
     }
     tracing::info!(?profile);

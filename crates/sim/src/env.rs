@@ -32,6 +32,7 @@ pub(crate) enum Event {
         party: usize,
         stream: StreamId,
         replies: Option<Vec<Reply>>,
+        patience: Duration,
     },
     Fetch {
         to: usize,

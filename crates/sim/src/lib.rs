@@ -24,7 +24,7 @@ mod saboteur;
 mod work;
 mod world;
 
-pub use campaign::{Failure, REGROUPING_SEEDS, Tally, run_seed, run_seeds};
+pub use campaign::{CROWDED_SEEDS, Failure, REGROUPING_SEEDS, Tally, run_seed, run_seeds};
 pub use clock::ms;
 pub use fault::{Fault, Loss};
 pub use group::Change;

@@ -16,6 +16,8 @@ pub(crate) struct Profile {
     pub(crate) shards: usize,
     pub(crate) workers: usize,
     pub(crate) clients: usize,
+    /// Idle streams that each front gets whenever it serves, so that it behaves as a crowded one.
+    pub(crate) crowd: usize,
     pub(crate) settings: Settings,
     pub(crate) log: Limits,
 
@@ -46,6 +48,7 @@ impl Profile {
             shards: 2,
             workers: 1,
             clients: 0,
+            crowd: 0,
             settings: Settings { snapshot_every_bytes: 16 << 10, log_cache_bytes: 4 << 10, ..Settings::default() },
             log: Limits { segment_bytes: 4 << 10, budget_bytes: 32 << 10 },
             think: ms(50),
@@ -92,6 +95,7 @@ impl Profile {
             shards: random.usize(1..=3),
             workers: random.usize(1..=3),
             clients: random.usize(2..=4),
+            crowd: 0,
             settings,
             log: Limits { segment_bytes, budget_bytes: segment_bytes * pick(random, &[1, 4, 64]) },
             think: pick(random, &[ms(25), ms(80), ms(250)]),

@@ -52,6 +52,11 @@ impl World {
         Self::settled(seed, Profile { settings, log: Limits { budget_bytes: 1 << 30, ..calm.log }, ..calm })
     }
 
+    /// Each front also has `crowd` idle streams, and a message takes about `network` to arrive.
+    pub fn calm_with_crowd(replicas: usize, crowd: usize, network: Duration, seed: u64) -> Self {
+        Self::settled(seed, Profile { crowd, network, ..Profile::calm(replicas) })
+    }
+
     fn settled(seed: u64, profile: Profile) -> Self {
         let mut world = Self::new(fastrand::Rng::with_seed(seed), profile);
         world.run(ms(1000));
@@ -121,7 +126,10 @@ impl World {
                 _ if env.random.bool() => self.parties[party].receive(stream, None, env),
                 _ => {}
             },
-            Event::Down { party, stream, replies } => self.parties[party].receive(stream, replies, env),
+            Event::Down { party, stream, replies, patience } => {
+                self.parties[party].grant(stream, patience);
+                self.parties[party].receive(stream, replies, env)
+            }
             Event::Fetch { to, run, from, since, give_up_at } if env.runs[to] == run => {
                 if env.now < give_up_at && (env.now < self.transfers_hang_until || self.is_silent(from, to)) {
                     self.env.schedule(self.env.now + ms(100), event);

@@ -1,6 +1,6 @@
 //! Random faults, from many seeds.
 
-use gavel_sim::{REGROUPING_SEEDS, run_seed, run_seeds};
+use gavel_sim::{CROWDED_SEEDS, REGROUPING_SEEDS, run_seed, run_seeds};
 
 #[test]
 fn random_faults_break_no_promise() {
@@ -37,6 +37,14 @@ fn changing_the_group_meanwhile_breaks_none() {
     for what in
         ["bare majorities healed", "replicas added", "replicas removed", "snapshots fetched", "stale disks repaired"]
     {
+        assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
+    }
+}
+
+#[test]
+fn crowded_fronts_break_none() {
+    let tally = run_seeds(CROWDED_SEEDS..CROWDED_SEEDS + 200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    for what in ["bare majorities healed", "frames paced"] {
         assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
     }
 }

@@ -180,7 +180,11 @@ impl Machine {
 
     fn close_sockets(&self, process: Process, env: &mut Env) {
         for (stream, (party, mut clear_at)) in process.streams {
-            env.send_on_stream(self.index, &mut clear_at, Event::Down { party, stream, replies: None });
+            env.send_on_stream(
+                self.index,
+                &mut clear_at,
+                Event::Down { party, stream, replies: None, patience: Duration::ZERO },
+            );
         }
         for to in (0..env.profile.machines()).filter(|&to| to != self.index) {
             if !env.cut.contains(&(self.index, to)) {

@@ -8,6 +8,7 @@ use std::{
 use gavel_core::{
     Index, Input, KeyId, LookUp, Need, Now, Output, Record, Replica, ReplicaId, Snapshot, StreamId, WriteNumber,
     consensus::{Entry, Write},
+    front,
 };
 use gavel_proto::{Reply, Request, reply};
 use gavel_server::wire;
@@ -79,6 +80,7 @@ pub(crate) struct Process {
     saved: Index,
     /// Each stream's party, and when its last message arrives.
     pub(super) streams: BTreeMap<StreamId, (usize, Duration)>,
+    crowd: Vec<StreamId>,
     tick_at: Duration,
     inbox: Queue<Input>,
     pub(super) writes: Queue<(WriteNumber, Write)>,
@@ -97,6 +99,7 @@ impl Process {
             saved: replica.state().applied(),
             replica,
             streams: BTreeMap::new(),
+            crowd: Vec::new(),
             tick_at: Duration::ZERO,
             inbox: Queue::default(),
             writes: Queue::default(),
@@ -212,6 +215,7 @@ impl Process {
         for input in self.inbox.take_due(Duration::MAX) {
             self.replica.handle(input);
         }
+        self.keep_crowd(env);
         // What the inputs alone have skipped came from a snapshot.
         self.checked = self.replica.state().applied();
         let mut outputs = Vec::new();
@@ -235,6 +239,19 @@ impl Process {
         outputs.into_iter().for_each(|output| self.perform(output, env));
     }
 
+    /// The crowd leaves when the front stops serving, and is back as soon as it starts.
+    fn keep_crowd(&mut self, env: &mut Env) {
+        if !self.crowd.is_empty() && self.replica.refusal().is_some() {
+            self.crowd.drain(..).for_each(|stream| self.replica.handle(Input::StreamClosed(stream)));
+        }
+        while self.crowd.len() < env.profile.crowd && self.replica.refusal().is_none() {
+            let hello = front::Request::Hello { leader_only: false, movable: false, district: Default::default() };
+            let stream = env.new_stream();
+            self.replica.handle(Input::Requests(stream, vec![(0, hello)]));
+            self.crowd.push(stream);
+        }
+    }
+
     fn perform(&mut self, output: Output, env: &mut Env) {
         let disk = env.profile.disk;
         match output {
@@ -242,14 +259,23 @@ impl Process {
                 envelopes.into_iter().for_each(|envelope| env.send_to_peer(self.machine, group::machine(to), envelope))
             }
             Output::Adopt(_) | Output::Introduce(_) => {}
-            Output::Reply(stream, _, replies) => {
+            Output::Reply(stream, terms, replies) => {
+                // Without a crowd the parties keep to their own patience, and so move more often.
+                let patience = if self.crowd.is_empty() { Duration::ZERO } else { terms.patience.duration() };
+                if !terms.pace.is_zero() && !self.crowd.is_empty() {
+                    env.referee.count("frames paced");
+                }
                 let sender = wire::Sender { cluster: CLUSTER.into(), replica: String::new() };
                 let replies: Vec<(u64, reply::Body)> =
                     replies.into_iter().map(|(id, reply)| (id, sender.reply(reply))).collect();
                 replies.iter().for_each(|(_, reply)| env.referee.log.check_committed(reply));
                 if let Some((party, clear_at)) = self.streams.get_mut(&stream) {
                     let replies = Some(replies.into_iter().map(|(id, body)| Reply { id, body: Some(body) }).collect());
-                    env.send_on_stream(self.machine, clear_at, Event::Down { party: *party, stream, replies });
+                    env.send_on_stream(
+                        self.machine,
+                        clear_at,
+                        Event::Down { party: *party, stream, replies, patience },
+                    );
                 }
             }
             Output::Write(number, write) => self.writes.push((number, write), disk, env),

@@ -36,6 +36,7 @@ struct Stream {
     clear_at: Duration,
     is_ready: bool,
     heard_at: Duration,
+    patience: Duration,
 }
 
 /// Does what the SDK's connection does.
@@ -75,7 +76,15 @@ impl Link {
         self.next_machine = (self.next_machine + 1) % env.profile.machines();
         let machine = self.pinned.unwrap_or(self.next_machine);
         let (id, is_ready) = (env.new_stream(), self.pinned.is_some());
-        let mut stream = Stream { id, machine, run: env.runs[machine], clear_at: env.now, is_ready, heard_at: env.now };
+        let mut stream = Stream {
+            id,
+            machine,
+            run: env.runs[machine],
+            clear_at: env.now,
+            is_ready,
+            heard_at: env.now,
+            patience: PATIENCE,
+        };
         if !is_ready {
             let hello = Hello { protocol_version: PROTOCOL_VERSION, movable: true, ..Hello::default() };
             self.post(&mut stream, Some(vec![Request { id: 0, body: Some(request::Body::Hello(hello)) }]), env);
@@ -134,6 +143,12 @@ impl Party {
         self.link.next_machine = machine + env.profile.machines() - 1;
     }
 
+    pub(crate) fn grant(&mut self, on: StreamId, patience: Duration) {
+        if let Some(stream) = self.link.stream.as_mut().filter(|stream| stream.id == on) {
+            stream.patience = patience.max(PATIENCE);
+        }
+    }
+
     pub(crate) fn receive(&mut self, stream: StreamId, replies: Option<Vec<Reply>>, env: &Env) {
         self.inbox.push_back((stream, replies));
         self.wake_at = env.now;
@@ -171,7 +186,9 @@ impl Party {
         match &mut self.link.stream {
             None => self.link.dial(env),
             Some(stream) if !is_owed => stream.heard_at = env.now,
-            Some(stream) if env.now > stream.heard_at + PATIENCE && self.link.pinned.is_none() => self.give_up(env),
+            Some(stream) if env.now > stream.heard_at + stream.patience && self.link.pinned.is_none() => {
+                self.give_up(env)
+            }
             Some(_) => {}
         }
         let must_restart = match &mut self.role {
