@@ -20,8 +20,9 @@ const HOLD_PER_STREAM: Duration = Duration::from_micros(600);
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
 /// While the log still reaches it, a front with nowhere to send its streams may lag by this much more for each.
 const LAG_PER_STREAM: Duration = Duration::from_micros(1500);
-/// Without a majority, requests must still be refused within 2 s.
 const LONGEST_GRACE: Duration = Duration::from_millis(750);
+/// Without a majority, requests must be refused within 2 s, however long the peers' silence took to count.
+const NO_GRACE_AFTER: Duration = Duration::from_millis(1800);
 /// A replica whose state is older than the leader's by this much is catching up.
 const LAG: Duration = Duration::from_millis(500);
 const SLOW_LOOK_UP: Duration = Duration::from_millis(1500);
@@ -141,7 +142,8 @@ impl Replica {
             *since = holds.then(|| since.unwrap_or(self.uptime));
             since.is_some_and(|since| self.uptime >= since + span)
         };
-        let is_outnumbered = has_lasted(&mut health.outnumbered_since, !self.consensus.has_majority(), grace);
+        let spared = if self.uptime < health.applied_at + NO_GRACE_AFTER { grace } else { Duration::ZERO };
+        let is_outnumbered = has_lasted(&mut health.outnumbered_since, !self.consensus.has_majority(), spared);
         // In an ordinary failover the others give up on the leader a moment after we do, and apply nothing meanwhile.
         let moment = self.settings.failure_timeout / 2;
         let is_cut_off = has_lasted(&mut health.cut_off_since, self.consensus.is_cut_off_from_leader(), moment + grace);

@@ -1,0 +1,32 @@
+//! Fronts with so many streams that they pace them, and are slow to send them away.
+
+use std::time::Duration;
+
+use gavel_proto::Code;
+use gavel_sim::{Fault::*, Order, World, ms};
+
+use crate::{Script, code};
+
+fn crowded_story(crowd: usize, network: Duration, tell: impl Fn(&mut World, [usize; 5])) {
+    for seed in 0..2 {
+        let mut world = World::calm_with_crowd(5, crowd, network, seed);
+        // Until the crowd's arrival is forgotten.
+        world.run(ms(5000));
+        let leader = world.leader().expect("a calm cluster has a leader");
+        tell(&mut world, [0, 1, 2, 3, 4].map(|place| (leader + place) % 5));
+        world.finish();
+    }
+}
+
+#[test]
+fn a_crowded_front_that_has_learned_patience_still_refuses_within_two_seconds() {
+    crowded_story(2000, ms(1), |world, [a, b, c, d, _]| {
+        for hiccup in [150, 280, 500, 800] {
+            world.all([b, c, d].map(|replica| Pause(replica, ms(hiccup))));
+            world.save(a, &format!("x-{hiccup}"));
+            world.run(ms(100));
+        }
+        world.all([b, c, d].map(|replica| Pause(replica, ms(8000))));
+        assert_eq!(code(&world.ask(a, Order::job("y"))), Code::OutcomeUnknown);
+    });
+}
