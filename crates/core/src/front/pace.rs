@@ -12,6 +12,8 @@ use super::Patience;
 const CROWD: usize = 100;
 /// A trip this quick has met no queue worth avoiding.
 const QUICK: Duration = Duration::from_millis(10);
+/// Nor has one within this many times the quickest yet, where the replicas are far apart or their disks are slow.
+const SPREAD: u32 = 3;
 const RISES_WITHIN: Duration = Duration::from_millis(100);
 /// Any sooner, and the queues would fill and empty by turns.
 const FALLS_WITHIN: Duration = Duration::from_secs(3);
@@ -25,6 +27,7 @@ const CLIENTS_WAIT_FROM: Duration = Duration::from_millis(300);
 pub(super) struct Pace {
     /// How much longer than quick the trips have lately been.
     delay: Duration,
+    quickest: Option<Duration>,
 }
 
 impl Pace {
@@ -32,7 +35,9 @@ impl Pace {
 
     /// `trip` is how long a parcel takes now, `elapsed` after the last time.
     pub(super) fn observe(&mut self, trip: Duration, streams: usize, elapsed: Duration) {
-        let delay = if streams >= CROWD { trip.saturating_sub(QUICK).min(Self::SLOWEST) } else { Duration::ZERO };
+        self.quickest = self.quickest.into_iter().chain([trip]).filter(|trip| !trip.is_zero()).min();
+        let quick = QUICK.max(SPREAD * self.quickest.unwrap_or_default());
+        let delay = if streams >= CROWD { trip.saturating_sub(quick).min(Self::SLOWEST) } else { Duration::ZERO };
         let within = if delay > self.delay { RISES_WITHIN } else { FALLS_WITHIN };
         let weight = elapsed.div_duration_f64(within + elapsed);
         self.delay = self.delay.mul_f64(1.0 - weight) + delay.mul_f64(weight);
@@ -71,10 +76,11 @@ mod tests {
     #[test]
     fn only_a_crowd_with_slow_trips_waits_and_clients_last_of_all() {
         let waits = |pace: Pace| [pace.for_shards(), pace.for_workers(), pace.for_clients()].map(|it| it.as_millis());
-        assert_eq!(waits(after(Pace::default(), 1, 5, 5000)), [0, 0, 0]);
-        assert_eq!(waits(after(Pace::default(), 1, 900, 10)), [0, 0, 0]);
-        assert_eq!(waits(after(Pace::default(), 1, 100, 5000)), [100, 500, 0]);
-        let swamped = after(Pace::default(), 1, 60_000, 5000);
+        let calm = after(Pace::default(), 1, 2, 5000);
+        assert_eq!(waits(after(calm, 1, 5, 5000)), [0, 0, 0]);
+        assert_eq!(waits(after(calm, 1, 900, 10)), [0, 0, 0]);
+        assert_eq!(waits(after(calm, 1, 100, 5000)), [100, 500, 0]);
+        let swamped = after(calm, 1, 60_000, 5000);
         assert_eq!(waits(swamped), [100, 500, 1000]);
         assert_eq!(waits(after(swamped, 30, 5, 5000)), [0, 0, 0]);
     }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use gavel_proto::Code;
+use gavel_core::Kind;
+use gavel_proto::{Code, JobState};
 use gavel_sim::{Fault::*, Order, World, ms};
 
-use crate::{Script, code};
+use crate::{Script, WORKER, code, progress};
 
 fn crowded_story(crowd: usize, network: Duration, tell: impl Fn(&mut World, [usize; 5])) {
     for seed in 0..2 {
@@ -28,5 +29,22 @@ fn a_crowded_front_that_has_learned_patience_still_refuses_within_two_seconds() 
         }
         world.all([b, c, d].map(|replica| Pause(replica, ms(8000))));
         assert_eq!(code(&world.ask(a, Order::job("y"))), Code::OutcomeUnknown);
+    });
+}
+
+#[test]
+fn distance_is_not_taken_for_a_full_network() {
+    crowded_story(200, ms(20), |world, [_, b, ..]| {
+        world.set_job_length(WORKER, ms(60_000));
+        world.save(b, "x");
+        world.run(ms(500));
+        world.inject(PauseParty(WORKER, ms(30_000)));
+        // Reads keep parcels on their way.
+        for _ in 0..60 {
+            world.send(b, Order::Read(Kind::Job, "x".into()));
+            world.run(ms(100));
+        }
+        assert_eq!(progress(world.job(b, "x")).0, JobState::Waiting, "a silent worker must have only the usual lease");
+        world.set_job_length(WORKER, ms(1));
     });
 }
