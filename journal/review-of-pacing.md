@@ -29,4 +29,5 @@ A front that has only ever known a full network therefore starts to pace late, a
 - With 5,000 streams, a front whose disk hangs keeps them 3.9 s (1.1 s with few), and likewise holds writes if a majority's disks hang. By the code, one that lags may keep them 12 s if any other
   replica is down, even if the rest are idle. Both are deliberate, and are now in `docs/guarantees.md`.
 - A heartbeat uses a worker's turn, so a result just after one can be held for up to 500 ms. One-slot workers with jobs of 850 ms did no worse than with 750 ms, so nothing was changed.
-- Only the Rust SDK has the mended dial after a rest. By their code, the Go and Python SDKs still give each silent replica its head start.
+- All three SDKs now have the mended dial after a rest, and `sdk/conformance/test_crowds.py` holds them to it. By their code, a silent replica that a search
+  has not yet dialled still gets its head start after a rest.

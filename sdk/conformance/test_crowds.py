@@ -15,10 +15,10 @@ TROUBLE = pb.Reply(leave=pb.Leave(problem=types.Problem(code=types.CODE_NO_QUORU
 class Stranded:
     """A client with one stream. No other Hello is answered, so however slow the test is, it has nowhere to go."""
 
-    def __init__(self, sdk: Sdk, proxy: Proxy, name: str) -> None:
+    def __init__(self, sdk: Sdk, proxy: Proxy, name: str, replicas: int = 2) -> None:
         sdk.learns = False
         self._proxy, self._name = proxy, name
-        self.client: Agent = sdk.client(proxy.endpoints[:2])
+        self.client: Agent = sdk.client(proxy.endpoints[:replicas])
         self.client.call("enqueue", key=name, queue=name, payload=1)
         self.stream = proxy.until_stream_with("job")
         proxy.on_request = lambda stream, request: stream is self.stream
@@ -111,6 +111,26 @@ def test_after_a_refusal_with_a_pace_it_rests_and_then_dials_one_at_a_time(stran
     proxy.on_request, proxy.pace_ms = lambda stream, request: True, 0
     refused[0].inject(TROUBLE)
     assert stranded.client.answer(call)["state"] == "waiting"
+
+
+def test_after_a_rest_replicas_that_were_out_of_reach_hold_up_no_other(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    stranded = Stranded(sdk, proxy, name, replicas=3)
+    began = time.monotonic()
+    stranded.stream.inject(TROUBLE)
+    until("it has left", lambda: stranded.stream.is_cut)
+    stranded.ask()
+    for place in range(2):
+        stranded.until_dials(place + 1, since=began)[place].cut()
+    reached = stranded.until_dials(3, since=began)[2]
+    time.sleep(0.2)  # The other two wait out their pauses, and so come before it in the round.
+    proxy.pace_ms, refused_at = 400, time.monotonic()
+    reached.inject(TROUBLE)
+
+    def first_dials() -> dict[str, float]:
+        return {dial.endpoint: dial.opened_at for dial in reversed(stranded.dials(since=refused_at))}
+
+    until("it has dialled all three again", lambda: len(first_dials()) == 3)
+    assert first_dials()[reached.endpoint] < refused_at + 3, "it waited out the others' head starts, of 1 s and 2 s"
 
 
 def test_a_rest_calls_off_a_dial_that_was_waiting_out_its_pause(stranded: Stranded, proxy: Proxy) -> None:

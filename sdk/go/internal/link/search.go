@@ -38,6 +38,8 @@ type candidate struct {
 	goesWithNext bool          // a spare gets no head start over a first choice
 	pause        time.Duration // before it is due again, if it fails
 	rest         time.Duration // what it asked for when it last failed
+	unreachable  bool          // when it last failed
+	goesAlong    bool          // its latest dial was not counted among those allowed
 }
 
 func newSearch(choices []choice, creds credentials, hello *pb.Hello, headStart time.Duration) search {
@@ -54,14 +56,17 @@ func newSearch(choices []choice, creds credentials, hello *pb.Hello, headStart t
 
 // goRound allows one more dial whenever one has failed, or has had its head start. That doubles, since slow dials are
 // more often a crowd than several dead replicas. A rest takes back all that were allowed, and ends with one.
+// It leaves no time for the head starts of those that are probably still down, so they go along with that one.
 func (s search) goRound(ctx context.Context, due []candidate, headStart time.Duration) {
 	failed, dueAgain := make(chan candidate), make(chan candidate, len(due))
-	allowed, isResting, timer := 1, false, time.NewTimer(headStart)
+	allowed, isResting, hasRested, timer := 1, false, false, time.NewTimer(headStart)
 	for ctx.Err() == nil {
 		for ; allowed > 0 && len(due) > 0; due = due[1:] {
-			go s.try(ctx, due[0], failed, dueAgain)
-			if !due[0].goesWithNext {
-				allowed--
+			c := due[0]
+			c.goesAlong = c.goesWithNext || hasRested && c.unreachable
+			go s.try(ctx, c, failed, dueAgain)
+			if !c.goesAlong {
+				allowed, hasRested = allowed-1, false
 				timer.Reset(headStart)
 			}
 		}
@@ -70,7 +75,7 @@ func (s search) goRound(ctx context.Context, due []candidate, headStart time.Dur
 			if c.rest > 0 {
 				allowed, isResting = 0, true
 				timer.Reset(Jitter(c.rest))
-			} else if !isResting && !c.goesWithNext {
+			} else if !isResting && !c.goesAlong {
 				allowed++
 			}
 		case c := <-dueAgain:
@@ -79,7 +84,7 @@ func (s search) goRound(ctx context.Context, due []candidate, headStart time.Dur
 			if !isResting {
 				headStart = min(2*headStart, longestHeadStart)
 			}
-			allowed, isResting = allowed+1, false
+			allowed, isResting, hasRested = allowed+1, false, isResting
 		case <-ctx.Done():
 		}
 	}
@@ -95,7 +100,7 @@ func (s search) try(ctx context.Context, c candidate, failed, dueAgain chan<- ca
 		}
 		return
 	}
-	c.rest = refusal.rest
+	c.rest, c.unreachable = refusal.rest, isUnreachable(refusal.problem)
 	select {
 	case failed <- c:
 	case <-ctx.Done():

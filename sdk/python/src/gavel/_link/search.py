@@ -46,6 +46,8 @@ class Search:
         self._due = deque((place, _FIRST_PAUSE) for place in range(len(choices)))
         """Each with the pause that it will have if it fails."""
         self._allowed, self._head_start, self._is_resting = 0, head_start, False
+        self._has_rested = False
+        """The one dial that ends a rest has yet to start."""
         self._timer: asyncio.TimerHandle | None = None
         self._dials: dict[int, asyncio.Task[None]] = {}
         self._allow_another()
@@ -65,6 +67,10 @@ class Search:
         self._head_start = min(2 * self._head_start, _LONGEST_HEAD_START)
         self._allow_another()
 
+    def _end_rest(self) -> None:
+        self._has_rested = True
+        self._allow_another()
+
     def _allow_another(self) -> None:
         self._allowed, self._is_resting = self._allowed + 1, False
         self._start_dials()
@@ -72,16 +78,20 @@ class Search:
     def _start_dials(self) -> None:
         while self._allowed and self._due and not self._is_over:
             place, pause = self._due.popleft()
-            self._dials[place] = _thread.spawn(self._try(place, pause))
-            if not self._goes_with_next(place):
-                self._allowed -= 1
+            goes_with_next = self._goes_with_next(place)
+            self._dials[place] = _thread.spawn(self._try(place, pause, goes_with_next))
+            if not goes_with_next:
+                self._allowed, self._has_rested = self._allowed - 1, False
                 self._set_timer(self._head_start, self._note_slow_dial)
 
     def _goes_with_next(self, place: int) -> bool:
-        """A spare gets no head start over a first choice."""
+        """A spare gets no head start over a first choice. Nor, after a rest, does one that is probably still down."""
+        heard = self._heard.get(self.choices[place].endpoint)
+        if self._has_rested and heard and _is_unreachable(heard):
+            return True
         return self.choices[place].is_spare and any(not after.is_spare for after in self.choices[place + 1 :])
 
-    async def _try(self, place: int, pause: float) -> None:
+    async def _try(self, place: int, pause: float, goes_with_next: bool) -> None:
         endpoint = self.choices[place].endpoint
         stream, is_kept = Stream(endpoint, self._credentials), False
         try:
@@ -100,8 +110,8 @@ class Search:
             return
         if stream.pace:
             self._allowed, self._is_resting = 0, True
-            self._set_timer(jitter(stream.pace), self._allow_another)
-        elif not self._is_resting and not self._goes_with_next(place):
+            self._set_timer(jitter(stream.pace), self._end_rest)
+        elif not self._is_resting and not goes_with_next:
             self._allow_another()
         self._refused(self._most_telling())
         await asyncio.sleep(jitter(pause))
