@@ -34,6 +34,8 @@ const REST_PER_CALL: Duration = Duration::from_nanos(1500);
 const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
 const TIDY_EVERY: Duration = Duration::from_millis(400);
 const SEVERE_STRAIN: Duration = Duration::from_millis(250);
+/// Half as much again, and the head starts of two silent replicas, must leave a client within 5 s of service.
+const LONGEST_REST: Duration = Duration::from_millis(1250);
 const SWEEPS_TO_LEAVE: usize = 40;
 /// With this much on its way to the log, even reports are refused, by sending their streams away.
 const OUTBOX_BYTES: usize = 128 << 20;
@@ -210,7 +212,7 @@ impl Front {
 
     pub(crate) fn set_following(&mut self, follows: bool) {
         if follows && !self.follows {
-            self.streams.send_away(&not_the_leader(), |wishes| wishes.leader_only);
+            self.streams.send_away(&not_the_leader(), |_, wishes| wishes.leader_only);
         }
         self.follows = follows;
     }
@@ -239,7 +241,7 @@ impl Front {
 
     /// Keeps serving while its streams move away, a few at a time, so that the other fronts see no stampede.
     pub(crate) fn start_leaving(&mut self) {
-        self.streams.send_away(&stopping(), |wishes| !wishes.movable);
+        self.streams.send_away(&stopping(), |_, wishes| !wishes.movable);
         self.leaving.get_or_insert(self.streams().div_ceil(SWEEPS_TO_LEAVE));
     }
 
@@ -251,9 +253,13 @@ impl Front {
         self.leaving.is_some()
     }
 
+    pub(crate) fn send_shards_away(&mut self, why: &Refusal) {
+        self.streams.send_away(why, |stream, _| stream.has_shard());
+    }
+
     /// Refuses new requests and sends every stream away, but sees through the calls that it has.
     pub(crate) fn wind_down(&mut self, why: Refusal) {
-        self.streams.send_away(&why, |_| true);
+        self.streams.send_away(&why, |_, _| true);
         self.closed = Some(why);
     }
 
@@ -277,6 +283,10 @@ impl Front {
 
     pub(crate) fn is_strained(&self) -> bool {
         self.strain >= SEVERE_STRAIN
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.streams() >= pace::CROWD
     }
 
     pub(crate) fn is_swamped(&self) -> bool {
@@ -303,7 +313,8 @@ impl Front {
             self.participants.sweep();
             self.streams.pace.observe(self.outbox.trip(), self.streams.lasting(), SWEEP_EVERY);
             // With no front serving, everybody goes round them all, and a refusal costs more than seconds of service.
-            self.streams.rest = if self.is_open() || self.has_neighbours { Duration::ZERO } else { self.strain };
+            let is_all_closed = !self.is_open() && !self.has_neighbours;
+            self.streams.rest = if is_all_closed { self.strain.min(LONGEST_REST) } else { Duration::ZERO };
             match self.leaving {
                 Some(moves) => self.streams.ask_to_move(moves, None, &self.balance.roomiest),
                 None => {

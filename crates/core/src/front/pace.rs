@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Patience;
 
 /// Fewer streams than this cannot fill a network without forming batches.
-const CROWD: usize = 100;
+pub(super) const CROWD: usize = 100;
 /// A trip this quick has met no queue worth avoiding.
 const QUICK: Duration = Duration::from_millis(10);
 /// Nor has one within this many times the quickest yet, where the replicas are far apart or their disks are slow.

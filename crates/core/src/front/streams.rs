@@ -147,11 +147,11 @@ impl Streams {
     }
 
     /// Tells the lasting streams that `chosen` picks to go to another replica at once.
-    pub(super) fn send_away(&mut self, why: &Refusal, chosen: impl Fn(Wishes) -> bool) {
-        let leaving = self
-            .open
-            .iter_mut()
-            .filter_map(|(&id, stream)| stream.lasting.take_if(|wishes| chosen(*wishes)).map(|_| id));
+    pub(super) fn send_away(&mut self, why: &Refusal, chosen: impl Fn(&Stream, Wishes) -> bool) {
+        let leaving = self.open.iter_mut().filter_map(|(&id, stream)| {
+            let is_chosen = chosen(stream, stream.lasting?);
+            stream.lasting.take_if(|_| is_chosen).map(|_| id)
+        });
         for stream in leaving.collect::<Vec<_>>() {
             self.lasting -= 1;
             self.asked_to_move.remove(&stream);
@@ -227,6 +227,10 @@ impl Stream {
 
     fn has_participants(&self) -> bool {
         self.participants.values().any(|&presence| presence != Presence::Moved)
+    }
+
+    pub(super) fn has_shard(&self) -> bool {
+        self.participants.values().any(|&presence| presence == Presence::Shard)
     }
 
     fn is_one_worker(&self) -> bool {

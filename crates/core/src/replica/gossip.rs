@@ -47,9 +47,9 @@ impl Replica {
         self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
     }
 
-    /// Whether every other replica is serving with ease, and so could take a share of this one's streams.
+    /// Whether other fronts are serving, all with ease, and so could take this one's streams.
     pub(super) fn others_have_room(&self) -> bool {
-        let at_ease = in_touch(&self.gossip, &self.consensus).filter(|(_, it)| it.streams.is_some() && !it.is_strained);
-        at_ease.count() + 1 >= self.consensus.roster().members.len()
+        let serving = || in_touch(&self.gossip, &self.consensus).filter(|(_, gossip)| gossip.streams.is_some());
+        serving().count() > 0 && serving().all(|(_, gossip)| !gossip.is_strained)
     }
 }

@@ -37,6 +37,7 @@ pub(super) struct Health {
     applied_at: Duration,
     /// The latest that it has known a leader for.
     led_term: Epoch,
+    lags: bool,
     cut_off_since: Option<Duration>,
     outnumbered_since: Option<Duration>,
     trouble: Option<Trouble>,
@@ -168,6 +169,11 @@ impl Replica {
         let has_new_leader = self.consensus.leader().is_some() && mem::replace(&mut self.health.led_term, term) != term;
         if self.front.is_swamped() || (has_new_leader && self.front.is_strained()) {
             self.consensus.excuse_the_living();
+        }
+        // A crowded front is slow to close, but its shards are few, and every other front's clients wait for them.
+        let lags = self.trails_by(HOLD);
+        if !mem::replace(&mut self.health.lags, lags) && lags && self.front.is_crowded() {
+            self.front.send_shards_away(&Trouble::Behind.refusal());
         }
         let trouble = self.trouble();
         if let Some(since) = self.health.stopping_since {

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use gavel_core::Kind;
-use gavel_proto::{Code, JobState};
+use gavel_proto::{Code, JobState, reply::Body};
 use gavel_sim::{Fault::*, Order, World, ms};
 
-use crate::{Script, WORKER, code, progress};
+use crate::{SHARD, Script, WORKER, code, progress};
 
 fn crowded_story(crowd: usize, network: Duration, tell: impl Fn(&mut World, [usize; 5])) {
     for seed in 0..2 {
@@ -46,5 +46,16 @@ fn distance_is_not_taken_for_a_full_network() {
         }
         assert_eq!(progress(world.job(b, "x")).0, JobState::Waiting, "a silent worker must have only the usual lease");
         world.set_job_length(WORKER, ms(1));
+    });
+}
+
+#[test]
+fn a_crowded_front_that_lags_does_not_keep_its_shards_waiting() {
+    crowded_story(5000, ms(1), |world, [a, b, ..]| {
+        world.attach(SHARD, b);
+        world.inject(StallLog(b, ms(6000)));
+        let answer = world.ask(a, Order::transaction("x"));
+        assert!(matches!(answer, Body::Transaction(_)), "{answer:?}");
+        assert!(world.is_serving(b), "it must not have needed to close");
     });
 }
