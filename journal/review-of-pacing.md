@@ -27,7 +27,7 @@ A front that has only ever known a full network therefore starts to pace late, a
 ## Left
 
 - With 5,000 streams, a front whose disk hangs keeps them 3.9 s (1.1 s with few), and likewise holds writes if a majority's disks hang. By the code, one that lags may keep them 12 s if any other
-  replica is down, even if the rest are idle. Both are deliberate, and are now in `docs/guarantees.md`.
+  replica is down, even if the rest are idle. Both are now in `docs/guarantees.md`. Since the review, it waits that long only if the others are under strain, and lets its shards go after 1.2 s.
 - A heartbeat uses a worker's turn, so a result just after one can be held for up to 500 ms. One-slot workers with jobs of 850 ms did no worse than with 750 ms, so nothing was changed.
 - All three SDKs now have the mended dial after a rest, and `sdk/conformance/test_crowds.py` holds them to it. By their code, a silent replica that a search
   has not yet dialled still gets its head start after a rest.

@@ -141,3 +141,5 @@ Next, in this order:
 2. Have an SDK that finds every replica closed back off for seconds, not milliseconds.
 3. Let the leader have more of the log in flight to each follower, so that one lost packet does not leave it behind.
 4. Reproduce it on one machine, with a cap on packets a second, so that it can be a test.
+
+We did the second and the fourth, and the third made no difference. [The cure was elsewhere.](a-hundred-machines.md)
