@@ -46,6 +46,7 @@ def _parser():
     load.add_argument(
         "--rate", type=int, default=40, help="new keys a second on each machine; six times that around each fault"
     )
+    load.add_argument("--packets", type=int, default=6000, help="in `crowd`, how many a replica may send in a second")
     parser = argparse.ArgumentParser(prog="promises/run", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
 
@@ -77,12 +78,14 @@ def _record(options, name):
     if name == "fences":
         return subprocess.run([*local.RUN, "fences", folder / "record", *arguments])
     arguments += ["--scenario", name, "--seed", str(options.seed), "--rate", str(options.rate)]
+    arguments += ["--packets", str(options.packets)]
     arguments += ["--postgres"] if postgres.programs() else []
-    if name != "faults":
+    if name in ("members", "restore"):
         folder.mkdir()
         credentials.make(options.gavel, folder / "credentials")
         arguments += ["--credentials", folder / "credentials"]
-    subprocess.run([*local.UNSHARE, *local.RUN, "namespaces", str(options.machines), folder, *arguments])
+    machines = len(plan.FOUNDERS) + plan.CROWD_MACHINES if name == "crowd" else options.machines
+    subprocess.run([*local.UNSHARE, *local.RUN, "namespaces", str(machines), folder, *arguments])
 
 
 def _all(options):
@@ -110,9 +113,11 @@ def _all(options):
                 shutil.rmtree(options.out / name / "data", ignore_errors=True)
         return codes
 
-    # The first scenario is as long as all the others together.
+    # The first scenario is as long as the other light ones together. The crowd needs the machine to itself.
+    light = [name for name in options.only if name != "crowd"]
     with ThreadPoolExecutor() as pool:
-        lanes = pool.map(lane, [options.only[:1], options.only[1:]])
+        lanes = list(pool.map(lane, [light[:1], light[1:]]))
+    lanes.append(lane(["crowd"] if "crowd" in options.only else []))
     worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index)
     print(
         ["every promise was kept", "SAFETY WAS BREACHED", "THE CHECK DID NOT FINISH", "safe, but TIMING WAS MISSED"][
@@ -140,6 +145,9 @@ def main():
         return 2
     if options.command == "all":
         return _all(options)
+    if options.command == "machine" and options.scenario == "crowd" and len(options.addresses) == len(plan.FOUNDERS):
+        print("the crowd needs machines of its own: give more than five addresses", file=sys.stderr)
+        return 2
     if options.command == "credentials":
         return credentials.make(options.gavel, options.folder)
     return asyncio.run(

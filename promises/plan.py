@@ -7,7 +7,9 @@ FOUNDERS = [f"replica-{n}" for n in range(5)]
 REPLICAS = [*FOUNDERS, "replica-5", "replica-6"]
 POSTGRES_SHARDS = ["prepared-0", "reserve-0"]
 KEY_RETENTION_S = 30
-SCENARIOS = ["faults", "members", "restore"]
+SCENARIOS = ["faults", "members", "restore", "crowd"]
+# How many streams that is, and how many machines it has to itself when they are namespaces.
+CROWD, CROWD_MACHINES = 2100, 7
 # Between steps: time to recover, and then to move the leadership to the next victim.
 CALM_S, LEAD_S = 4, 1.5
 
@@ -161,6 +163,17 @@ def _disaster():
     ]
 
 
+def _crowded(rng, machines):
+    """The wipe is last, since no other disk may be lost until those two have caught up."""
+    everybody = [f"machine-{n}" for n in range(machines)]
+    names = "kill the leader", "pause the leader", "cut off two", "kill three"
+    steps = [next(step for step in _leader_faults(*rng.sample(FOUNDERS, 5)) if step.name == name) for name in names]
+    leader = rng.choice(FOUNDERS)
+    steps.append(Step("cut off the leader's machine", [_cut(leader, everybody, 4, whole_machine=True)], leader))
+    rng.shuffle(steps)
+    return [*steps, next(step for step in _disk_faults(*rng.sample(FOUNDERS, 5)) if step.name == "wipe two")]
+
+
 def timetable(scenario, seed, machines):
     """The steps in order, and who is a member after the last."""
     rng = random.Random(seed)
@@ -176,7 +189,9 @@ def timetable(scenario, seed, machines):
         steps = steps[:5] + changes
     # The blackout is last so that no request is still in a socket when the final reads begin.
     steps = _disaster() if scenario == "restore" else [*steps, _blackout(members, machines)]
-    at = 5
+    if scenario == "crowd":
+        steps = _crowded(rng, machines)
+    at = 8 if scenario == "crowd" else 5
     for step in steps:
         step.at = at
         at = step.end + CALM_S

@@ -5,7 +5,7 @@ A forgery yields lists of (event, changes) to try. Changes of None remove the ev
 
 import zlib
 
-from . import effects, keys, timing
+from . import crowd, effects, keys, timing
 from .history import FINISHED, History
 
 FORGERIES = []
@@ -185,12 +185,18 @@ for _promise, _check in effects.TRIALS.items():
         )
 
 
+def _outages(h, via=None):
+    """None if there is a real one, in which a forged one could hide."""
+    if all(seconds <= timing.RESUME_S for seconds, _ in timing.gaps(h, via)):
+        for step in h.steps:
+            if not step.stranded:
+                at = h.events["began"][0]["start"] + step.at
+                yield [(c, None) for c in h.events["call"] if via in (None, c["via"]) and at < c["at"] < at + 5.5]
+
+
 @forges(timing.service_resumes_within_5_s)
 def a_slow_failover(h):
-    for step in h.steps:
-        if not step.stranded:
-            at = h.events["began"][0]["start"] + step.at
-            yield [(call, None) for call in h.events["call"] if at < call["at"] < at + 5.5]
+    return _outages(h)
 
 
 @forges(timing.writes_are_refused_within_2_s)
@@ -201,6 +207,21 @@ def a_write_hangs(h):
 @forges(timing.elections_rerun_nothing)
 def an_election_reruns_jobs(h):
     yield [(call, {"attempts": call["attempts"] + 1}) for job in _firm(h.jobs, "succeeded") for call in job.answers]
+
+
+@forges(crowd.the_crowd_made_fronts_pace)
+def no_front_paces(h):
+    yield [(event, None) for event in h.events["crowd"] if "pace_ms" in event]
+
+
+@forges(crowd.a_pace_is_at_most_1_s)
+def a_pace_is_too_slow(h):
+    return ([(event, {"pace_ms": 1001})] for event in h.events["crowd"] if 0 < event.get("pace_ms", 0) <= 1000)
+
+
+@forges(crowd.the_crowd_is_served_within_5_s)
+def only_the_crowd_waits(h):
+    return _outages(h, "crowd")
 
 
 def _sample(events):

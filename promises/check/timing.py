@@ -8,13 +8,15 @@ from .history import grouped
 RESUME_S, REFUSE_S, LEASE_S = 5, 2, 4
 
 
-def gaps(history):
+def gaps(history, via=None):
     """(seconds, step) for each stretch in which there was a majority and no new key was acknowledged."""
     if not history.events["load_ended"]:
         return
     start, until = history.events["began"][0]["start"], history.events["load_ended"][0]["until"]
     saved = [
-        call["at"] for call in history.events["call"] if call["verb"] == "submit" and call.get("duplicate") is False
+        call["at"]
+        for call in history.events["call"]
+        if call["verb"] == "submit" and call.get("duplicate") is False and via in (None, call["via"])
     ]
     outages = [
         (min(f["asked"] for f in faults), max(f["at"] for f in faults))

@@ -1,9 +1,10 @@
 """Runs every check on one record, and says what happened and what held."""
 
+import gc
 import json
 from collections import Counter
 
-from . import doctor, effects, keys, timing
+from . import crowd, doctor, effects, keys, timing
 from .history import History, grouped, read
 
 SHOWN = 3
@@ -80,9 +81,28 @@ def _describe(history):
     )
     yield "longest gap", f"{gap:.2f} s, at '{step}'"
     yield "slowest refusal", f"{refusal:.2f} s"
+    if events["crowd"]:
+        yield from _describe_crowd(history)
+
+
+def _describe_crowd(history):
+    def totals(*names):
+        return ", ".join(f"{crowd.total(history, name):,} {name.replace('_', ' ')}" for name in names)
+
+    gap, step = max(timing.gaps(history, via="crowd"), default=(0, "none"))
+    yield "most streams", ", ".join(f"{n} on {name}" for name, n in sorted(crowd.most_streams(history).items()))
+    yield "packets", ", ".join(f"{sum(e[n] for e in history.events['packets']):,} {n}" for n in ("sent", "drops"))
+    yield (
+        "the crowd heard",
+        f"{totals('frames', 'paced_workers', 'paced_clients', 'rests')}; longest pace {crowd.longest_pace_ms(history)} ms",
+    )
+    yield "the crowd's streams", totals("dials", "moved", "sent_away", "silent", "broken")
+    yield "the crowd's longest gap", f"{gap:.2f} s, at '{step}'"
 
 
 def judge(folders):
+    # Nothing here is garbage, and looking for some is slow.
+    gc.disable()
     events = [event for folder in folders for event in read(folder)]
     if len(runs := {(e["scenario"], e["seed"], e["machines"], e["secure"]) for e in events if e["kind"] == "run"}) != 1:
         print(f"found the records of {len(runs)} runs; give the folders of one")
@@ -93,9 +113,9 @@ def judge(folders):
         print(f"{label}: {text}")
     found = {}
     for group, checks in {
-        "record": [the_record_is_whole],
+        "record": [the_record_is_whole, crowd.the_crowd_made_fronts_pace],
         "safety": keys.CHECKS + effects.CHECKS,
-        "timing": timing.CHECKS,
+        "timing": timing.CHECKS + crowd.CHECKS,
     }.items():
         for check in checks:
             examined, breaches = _run(check, history)

@@ -39,9 +39,9 @@ class Client:
         self.http |= {name: Http(site.address(name)) for name in site.stock_shards}
         self.streams = {}
 
-    async def call(self, verb, noun, key, replica, via, body=None, wait=None, token=..., **labels):
+    async def call(self, verb, noun, key, replica, via, body=None, wait=None, token=..., stream=None, **labels):
         """`verb` is submit, get or cancel, and `noun` transaction or job. Besides Gavel's codes, the answer's may be
-        ok, unsent or unanswered."""
+        ok, unsent or unanswered. A call over gRPC takes the given stream, or else this client's own."""
         began = time.time()
         try:
             if via == "http":
@@ -49,7 +49,7 @@ class Client:
                     verb, noun, key, replica, body, wait, self.token if token is ... else token
                 )
             else:
-                answer = await self._over_grpc(verb, noun, key, replica, body, wait)
+                answer = await self._over_grpc(verb, noun, key, replica, body, wait, stream)
         except Unsent:
             answer = {"code": "unsent"}
         except (OSError, EOFError):
@@ -85,10 +85,10 @@ class Client:
         )
         return (await self.http[replica].request(method, path, body, token, TIMEOUT_S))[1]
 
-    async def _over_grpc(self, verb, noun, key, replica, body, wait):
+    async def _over_grpc(self, verb, noun, key, replica, body, wait, stream):
         request = {noun: _with_bytes(body) | {"key": key}} if body else {"key": key}
         request |= {"wait": wait, "wait_ms": WAIT_MS} if wait else {}
-        stream = await self._stream(replica)
+        stream = stream or await self._stream(replica)
         try:
             reply = await asyncio.wait_for(stream.ask({f"{verb}_{noun}": request}), TIMEOUT_S)
         except TimeoutError:

@@ -2,13 +2,17 @@
 
 import asyncio
 import fcntl
+import json
 import os
 import struct
+from contextlib import asynccontextmanager
 
 from .site import API_PORT, PEER_PORT, SHARD_PORT, command
 
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
-TABLE = "inet gavel_promises"
+TABLE, SHAPING_TABLE = "inet gavel_promises", "inet gavel_promises_shaping"
+# Every packet is charged as if it were this large.
+PACKET_BYTES, QUEUE_S = 60000, 0.25
 
 
 class Disk:
@@ -51,3 +55,26 @@ async def cut(hosts, one_way=False, whole_machine=False):
 
 async def heal():
     await command("nft", "-f", "-", stdin=f"table {TABLE}\ndelete table {TABLE}\n")
+
+
+@asynccontextmanager
+async def short_of_packets(site):
+    """Lets this machine's replica send only so many packets a second, whatever their size, through a queue that drops."""
+    links = json.loads((await command("ip", "-json", "address", "show", "to", site.hosts[site.index]))[1])
+    device, rate = next(link["ifname"] for link in links if link), site.options.packets
+    ports = f"tcp sport {API_PORT}-{SHARD_PORT - 1}", f"tcp dport {PEER_PORT}-{SHARD_PORT - 1}"
+    rules = "".join(f"{match} meta priority set 1:1\n" for match in ports)
+    limit = f"rate {rate * PACKET_BYTES}bps mpu {PACKET_BYTES} burst {8 * PACKET_BYTES} cburst {8 * PACKET_BYTES}"
+    await command("tc", "qdisc", "add", "dev", device, "root", "handle", "1:", "htb")
+    try:
+        script = f"class add dev {device} parent 1: classid 1:1 htb {limit} quantum {PACKET_BYTES}\n"
+        script += f"qdisc add dev {device} parent 1:1 handle 2: pfifo limit {int(rate * QUEUE_S)}\n"
+        await command("tc", "-batch", "-", stdin=script)
+        chain = f"chain output {{\ntype filter hook output priority 0\n{rules}}}"
+        await command("nft", "-f", "-", stdin=f"table {SHAPING_TABLE} {{\n{chain}\n}}\n")
+        yield
+        whole, queue = json.loads((await command("tc", "-json", "-s", "qdisc", "show", "dev", device))[1])
+        site.note("packets", limit=rate, sent=queue["packets"], drops=queue["drops"], overlimits=whole["overlimits"])
+    finally:
+        await command("nft", "delete", "table", *SHAPING_TABLE.split(), check=False)
+        await command("tc", "qdisc", "delete", "dev", device, "root")

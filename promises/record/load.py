@@ -74,11 +74,17 @@ class Load:
     def is_forgotten(self, work):
         return work.began < self.disaster_at < time.time() and work.saved_at > self.backup_at and not is_timed(work.key)
 
+    async def route(self):
+        """The replica for an attempt, the way there, and the stream if that is not the client's own."""
+        return self.rng.choice(self.replicas), self.rng.choice(["http", "grpc"]), None
+
     async def attempt(self, verb, work, wait=None):
-        replica, via = self.rng.choice(self.replicas), self.rng.choice(["http", "grpc"])
+        replica, via, stream = await self.route()
         if verb != "submit":
-            return await self.client.call(verb, work.noun, work.key, replica, via)
-        answer = await self.client.call(verb, work.noun, work.key, replica, via, work.body, wait, amount=work.amount)
+            return await self.client.call(verb, work.noun, work.key, replica, via, stream=stream)
+        answer = await self.client.call(
+            verb, work.noun, work.key, replica, via, work.body, wait, stream=stream, amount=work.amount
+        )
         if answer["code"] == "ok" and work.saved_at == math.inf:
             work.saved_at = time.time()
             self.saved.append(work)

@@ -1,12 +1,14 @@
 """One machine's whole run. Machines share nothing but the seed, the clock and the cluster under test."""
 
 import asyncio
+import contextlib
 import signal
 import time
 
 from .. import plan
 from . import ending, host, nodes, postgres
 from .client import Client
+from .crowd import Crowd
 from .faults import Faults
 from .load import Load
 from .probes import ProbeShard, ProbeWorker
@@ -21,7 +23,10 @@ class Machine:
         site = self.site = Site(options)
         self.steps, self.members = plan.timetable(options.scenario, options.seed, len(site.hosts))
         self.client, self.disk, self.nodes = Client(site), host.Disk(site), {}
-        self.load = Load(site, self.client)
+        # The replicas' machines are short of packets, and the others hold the crowd.
+        is_crowd, has_replica = options.scenario == "crowd", site.index < len(plan.FOUNDERS)
+        self.network = host.short_of_packets(site) if is_crowd and has_replica else contextlib.nullcontext()
+        self.load = (Crowd if is_crowd and not has_replica else Load)(site, self.client)
         self.probe_shard = ProbeShard(site, self.load)
 
     async def run(self):
@@ -112,7 +117,7 @@ class Machine:
         await sleep_until(start)
         until = start + self.steps[-1].end + 10
         bursts = [start + step.at + act.begin for step in self.steps for act in step.acts[:6]]
-        async with asyncio.TaskGroup() as group:
+        async with self.network, asyncio.TaskGroup() as group:
             group.create_task(inject())
             await self.load.run(until, bursts)
         self.site.note("load_ended", until=until)

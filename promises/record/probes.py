@@ -27,16 +27,20 @@ class Probe:
         tls, token = self.site.tls("h2"), self.site.token(self.name.split("-")[0])
         while True:
             replica, leader_only = random.choice(self.load.replicas), random.random() < 0.8
-            stream = await Exchange.open(self.site.address(replica), tls, token, self._hear, leader_only)
+            stream = await Exchange.open(self.site.address(replica), tls, token, self.hear, leader_only)
             if not stream:
                 await asyncio.sleep(0.05)
                 continue
-            self.stream, self.fence_at_dial, move_at = stream, self.fence, time.time() + random.uniform(5, 20)
-            self.claim()
+            self.adopt(stream)
+            move_at = time.time() + random.uniform(5, 20)
             while stream.usable and time.time() < min(stream.heard_at + SILENCE_S, move_at):
                 await asyncio.sleep(0.2)
                 self.tick()
             asyncio.get_running_loop().call_later(LINGER_S, stream.close)
+
+    def adopt(self, stream):
+        self.stream, self.fence_at_dial = stream, self.fence
+        self.claim()
 
     def claim(self):
         self.serial += 1
@@ -50,7 +54,7 @@ class Probe:
     def end_session(self):
         pass
 
-    def _hear(self, stream, reply):
+    def hear(self, stream, reply):
         if work := reply.get("deliveries") or reply.get("assignments"):
             self.record(work)
             if work["epoch"] >= self.fence:
@@ -142,8 +146,8 @@ class ProbeShard(Probe):
 class ProbeWorker(Probe):
     """Takes the same payloads as job.sh."""
 
-    def __init__(self, site, load):
-        super().__init__(site, load, f"worker-probe-{site.index}")
+    def __init__(self, site, load, name="worker-probe"):
+        super().__init__(site, load, f"{name}-{site.index}")
         self.held, self.announced = {}, set()
 
     def opening(self, claim):

@@ -21,8 +21,31 @@ class Refusals:
         await self._submit("errors", "over 1 MiB", "too_large", jobs=[{"queue": "probes", "payload": "x" * 1_100_000}])
         old = timed_key(time.time() - 10 * KEY_RETENTION_S, self.load.rng)
         await self._submit("errors", "a key that is too old", "key_expired", key=old)
+        await self._list_too_much()
         if self.site.credentials:
             await self._security()
+
+    async def _list_too_much(self):
+        stream, key = await self._stream("client"), self.load.new_key()
+        self.load.declare(
+            Work("transaction", key, {}, ["shard-0"]), shards=["shard-0"], doomed=False, vote_timeout_ms=30000
+        )
+        body = {"parts": [{"shard": "shard-0"}] * 2049}
+        for what, wanted, verb, sent in (
+            ("2,049 entries on a stream", "invalid", "submit", body),
+            ("the next request on that stream", "not_found", "get", None),
+        ):
+            answer = await self.client.call(
+                verb, "transaction", key, self.replica, "grpc", sent, stream=stream, amount=1
+            )
+            self._note("errors", what, wanted, answer["code"])
+        stream.close()
+
+    async def _stream(self, holder):
+        site = self.site
+        while not (stream := await Exchange.open(site.address(self.replica), site.tls("h2"), site.token(holder))):
+            await asyncio.sleep(0.2)
+        return stream
 
     async def _security(self):
         token = self.site.token
@@ -70,9 +93,7 @@ class Refusals:
         self._note(promise, what, wanted, answer["code"])
 
     async def _claim(self, holder, role, name):
-        site = self.site
-        while not (stream := await Exchange.open(site.address(self.replica), site.tls("h2"), site.token(holder))):
-            await asyncio.sleep(0.2)
+        stream = await self._stream(holder)
         opening = {"claim": {"name": name, "incarnation": 1, "serial": 1}}
         opening |= {"queues": ["probes"], "slots": 1} if role == "worker" else {}
         reply = await asyncio.wait_for(stream.ask({f"open_{role}": opening}, PARTICIPANT), 10)

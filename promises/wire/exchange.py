@@ -69,19 +69,21 @@ class Exchange:
         if waiter and not waiter.done():
             waiter.set_result(reply)
 
+    def _take(self, frame):
+        self.heard_at = time.time()
+        for reply in frame["items"]:
+            self._answer(self.waiting.get(reply["id"]), reply)
+            if "leave" in reply:
+                self.usable = False
+                if not self.listener:
+                    self.close()
+            elif reply["id"] == PARTICIPANT and self.listener:
+                self.listener(self, reply)
+
     async def _read(self):
         try:
             while True:
-                frame = await self.call.receive()
-                self.heard_at = time.time()
-                for reply in frame["items"]:
-                    self._answer(self.waiting.get(reply["id"]), reply)
-                    if "leave" in reply:
-                        self.usable = False
-                        if not self.listener:
-                            self.close()
-                    elif reply["id"] == PARTICIPANT and self.listener:
-                        self.listener(self, reply)
+                self._take(await self.call.receive())
         except (OSError, EOFError):
             self.close()
             for waiter in self.waiting.values():
