@@ -177,9 +177,11 @@ mod tests {
         settle(streams.map(|streams| vec![District(0); streams])).0.map(|streams| streams.len())
     }
 
+    /// The leader is within 1% of its share, and no follower is more than 4% over. That bounds how far one can be under.
     #[track_caller]
     fn assert_near<const N: usize>(streams: [usize; N], even: [usize; N]) {
-        assert!(streams.iter().zip(even).all(|(it, even)| it.abs_diff(even) <= even / 6), "{streams:?}");
+        assert!(streams[0].abs_diff(even[0]) <= even[0] / 100, "{streams:?}");
+        assert!(streams.iter().zip(even).all(|(&it, even)| it <= even + even / 25), "{streams:?}");
     }
 
     #[test]
@@ -194,7 +196,7 @@ mod tests {
 
     #[test]
     fn followers_keep_what_a_leader_with_less_than_half_does_not_have() {
-        assert_near(from_one_machine([1200, 6200, 6300, 6300]), [1200, 6267, 6267, 6267]);
+        assert_eq!(from_one_machine([1200, 6200, 6300, 6300]), [1200, 6200, 6300, 6300]);
     }
 
     #[test]
@@ -230,10 +232,10 @@ mod tests {
         };
         let (mut fronts, moved) = settle(fronts);
         assert_near(fronts.each_ref().map(Vec::len), [0, 5000, 5000, 5000, 5000]);
-        assert!(pairs(&fronts) <= 125 && moved < 20_000, "{} pairs, after {moved} moves", pairs(&fronts));
+        assert!(pairs(&fronts) <= 120 && moved < 20_000, "{} pairs, after {moved} moves", pairs(&fronts));
 
         fronts.swap(0, 1);
         let (fronts, moved) = settle(fronts);
-        assert!(pairs(&fronts) <= 125 && moved < 6500, "{} pairs, after {moved} moves", pairs(&fronts));
+        assert!(pairs(&fronts) <= 115 && moved < 6500, "{} pairs, after {moved} moves", pairs(&fronts));
     }
 }

@@ -99,8 +99,8 @@ mod tests {
         let mut lobby = Lobby::default();
         lobby.enter(Ticket(1), ms(0));
         [(true, 0), (true, 5), (false, 10)].into_iter().for_each(|(burst, at)| lobby.note_backlog(burst, ms(at)));
-        assert_eq!(lobby.admit(WIDE_WINDOW_BYTES + 1, ms(10)), None);
-        assert_eq!(lobby.admit(WIDE_WINDOW_BYTES, ms(10)), Some(Ticket(1)));
+        assert_eq!(lobby.admit((4 << 20) + 1, ms(10)), None);
+        assert_eq!(lobby.admit(4 << 20, ms(10)), Some(Ticket(1)));
     }
 
     #[test]
