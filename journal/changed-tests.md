@@ -149,3 +149,19 @@ No existing workload file changed, no seed was dropped, and no limit was loosene
 | e2e, a newer format is forged by putting 999 before the number. | As strict. |
 | Planted bugs: two moved to another file, and one follows a changed line. | The same bugs. |
 | The simulator's campaign waits for three entries at birth instead of two, since the first roster is one more. | The same limits. But old seeds [draw other faults](review-of-membership.md), so the kept ones no longer tell their stories. |
+
+## From 5d81a16 to 21fa6ce: pacing
+
+Read by somebody who wrote none of it. No existing workload, seed or limit changed. In `crates/*/tests` and `sdk/conformance` there are only additions, wider visibility, and a constructor that gives the same values.
+
+| what changed | verdict |
+| --- | --- |
+| `balance`: exact shares became "within a sixth". | **Looser than it need be.** Moves now take time and go by machine, so exactness had to go. But the code leaves a follower at most 4% over and the leader 0.7% under, and a leader's share of an eighth, not a seventh, passed. The tests now allow 4% over, and the leader 1%, and that fails. |
+| `balance`: a new test, that three followers keep what they have, was as loose. | Nothing moves, so it is now exact. |
+| `balance`: pairs of machine and front, 115 raised to 125 in two places when moves were slowed. | Only the first needed it, with 119. It is now 120, and the second, with 105, is 115 again. |
+| `balance`: every case must now come to rest. | Stricter. |
+| `lobby`: "a slow network holds nobody" became a window. | The change is meant, and both sides of the edge are tested. But the test named the constant, so a window of 128 KiB passed, which the old test existed to forbid. It now says 4 MiB. |
+| `pace`: each case starts from a second of quick trips. | As strict, with the same figures. Trips are now judged against the quickest, so there has to be one. |
+| The simulator's parties grant a front's patience. | Only with a crowd, so old seeds are as impatient as before. |
+
+The new `short-of-packets` fails only the leader, which holds no streams. [With three followers killed, it breaks two promises](release-check.md#with-a-crowd).

@@ -35,10 +35,17 @@ Checks are named as `promises/run` prints them. B marks the brief's own promises
 | TLS is required; a token allows only its role and name; a revoked one is refused | tokens allow only their roles |
 | all of this holds while replicas are added, removed and replaced | every check, in `members` |
 | a backup holds all that was acknowledged before it began. A restore reuses no epoch or token, runs no timed key again, and is atomic once settled | every check, in `restore`, less what the lost cluster said after the backup began |
+| a request that lists too much is `invalid`, and its stream carries on | bad requests get their codes |
+| all of this holds while crowded fronts pace their streams, defer refusals, move streams by machine, and wait longer for their links | every check, in `crowd`; the crowd made fronts pace |
+| a pace delays a request by at most 1 s | *timing:* a pace is at most 1 s |
+| the 5 s hold for a crowd that was sent away, and told to rest | *timing:* the crowd is served within 5 s |
 
 **Not checked here.**
 - Scale. The load is a few hundred keys a second, so the brief's 20,000 clients and two million entries are left to `gavel-lab`. Replicas did copy snapshots.
-- Overload and its limits; memory that does not grow; every figure in performance.md.
+- Overload and its limits; memory that does not grow; every figure in performance.md. No run was ever refused as `overloaded`, so the 3 s for which such a refusal may wait are untried.
+- How long a front holds requests when disks hang (1.2 to 4 s), and when one that lags sends away its shards (1.2 s) and its other streams (up to 12 s). No disk is slowed here.
+- The pace's 0.1 s for a shard and 0.5 s for a worker, the longer lease, and a crowd with TLS. Only what replicas send is limited, and not what they receive.
+- The limits on numbers, on lists in unary calls, and on unread replies.
 - Wrong clocks; damaged, full or failing disks; a damaged backup; `trust-disk`, `--accept-data-loss` and `--rerun-jobs`; a PostgreSQL that has been rolled back, or two adapters at once.
 - That three rebooted replicas of five refuse to serve. Only one rebooted replica beside two dead ones is tried.
 - The Python and Go SDKs. The Rust one is used only through `gavel shard`, `gavel worker` and the commands.
@@ -73,9 +80,49 @@ It was run again on **51d231e**, after the last change to the server, with a rel
 `fences` passed too. The separate machines had no PostgreSQL shards, and one rollback in their `members` was only a kill. All of these loads are light: at the full peak on a hundred machines,
 the lab saw [timing promises broken](surviving-a-failover.md#7-a-hundred-machines).
 
+It was run again, unchanged, on **21fa6ce**, after pacing was added: a release build, seed 1, six namespaces, 4 min 13 s. **Every promise was kept,** and again with the trial of long lists added.
+
+| scenario | transactions | jobs | attempts and reads | final reads | faults | epochs | longest gap | forgeries caught |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| `faults` | 44,573 | 39,388 | 189,541 | 419,805 | 82 | 65 | 0.30 s | 28 of 28 |
+| `members` | 26,440 | 23,198 | 90,026 | 248,190 | 42, and three changes | 49 | 0.23 s | 27 of 27 |
+| `restore` | 11,181 | 9,804 | 38,272 | 104,925 | 9, and 381 doubts | 6 | 0.25 s | 26 of 26 |
+
+## With a crowd
+
+None of those loads makes a front pace, so `crowd` was added: 2,100 streams from seven addresses, a tenth of them workers, each making two calls a second, all recorded. The replicas' own
+machines add 200 keys a second over HTTP and unpaced gRPC. Its ten faults are in six steps. **On 21fa6ce it kept every safety promise, and missed timing promises in every run that was short of packets.**
+These are all the runs that were made, in order, at seed 1 on a busy machine.
+
+| packets a second | longest gap | for the crowd | refusals over 2 s | slowest | paced frames | dropped packets |
+| --- | --: | --: | --: | --: | --: | --: |
+| 2,000, a guess | **44 s** | **44 s** | **158** of 627 | 6.3 s | 15,594 | 2,398,664 |
+| no real limit, to measure the need: 8,500 | 0.20 s | 0.23 s | 0 of 1,084 | 0.6 s | 59,614 | 0 |
+| 6,000, beside the next run | 4.5 s | **11.4 s** | **35** of 816 | 5.3 s | 89,193 | 145,334 |
+| 2,000, without the HTTP and unpaced load | **44 s** | **44 s** | **90** of 259 | 5.0 s | 27,299 | 1,604,207 |
+| 6,000, in the whole command | 1.0 s | 2.9 s | **31** of 751 | 5.3 s | 121,155 | 92,882 |
+
+The last took 106 s, with 24,502 transactions, 21,749 jobs, 344,154 calls and 231,255 final reads. Each replica had 719 to 969 streams at its fullest, and 59,212 of the paced frames went to clients.
+
+- **When the majority is lost, the crowd's redials fill the survivors' network.** Errors then take up to 5 s. At 6,000, 64 of the 66 late calls were HTTP, and none was the unpaced gRPC's.
+- **When it returns, they can keep it from serving.** A rest was never longer than 1.25 s, so each stream dials about once a second, however full the network is. At 2,000 that alone prevented service
+  until the limit was lifted, although the crowd had been mostly carried before the first fault. At 6,000 the next fault came before it had recovered, and the three that were left twice lost their leader.
+  guarantees.md excuses only streams that ignore the pace.
+- **Our client is not the cause,** though its dials may cost more packets than an SDK's. With three followers killed for 4 s in place of the leader, the lab's `short-of-packets` acknowledged nothing for 6.1 s, and gave 14 errors late (one run).
+
+The scenario was changed three times after a failure. **Nobody else has read these changes yet.**
+
+| change | why |
+| --- | --- |
+| 6,000 packets, not 2,000 | 2,000 was chosen before the need was measured, and collapsed before the first fault, so the later faults tested nothing. It is milder, and still fails. `--packets 2000` is the first run's limit |
+| a pace that comes with a `Leave` is counted as a rest | 1,250 ms looked like a breach of the 1 s, but that stream sends nothing more. On streams that stay, it never passed 1,000 |
+| proof of the shortage: each replica's queue overflowed, and over half of all packets waited | it was over half of each replica's. One that was down or cut off for three of the steps had 45%. The run without a limit fails both forms |
+
+After the second run, the crowd's search was also rewritten so that a rest holds up every dial, as protocol.md says.
+
 ## That the checker can fail
 
-Each `check` plants up to 29 forgeries in the record that it has just passed, at least one for each check that has material there, and fails if one is missed. It was also given two real faults, on 50ef849:
+Each `check` plants about thirty forgeries in the record that it has just passed, at least one for each check that has material there, and fails if one is missed. It was also given two real faults, on 50ef849:
 
 | Gavel was told to | what the check said |
 | --- | --- |
@@ -85,6 +132,7 @@ Each `check` plants up to 29 forgeries in the record that it has just passed, at
 ## What was found
 
 - **On 50ef849, a PostgreSQL shard never came back after a restore.** It did not answer the call for an inventory, so 453 doubts could not be settled. That had already been found by reading, and passes since e5375bb.
+- **On 21fa6ce, a crowd that is short of packets [misses the 2 s and the 5 s](#with-a-crowd).**
 - No other breach, of safety or of timing.
 - Not a promise, but worth knowing: a stock shard on the wrong disk serves `GET /stock` from it for the moment before it is quarantined, 0.2 s in our case.
 

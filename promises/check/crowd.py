@@ -28,13 +28,11 @@ def the_crowd_made_fronts_pace(history, expect):
     if history.run["scenario"] == "crowd":
         most, reports = most_streams(history), grouped(history.events["crowd"], "replica")
         queues = grouped(history.events["packets"], "machine")
+        waited, sent = (sum(queue[name] for queue in history.events["packets"]) for name in ("overlimits", "sent"))
+        expect(waited > sent / 2, "most packets did not wait", waited, sent)
         for machine, replica in enumerate(FOUNDERS):
             expect(most[replica] >= CROWDED, "never crowded", replica, most[replica])
-            expect(
-                any(queue["overlimits"] > queue["sent"] / 2 for queue in queues[machine]),
-                "most packets did not wait",
-                replica,
-            )
+            expect(any(queue["drops"] for queue in queues[machine]), "its queue never overflowed", replica)
             expect(any("pace_ms" in event for event in reports[replica]), "never asked for a pace", replica)
 
 
