@@ -105,8 +105,8 @@ These are all the runs that were made, in order, at seed 1 on a busy machine.
 The last took 106 s, with 24,502 transactions, 21,749 jobs, 344,154 calls and 231,255 final reads. Each replica had 719 to 969 streams at its fullest, and 59,212 of the paced frames went to clients.
 
 - **When the majority is lost, the crowd's redials fill the survivors' network.** Errors then take up to 5 s. At 6,000, 64 of the 66 late calls were HTTP, and none was the unpaced gRPC's.
-- **When it returns, they can keep it from serving.** A rest was never longer than 1.25 s, so each stream dials about once a second, however full the network is. At 2,000 that alone prevented service
-  until the limit was lifted, although the crowd had been mostly carried before the first fault. At 6,000 the next fault came before it had recovered, and the three that were left twice lost their leader.
+- **When it returns, they can keep it from serving.** With its rests, each stream still dials about once a second, however full the network is. At 2,000 that alone prevented service
+  until the limit was lifted, although the crowd had been mostly carried before the first fault. At 6,000 the next fault came before it had recovered, and two newly elected leaders soon lost the lead.
   guarantees.md excuses only streams that ignore the pace.
 - **Our client is not the cause,** though its dials may cost more packets than an SDK's. With three followers killed for 4 s in place of the leader, the lab's `short-of-packets` acknowledged nothing for 6.1 s, and gave 14 errors late (one run).
 
