@@ -93,6 +93,12 @@ Over half of what a follower then receives is retries, with their payloads. The 
 - **More of the log in flight.** With 32 appends, the worst figures were 814 and 710; with 128, 952 and 664. It is 32 again.
 - **A refuge** (`5b9850c`, removed by `385530d`): each front named the replica that a machine's streams should all try first if it failed. After a follower's death, the others heard from about 40 machines
   and not 55, but p99 was 1,781 against 999, and with two down nothing changed.
+- **A narrow window that grows with the delay,** for a lobby that has met a backlog. Its one run gave 1,310, and lost machines cut short the runs that it was to be compared with. It was never committed.
 - **Looking through the calls less often** when there are 60,000. It saves the core thread's time, which was not what limited that run. We kept it.
 
 [A review](review-of-pacing.md) then found five more faults, among them streams that went round in a ring while one replica was down. Every figure above with a replica down includes that.
+
+## Where it ended
+
+At `21fa6ce`, three runs gave 733, 1,149 and 1,459, and kept every promise. So did the thirteen other runs of that commit, of which three were overloaded: [docs/performance.md](../docs/performance.md) has them.
+One loop is left. When the majority is lost on a network that is already full, [redialling can keep it down](release-check.md#with-a-crowd), which is the step 4 that we set out to mend.

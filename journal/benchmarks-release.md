@@ -164,3 +164,19 @@ The goal (750) is met in all six. The aim (400) is met by the plain runs and mis
 The worst seconds fell outside the five that the figure covers, mostly after a fault was lifted: a decided p99 of 887 plain, and 1,651, 2,138 and 1,380 with TLS.
 The gaps are no longer than before. The waits are, and were so before the first fault too; with TLS the generator itself was late, so the machine was at its limit.
 The host is the likely cause, but the two commits were not run alternately on one machine, so these runs do not rule out the change.
+
+## Part 4: what pacing costs. `7c01ae6` (before) and `21fa6ce` (after) alternately
+
+A round was `RUN failover`; `RUN peak` for 12 s after 5; `RUN tenfold` at 75,000 and 37,500 a second for 8 s after 2; and the same at 200,000 and 100,000 with `keys.abandon=1.0`. All had `drain_s=20`.
+
+| round | CPU wait, s | failover: decided | kill, pause, isolate, split, deafen | peak: decided | started | 112,500/s: decided | overload: operations/s |
+|---|--:|---|---|---|---|---|--:|
+| before 1 | 421 | 101 / 546 | 284, 381, 355, 761, 421 | 85 / 219 | 41 / 122 | 95 / 769 | 117,063 |
+| after 1 | 132 | 51 / 204 | 137, 300, 297, 284, 270 | 36 / 79 | 17 / 48 | 24 / 440 | 134,857 |
+| before 2 | 25 | 34 / 170 | 74, 297, 278, 282, 274 | 29 / 69 | 14 / 42 | 20 / 164 | 150,430 |
+| after 2 | 47 | 45 / 183 | 69, 289, 315, 301, 285 | 32 / 74 | 15 / 44 | 20 / 73 | 148,038 |
+| before 3 | 28 | 31 / 151 | 59, 261, 279, 275, 262 | 36 / 78 | 18 / 48 | 20 / 52 | 149,382 |
+| after 3 | 32 | 43 / 271 | 74, 292, 284, 284, 273 | 30 / 66 | 15 / 40 | 24 / 514 | 160,015 |
+
+The worst figure after a fault is unchanged, so the 507 to 701 of `e13c90e` was probably its host. Over a run with faults, p50 is about 12 ms longer, presumably because the pace takes seconds to fall.
+No fault was "normal" again afterwards, where five of the quiet rounds' ten had been within 2 s. At 112,500 a second, two of the three p99s are far worse than the quiet rounds before. We do not know whether that is the pace or the host.

@@ -110,13 +110,16 @@ The last took 106 s, with 24,502 transactions, 21,749 jobs, 344,154 calls and 23
   guarantees.md excuses only streams that ignore the pace.
 - **Our client is not the cause,** though its dials may cost more packets than an SDK's. With three followers killed for 4 s in place of the leader, the lab's `short-of-packets` acknowledged nothing for 6.1 s, and gave 14 errors late (one run).
 
-The scenario was changed three times after a failure. **Nobody else has read these changes yet.**
+The scenario was changed three times after a failure. The author of the pacing has read them, and nobody else. The first was undone, since a limit must not be eased after a failure: the default is 2,000 again.
 
 | change | why |
 | --- | --- |
-| 6,000 packets, not 2,000 | 2,000 was chosen before the need was measured, and collapsed before the first fault, so the later faults tested nothing. It is milder, and still fails. `--packets 2000` is the first run's limit |
+| 6,000 packets, not 2,000 | 2,000 was chosen before the need was measured, and collapsed before the first fault, so the later faults tested nothing. It is milder, and still fails. |
 | a pace that comes with a `Leave` is counted as a rest | 1,250 ms looked like a breach of the 1 s, but that stream sends nothing more. On streams that stay, it never passed 1,000 |
 | proof of the shortage: each replica's queue overflowed, and over half of all packets waited | it was over half of each replica's. One that was down or cut off for three of the steps had 45%. The run without a limit fails both forms |
+
+**This is not mended.** A closed replica that knows of none serving should keep a stream, and tell it to wait there, so that an outage costs no dials. The stream would look elsewhere only now and then,
+in case its replica is the one that is cut off. That needs a new reply, in all three SDKs.
 
 After the second run, the crowd's search was also rewritten so that a rest holds up every dial, as protocol.md says.
 

@@ -46,7 +46,7 @@ def _parser():
     load.add_argument(
         "--rate", type=int, default=40, help="new keys a second on each machine; six times that around each fault"
     )
-    load.add_argument("--packets", type=int, default=6000, help="in `crowd`, how many a replica may send in a second")
+    load.add_argument("--packets", type=int, default=2000, help="in `crowd`, how many a replica may send in a second")
     parser = argparse.ArgumentParser(prog="promises/run", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
 
