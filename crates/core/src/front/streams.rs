@@ -49,7 +49,7 @@ pub(super) struct Streams {
     pub(super) rest: Duration,
     /// As of the last sweep.
     pub(super) census: Census,
-    is_strained: bool,
+    defers_refusals: bool,
     lone_workers: usize,
 }
 
@@ -137,7 +137,7 @@ impl Streams {
     pub(super) fn send(&mut self, to: Address, reply: Reply) {
         if let Some(stream) = self.open.get_mut(&to.stream) {
             // A refusal costs as many packets as an answer, and brings a retry. So it waits for the next frame.
-            if self.is_strained && stream.lasting.is_some() && is_for_lack_of_room(&reply) {
+            if self.defers_refusals && stream.lasting.is_some() && is_for_lack_of_room(&reply) {
                 stream.is_being_refused = true;
             } else if !mem::replace(&mut stream.is_due, true) {
                 self.with_replies.push(to.stream);
@@ -173,13 +173,13 @@ impl Streams {
 
     /// Counts the streams, and says "still waiting" to those that need it, so that an election moves nobody.
     pub(super) fn sweep(&mut self, now: Duration) {
-        (self.lone_workers, self.is_strained) = (0, !self.strain(now).is_zero());
+        (self.lone_workers, self.defers_refusals) = (0, !self.strain(now).is_zero());
         let mut movable = Vec::with_capacity(self.lasting);
         for (&id, stream) in &mut self.open {
             movable.extend(stream.lasting.filter(|wishes| wishes.movable).map(|wishes| wishes.district));
             self.lone_workers += usize::from(stream.is_one_worker());
-            let is_due = stream.is_owed() && now >= stream.quiet_since + stream.patience.sign_of_life_after();
-            if is_due && stream.lasting.is_some() && !mem::replace(&mut stream.is_due, true) {
+            let is_overdue = stream.is_owed() && now >= stream.quiet_since + stream.patience.sign_of_life_after();
+            if is_overdue && stream.lasting.is_some() && !mem::replace(&mut stream.is_due, true) {
                 self.strain.note_sign_of_life();
                 self.with_replies.push(id);
             }
@@ -210,7 +210,7 @@ impl Streams {
                     _ => for_clients,
                 };
                 (stream.quiet_since, stream.patience, stream.is_due) = (now, patience, false);
-                out(Output::Reply(id, Terms { patience, pace }, std::mem::take(&mut stream.replies)));
+                out(Output::Reply(id, Terms { patience, pace }, mem::take(&mut stream.replies)));
             }
         }
     }

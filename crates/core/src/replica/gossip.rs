@@ -49,7 +49,7 @@ impl Replica {
 
     /// Whether other fronts are serving, all with ease, and so could take this one's streams.
     pub(super) fn others_have_room(&self) -> bool {
-        let serving = || in_touch(&self.gossip, &self.consensus).filter(|(_, gossip)| gossip.streams.is_some());
-        serving().count() > 0 && serving().all(|(_, gossip)| !gossip.is_strained)
+        let mut serving = in_touch(&self.gossip, &self.consensus).filter(|(_, it)| it.streams.is_some()).peekable();
+        serving.peek().is_some() && serving.all(|(_, gossip)| !gossip.is_strained)
     }
 }

@@ -109,16 +109,14 @@ impl tokio_stream::Stream for Frames {
         let Some(first) = self.first.take() else { return Poll::Ready(None) };
         let mut bytes = first.encoded_len();
         let mut items = vec![first];
-        while bytes < limits::FRAME_TARGET_BYTES
-            && items.len() < limits::FRAME_ITEMS
-            && let Ok(next) = self.queued.try_recv()
-        {
+        while bytes < limits::FRAME_TARGET_BYTES && items.len() < limits::FRAME_ITEMS {
+            let Ok(next) = self.queued.try_recv() else {
+                // Only a frame that is not full ends the turn, so what did not fit follows at once.
+                self.turns.note_sent();
+                break;
+            };
             bytes += next.encoded_len();
             items.push(next);
-        }
-        // What did not fit goes in the same turn.
-        if bytes < limits::FRAME_TARGET_BYTES && items.len() < limits::FRAME_ITEMS {
-            self.turns.note_sent();
         }
         Poll::Ready(Some(Requests { items }))
     }
