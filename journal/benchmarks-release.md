@@ -180,3 +180,8 @@ A round was `RUN failover`; `RUN peak` for 12 s after 5; `RUN tenfold` at 75,000
 
 The worst figure after a fault is unchanged, so the 507 to 701 of `e13c90e` was probably its host. Over a run with faults, p50 is about 12 ms longer, presumably because the pace takes seconds to fall.
 No fault was "normal" again afterwards, where five of the quiet rounds' ten had been within 2 s. At 112,500 a second, two of the three p99s are far worse than the quiet rounds before. We do not know whether that is the pace or the host.
+
+## Part 5: two replicas down, at `21fa6ce`
+
+`RUN peak --set 'fault=[{at_s=0,do="kill",target="follower",count=2,for_s=30}]'`, on the idle 32-core machine that we develop on. Decided: 24 / 108, 26 / 217 and 28 / 150, the kill included.
+The median second's p99 was 44, 48 and 49. All three carried the whole load, with no election, and passed their checks.
