@@ -147,6 +147,8 @@ pub struct Gossip {
     pub census: Census,
     /// It has more to do than its network can carry, so it may not be hearing its workers.
     pub is_strained: bool,
+    /// It refuses requests, or holds them for lack of a leader or of a majority.
+    pub is_stalled: bool,
 }
 
 /// In each, `oldest` is the number of the oldest parcel that the front still cares about.

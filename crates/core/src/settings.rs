@@ -30,6 +30,8 @@ pub struct Settings {
     pub backlog_bytes: usize,
     /// The most requests that this replica works on at once.
     pub max_calls: usize,
+    /// The most streams that may wait here while no replica serves. Operators must still be able to connect.
+    pub most_waiting: usize,
 }
 
 impl Default for Settings {
@@ -47,6 +49,7 @@ impl Default for Settings {
             shard_backlog: 50_000,
             backlog_bytes: 512 << 20,
             max_calls: 100_000,
+            most_waiting: 100_000,
         }
     }
 }

@@ -86,7 +86,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
         );
     }
     let keys = opened.keys.clone();
-    let settings = config.settings(&group);
+    let settings = gavel_core::Settings { most_waiting: api::most_connections() * 3 / 4, ..config.settings(&group) };
     let address = settings.address.to_string();
     let (replica, mut ended) = host::start(&directory, opened, settings, group.clone(), peer_listener)?;
     let stop = async {

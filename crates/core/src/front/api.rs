@@ -66,6 +66,8 @@ pub enum Reply {
     Obeyed,
     /// Go to another replica at once.
     Leave(Refusal),
+    /// Like `Leave`, but the stream may stay for a welcome. The replicas at these addresses, ours first, cannot serve.
+    Wait(Refusal, Arc<[Name]>),
     /// Go, when it suits you, to the replica at this address.
     Move(Name),
     Refused(Refusal),

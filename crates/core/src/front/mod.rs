@@ -14,6 +14,7 @@ mod pace;
 mod participants;
 mod patience;
 mod streams;
+mod waiting;
 
 use std::time::Duration;
 
@@ -34,8 +35,6 @@ const REST_PER_CALL: Duration = Duration::from_nanos(1500);
 const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
 const TIDY_EVERY: Duration = Duration::from_millis(400);
 const SEVERE_STRAIN: Duration = Duration::from_millis(250);
-/// Half as much again, and the head starts of two silent replicas, must leave a client within 5 s of service.
-const LONGEST_REST: Duration = Duration::from_millis(1250);
 const SWEEPS_TO_LEAVE: usize = 40;
 /// With this much on its way to the log, even reports are refused, by sending their streams away.
 const OUTBOX_BYTES: usize = 128 << 20;
@@ -72,8 +71,7 @@ pub(crate) struct Front {
     orders: Vec<Address>,
     outbox: outbox::Outbox,
     balance: balance::Balance,
-    /// Whether another front is known to be serving.
-    has_neighbours: bool,
+    waiting: waiting::WaitingRoom,
     /// How much longer than usual its streams were being asked to wait, at the last sweep.
     strain: Duration,
     sweep_at: Duration,
@@ -105,7 +103,7 @@ impl Front {
             orders: Vec::new(),
             outbox: outbox::Outbox::new(boot),
             balance: Default::default(),
-            has_neighbours: false,
+            waiting: Default::default(),
             strain: Duration::ZERO,
             sweep_at: Duration::ZERO,
             check_calls_at: Duration::ZERO,
@@ -126,18 +124,14 @@ impl Front {
             let from = Address { stream, id };
             match (request, self.why_closed()) {
                 (Request::Call(_) | Request::Order(_), Some(why)) => self.streams.send(from, Reply::Refused(why)),
-                (Request::Hello { .. }, Some(why)) => self.streams.turn_away(from, why),
-                (_, Some(why)) => self.streams.send(from, Reply::Leave(why)),
-                (Request::Hello { .. }, None) if self.leaving.is_some() => {
-                    self.streams.send(from, Reply::Leave(stopping()))
-                }
-                (Request::Hello { leader_only: true, .. }, None) if self.follows => {
-                    self.streams.send(from, Reply::Leave(not_the_leader()));
-                }
-                (Request::Hello { leader_only, movable, district }, None) => {
-                    self.streams.welcome(from, Wishes { leader_only, movable, district })
-                }
                 (Request::Call(call), None) => self.take_call(from, call, state),
+                // It sent this before it was told to wait, and will claim again when it is welcomed.
+                _ if self.waiting.has(stream) => {}
+                (Request::Hello { leader_only, movable, district }, _) => {
+                    self.streams.note_newcomer();
+                    self.greet(from, Wishes { leader_only, movable, district })
+                }
+                (_, Some(why)) => self.streams.send(from, Reply::Leave(why)),
                 (Request::OpenShard(open), None) => self.take_claim(from, &Outgoing::OpenShard(open), state),
                 (Request::OpenWorker(open), None) => self.take_claim(from, &Outgoing::OpenWorker(open), state),
                 (Request::ShardReport(report), None) => self.take_shard_report(from, report),
@@ -148,6 +142,14 @@ impl Front {
                     self.outbox.push(&Outgoing::Order(order), Waiter::Order(from))
                 }
             }
+        }
+    }
+
+    fn greet(&mut self, newcomer: Address, wishes: Wishes) {
+        match self.refusal() {
+            Some(why) => self.decline(newcomer, wishes, why),
+            None if wishes.leader_only && self.follows => self.streams.send(newcomer, Reply::Leave(not_the_leader())),
+            None => self.streams.welcome(newcomer, wishes),
         }
     }
 
@@ -162,6 +164,7 @@ impl Front {
     }
 
     pub(crate) fn close_stream(&mut self, stream: StreamId) {
+        self.waiting.remove(stream);
         for id in self.streams.close(stream).into_iter().flat_map(|closed| closed.participants.into_keys()) {
             self.hang_up(Address { stream, id });
         }
@@ -218,7 +221,6 @@ impl Front {
     }
 
     pub(crate) fn survey(&mut self, leads: bool, neighbours: &[Neighbour]) {
-        self.has_neighbours = !neighbours.is_empty();
         let (address, streams) = (&self.settings.address, self.streams.staying());
         self.balance.survey(&Neighbour { address, streams, census: &self.streams.census, leads }, neighbours);
     }
@@ -259,8 +261,10 @@ impl Front {
 
     /// Refuses new requests and sends every stream away, but sees through the calls that it has.
     pub(crate) fn wind_down(&mut self, why: Refusal) {
-        self.streams.send_away(&why, |_, _| true);
-        self.closed = Some(why);
+        self.closed = Some(why.clone());
+        for (stream, wishes) in self.streams.let_go(|_, _| true) {
+            self.decline(Address { stream, id: 0 }, wishes, why.clone());
+        }
     }
 
     /// Like [`Front::wind_down`], but answers its calls at once.
@@ -273,6 +277,7 @@ impl Front {
             self.streams.send(from, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
         }
         self.participants = Default::default();
+        self.streams.forget_participants();
         self.oldest_look_up = None;
         self.wind_down(why);
     }
@@ -312,9 +317,7 @@ impl Front {
             self.sweep_at = self.now + SWEEP_EVERY;
             self.participants.sweep();
             self.streams.pace.observe(self.outbox.trip(), self.streams.lasting(), SWEEP_EVERY);
-            // With no front serving, everybody goes round them all, and a refusal costs more than seconds of service.
-            let is_all_closed = !self.is_open() && !self.has_neighbours;
-            self.streams.rest = if is_all_closed { self.strain.min(LONGEST_REST) } else { Duration::ZERO };
+            self.attend_to_waiting();
             match self.leaving {
                 Some(moves) => self.streams.ask_to_move(moves, None, &self.balance.roomiest),
                 None => {

@@ -23,7 +23,7 @@ const NEWCOMER: f64 = 10.0;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Terms {
     pub patience: Patience,
-    /// How long to hold a frame while the last has had no reply or, after a refusal, to rest before the next dial.
+    /// How long to hold a frame while the last has had no reply.
     pub pace: Duration,
 }
 

@@ -45,8 +45,6 @@ pub(super) struct Streams {
     addresses: Arc<[Name]>,
     strain: Strain,
     pub(super) pace: Pace,
-    /// How long those who are turned away should rest before they dial again.
-    pub(super) rest: Duration,
     /// As of the last sweep.
     pub(super) census: Census,
     defers_refusals: bool,
@@ -92,15 +90,13 @@ impl Streams {
         self.strain.patience(now).max(self.pace.patience())
     }
 
-    pub(super) fn turn_away(&mut self, newcomer: Address, why: Refusal) {
+    pub(super) fn note_newcomer(&mut self) {
         self.strain.note_newcomer();
-        self.send(newcomer, Reply::Leave(why));
     }
 
     pub(super) fn welcome(&mut self, to: Address, wishes: Wishes) {
         if let Some(stream) = self.open.get_mut(&to.stream) {
             self.lasting += usize::from(stream.lasting.replace(wishes).is_none());
-            self.strain.note_newcomer();
             self.send(to, Reply::Welcome(self.addresses.clone()));
         }
     }
@@ -148,15 +144,26 @@ impl Streams {
 
     /// Tells the lasting streams that `chosen` picks to go to another replica at once.
     pub(super) fn send_away(&mut self, why: &Refusal, chosen: impl Fn(&Stream, Wishes) -> bool) {
-        let leaving = self.open.iter_mut().filter_map(|(&id, stream)| {
-            let is_chosen = chosen(stream, stream.lasting?);
-            stream.lasting.take_if(|_| is_chosen).map(|_| id)
-        });
-        for stream in leaving.collect::<Vec<_>>() {
-            self.lasting -= 1;
-            self.asked_to_move.remove(&stream);
+        for (stream, _) in self.let_go(chosen) {
             self.send(Address { stream, id: 0 }, Reply::Leave(why.clone()));
         }
+    }
+
+    /// Those that `chosen` picks are lasting no longer. They have yet to be told.
+    pub(super) fn let_go(&mut self, chosen: impl Fn(&Stream, Wishes) -> bool) -> Vec<(StreamId, Wishes)> {
+        let leaving = Vec::from_iter(self.open.iter_mut().filter_map(|(&id, stream)| {
+            let is_chosen = chosen(stream, stream.lasting?);
+            Some((id, stream.lasting.take_if(|_| is_chosen)?))
+        }));
+        self.lasting -= leaving.len();
+        for (stream, _) in &leaving {
+            self.asked_to_move.remove(stream);
+        }
+        leaving
+    }
+
+    pub(super) fn forget_participants(&mut self) {
+        self.open.values_mut().for_each(|stream| stream.participants.clear());
     }
 
     /// Asks up to `most` streams to move when it suits them. None is asked twice.
@@ -202,7 +209,7 @@ impl Streams {
                     _ => usual,
                 };
                 let pace = match stream {
-                    _ if stream.lasting.is_none() => self.rest,
+                    _ if stream.lasting.is_none() => Duration::ZERO,
                     _ if stream.is_one_worker() => for_workers,
                     // A shard speaks only when spoken to, and its votes must not wait.
                     _ if stream.has_participants() => Duration::ZERO,

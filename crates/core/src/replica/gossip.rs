@@ -20,6 +20,9 @@ impl Replica {
             streams: self.front.refusal().is_none().then(|| self.front.streams()),
             census: self.front.census(),
             is_strained: self.front.is_strained(),
+            is_stalled: self.front.refusal().is_some()
+                || self.consensus.leader().is_none()
+                || !self.consensus.has_majority(),
         };
         let peers: Vec<_> = self.consensus.peers().collect();
         self.gossip.retain(|peer, _| peers.contains(peer));
@@ -30,6 +33,7 @@ impl Replica {
         }
         self.announce_addresses();
         self.survey_fronts();
+        self.look_for_service();
         self.watch_for_standstill();
         self.take_any_shortcut(out);
         for peer in peers {
@@ -45,6 +49,12 @@ impl Replica {
         });
         // During an election, nobody knows who will want to be spared.
         self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
+    }
+
+    fn look_for_service(&mut self) {
+        let (stalled, serving): (Vec<_>, Vec<_>) =
+            in_touch(&self.gossip, &self.consensus).map(|(_, gossip)| gossip).partition(|gossip| gossip.is_stalled);
+        self.front.note_outlook(stalled.into_iter().map(|gossip| gossip.address.clone()).collect(), serving.len());
     }
 
     /// Whether other fronts are serving, all with ease, and so could take this one's streams.

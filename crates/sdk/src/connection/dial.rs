@@ -5,41 +5,42 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
-use gavel_proto::{Code, Hello, Leave, Problem, Replies, Request, Requests, Welcome, limits, reply, request};
+use gavel_proto::{Code, Hello, Leave, Problem, Replies, Reply, Request, Requests, Welcome, limits, reply, request};
 use prost::Message;
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
-use super::{
-    Endpoint,
-    switchboard::MAX_CALLS,
-    turns::{self, Turns},
-};
+use super::{Endpoint, switchboard::MAX_CALLS, turns::Turns};
 
 const UNREACHABLE: &str = "cannot reach";
 
-pub(super) struct Stream {
+pub(super) struct Wire {
     pub(super) requests: mpsc::Sender<Request>,
     pub(super) replies: Streaming<Replies>,
     pub(super) turns: Arc<Turns>,
+}
+
+pub(super) struct Stream {
+    pub(super) wire: Wire,
     pub(super) welcome: Welcome,
     /// The frame that the welcome came in, until it has been acted on like any other.
     pub(super) greeting: Option<Replies>,
 }
 
-pub(super) struct Failure {
-    pub(super) problem: Problem,
-    /// How long the replica asked to have before any other is dialled.
-    pub(super) rest: Duration,
+/// What a replica that can be reached says to a dial, unless that is a plain refusal.
+pub(super) enum Answer {
+    Welcome(Stream),
+    Wait(Wait),
 }
 
-impl From<Problem> for Failure {
-    fn from(problem: Problem) -> Self {
-        Self { problem, rest: Duration::ZERO }
-    }
+/// A refusal from a replica that knows of none serving, and will say when that changes.
+pub(super) struct Wait {
+    pub(super) wire: Wire,
+    pub(super) why: Problem,
+    /// Its own address, and those of the others that cannot serve.
+    pub(super) stalled: Vec<String>,
 }
 
 pub(super) fn unreachable(endpoint: &Endpoint, why: &str) -> Problem {
@@ -55,37 +56,45 @@ pub(super) fn is_unreachable(problem: &Problem) -> bool {
     problem.detail.starts_with(UNREACHABLE)
 }
 
-pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<Stream, Failure> {
-    let broken = |error: &dyn Error| {
-        let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
-        unreachable(endpoint, &root_cause.to_string())
-    };
+fn broken(endpoint: &Endpoint, error: &dyn Error) -> Problem {
+    let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+    unreachable(endpoint, &root_cause.to_string())
+}
+
+pub(super) async fn dial(endpoint: &Endpoint, hello: Hello) -> Result<Answer, Problem> {
     let refused = |status: Status| match status.code() {
         tonic::Code::Unauthenticated => Problem::new(Code::Unauthenticated, status.message()),
-        _ => broken(&status),
+        _ => broken(endpoint, &status),
     };
-    let client = endpoint.connect().await.map_err(|error| broken(&error))?;
+    let client = endpoint.connect().await.map_err(|error| broken(endpoint, &error))?;
     let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
     requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
     let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
     let turns = Arc::new(Turns::default());
     let frames = Frames { queued, first: None, turns: turns.clone() };
-    let mut replies = client.exchange(frames).await.map_err(refused)?.into_inner();
+    let replies = client.exchange(frames).await.map_err(refused)?.into_inner();
+    next_answer(endpoint, Wire { requests, replies, turns }).await
+}
+
+pub(super) async fn next_answer(endpoint: &Endpoint, mut wire: Wire) -> Result<Answer, Problem> {
     loop {
-        let frame = replies.message().await.map_err(|error| broken(&error))?;
+        let frame = wire.replies.message().await.map_err(|error| broken(endpoint, &error))?;
         let frame = frame.ok_or_else(|| unreachable(endpoint, "it closed the stream"))?;
         let mut welcomed = None;
-        for body in frame.items.iter().flat_map(|reply| &reply.body) {
+        for Reply { id, body } in &frame.items {
             match body {
-                reply::Body::Welcome(welcome) => welcomed = Some(welcome.clone()),
-                reply::Body::Problem(problem) | reply::Body::Leave(Leave { problem: Some(problem), .. }) => {
-                    return Err(Failure { problem: problem.clone(), rest: turns::pace(frame.pace_ms) });
+                Some(reply::Body::Welcome(welcome)) => welcomed = Some(welcome.clone()),
+                Some(reply::Body::Leave(Leave { problem: Some(why), stalled, .. })) if !stalled.is_empty() => {
+                    return Ok(Answer::Wait(Wait { wire, why: why.clone(), stalled: stalled.clone() }));
                 }
+                Some(reply::Body::Leave(Leave { problem: Some(why), .. })) => return Err(why.clone()),
+                // Any other answers a call from before the stream began to wait.
+                Some(reply::Body::Problem(why)) if *id == 0 => return Err(why.clone()),
                 _ => {}
             }
         }
         if let Some(welcome) = welcomed {
-            return Ok(Stream { requests, replies, turns, welcome, greeting: Some(frame) });
+            return Ok(Answer::Welcome(Stream { wire, welcome, greeting: Some(frame) }));
         }
     }
 }

@@ -9,9 +9,10 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     Endpoint, Options, Tap,
     addresses::Addresses,
-    dial::{self, Stream},
+    dial::{self, Stream, Wait},
     patience::Patience,
-    search::{FIRST_PAUSE, Found, Search},
+    round::FIRST_PAUSE,
+    search::{Found, Search},
     switchboard::{Attention, Switchboard, moving},
 };
 
@@ -45,6 +46,8 @@ enum Next {
     /// The replica is well, and would only like the stream to go to this address.
     Suggested(String),
     Unsought,
+    /// No replica is known to serve, and the stream may be kept until one does.
+    Stalled(Vec<String>),
     Sought(Search),
     Found(Box<Found>),
 }
@@ -71,21 +74,28 @@ impl Driver {
     pub(super) async fn run(mut self) {
         // One for each replica, so that moving twice in one election does not close the stream to the old leader.
         let mut lingering = foldhash::HashMap::default();
-        let mut next = Next::Unsought;
+        let (mut next, mut wait) = (Next::Unsought, None);
         loop {
-            let mut stream = self.connect(next).await;
+            let mut stream = self.connect(next, wait.take()).await;
             let since = Instant::now();
             let parting = self.listen(&mut stream).await;
             tracing::debug!(problem = %parting.why, "moving to another replica");
             let is_wanted = self.board.has_calls() || self.board.has_participants();
-            self.board.disconnected(parting.why);
+            self.board.disconnected(parting.why.clone());
             next = parting.next;
-            let reader = if matches!(next, Next::Suggested(_)) { None } else { self.keep_reading(stream) };
+            let mut reader = None;
+            match &next {
+                Next::Suggested(_) => drop(stream),
+                Next::Stalled(stalled) => {
+                    wait = Some(Wait { wire: stream.wire, why: parting.why, stalled: stalled.clone() })
+                }
+                _ => reader = self.keep_reading(stream),
+            }
             lingering.insert(self.in_use().address().to_owned(), reader);
             if since.elapsed() < FIRST_PAUSE {
                 sleep(FIRST_PAUSE).await;
             }
-            if !is_wanted && matches!(next, Next::Unsought) {
+            if !is_wanted && matches!(next, Next::Unsought | Next::Stalled(_)) {
                 let _ = timeout(IDLE_REDIAL_WITHIN.mul_f64(fastrand::f64()), self.board.wanted.notified()).await;
             }
         }
@@ -110,7 +120,7 @@ impl Driver {
         let (board, tap) = (self.board.clone(), self.options.tap.clone());
         let until = Instant::now() + LINGER;
         let read = async move {
-            while let Ok(Ok(Some(frame))) = timeout_at(until, stream.replies.message()).await {
+            while let Ok(Ok(Some(frame))) = timeout_at(until, stream.wire.replies.message()).await {
                 observe(&tap, &frame);
                 board.route_late(frame.items);
             }
@@ -131,12 +141,16 @@ impl Driver {
         Search::new(choices, hello, self.patience.starting_at(Instant::now()).max(self.patience.asked()) / 2)
     }
 
-    async fn connect(&mut self, next: Next) -> Stream {
+    async fn connect(&mut self, next: Next, wait: Option<Wait>) -> Stream {
         let aim = if let Next::Suggested(address) = &next { Some(address.clone()) } else { None };
         let is_blind = aim.as_ref().is_some_and(|aim| !self.addresses.was_given(aim));
         self.blind_moves = if is_blind { self.blind_moves + 1 } else { 0 };
         let Found { endpoint, stream } = match next {
-            Next::Suggested(_) | Next::Unsought => self.finish(self.search(aim.as_deref())).await,
+            Next::Suggested(_) | Next::Unsought | Next::Stalled(_) => {
+                let mut search = self.search(aim.as_deref());
+                wait.into_iter().for_each(|wait| search.wait_at(self.in_use(), wait));
+                self.finish(search).await
+            }
             Next::Sought(search) => self.finish(search).await,
             Next::Found(found) => *found,
         };
@@ -146,7 +160,7 @@ impl Driver {
             self.blind_moves = 0;
         }
         self.options.cluster = Some(stream.welcome.cluster.clone());
-        self.board.connected(stream.requests.clone(), stream.welcome.replica.clone());
+        self.board.connected(stream.wire.requests.clone(), stream.welcome.replica.clone());
         // Whoever wanted a stream has one now.
         pin!(self.board.wanted.notified()).enable();
         stream
@@ -170,7 +184,7 @@ impl Driver {
             };
             observe(&self.options.tap, &frame);
             self.patience.grant(frame.patience_ms);
-            stream.turns.note_received(frame.pace_ms);
+            stream.wire.turns.note_received(frame.pace_ms);
             let mut leave = None;
             for reply in &frame.items {
                 match &reply.body {
@@ -181,7 +195,12 @@ impl Driver {
             }
             self.board.route(frame.items.into_iter());
             match leave {
-                Some(Leave { problem: Some(problem), .. }) => return problem.into(),
+                Some(Leave { problem: Some(why), stalled, .. }) => {
+                    return Parting {
+                        why,
+                        next: if stalled.is_empty() { Next::Unsought } else { Next::Stalled(stalled) },
+                    };
+                }
                 Some(Leave { address, .. }) => suggestion = Some((address, Instant::now() + MOVE_WITHIN)),
                 None => {}
             }
@@ -197,7 +216,7 @@ impl Driver {
         }
         let frame = tokio::select! {
             biased;
-            frame = stream.replies.message() => frame,
+            frame = stream.wire.replies.message() => frame,
             parting = self.watch_for_silence() => return Err(parting),
         };
         frame.ok().flatten().ok_or_else(|| dial::unreachable(self.in_use(), "the stream broke").into())

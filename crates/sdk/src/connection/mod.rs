@@ -9,6 +9,7 @@ mod dial;
 mod driver;
 mod endpoint;
 mod patience;
+mod round;
 mod search;
 mod switchboard;
 mod turns;

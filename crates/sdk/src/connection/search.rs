@@ -1,24 +1,22 @@
 //! Looks for a replica that will take a stream.
 
-use std::{collections::VecDeque, pin::pin, time::Duration};
+use std::{pin::pin, time::Duration};
 
-use gavel_proto::{Code, Hello, Problem};
+use gavel_proto::{Hello, Problem};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
-use tokio_util::sync::CancellationToken;
 
 use super::{
     Endpoint,
     addresses::Choice,
-    dial::{self, Failure, Stream},
+    dial::{self, Answer, Stream, Wait},
+    round::Round,
 };
 
-pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-/// A dial that is slow is joined by another, and not given up until this long has passed.
+/// A dial that is slow is joined by another, and not given up until it has heard nothing for this long.
 const DIAL_WITHIN: Duration = Duration::from_secs(4);
 const LONGEST_HEAD_START: Duration = Duration::from_secs(2);
 const MOST_EXCUSES: u32 = 4;
@@ -30,8 +28,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(50);
 /// Turns go slowly when dials meet silence, and never come back from a runtime that is not being run.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(2);
 
-/// Nothing, if it was called off before it began.
-type Dialled = Option<Result<Stream, Failure>>;
+type Turn = Option<SemaphorePermit<'static>>;
 
 pub(super) struct Found {
     pub(super) endpoint: Endpoint,
@@ -40,139 +37,113 @@ pub(super) struct Found {
 
 /// Dials the endpoints in order, the next whenever a dial has failed or is slow. Dropping it ends every dial.
 pub(super) struct Search {
-    choices: Vec<Choice>,
+    round: Round,
     hello: Hello,
-    /// The endpoints that have no dial, each with the pause that it has earned.
-    due: VecDeque<(usize, Duration)>,
-    dials: JoinSet<(usize, Duration, Dialled)>,
-    problems: Vec<Option<Problem>>,
+    dials: JoinSet<(usize, Result<Answer, Problem>)>,
     /// It doubles, since slow dials are more often a crowd than several dead replicas.
     head_start: Duration,
-    /// When the next dial starts, whether it is waiting for a turn or for an earlier dial.
-    dial_at: Instant,
+    /// Until when the next dial waits, for a turn or for an earlier dial.
+    held_until: Option<Instant>,
+    has_begun: bool,
     excuses: u32,
-    /// A replica has asked that none be dialled before this.
-    rest_until: Option<Instant>,
-    /// Calls off the dials that are still in their pauses.
-    pausing: CancellationToken,
 }
 
 impl Search {
     pub(super) fn new(choices: Vec<Choice>, hello: Hello, head_start: Duration) -> Self {
         Self {
-            due: (0..choices.len()).map(|place| (place, Duration::ZERO)).collect(),
-            problems: vec![None; choices.len()],
+            round: Round::new(choices),
             dials: JoinSet::new(),
-            dial_at: Instant::now() + LONGEST_WAIT_FOR_TURN,
+            held_until: Some(Instant::now() + LONGEST_WAIT_FOR_TURN),
+            has_begun: false,
             excuses: 0,
-            rest_until: None,
-            pausing: CancellationToken::new(),
-            choices,
             hello,
             head_start,
         }
     }
 
-    /// Waits for a dial to end. An error is the best account so far, and the search goes on.
+    /// Takes a stream that was in use as a dial that has been told to wait.
+    pub(super) fn wait_at(&mut self, endpoint: &Endpoint, wait: Wait) {
+        if let Some(place) = self.round.place_of(endpoint) {
+            self.take_wait(place, wait);
+        }
+    }
+
+    /// Waits for a dial to be answered or to fail. An error is the best account so far, and the search goes on.
     /// Nothing is lost if the future is dropped.
     pub(super) async fn next(&mut self) -> Result<Found, Problem> {
-        if self.dials.is_empty() {
-            if let Some(until) = self.rest_until {
-                sleep_until(until).await;
-            }
-            let turn = timeout_at(self.dial_at, TURNS.acquire()).await;
-            self.dial_next(turn.ok().map(|turn| turn.expect("it is never closed")));
+        let mut turn = None;
+        if let Some(by) = self.held_until.filter(|_| !self.has_begun) {
+            turn = timeout_at(by, TURNS.acquire()).await.ok().map(|turn| turn.expect("it is never closed"));
+            (self.has_begun, self.held_until) = (true, None);
         }
-        loop {
-            let Ok(joined) = timeout_at(self.dial_at, self.dials.join_next()).await else {
-                self.note_slow_dial();
-                continue;
-            };
-            match joined.expect("a dial is in flight") {
-                Ok((place, _, Some(Ok(stream)))) => {
-                    return Ok(Found { endpoint: self.choices[place].endpoint.clone(), stream });
-                }
-                Ok((place, pause, Some(Err(Failure { problem, rest })))) => {
-                    self.problems[place] = Some(problem);
-                    self.due.push_back((place, (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)));
-                    if !rest.is_zero() {
-                        self.dial_at = Instant::now() + rest.mul_f64(0.5 + fastrand::f64());
-                        self.rest_until = Some(self.dial_at);
-                        std::mem::take(&mut self.pausing).cancel();
-                    } else if self.rest_until.is_none() && !self.goes_with_next(place) {
-                        self.dial_next(None);
-                    }
-                    return Err(self.most_telling());
-                }
-                Ok((place, pause, None)) => {
-                    self.due.push_front((place, pause));
-                    return Err(self.most_telling());
-                }
-                Err(crash) if crash.is_panic() => std::panic::resume_unwind(crash.into_panic()),
-                Err(_runtime_is_ending) => std::future::pending().await,
-            }
+        let (place, answer) = loop {
+            self.start_dials(turn.take());
+            let wake_at = self.held_until.into_iter().chain(self.round.next_due(self.held_until.is_none())).min();
+            tokio::select! {
+                           biased;
+                           Some(joined) = self.dials.join_next() => match joined {
+                               Ok(dialled) => break dialled,
+                               Err(crash) if crash.is_panic() => std::panic::resume_unwind(crash.into_panic()),
+                               Err(_runtime_is_ending) => std::future::pending().await,
+                           },
+                           () = sleep_until(wake_at.unwrap_or_else(Instant::now)), if wake_at.is_some() => self.note_time(),
+            else => std::future::pending().await,
+                       }
+        };
+        if self.round.held_up_others(place) {
+            self.held_until = None;
+        }
+        match answer {
+            Ok(Answer::Welcome(stream)) => return Ok(Found { endpoint: self.round.endpoint(place).clone(), stream }),
+            Ok(Answer::Wait(wait)) => self.take_wait(place, wait),
+            Err(problem) => self.round.note_failure(place, problem),
+        }
+        Err(self.round.most_telling())
+    }
+
+    fn take_wait(&mut self, place: usize, Wait { wire, why, stalled }: Wait) {
+        if self.round.note_wait(place, why, stalled) {
+            let endpoint = self.round.endpoint(place).clone();
+            self.spawn(place, None, async move { dial::next_answer(&endpoint, wire).await });
         }
     }
 
-    fn note_slow_dial(&mut self) {
+    fn note_time(&mut self) {
+        let Some(ended) = self.held_until.take_if(|until| *until <= Instant::now()) else { return };
         // If it was this process that was slow, the answer may be waiting for its turn.
-        if self.dial_at.elapsed() > self.head_start / 8 && self.excuses < MOST_EXCUSES {
+        if ended.elapsed() > self.head_start / 8 && self.excuses < MOST_EXCUSES {
             self.excuses += 1;
-            self.dial_at = Instant::now() + self.head_start;
+            self.held_until = Some(Instant::now() + self.head_start);
         } else {
             self.head_start = (self.head_start * 2).min(LONGEST_HEAD_START);
-            self.dial_next(None);
         }
     }
 
-    /// A spare gets no head start over a first choice.
-    fn goes_with_next(&self, place: usize) -> bool {
-        self.choices[place].is_spare && self.choices.get(place + 1).is_some_and(|next| !next.is_spare)
-    }
-
-    fn dial_next(&mut self, mut turn: Option<SemaphorePermit<'static>>) {
-        let has_rested = self.rest_until.take().is_some();
-        (self.dial_at, self.excuses) = (Instant::now() + self.head_start, 0);
-        while let Some((place, pause)) = self.due.pop_front() {
-            let (endpoint, hello, turn) = (self.choices[place].endpoint.clone(), self.hello.clone(), turn.take());
-            let pausing = self.pausing.clone();
-            self.dials.spawn(async move {
-                let mut dial = pin!(dial_after(pause, pausing, &endpoint, hello));
-                let within_turn = timeout(LONGEST_TURN, &mut dial).await;
-                drop(turn);
-                (place, pause, if let Ok(dialled) = within_turn { dialled } else { dial.await })
-            });
-            // A rest leaves no time for the head starts of those that are probably still down.
-            let is_hopeless = has_rested && self.problems[place].as_ref().is_some_and(dial::is_unreachable);
-            if !(is_hopeless || self.goes_with_next(place)) {
-                break;
+    fn start_dials(&mut self, mut turn: Turn) {
+        while let Some(place) = self.round.take_due(self.held_until.is_none()) {
+            if self.round.held_up_others(place) {
+                (self.held_until, self.excuses) = (Some(Instant::now() + self.head_start), 0);
             }
+            let (endpoint, hello) = (self.round.endpoint(place).clone(), self.hello.clone());
+            self.spawn(place, turn.take(), async move { dial::dial(&endpoint, hello).await });
         }
     }
 
-    /// Hope beats a refusal for good, and a replica's own account says more than a failure to reach one.
-    /// A spare that could not be reached gives no hope.
-    /// But a token that most replicas refuse is bad, and must not be tried for as long as another is down.
-    fn most_telling(&self) -> Problem {
-        let unheard = self.problems.iter().position(Option::is_none).map(|at| dial::silent(&self.choices[at].endpoint));
-        let heard = self.choices.iter().zip(&self.problems).filter_map(|(choice, problem)| {
-            problem.as_ref().filter(|problem| !(choice.is_spare && dial::is_unreachable(problem)))
+    fn spawn(
+        &mut self,
+        place: usize,
+        turn: Turn,
+        dial: impl Future<Output = Result<Answer, Problem>> + Send + 'static,
+    ) {
+        let endpoint = self.round.endpoint(place).clone();
+        self.dials.spawn(async move {
+            let mut dial = pin!(timeout(DIAL_WITHIN, dial));
+            let within_turn = timeout(LONGEST_TURN, &mut dial).await;
+            drop(turn);
+            let answer = if let Ok(answer) = within_turn { answer } else { dial.await };
+            (place, answer.unwrap_or_else(|_| Err(dial::silent(&endpoint))))
         });
-        let counted = heard.clone().count() + self.problems.iter().filter(|problem| problem.is_none()).count();
-        if let Some(denial) = heard.clone().filter(|problem| problem.code() == Code::Unauthenticated).nth(counted / 2) {
-            return denial.clone();
-        }
-        let telling = |problem: &&Problem| (problem.code().is_retryable(), !dial::is_unreachable(problem));
-        unheard.iter().chain(heard).max_by_key(telling).expect("there is a first choice").clone()
     }
-}
-
-async fn dial_after(pause: Duration, pausing: CancellationToken, endpoint: &Endpoint, hello: Hello) -> Dialled {
-    if !pause.is_zero() {
-        pausing.run_until_cancelled(sleep(pause.mul_f64(0.5 + fastrand::f64()))).await?;
-    }
-    let dialled = timeout(DIAL_WITHIN, dial::dial(endpoint, hello)).await;
-    Some(dialled.unwrap_or_else(|_| Err(dial::silent(endpoint).into())))
 }
 
 #[cfg(test)]
@@ -191,24 +162,6 @@ mod tests {
 
     fn runtime() -> Runtime {
         Builder::new_current_thread().enable_all().build().unwrap()
-    }
-
-    /// A rest can take 2.6 s, and a majority may be back the moment that it begins.
-    #[test]
-    fn after_a_rest_replicas_that_were_silent_hold_up_no_other() {
-        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [first, second] = listeners.each_ref().map(|silent| silent.local_addr().unwrap().to_string());
-        let choices = [&first, &second, "127.0.0.1:1"].into_iter().flat_map(|address| search(address).choices);
-        let mut search = Search::new(choices.collect(), Hello::default(), LONGEST_HEAD_START);
-        search.problems = search.choices.iter().map(|choice| Some(dial::silent(&choice.endpoint))).collect();
-        search.problems[2] = Some(Problem::new(Code::NoQuorum, "it has no majority"));
-        search.rest_until = Some(Instant::now());
-        let dialled = runtime().block_on(async {
-            // With no turn, because the other test counts them.
-            search.dial_next(None);
-            timeout(Duration::from_millis(2400), search.next()).await
-        });
-        assert!(dialled.is_ok(), "the one that answered must be dialled within what is left of 5 s");
     }
 
     /// As in a program that gives each thread a runtime, and runs it only during a call.

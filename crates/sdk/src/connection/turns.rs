@@ -11,10 +11,6 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 const SLOWEST_PACE: Duration = Duration::from_secs(2);
 
-pub(super) fn pace(pace_ms: u32) -> Duration {
-    Duration::from_millis(pace_ms.into()).min(SLOWEST_PACE)
-}
-
 /// After a frame has gone, the next waits for one from the replica, but no longer than the replica's pace.
 #[derive(Default)]
 pub(super) struct Turns(Mutex<State>);
@@ -32,7 +28,8 @@ impl Turns {
     }
 
     pub(super) fn note_received(&self, pace_ms: u32) {
-        let before = std::mem::replace(&mut *self.state(), State { pace: pace(pace_ms), ..State::default() });
+        let pace = Duration::from_millis(pace_ms.into()).min(SLOWEST_PACE);
+        let before = std::mem::replace(&mut *self.state(), State { pace, ..State::default() });
         if let Some((_, sender)) = before.waiting {
             sender.wake();
         }

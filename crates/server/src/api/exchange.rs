@@ -7,7 +7,7 @@ use std::{
     time::Instant,
 };
 
-use gavel_core::front::{District, Request, Terms};
+use gavel_core::front::{District, Reply, Request, Terms};
 use gavel_proto::{self as proto, limits, reply::Body};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
@@ -128,9 +128,13 @@ impl tokio_stream::Stream for Frames {
         let mut bytes = 0;
         while bytes < limits::FRAME_TARGET_BYTES {
             if let Some((id, reply)) = self.ready.items.pop_front() {
+                let ends_frame = matches!(reply, Reply::Wait(..));
                 let body = self.service.sender.reply(reply);
                 bytes += body.encoded_len();
                 items.push(proto::Reply { id, body: Some(body) });
+                if ends_frame {
+                    break;
+                }
             } else if let Ok(replies) = self.replies.try_recv() {
                 self.ready = replies;
             } else {

@@ -66,8 +66,8 @@ struct Gate {
 
 /// Never returns. With every place taken by known callers, it closes newcomers at once, so they try another replica.
 pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<Trust>) {
-    let files = raise_file_limit();
-    let places = Arc::new(Semaphore::new((files - RESERVED_FILES.min(files / 2)).min(1 << 24) as usize));
+    let most = most_connections();
+    let places = Arc::new(Semaphore::new(most));
     let strangers_calls = Arc::new(Semaphore::new(STRANGERS_CALLS));
     let gate = Arc::new(Gate { routes, trust, http: http(), strangers: Mutex::default(), strangers_calls });
     let mut was_full = false;
@@ -83,7 +83,7 @@ pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<T
             places.clone().try_acquire_owned().ok()
         };
         if !std::mem::replace(&mut was_full, place.is_none()) && was_full {
-            tracing::warn!(files, "turning connections away; raise the limit on open files, or add replicas");
+            tracing::warn!(most, "turning connections away; raise the limit on open files, or add replicas");
         }
         if let Some(place) = place {
             let (mut strangers, gate) = (gate.strangers(), gate.clone());
@@ -95,6 +95,11 @@ pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<T
             strangers.insert(number, tokio::spawn(visit).abort_handle());
         }
     }
+}
+
+pub(crate) fn most_connections() -> usize {
+    let files = raise_file_limit();
+    (files - RESERVED_FILES.min(files / 2)).min(1 << 24) as usize
 }
 
 fn raise_file_limit() -> u64 {

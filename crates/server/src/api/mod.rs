@@ -26,6 +26,7 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::{Config, group::Group, handle::Handle, tcp};
 use access::{Passes, Policy};
+pub(crate) use gate::most_connections;
 use grpc::gavel_server::{GavelServer, SERVICE_NAME};
 use monitor::Monitor;
 use service::Service;

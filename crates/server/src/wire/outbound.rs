@@ -27,8 +27,13 @@ impl Sender {
                 addresses: addresses.iter().map(ToString::to_string).collect(),
             }),
             Reply::Obeyed => unreachable!("the public protocol has no orders on its streams"),
-            Reply::Leave(why) => Body::Leave(proto::Leave { problem: Some(problem(why)), address: String::new() }),
-            Reply::Move(address) => Body::Leave(proto::Leave { problem: None, address: address.into() }),
+            Reply::Leave(why) => Body::Leave(proto::Leave { problem: Some(problem(why)), ..Default::default() }),
+            Reply::Wait(why, stalled) => Body::Leave(proto::Leave {
+                problem: Some(problem(why)),
+                stalled: stalled.iter().map(ToString::to_string).collect(),
+                ..Default::default()
+            }),
+            Reply::Move(address) => Body::Leave(proto::Leave { address: address.into(), ..Default::default() }),
             Reply::Refused(why) => Body::Problem(problem(why)),
             Reply::Status { key, status: Status::Transaction(status), duplicate } => {
                 Body::Transaction(proto::Transaction { duplicate, ..transaction(&key, status) })

@@ -215,7 +215,16 @@ impl Party {
                     self.link.stream.as_mut().expect("it is current").is_ready = true;
                     heard.push(Heard::Connected);
                 }
+                // It waits only for as long as its patience, so it still gets round all the replicas.
+                (reply::Body::Leave(leave), role) if !leave.stalled.is_empty() => {
+                    let stream = self.link.stream.as_mut().expect("it is current");
+                    (stream.is_ready, stream.patience) = (false, PATIENCE);
+                    if let Role::Client(client) = role {
+                        client.lose_stream();
+                    }
+                }
                 (reply::Body::Leave(_), _) => must_leave = true,
+                _ if !self.link.is_ready() => {}
                 (answer, Role::Client(client)) => client.take_answer(id, answer, env),
                 (message, _) => heard.push(Heard::Message(message)),
             }

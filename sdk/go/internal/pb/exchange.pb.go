@@ -139,7 +139,6 @@ type Replies struct {
 	// It is 250 unless the replica is under strain, and goes back to 250 if the stream is then idle for 2 s.
 	PatienceMs uint32 `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// Set by a replica whose network is full. After sending a frame, hold the next until one arrives, but no longer than this.
-	// With the refusal of a `Hello`, it means that no replica seems to be serving: wait this long before dialling any.
 	PaceMs        uint32 `protobuf:"varint,3,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -773,7 +772,11 @@ type Leave struct {
 	// Why this one cannot serve. Absent if it only has more than its share, and you may take your time.
 	Problem *Problem `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The host:port of a replica that has room, if it knows one. Try that first, if you know it or have been told it.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Set, with a problem, if it knows of no replica that is serving: its own host:port, and those of the others that it
+	// knows cannot serve. You may then keep this stream and wait, in place of dialling them. It repeats this at least every
+	// 2 s, always at the end of a frame, until it sends a `Welcome` or a `Leave` without this.
+	Stalled       []string `protobuf:"bytes,3,rep,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +823,13 @@ func (x *Leave) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Leave) GetStalled() []string {
+	if x != nil {
+		return x.Stalled
+	}
+	return nil
 }
 
 // Sent on every new stream. Opening goes through the log, so the answer carries the current epoch.
@@ -2105,10 +2115,11 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x1c\n" +
-	"\taddresses\x18\x03 \x03(\tR\taddresses\"N\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\"h\n" +
 	"\x05Leave\x12+\n" +
 	"\aproblem\x18\x01 \x01(\v2\x11.gavel.v1.ProblemR\aproblem\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x95\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
+	"\astalled\x18\x03 \x03(\tR\astalled\"\x95\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +

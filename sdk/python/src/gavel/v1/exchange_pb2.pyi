@@ -98,12 +98,14 @@ class Welcome(_message.Message):
     def __init__(self, cluster: _Optional[str] = ..., replica: _Optional[str] = ..., addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Leave(_message.Message):
-    __slots__ = ("problem", "address")
+    __slots__ = ("problem", "address", "stalled")
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    STALLED_FIELD_NUMBER: _ClassVar[int]
     problem: _types_pb2.Problem
     address: str
-    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., address: _Optional[str] = ...) -> None: ...
+    stalled: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., address: _Optional[str] = ..., stalled: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Claim(_message.Message):
     __slots__ = ("name", "incarnation", "resume", "replace", "serial")

@@ -1,0 +1,103 @@
+//! Where streams wait while no replica is known to serve.
+//!
+//! Sent away, they would go round the replicas until one did, and a dial costs more packets than seconds of service.
+//! So they may stay, and are told which other replicas are stalled too. They go on dialling only the rest, which are
+//! either down, and so lose nothing by it, or the majority that this one is cut off from.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use super::{Address, Front, Reply, pace::CROWD, streams::Wishes};
+use crate::{Code, Name, Refusal, StreamId};
+
+/// A reminder comes after this long, or up to twice that. The SDKs give up after 4 s.
+const REMIND_AFTER: Duration = Duration::from_millis(950);
+/// They come out a few at a time, since each has claims and calls to send at once.
+const SWEEPS_TO_EMPTY: usize = 40;
+const FEWEST_PER_SWEEP: usize = 10;
+
+#[derive(Default)]
+pub(super) struct WaitingRoom {
+    /// Each with the time of its next reminder.
+    streams: BTreeMap<StreamId, (Wishes, Duration)>,
+    /// The most that it has held since it was last empty.
+    fullest: usize,
+    /// The addresses of this replica, and of those in touch with it that cannot serve.
+    stalled: Arc<[Name]>,
+    serving_elsewhere: usize,
+}
+
+impl WaitingRoom {
+    pub(super) fn has(&self, stream: StreamId) -> bool {
+        self.streams.contains_key(&stream)
+    }
+
+    pub(super) fn remove(&mut self, stream: StreamId) {
+        self.streams.remove(&stream);
+    }
+}
+
+/// Streams that began to wait together are not reminded together.
+fn next_reminder(stream: StreamId, now: Duration) -> Duration {
+    now + REMIND_AFTER + REMIND_AFTER * (stream.0 % 47) as u32 / 47
+}
+
+fn unevenly_spread() -> Refusal {
+    Refusal::new(
+        Code::Recovering,
+        "the cluster is serving again, and this replica has more than its share; try another",
+    )
+}
+
+impl Front {
+    /// Of the replicas in touch with this one: where the stalled ones are, and how many serve.
+    pub(crate) fn note_outlook(&mut self, stalled: Vec<Name>, serving: usize) {
+        self.waiting.stalled = [self.settings.address.clone()].into_iter().chain(stalled).collect();
+        self.waiting.serving_elsewhere = serving;
+    }
+
+    fn why_wait(&self) -> Option<&Refusal> {
+        self.closed.as_ref().filter(|_| self.leaving.is_none() && self.waiting.serving_elsewhere == 0)
+    }
+
+    pub(super) fn decline(&mut self, to: Address, wishes: Wishes, why: Refusal) {
+        let has_room = self.waiting.streams.len() < self.settings.most_waiting && !self.waiting.stalled.is_empty();
+        if has_room && self.why_wait().is_some() {
+            self.waiting.streams.insert(to.stream, (wishes, next_reminder(to.stream, self.now)));
+            self.streams.send(to, Reply::Wait(why, self.waiting.stalled.clone()));
+        } else {
+            self.streams.send(to, Reply::Leave(why));
+        }
+    }
+
+    pub(super) fn attend_to_waiting(&mut self) {
+        let room = &mut self.waiting;
+        room.fullest = if room.streams.is_empty() { 0 } else { room.fullest.max(room.streams.len()) };
+        match self.why_wait().cloned() {
+            Some(why) => self.remind_waiting(&why),
+            None => self.let_some_out(),
+        }
+    }
+
+    fn remind_waiting(&mut self, why: &Refusal) {
+        let WaitingRoom { streams, stalled, .. } = &mut self.waiting;
+        for (&stream, (_, remind_at)) in streams.iter_mut().filter(|(_, (_, remind_at))| self.now >= *remind_at) {
+            *remind_at = next_reminder(stream, self.now);
+            self.streams.send(Address { stream, id: 0 }, Reply::Wait(why.clone(), stalled.clone()));
+        }
+    }
+
+    /// The last replicas standing have gathered everybody's streams, so each keeps only its share of a crowd.
+    fn let_some_out(&mut self) {
+        let WaitingRoom { fullest, serving_elsewhere, .. } = self.waiting;
+        let keeps_one_in = if fullest >= CROWD { serving_elsewhere + 1 } else { 1 };
+        for _ in 0..fullest.div_ceil(SWEEPS_TO_EMPTY).max(FEWEST_PER_SWEEP) {
+            let Some((stream, (wishes, _))) = self.waiting.streams.pop_first() else { return };
+            let to = Address { stream, id: 0 };
+            if !wishes.movable || self.waiting.streams.len().is_multiple_of(keeps_one_in) {
+                self.greet(to, wishes);
+            } else {
+                self.streams.send(to, Reply::Leave(self.refusal().unwrap_or_else(unevenly_spread)));
+            }
+        }
+    }
+}

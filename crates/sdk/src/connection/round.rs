@@ -1,0 +1,144 @@
+//! What a search knows of each endpoint, and so which to dial next.
+
+use std::time::Duration;
+
+use gavel_proto::{Code, Problem};
+use tokio::time::Instant;
+
+use super::{Endpoint, addresses::Choice, dial};
+
+pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(20);
+/// Pauses grow until the whole round takes this long for each endpoint.
+const PAUSE_PER_ENDPOINT: Duration = Duration::from_millis(400);
+/// Half as much again, and a second for a lost packet, must leave a client within 5 s of service.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+pub(super) struct Round {
+    stops: Vec<Stop>,
+    /// The place after the one that was last dialled.
+    next: usize,
+}
+
+struct Stop {
+    choice: Choice,
+    state: State,
+    problem: Option<Problem>,
+    /// The listed address of the replica there, as far as is known.
+    replica: String,
+    /// Before it is dialled again.
+    pause: Duration,
+}
+
+enum State {
+    /// `spread` stretches or shrinks its pause.
+    Free {
+        since: Instant,
+        spread: f64,
+    },
+    Dialling {
+        holds_up_others: bool,
+    },
+    /// Its replica has kept the stream, and will say when any of these can serve.
+    Waiting {
+        stalled: Vec<String>,
+    },
+}
+
+impl Round {
+    pub(super) fn new(choices: Vec<Choice>) -> Self {
+        let stop = |choice: Choice| Stop {
+            replica: choice.endpoint.address().into(),
+            state: State::Free { since: Instant::now(), spread: 0.0 },
+            problem: None,
+            pause: Duration::ZERO,
+            choice,
+        };
+        Self { stops: choices.into_iter().map(stop).collect(), next: 0 }
+    }
+
+    pub(super) fn endpoint(&self, place: usize) -> &Endpoint {
+        &self.stops[place].choice.endpoint
+    }
+
+    pub(super) fn place_of(&self, endpoint: &Endpoint) -> Option<usize> {
+        self.stops.iter().position(|stop| stop.choice.endpoint.address() == endpoint.address())
+    }
+
+    fn stalled(&self) -> impl Iterator<Item = &String> {
+        self.stops.iter().flat_map(|stop| if let State::Waiting { stalled } = &stop.state { &stalled[..] } else { &[] })
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.stalled().next().is_some()
+    }
+
+    /// Long pauses leave no time for the head starts of those that are probably still down.
+    fn is_probe(&self, stop: &Stop) -> bool {
+        self.is_waiting() && stop.problem.as_ref().is_some_and(dial::is_unreachable)
+    }
+
+    /// When the endpoint may be dialled. Unless the way `is_clear` of head starts, only a probe may be.
+    fn due_at(&self, stop: &Stop, is_clear: bool) -> Option<Instant> {
+        let State::Free { since, spread } = stop.state else { return None };
+        let is_wanted = (is_clear || self.is_probe(stop)) && self.stalled().all(|address| *address != stop.replica);
+        is_wanted.then(|| since + if self.is_waiting() { LONGEST_PAUSE } else { stop.pause }.mul_f64(spread))
+    }
+
+    pub(super) fn next_due(&self, is_clear: bool) -> Option<Instant> {
+        self.stops.iter().filter_map(|stop| self.due_at(stop, is_clear)).min()
+    }
+
+    /// The next place that is due, which now counts as being dialled.
+    pub(super) fn take_due(&mut self, is_clear: bool) -> Option<usize> {
+        let (now, count) = (Instant::now(), self.stops.len());
+        let is_due = |place: &usize| self.due_at(&self.stops[*place], is_clear).is_some_and(|at| at <= now);
+        let place = (self.next..count).chain(0..self.next).find(is_due)?;
+        // A spare gets no head start over a first choice.
+        let goes_with_next =
+            self.stops[place].choice.is_spare && self.stops.get(place + 1).is_some_and(|next| !next.choice.is_spare);
+        let holds_up_others = !goes_with_next && !self.is_probe(&self.stops[place]);
+        (self.stops[place].state, self.next) = (State::Dialling { holds_up_others }, place + 1);
+        Some(place)
+    }
+
+    pub(super) fn held_up_others(&self, place: usize) -> bool {
+        matches!(self.stops[place].state, State::Dialling { holds_up_others: true })
+    }
+
+    pub(super) fn note_failure(&mut self, place: usize, problem: Problem) {
+        let longest = (PAUSE_PER_ENDPOINT * self.stops.len() as u32).min(LONGEST_PAUSE);
+        let stop = &mut self.stops[place];
+        stop.state = State::Free { since: Instant::now(), spread: 0.5 + fastrand::f64() };
+        (stop.problem, stop.pause) = (Some(problem), (stop.pause * 2).clamp(FIRST_PAUSE, longest));
+    }
+
+    /// Whether to keep the stream. An address that is not its replica's own may lead to another replica next time.
+    pub(super) fn note_wait(&mut self, place: usize, why: Problem, stalled: Vec<String>) -> bool {
+        let stop = &mut self.stops[place];
+        stop.replica = stalled.first().cloned().unwrap_or_default();
+        let stays = stop.replica == stop.choice.endpoint.address();
+        if stays {
+            (stop.problem, stop.state) = (Some(why), State::Waiting { stalled });
+        } else {
+            self.note_failure(place, why);
+        }
+        stays
+    }
+
+    /// Hope beats a refusal for good, and a replica's own account says more than a failure to reach one.
+    /// A spare that could not be reached gives no hope.
+    /// But a token that most replicas refuse is bad, and must not be tried for as long as another is down.
+    pub(super) fn most_telling(&self) -> Problem {
+        let unheard = self.stops.iter().filter(|stop| stop.problem.is_none());
+        let heard = self.stops.iter().filter_map(|stop| {
+            stop.problem.as_ref().filter(|problem| !(stop.choice.is_spare && dial::is_unreachable(problem)))
+        });
+        let counted = heard.clone().count() + unheard.clone().count();
+        if let Some(denial) = heard.clone().filter(|problem| problem.code() == Code::Unauthenticated).nth(counted / 2) {
+            return denial.clone();
+        }
+        let silence = unheard.map(|stop| dial::silent(&stop.choice.endpoint)).next();
+        let telling = |problem: &&Problem| (problem.code().is_retryable(), !dial::is_unreachable(problem));
+        silence.iter().chain(heard).max_by_key(telling).expect("there is a first choice").clone()
+    }
+}
