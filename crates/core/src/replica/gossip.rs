@@ -1,7 +1,11 @@
 //! What the fronts tell each other with each pulse, and what this one does about it.
 
+use std::time::Duration;
+
 use super::Replica;
 use crate::{Gossip, Message, Output, ReplicaId, consensus::Consensus, front::Neighbour};
+
+const NEWS_SPREADS_WITHIN: Duration = Duration::from_millis(500);
 
 /// What is fresh of the gossip.
 pub(super) fn in_touch<'a>(
@@ -51,9 +55,11 @@ impl Replica {
         self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
     }
 
-    fn look_for_service(&mut self) {
-        let (stalled, serving): (Vec<_>, Vec<_>) =
-            in_touch(&self.gossip, &self.consensus).map(|(_, gossip)| gossip).partition(|gossip| gossip.is_stalled);
+    pub(super) fn look_for_service(&mut self) {
+        // The others have probably just lost the same majority, and have yet to say so.
+        let is_news = self.health.outnumbered_since.is_some_and(|since| self.uptime < since + NEWS_SPREADS_WITHIN);
+        let gossip = in_touch(&self.gossip, &self.consensus).map(|(_, gossip)| gossip);
+        let (stalled, serving): (Vec<_>, Vec<_>) = gossip.partition(|gossip| gossip.is_stalled || is_news);
         self.front.note_outlook(stalled.into_iter().map(|gossip| gossip.address.clone()).collect(), serving.len());
     }
 

@@ -39,7 +39,7 @@ pub(super) struct Health {
     led_term: Epoch,
     lags: bool,
     cut_off_since: Option<Duration>,
-    outnumbered_since: Option<Duration>,
+    pub(super) outnumbered_since: Option<Duration>,
     trouble: Option<Trouble>,
     pub(super) stopping_since: Option<Duration>,
 }
@@ -204,6 +204,7 @@ impl Replica {
     /// It opens again only after it has applied a further entry of the current leader's.
     pub(super) fn close_front(&mut self, why: Refusal) {
         self.health.fresh_at = None;
+        self.look_for_service();
         self.front.close(why, &self.state);
     }
 
