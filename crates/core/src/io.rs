@@ -149,6 +149,8 @@ pub struct Gossip {
     pub is_strained: bool,
     /// It refuses requests, or holds them for lack of a leader or of a majority.
     pub is_stalled: bool,
+    /// How many streams are waiting there for a replica to serve.
+    pub waiting: usize,
 }
 
 /// In each, `oldest` is the number of the oldest parcel that the front still cares about.

@@ -22,6 +22,7 @@ pub use api::*;
 pub(crate) use balance::Neighbour;
 pub use district::{Census, District};
 pub use patience::{Patience, Terms};
+pub(crate) use waiting::Outlook;
 
 use crate::{
     BootId, Code, Name, Output, Refusal, Relay, Settings, StreamId, Ticket,
@@ -239,6 +240,7 @@ impl Front {
 
     pub(crate) fn open(&mut self) {
         self.closed = None;
+        self.brace_for_the_waiting();
     }
 
     /// Keeps serving while its streams move away, a few at a time, so that the other fronts see no stampede.
@@ -277,7 +279,6 @@ impl Front {
             self.streams.send(from, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
         }
         self.participants = Default::default();
-        self.streams.forget_participants();
         self.oldest_look_up = None;
         self.wind_down(why);
     }

@@ -22,6 +22,8 @@ const SLOWEST_FOR_SHARDS: Duration = Duration::from_millis(100);
 const SLOWEST_FOR_WORKERS: Duration = Duration::from_millis(500);
 /// A client's requests are far apart, so only a long wait finds them company. That is the last resort.
 const CLIENTS_WAIT_FROM: Duration = Duration::from_millis(300);
+/// The least delay at which everybody is paced as slowly as can be.
+const BRACED: Duration = Duration::from_millis(425);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Pace {
@@ -41,6 +43,11 @@ impl Pace {
         let within = if delay > self.delay { RISES_WITHIN } else { FALLS_WITHIN };
         let weight = elapsed.div_duration_f64(within + elapsed);
         self.delay = self.delay.mul_f64(1.0 - weight) + delay.mul_f64(weight);
+    }
+
+    /// For a rush that is known to be coming. By the time that trips had shown it, packets would have been lost.
+    pub(super) fn brace(&mut self) {
+        self.delay = self.delay.max(BRACED);
     }
 
     /// The least time between two messages to one shard.

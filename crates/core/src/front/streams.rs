@@ -2,8 +2,14 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use super::{Address, Census, District, Patience, Reply, Terms, pace::Pace, patience::Strain};
+use super::{
+    Address, Census, District, Patience, Reply, Terms,
+    pace::{CROWD, Pace},
+    patience::Strain,
+};
 use crate::{Code, HashMap, HashSet, Name, Output, Refusal, StreamId};
+
+const CROWD_LINGERS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -48,6 +54,8 @@ pub(super) struct Streams {
     /// As of the last sweep.
     pub(super) census: Census,
     defers_refusals: bool,
+    /// It outlasts the crowd, for the frames that send it away.
+    crowded_until: Duration,
     lone_workers: usize,
 }
 
@@ -162,8 +170,9 @@ impl Streams {
         leaving
     }
 
-    pub(super) fn forget_participants(&mut self) {
-        self.open.values_mut().for_each(|stream| stream.participants.clear());
+    /// Those of a stream that has been waiting will claim again.
+    pub(super) fn forget_participants(&mut self, id: StreamId) {
+        self.open.entry(id).and_modify(|stream| stream.participants.clear());
     }
 
     /// Asks up to `most` streams to move when it suits them. None is asked twice.
@@ -181,6 +190,9 @@ impl Streams {
     /// Counts the streams, and says "still waiting" to those that need it, so that an election moves nobody.
     pub(super) fn sweep(&mut self, now: Duration) {
         (self.lone_workers, self.defers_refusals) = (0, !self.strain(now).is_zero());
+        if self.lasting >= CROWD {
+            self.crowded_until = now + CROWD_LINGERS;
+        }
         let mut movable = Vec::with_capacity(self.lasting);
         for (&id, stream) in &mut self.open {
             movable.extend(stream.lasting.filter(|wishes| wishes.movable).map(|wishes| wishes.district));
@@ -216,8 +228,10 @@ impl Streams {
                     _ if is_being_refused => Pace::SLOWEST,
                     _ => for_clients,
                 };
+                // Shards are few, and everybody waits for them.
+                let is_crowded = now < self.crowded_until && !stream.has_shard();
                 (stream.quiet_since, stream.patience, stream.is_due) = (now, patience, false);
-                out(Output::Reply(id, Terms { patience, pace }, mem::take(&mut stream.replies)));
+                out(Output::Reply(id, Terms { patience, pace, is_crowded }, mem::take(&mut stream.replies)));
             }
         }
     }

@@ -21,9 +21,17 @@ pub(super) struct WaitingRoom {
     streams: BTreeMap<StreamId, (Wishes, Duration)>,
     /// The most that it has held since it was last empty.
     fullest: usize,
-    /// The addresses of this replica, and of those in touch with it that cannot serve.
-    stalled: Arc<[Name]>,
-    serving_elsewhere: usize,
+    outlook: Outlook,
+}
+
+/// What a replica knows of those in touch with it.
+#[derive(Default)]
+pub(crate) struct Outlook {
+    /// Its own address, and those of the others that cannot serve.
+    pub(crate) stalled: Arc<[Name]>,
+    pub(crate) serving: usize,
+    /// How many streams are waiting at the others.
+    pub(crate) waiting: usize,
 }
 
 impl WaitingRoom {
@@ -49,21 +57,29 @@ fn unevenly_spread() -> Refusal {
 }
 
 impl Front {
-    /// Of the replicas in touch with this one: where the stalled ones are, and how many serve.
-    pub(crate) fn note_outlook(&mut self, stalled: Vec<Name>, serving: usize) {
-        self.waiting.stalled = [self.settings.address.clone()].into_iter().chain(stalled).collect();
-        self.waiting.serving_elsewhere = serving;
+    pub(crate) fn note_outlook(&mut self, outlook: Outlook) {
+        self.waiting.outlook = outlook;
+    }
+
+    pub(crate) fn waiting(&self) -> usize {
+        self.waiting.streams.len()
+    }
+
+    pub(super) fn brace_for_the_waiting(&mut self) {
+        if self.waiting() + self.waiting.outlook.waiting >= CROWD {
+            self.streams.pace.brace();
+        }
     }
 
     fn why_wait(&self) -> Option<&Refusal> {
-        self.closed.as_ref().filter(|_| self.leaving.is_none() && self.waiting.serving_elsewhere == 0)
+        let Outlook { stalled, serving, .. } = &self.waiting.outlook;
+        self.closed.as_ref().filter(|_| self.leaving.is_none() && *serving == 0 && !stalled.is_empty())
     }
 
     pub(super) fn decline(&mut self, to: Address, wishes: Wishes, why: Refusal) {
-        let has_room = self.waiting.streams.len() < self.settings.most_waiting && !self.waiting.stalled.is_empty();
-        if has_room && self.why_wait().is_some() {
+        if self.waiting() < self.settings.most_waiting && self.why_wait().is_some() {
             self.waiting.streams.insert(to.stream, (wishes, next_reminder(to.stream, self.now)));
-            self.streams.send(to, Reply::Wait(why, self.waiting.stalled.clone()));
+            self.streams.send(to, Reply::Wait(why, self.waiting.outlook.stalled.clone()));
         } else {
             self.streams.send(to, Reply::Leave(why));
         }
@@ -79,21 +95,22 @@ impl Front {
     }
 
     fn remind_waiting(&mut self, why: &Refusal) {
-        let WaitingRoom { streams, stalled, .. } = &mut self.waiting;
+        let WaitingRoom { streams, outlook, .. } = &mut self.waiting;
         for (&stream, (_, remind_at)) in streams.iter_mut().filter(|(_, (_, remind_at))| self.now >= *remind_at) {
             *remind_at = next_reminder(stream, self.now);
-            self.streams.send(Address { stream, id: 0 }, Reply::Wait(why.clone(), stalled.clone()));
+            self.streams.send(Address { stream, id: 0 }, Reply::Wait(why.clone(), outlook.stalled.clone()));
         }
     }
 
     /// The last replicas standing have gathered everybody's streams, so each keeps only its share of a crowd.
     fn let_some_out(&mut self) {
-        let WaitingRoom { fullest, serving_elsewhere, .. } = self.waiting;
-        let keeps_one_in = if fullest >= CROWD { serving_elsewhere + 1 } else { 1 };
+        let fullest = self.waiting.fullest;
+        let keeps_one_in = if fullest >= CROWD { self.waiting.outlook.serving + 1 } else { 1 };
         for _ in 0..fullest.div_ceil(SWEEPS_TO_EMPTY).max(FEWEST_PER_SWEEP) {
             let Some((stream, (wishes, _))) = self.waiting.streams.pop_first() else { return };
             let to = Address { stream, id: 0 };
-            if !wishes.movable || self.waiting.streams.len().is_multiple_of(keeps_one_in) {
+            if !wishes.movable || self.waiting().is_multiple_of(keeps_one_in) {
+                self.streams.forget_participants(stream);
                 self.greet(to, wishes);
             } else {
                 self.streams.send(to, Reply::Leave(self.refusal().unwrap_or_else(unevenly_spread)));

@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use super::Replica;
-use crate::{Gossip, Message, Output, ReplicaId, consensus::Consensus, front::Neighbour};
+use crate::{
+    Gossip, Message, Output, ReplicaId,
+    consensus::Consensus,
+    front::{Neighbour, Outlook},
+};
 
 const NEWS_SPREADS_WITHIN: Duration = Duration::from_millis(500);
 
@@ -27,6 +31,7 @@ impl Replica {
             is_stalled: self.front.refusal().is_some()
                 || self.consensus.leader().is_none()
                 || !self.consensus.has_majority(),
+            waiting: self.front.waiting(),
         };
         let peers: Vec<_> = self.consensus.peers().collect();
         self.gossip.retain(|peer, _| peers.contains(peer));
@@ -58,9 +63,14 @@ impl Replica {
     pub(super) fn look_for_service(&mut self) {
         // The others have probably just lost the same majority, and have yet to say so.
         let is_news = self.health.outnumbered_since.is_some_and(|since| self.uptime < since + NEWS_SPREADS_WITHIN);
-        let gossip = in_touch(&self.gossip, &self.consensus).map(|(_, gossip)| gossip);
-        let (stalled, serving): (Vec<_>, Vec<_>) = gossip.partition(|gossip| gossip.is_stalled || is_news);
-        self.front.note_outlook(stalled.into_iter().map(|gossip| gossip.address.clone()).collect(), serving.len());
+        let others = || in_touch(&self.gossip, &self.consensus).map(|(_, gossip)| gossip);
+        let (stalled, serving): (Vec<_>, Vec<_>) = others().partition(|gossip| gossip.is_stalled || is_news);
+        let stalled = stalled.iter().map(|gossip| &gossip.address);
+        self.front.note_outlook(Outlook {
+            stalled: [&self.settings.address].into_iter().chain(stalled).cloned().collect(),
+            serving: serving.len(),
+            waiting: others().map(|gossip| gossip.waiting).sum(),
+        });
     }
 
     /// Whether other fronts are serving, all with ease, and so could take this one's streams.

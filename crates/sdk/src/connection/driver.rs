@@ -21,8 +21,6 @@ const MOVE_WITHIN: Duration = Duration::from_millis(300);
 /// A connection that nobody is waiting for lets the others go first, for up to this long.
 const IDLE_REDIAL_WITHIN: Duration = Duration::from_secs(3);
 const GRACE: Duration = Duration::from_millis(5);
-/// How long a silent stream stays in use while no other can be had, unless its replica asked for more patience.
-const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(30);
 /// Connections that cannot reach the replica with room would otherwise be passed to and fro among the rest for ever.
 const MOST_BLIND_MOVES: u32 = 3;
@@ -138,7 +136,7 @@ impl Driver {
             leader_only: self.options.leader_only,
             movable: has_choice && !self.options.leader_only && self.blind_moves < MOST_BLIND_MOVES,
         };
-        Search::new(choices, hello, self.patience.starting_at(Instant::now()).max(self.patience.asked()) / 2)
+        Search::new(choices, hello, self.patience.head_start(), self.patience.is_in_crowd())
     }
 
     async fn connect(&mut self, next: Next, wait: Option<Wait>) -> Stream {
@@ -183,7 +181,7 @@ impl Driver {
                 Err(parting) => return parting,
             };
             observe(&self.options.tap, &frame);
-            self.patience.grant(frame.patience_ms);
+            self.patience.grant(&frame);
             stream.wire.turns.note_received(frame.pace_ms);
             let mut leave = None;
             for reply in &frame.items {
@@ -245,7 +243,7 @@ impl Driver {
     /// A silence is often one lost packet, and leaving means sending everything again. So the stream is kept meanwhile.
     async fn look_elsewhere(&mut self) -> Parting {
         let mut search = self.search(None);
-        let benefit = BENEFIT_OF_DOUBT.max(2 * self.patience.asked());
+        let benefit = self.patience.benefit_of_doubt();
         self.patience.note_silence();
         let succeed = async {
             loop {

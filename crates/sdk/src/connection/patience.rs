@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gavel_proto::Replies;
 use tokio::time::Instant;
 
 /// A second silence soon after the first is probably load, which moving makes worse. So each doubles the patience.
@@ -11,6 +12,9 @@ const SETTLED_AFTER: Duration = Duration::from_secs(4);
 /// What a replica asked for this long before it came to owe anything no longer holds.
 const LAPSES_AFTER: Duration = Duration::from_secs(2);
 const MOST_GRANTED: Duration = Duration::from_secs(2);
+const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(500);
+/// A crowd's dials are slow because there are so many, and a second dial each would double them.
+const HEAD_START_IN_CROWD: Duration = Duration::from_millis(1500);
 
 pub(super) struct Patience {
     least: Duration,
@@ -18,22 +22,35 @@ pub(super) struct Patience {
     last_silence: Instant,
     asked: Duration,
     asked_at: Instant,
+    is_in_crowd: bool,
 }
 
 impl Patience {
     pub(super) fn new(least: Duration) -> Self {
         let now = Instant::now();
-        Self { least, silences: 0, last_silence: now, asked: Duration::ZERO, asked_at: now }
+        Self { least, silences: 0, last_silence: now, asked: Duration::ZERO, asked_at: now, is_in_crowd: false }
     }
 
     /// Every frame says how much its replica would like.
-    pub(super) fn grant(&mut self, patience_ms: u32) {
-        (self.asked, self.asked_at) = (Duration::from_millis(patience_ms.into()).min(MOST_GRANTED), Instant::now());
+    pub(super) fn grant(&mut self, frame: &Replies) {
+        self.asked = Duration::from_millis(frame.patience_ms.into()).min(MOST_GRANTED);
+        (self.asked_at, self.is_in_crowd) = (Instant::now(), frame.crowded);
     }
 
-    /// What the last frame asked for, however long ago. It tells of the crowd that would move with this stream.
-    pub(super) fn asked(&self) -> Duration {
-        self.asked
+    pub(super) fn is_in_crowd(&self) -> bool {
+        self.is_in_crowd
+    }
+
+    /// How long a dial has before another joins it. The last frame counts however old it is, since it tells of the
+    /// others that would move with this stream.
+    pub(super) fn head_start(&self) -> Duration {
+        if self.is_in_crowd { HEAD_START_IN_CROWD } else { self.starting_at(Instant::now()).max(self.asked) / 2 }
+    }
+
+    /// How long a silent stream stays in use while no other can be had.
+    pub(super) fn benefit_of_doubt(&self) -> Duration {
+        let least = if self.is_in_crowd { 2 * HEAD_START_IN_CROWD } else { BENEFIT_OF_DOUBT };
+        least.max(2 * self.asked)
     }
 
     pub(super) fn note_silence(&mut self) {

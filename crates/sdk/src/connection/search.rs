@@ -1,6 +1,6 @@
 //! Looks for a replica that will take a stream.
 
-use std::{pin::pin, time::Duration};
+use std::{mem, pin::pin, time::Duration};
 
 use gavel_proto::{Hello, Problem};
 use tokio::{
@@ -45,16 +45,19 @@ pub(super) struct Search {
     /// Until when the next dial waits, for a turn or for an earlier dial.
     held_until: Option<Instant>,
     has_begun: bool,
+    /// It is one of a crowd, and has yet to find a replica that cannot be reached.
+    must_stand_back: bool,
     excuses: u32,
 }
 
 impl Search {
-    pub(super) fn new(choices: Vec<Choice>, hello: Hello, head_start: Duration) -> Self {
+    pub(super) fn new(choices: Vec<Choice>, hello: Hello, head_start: Duration, is_in_crowd: bool) -> Self {
         Self {
             round: Round::new(choices),
             dials: JoinSet::new(),
             held_until: Some(Instant::now() + LONGEST_WAIT_FOR_TURN),
             has_begun: false,
+            must_stand_back: is_in_crowd,
             excuses: 0,
             hello,
             head_start,
@@ -91,7 +94,9 @@ impl Search {
                        }
         };
         if self.round.held_up_others(place) {
-            self.held_until = None;
+            // Several are down, so the crowd is that much larger, and those that are left are fewer.
+            let stands_back = answer.as_ref().is_err_and(dial::is_unreachable) && mem::take(&mut self.must_stand_back);
+            self.held_until = stands_back.then(|| Instant::now() + self.head_start.mul_f64(0.5 + fastrand::f64()));
         }
         match answer {
             Ok(Answer::Welcome(stream)) => return Ok(Found { endpoint: self.round.endpoint(place).clone(), stream }),
@@ -157,7 +162,7 @@ mod tests {
 
     fn search(address: &str) -> Search {
         let endpoint = Endpoint::new(address, None, &Credentials::default()).unwrap();
-        Search::new(vec![Choice { endpoint, is_spare: false }], Hello::default(), LONGEST_HEAD_START)
+        Search::new(vec![Choice { endpoint, is_spare: false }], Hello::default(), LONGEST_HEAD_START, false)
     }
 
     fn runtime() -> Runtime {

@@ -106,8 +106,13 @@ pub(super) struct Frames {
 
 impl Frames {
     fn frame(&self, items: Vec<proto::Reply>) -> proto::Replies {
-        let Terms { patience, pace } = self.terms;
-        proto::Replies { items, patience_ms: patience.duration().as_millis() as u32, pace_ms: pace.as_millis() as u32 }
+        let Terms { patience, pace, is_crowded } = self.terms;
+        proto::Replies {
+            items,
+            patience_ms: patience.duration().as_millis() as u32,
+            pace_ms: pace.as_millis() as u32,
+            crowded: is_crowded,
+        }
     }
 }
 
