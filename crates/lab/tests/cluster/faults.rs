@@ -55,6 +55,7 @@ workloads!(
     participants_lose_disks,
     participants_restart,
     short_of_packets,
+    short_of_packets_and_replicas,
     three_killed,
     total_power_loss,
     worker_wakes_late,
