@@ -11,8 +11,6 @@ import (
 const (
 	// How long a move that is not urgent waits for a moment with no call in flight.
 	moveWithin = 300 * time.Millisecond
-	// How long a silent stream stays in use while no other can be had, unless its replica asked for more patience.
-	benefitOfDoubt = 500 * time.Millisecond
 	// How long a link that nobody is waiting for lets the others redial first, on average.
 	idleRedialAfter = 1500 * time.Millisecond
 	lingerFor       = 30 * time.Second
@@ -30,7 +28,9 @@ type driver struct {
 	aim      string
 	patience patience
 	// The zero search, whose channels never deliver, unless one is under way.
-	search    search
+	search search
+	// The stream that was in use and has been told to wait, until a search takes it over.
+	waiting   *answer
 	lingering map[string]*stream
 	// How many times running it has been sent to an address that it was not given, and has not got there.
 	blindMoves int
@@ -52,6 +52,8 @@ func (d *driver) run(ctx context.Context) {
 			// The replica is well, and has only asked for the stream to go where there is room.
 			current.close()
 			d.aimFor(leave.Address)
+		} else if len(leave.GetStalled()) > 0 {
+			d.blindMoves, d.waiting = 0, &answer{current, leave.Problem, leave.Stalled}
 		} else {
 			d.blindMoves = 0
 			d.retire(ctx, current)
@@ -73,6 +75,9 @@ func (d *driver) run(ctx context.Context) {
 	}
 	d.stopSearching()
 	d.switchTo(nil, pb.Problemf(pb.Code_CODE_INVALID, "the client has been closed; make a new one"))
+	if d.waiting != nil {
+		d.waiting.stream.close()
+	}
 	for _, old := range d.lingering {
 		old.close()
 	}
@@ -92,7 +97,7 @@ func (d *driver) startSearching() {
 		// A replica lists the others before it sends anyone to them.
 		movable := (len(choices) > 1 || !d.options.FixedEndpoints) && d.blindMoves < mostBlindMoves
 		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Movable: movable}
-		d.search = newSearch(choices, d.creds, hello, max(d.patience.now(), d.patience.asked)/2)
+		d.search, d.waiting = newSearch(choices, d.creds, hello, &d.patience, d.waiting), nil
 	}
 }
 
@@ -105,19 +110,16 @@ func (d *driver) stopSearching() {
 
 // find returns a welcomed stream, or nil once the link is closed.
 func (d *driver) find(ctx context.Context) *stream {
-	heard := map[string]*pb.Problem{}
 	for refusals := 0; ctx.Err() == nil; refusals++ {
 		d.startSearching()
 		select {
 		case found := <-d.search.found:
 			return found
-		case refusal := <-d.search.refusals:
-			heard[refusal.endpoint] = refusal.problem
-			trouble := mostTelling(d.search.choices, heard)
+		case trouble := <-d.search.troubles:
 			d.switchTo(nil, trouble)
 			if !trouble.IsRetryable() {
 				d.tell(ctx, Event{Reply: &pb.Reply{Body: &pb.Reply_Problem{Problem: trouble}}})
-			} else if d.events != nil && refusals == len(d.search.choices) {
+			} else if d.events != nil && refusals == d.search.endpoints {
 				d.options.Logger.Warn("gavel: still looking for a replica", "why", trouble.Detail)
 			}
 		case <-ctx.Done():
@@ -176,7 +178,7 @@ func (d *driver) listen(ctx context.Context, s *stream) (*stream, *pb.Leave) {
 			if asked := d.route(ctx, frame); asked != nil {
 				leave, leaveBy = asked, time.After(moveWithin)
 			}
-			d.patience.grant(frame.PatienceMs)
+			d.patience.grant(frame)
 			if leave != nil && (leave.Problem != nil || !d.hasCalls()) {
 				return nil, leave
 			}
@@ -188,11 +190,10 @@ func (d *driver) listen(ctx context.Context, s *stream) (*stream, *pb.Leave) {
 			if giveUpBy == nil && d.isOwed() {
 				d.startSearching()
 				d.patience.noteSilence()
-				giveUpBy = time.After(max(benefitOfDoubt, 2*d.patience.asked))
+				giveUpBy = time.After(d.patience.benefitOfDoubt())
 			}
 		case next := <-d.search.found:
 			return next, nil
-		case <-d.search.refusals:
 		case <-giveUpBy:
 			return nil, &pb.Leave{Problem: unreachable(s.endpoint, "it does not answer")}
 		case <-leaveBy:

@@ -1,6 +1,10 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"gavel/internal/pb"
+)
 
 const (
 	// A second silence soon after the first is probably load, which moving makes worse. So each doubles the patience,
@@ -10,6 +14,9 @@ const (
 	// What a replica asked for no longer holds once its stream has been idle for this long.
 	askLapsesAfter = 2 * time.Second
 	mostGranted    = 2 * time.Second
+	leastBenefit   = 500 * time.Millisecond
+	// A crowd's dials are slow because there are so many, and a second dial each would double them.
+	headStartInCrowd = 1500 * time.Millisecond
 )
 
 // patience is how long a replica that owes an answer may be silent before another is sought.
@@ -19,10 +26,28 @@ type patience struct {
 	lastSilence time.Time
 	asked       time.Duration // by the last frame, however old: it tells of the crowd that would move with this stream
 	askedAt     time.Time
+	isInCrowd   bool // also by the last frame
 }
 
-func (p *patience) grant(ms uint32) {
-	p.asked, p.askedAt = min(time.Duration(ms)*time.Millisecond, mostGranted), time.Now()
+func (p *patience) grant(frame *pb.Replies) {
+	p.asked = min(time.Duration(frame.PatienceMs)*time.Millisecond, mostGranted)
+	p.askedAt, p.isInCrowd = time.Now(), frame.Crowded
+}
+
+// headStart is how long a dial has before another joins it.
+func (p *patience) headStart() time.Duration {
+	if p.isInCrowd {
+		return headStartInCrowd
+	}
+	return max(p.now(), p.asked) / 2
+}
+
+// benefitOfDoubt is how long a silent stream stays in use while no other can be had.
+func (p *patience) benefitOfDoubt() time.Duration {
+	if p.isInCrowd {
+		return 2 * max(headStartInCrowd, p.asked)
+	}
+	return max(leastBenefit, 2*p.asked)
 }
 
 func (p *patience) noteSilence() {

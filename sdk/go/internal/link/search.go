@@ -4,114 +4,122 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"gavel/internal/pb"
 )
 
-const (
-	firstPause       = 20 * time.Millisecond
-	longestPause     = 500 * time.Millisecond
-	longestHeadStart = 2 * time.Second
-)
+const longestHeadStart = 2 * time.Second
 
 // A search dials replicas until one welcomes it.
 type search struct {
-	choices  []choice
-	creds    credentials
-	hello    *pb.Hello
-	found    chan *stream
-	refusals chan refusal
-	cancel   context.CancelFunc
+	endpoints int
+	found     chan *stream
+	troubles  chan *pb.Problem // the most telling refusal so far
+	cancel    context.CancelFunc
 }
 
-type refusal struct {
-	endpoint string
-	problem  *pb.Problem
-	rest     time.Duration // how long the replica asked to have before any is dialled
+// A seeker is a search's goroutine. It dials the next endpoint whenever a dial has failed, or has had its head start.
+type seeker struct {
+	round
+	creds   credentials
+	hello   *pb.Hello
+	answers chan answer
+	// It doubles, since slow dials are more often a crowd than several dead replicas.
+	headStart time.Duration
+	// Until when the next dial waits for an earlier one. It is zero if the way is clear.
+	heldUntil time.Time
+	// It is one of a crowd, and has yet to find a replica that cannot be reached.
+	mustStandBack bool
 }
 
-// A candidate is an endpoint in the round.
-type candidate struct {
-	endpoint     string
-	goesWithNext bool          // a spare gets no head start over a first choice
-	pause        time.Duration // before it is due again, if it fails
-	rest         time.Duration // what it asked for when it last failed
-	unreachable  bool          // when it last failed
-	goesAlong    bool          // its latest dial was not counted among those allowed
-}
-
-func newSearch(choices []choice, creds credentials, hello *pb.Hello, headStart time.Duration) search {
+// newSearch takes over the stream that was in use, if that has been told to wait.
+func newSearch(choices []choice, creds credentials, hello *pb.Hello, p *patience, waiting *answer) search {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := search{choices, creds, hello, make(chan *stream), make(chan refusal), cancel}
-	var due []candidate
-	for place, choice := range choices {
-		goesWithNext := choice.isSpare && place+1 < len(choices) && !choices[place+1].isSpare
-		due = append(due, candidate{endpoint: choice.endpoint, goesWithNext: goesWithNext, pause: firstPause})
+	s := search{len(choices), make(chan *stream), make(chan *pb.Problem), cancel}
+	k := &seeker{
+		round: newRound(choices), creds: creds, hello: hello, answers: make(chan answer),
+		headStart: p.headStart(), mustStandBack: p.isInCrowd,
 	}
-	go s.goRound(ctx, due, headStart)
+	if waiting != nil {
+		k.takeRefusal(ctx, *waiting)
+	}
+	go k.run(ctx, s)
 	return s
 }
 
-// goRound allows one more dial whenever one has failed, or has had its head start. That doubles, since slow dials are
-// more often a crowd than several dead replicas. A rest takes back all that were allowed, and ends with one.
-// It leaves no time for the head starts of those that are probably still down, so they go along with that one.
-func (s search) goRound(ctx context.Context, due []candidate, headStart time.Duration) {
-	failed, dueAgain := make(chan candidate), make(chan candidate, len(due))
-	allowed, isResting, hasRested, timer := 1, false, false, time.NewTimer(headStart)
+func (k *seeker) run(ctx context.Context, s search) {
+	var troubles chan *pb.Problem // nil unless there is news, so that a busy driver holds up no dial
 	for ctx.Err() == nil {
-		for ; allowed > 0 && len(due) > 0; due = due[1:] {
-			c := due[0]
-			c.goesAlong = c.goesWithNext || hasRested && c.unreachable
-			go s.try(ctx, c, failed, dueAgain)
-			if !c.goesAlong {
-				allowed, hasRested = allowed-1, false
-				timer.Reset(headStart)
-			}
-		}
+		k.startDials(ctx)
 		select {
-		case c := <-failed:
-			if c.rest > 0 {
-				allowed, isResting = 0, true
-				timer.Reset(Jitter(c.rest))
-			} else if !isResting && !c.goesAlong {
-				allowed++
+		case answer := <-k.answers:
+			if answer.problem == nil {
+				handOver(ctx, s.found, answer.stream, answer.stream)
+				return
 			}
-		case c := <-dueAgain:
-			due = append(due, c)
-		case <-timer.C:
-			if !isResting {
-				headStart = min(2*headStart, longestHeadStart)
-			}
-			allowed, isResting, hasRested = allowed+1, false, isResting
+			k.takeRefusal(ctx, answer)
+			troubles = s.troubles
+		case troubles <- k.mostTelling():
+			troubles = nil
+		case <-k.alarm():
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (s search) try(ctx context.Context, c candidate, failed, dueAgain chan<- candidate) {
-	stream, refusal := dial(ctx, c.endpoint, s.creds, s.hello)
-	if stream != nil {
-		select {
-		case s.found <- stream:
-		case <-ctx.Done():
-			stream.close()
+func (k *seeker) startDials(ctx context.Context) {
+	if !k.isClear() && !k.heldUntil.After(time.Now()) {
+		k.heldUntil, k.headStart = time.Time{}, min(2*k.headStart, longestHeadStart)
+	}
+	for due := k.takeDue(k.isClear()); due != nil; due = k.takeDue(k.isClear()) {
+		if due.holdsUpOthers {
+			k.heldUntil = time.Now().Add(k.headStart)
 		}
-		return
+		go k.await(ctx, dial(due.endpoint, k.creds, k.hello))
 	}
-	c.rest, c.unreachable = refusal.rest, isUnreachable(refusal.problem)
+}
+
+func (k *seeker) isClear() bool { return k.heldUntil.IsZero() }
+
+// alarm rings when another dial may be due.
+func (k *seeker) alarm() <-chan time.Time {
+	times := k.dueTimes(k.isClear())
+	if !k.isClear() {
+		times = append(times, k.heldUntil)
+	}
+	if len(times) == 0 {
+		return nil
+	}
+	return time.After(time.Until(slices.MinFunc(times, time.Time.Compare)))
+}
+
+func (k *seeker) takeRefusal(ctx context.Context, refusal answer) {
+	stop := k.stopAt(refusal.stream.endpoint)
+	if stop.holdsUpOthers {
+		k.heldUntil = time.Time{}
+		if k.mustStandBack && isUnreachable(refusal.problem) {
+			// Several are down, so the crowd is that much larger, and those that are left are fewer.
+			k.heldUntil, k.mustStandBack = time.Now().Add(Jitter(k.headStart)), false
+		}
+	}
+	if k.noteRefusal(stop, refusal) {
+		go k.await(ctx, refusal.stream)
+	} else {
+		refusal.stream.close()
+	}
+}
+
+func (k *seeker) await(ctx context.Context, s *stream) {
+	handOver(ctx, k.answers, s.nextAnswer(ctx), s)
+}
+
+// handOver closes the stream if the search ends first.
+func handOver[T any](ctx context.Context, to chan<- T, value T, s *stream) {
 	select {
-	case failed <- c:
+	case to <- value:
 	case <-ctx.Done():
-	}
-	select {
-	case s.refusals <- refusal:
-	case <-ctx.Done():
-	}
-	if Sleep(ctx, c.pause) {
-		c.pause = min(2*c.pause, longestPause)
-		dueAgain <- c
+		s.close()
 	}
 }
 
@@ -126,43 +134,3 @@ func Sleep(ctx context.Context, about time.Duration) bool {
 
 // Jitter is from half to one and a half times that long.
 func Jitter(about time.Duration) time.Duration { return about/2 + rand.N(about) }
-
-func unreachable(endpoint, why string) *pb.Problem {
-	return pb.Problemf(pb.Code_CODE_NO_QUORUM, "cannot reach %s: %s; check that the replicas are running", endpoint, why)
-}
-
-func isUnreachable(problem *pb.Problem) bool {
-	return strings.HasPrefix(problem.Detail, "cannot reach")
-}
-
-// mostTelling prefers hope to a refusal for good, and a replica's own account to a failure to reach one.
-// A spare that could not be reached gives no hope.
-// But a token that most replicas refuse is bad, and must not be tried for as long as another is down.
-func mostTelling(choices []choice, heard map[string]*pb.Problem) *pb.Problem {
-	var problems []*pb.Problem
-	for _, choice := range choices {
-		if problem := heard[choice.endpoint]; problem == nil {
-			problems = append(problems, unreachable(choice.endpoint, "it does not answer"))
-		} else if !choice.isSpare || !isUnreachable(problem) {
-			problems = append(problems, problem)
-		}
-	}
-	denials := 0
-	for _, problem := range problems {
-		if problem.Code == pb.Code_CODE_UNAUTHENTICATED {
-			if denials++; 2*denials > len(problems) {
-				return problem
-			}
-		}
-	}
-	rank := func(problem *pb.Problem) int {
-		switch {
-		case !problem.IsRetryable():
-			return 0
-		case isUnreachable(problem):
-			return 1
-		}
-		return 2
-	}
-	return slices.MaxFunc(problems, func(a, b *pb.Problem) int { return rank(a) - rank(b) })
-}

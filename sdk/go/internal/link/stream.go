@@ -1,8 +1,8 @@
 package link
 
 import (
-	"cmp"
 	"context"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -48,62 +48,87 @@ func connect(endpoint string, creds credentials) (*grpc.ClientConn, error) {
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*pb.FrameBytes)))...)
 }
 
-// dial returns a stream that has been welcomed, or else a refusal. The context governs only the dial.
-func dial(ctx context.Context, endpoint string, creds credentials, hello *pb.Hello) (*stream, refusal) {
-	conn, err := connect(endpoint, creds)
-	if err != nil {
-		return nil, refusal{endpoint: endpoint, problem: unreachable(endpoint, err.Error())}
-	}
+// An answer is how a dial stands. It has been welcomed if there is no problem.
+type answer struct {
+	stream  *stream
+	problem *pb.Problem
+	stalled []string // the replicas that cannot serve, if it may wait for them
+}
+
+// dial starts to open a stream. If that fails, the stream ends.
+func dial(endpoint string, creds credentials, hello *pb.Hello) *stream {
 	life, cancel := context.WithCancel(context.Background())
 	s := &stream{
 		endpoint: endpoint,
 		requests: make(chan *pb.Request, maxUnsent),
 		frames:   make(chan *pb.Replies),
 		heard:    make(chan struct{}, 1),
-		close:    func() { cancel(); conn.Close() },
-	}
-	ctx, done := context.WithTimeout(ctx, dialWithin)
-	defer done()
-	spare := context.AfterFunc(ctx, s.close)
-	problem := s.greet(life, conn, hello)
-	if !spare() {
-		problem = unreachable(endpoint, "it does not answer")
-	}
-	if problem != nil {
-		s.close()
-		return nil, refusal{endpoint, problem, s.pace()}
-	}
-	return s, refusal{}
-}
-
-func (s *stream) greet(ctx context.Context, conn *grpc.ClientConn, hello *pb.Hello) *pb.Problem {
-	call, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, exchangeMethod)
-	if err != nil {
-		return unreachable(s.endpoint, status.Convert(err).Message())
+		close:    cancel,
 	}
 	s.requests <- &pb.Request{Body: &pb.Request_Hello{Hello: hello}}
+	go func() {
+		defer close(s.frames)
+		s.ending = s.run(life, creds)
+	}()
+	return s
+}
+
+func (s *stream) run(ctx context.Context, creds credentials) error {
+	conn, err := connect(s.endpoint, creds)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	call, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, exchangeMethod)
+	if err != nil {
+		return err
+	}
 	go s.write(ctx, call)
-	go s.read(ctx, call)
-	for frame := range s.frames {
-		var refusal *pb.Problem
-		for _, reply := range frame.Items {
-			switch body := reply.Body.(type) {
-			case *pb.Reply_Welcome:
-				s.welcome, s.greeting = body.Welcome, frame
-			case *pb.Reply_Problem:
-				refusal = body.Problem
-			case *pb.Reply_Leave:
-				refusal = cmp.Or(body.Leave.Problem, refusal)
+	return s.read(ctx, call)
+}
+
+// nextAnswer waits for a welcome or a refusal, on a stream that is new or has been told to wait.
+func (s *stream) nextAnswer(ctx context.Context) answer {
+	ctx, done := context.WithTimeout(ctx, dialWithin)
+	defer done()
+	for {
+		select {
+		case <-ctx.Done():
+			return answer{stream: s, problem: unreachable(s.endpoint, "it does not answer")}
+		case frame, ok := <-s.frames:
+			if !ok {
+				return answer{stream: s, problem: s.whyEnded()}
+			}
+			var welcome *pb.Welcome
+			for _, reply := range frame.Items {
+				switch leave := reply.GetLeave(); {
+				case reply.GetWelcome() != nil:
+					welcome = reply.GetWelcome()
+				case leave.GetProblem() != nil:
+					return answer{s, leave.Problem, leave.Stalled}
+				// Any other answers a call from before the stream began to wait.
+				case reply.GetProblem() != nil && reply.Id == 0:
+					return answer{stream: s, problem: reply.GetProblem()}
+				}
+			}
+			if welcome != nil {
+				s.welcome, s.greeting = welcome, frame
+				return answer{stream: s}
 			}
 		}
-		if refusal != nil || s.welcome != nil {
-			return refusal
-		}
 	}
-	if ending := status.Convert(s.ending); ending.Code() == codes.Unauthenticated {
+}
+
+func (s *stream) whyEnded() *pb.Problem {
+	switch ending := status.Convert(s.ending); {
+	case s.ending == io.EOF:
+		return unreachable(s.endpoint, "it closed the stream")
+	// A stream that has been welcomed is only lost: the token's file may hold a new one by now.
+	case ending.Code() == codes.Unauthenticated && s.welcome == nil:
 		return pb.Problemf(pb.Code_CODE_UNAUTHENTICATED, "%s", ending.Message())
+	default:
+		return unreachable(s.endpoint, ending.Message())
 	}
-	return unreachable(s.endpoint, "it closed the stream")
 }
 
 // write sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it.
@@ -136,7 +161,7 @@ func (s *stream) write(ctx context.Context, call grpc.ClientStream) {
 
 // waitForTurn takes turns with a replica whose network is full, so that each frame holds more.
 func (s *stream) waitForTurn(ctx context.Context) {
-	if pace := s.pace(); pace > 0 {
+	if pace := min(time.Duration(s.paceMs.Load())*time.Millisecond, slowestPace); pace > 0 {
 		select {
 		case <-s.heard:
 		case <-time.After(pace):
@@ -145,16 +170,11 @@ func (s *stream) waitForTurn(ctx context.Context) {
 	}
 }
 
-func (s *stream) pace() time.Duration {
-	return min(time.Duration(s.paceMs.Load())*time.Millisecond, slowestPace)
-}
-
-func (s *stream) read(ctx context.Context, call grpc.ClientStream) {
-	defer close(s.frames)
+func (s *stream) read(ctx context.Context, call grpc.ClientStream) error {
 	for {
 		frame := new(pb.Replies)
-		if s.ending = call.RecvMsg(frame); s.ending != nil {
-			return
+		if err := call.RecvMsg(frame); err != nil {
+			return err
 		}
 		s.paceMs.Store(frame.PaceMs)
 		select {
@@ -164,7 +184,7 @@ func (s *stream) read(ctx context.Context, call grpc.ClientStream) {
 		select {
 		case s.frames <- frame:
 		case <-ctx.Done():
-			return
+			return ctx.Err()
 		}
 	}
 }

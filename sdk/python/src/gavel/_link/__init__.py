@@ -2,7 +2,7 @@
 
 from .link import Link
 from .options import Options
-from .search import jitter
+from .round import jitter
 from .stream import LARGEST_REQUEST
 
 __all__ = ["LARGEST_REQUEST", "Link", "Options", "jitter"]

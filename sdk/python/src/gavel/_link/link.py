@@ -13,15 +13,14 @@ from ..v1 import exchange_pb2 as pb
 from .addresses import Addresses
 from .options import Options
 from .patience import Patience
-from .search import Search, jitter
+from .round import jitter
+from .search import Search
 from .stream import Stream, unreachable
 
 _PARTICIPANT_ID = 1
 _MAX_CALLS = 1 << 17
 _MOVE_WITHIN = 0.3
 """How long a move that is not urgent waits for a moment with no call in flight."""
-_BENEFIT_OF_DOUBT = 0.5
-"""How long a silent stream stays in use while no other can be had, unless its replica asked for more patience."""
 _REDIAL_AFTER = 0.02
 _IDLE_REDIAL_AFTER = 1.5
 """A client that nobody is waiting for keeps out of the crowd. It must dial in the end, or it would learn nothing."""
@@ -71,6 +70,8 @@ class Link:
         self._trouble: Error = Unavailable("no_quorum", "no replica has answered yet; check the endpoints")
         self._changed = asyncio.Event()
         self._search: Search | None = None
+        self._waiting: tuple[Stream, pb.Leave] | None = None
+        """The stream that was in use and has been told to wait, until a search takes it over."""
         self._refusals = itertools.count()
         self._silence: asyncio.TimerHandle | None = None
         self._lingering: dict[str, Stream] = {}
@@ -89,14 +90,18 @@ class Link:
             # A replica lists the others before it sends anyone to them.
             movable = (len(choices) > 1 or self._learns) and self._blind_moves < _MOST_BLIND_MOVES
             hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self._cluster, movable=movable)
-            head_start = max(self._patience.now(), self._patience.asked) / 2
-            self._search = Search(choices, self._credentials, hello, head_start, self._adopt, self._note_refusal)
+            waiting, self._waiting = self._waiting, None
+            self._search = Search(
+                choices, self._credentials, hello, self._patience, waiting, self._adopt, self._note_refusal
+            )
 
     def close(self) -> None:
         self._is_closed = True
         self._stop_searching()
         self._switch_to(None)
         self._set_trouble(Invalid("invalid", "the client has been closed; make a new one"))
+        if self._waiting:
+            self._waiting[0].close()
         for stream in self._lingering.values():
             stream.close()
 
@@ -161,7 +166,7 @@ class Link:
 
     async def _listen(self, stream: Stream) -> None:
         try:
-            while True:
+            while not self._is_waiting(stream):
                 frame = await stream.read()
                 if stream is self._stream:
                     self._take(stream, frame)
@@ -170,6 +175,9 @@ class Link:
                         self._participant.receive_late(reply)
         except Error as error:
             self._lose(stream, error)
+
+    def _is_waiting(self, stream: Stream) -> bool:
+        return self._waiting is not None and self._waiting[0] is stream
 
     def _take(self, stream: Stream, frame: pb.Replies) -> None:
         self._stop_searching()
@@ -183,10 +191,12 @@ class Link:
                 self._participant.receive(reply)
             elif answer := self._calls.pop(reply.id, None):
                 answer.set_result(reply)
-        self._patience.grant(frame.patience_ms)
+        self._patience.grant(frame)
         self._watch_for_silence()
 
         if leave and leave.HasField("problem"):
+            if leave.stalled and stream is self._stream:
+                self._waiting = stream, leave
             self._lose(stream, _wire.error(leave.problem))
         elif leave:
             self._suggestion = leave.address
@@ -205,7 +215,7 @@ class Link:
         self.connect()
         self._patience.note_silence()
         why = unreachable(silent.endpoint, "it does not answer")
-        self._silence = _later(max(_BENEFIT_OF_DOUBT, 2 * self._patience.asked), self._lose, silent, why)
+        self._silence = _later(self._patience.benefit_of_doubt(), self._lose, silent, why)
 
     def _stop_searching(self) -> None:
         if self._search:
@@ -214,7 +224,7 @@ class Link:
 
     def _move(self, stream: Stream) -> None:
         """Goes where there is room. The replica is well, so there is no need to go on reading it."""
-        if stream is self._stream:
+        if stream is self._stream and self._suggestion is not None:
             self._aim, blind_moves = self._suggestion, self._blind_moves
             self._lose(stream, Unavailable("no_quorum", "the connection is moving; try again"))
             if not self._addresses.was_given(self._aim):
@@ -250,7 +260,8 @@ class Link:
 
     def _switch_to(self, stream: Stream | None) -> None:
         if self._stream:
-            self._retire(self._stream)
+            if not self._is_waiting(self._stream):
+                self._retire(self._stream)
             self._blind_moves = 0
         self._stream, self._suggestion = stream, None
         for answer in self._calls.values():

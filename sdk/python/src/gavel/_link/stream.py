@@ -7,7 +7,7 @@ import grpc
 
 from .. import _thread, _wire
 from ..credentials import Credentials
-from ..errors import Denied, Unavailable
+from ..errors import Denied, Error, Unavailable
 from ..v1 import exchange_pb2 as pb
 
 _FRAME_TARGET_BYTES = 256 << 10
@@ -37,13 +37,17 @@ def unreachable(endpoint: str, why: str | None) -> Unavailable:
     return Unavailable("no_quorum", f"cannot reach {endpoint}: {why}; check that the replicas are running")
 
 
+def is_unreachable(error: Error | None) -> bool:
+    return error is not None and error.detail.startswith("cannot reach")
+
+
 class Stream:
-    def __init__(self, endpoint: str, credentials: Credentials) -> None:
+    def __init__(self, endpoint: str, credentials: Credentials, hello: pb.Hello) -> None:
         self.endpoint = endpoint
         self.welcome = pb.Welcome()
         self.greeting = pb.Replies()
         """The frame that the welcome came in."""
-        self.pace = 0.0
+        self._pace = 0.0
         """What the last frame asked for."""
         self._heard = asyncio.Event()
         self._unsent: asyncio.Queue[pb.Request] = asyncio.Queue(_MAX_UNSENT)
@@ -54,19 +58,23 @@ class Stream:
         )
         self._call = exchange(metadata=[("authorization", f"Bearer {token}")] if token else None)
         self._writer = _thread.spawn(self._write())
-
-    async def greet(self, hello: pb.Hello) -> None:
-        """Returns once the replica has welcomed the stream."""
         self.send(pb.Request(hello=hello))
-        while not self.welcome.cluster:
-            self.greeting = await self.read()
-            for reply in self.greeting.items:
-                if reply.HasField("problem"):
+
+    async def next_answer(self) -> pb.Leave | None:
+        """For a stream that is new or has been told to wait. Returns None once the replica has welcomed it."""
+        while True:
+            frame, welcome = await self.read(), None
+            for reply in frame.items:
+                # Any other answers a call from before the stream began to wait.
+                if reply.HasField("problem") and reply.id == 0:
                     raise _wire.error(reply.problem)
                 if reply.leave.HasField("problem"):
-                    raise _wire.error(reply.leave.problem)
+                    return reply.leave
                 if reply.HasField("welcome"):
-                    self.welcome = reply.welcome
+                    welcome = reply.welcome
+            if welcome:
+                self.welcome, self.greeting = welcome, frame
+                return None
 
     async def read(self) -> pb.Replies:
         try:
@@ -78,7 +86,7 @@ class Stream:
             raise unreachable(self.endpoint, error.details()) from None
         if not isinstance(frame, pb.Replies):
             raise unreachable(self.endpoint, "it closed the stream")
-        self.pace = min(frame.pace_ms / 1000, _SLOWEST_PACE)
+        self._pace = min(frame.pace_ms / 1000, _SLOWEST_PACE)
         self._heard.set()
         return frame
 
@@ -109,6 +117,6 @@ class Stream:
             except (grpc.aio.BaseError, asyncio.InvalidStateError):
                 return  # The call has ended, which the reader sees.
             # A replica whose network is full takes turns with it. What did not fit goes in the same turn.
-            if self.pace and size < _FRAME_TARGET_BYTES and len(items) < _wire.FRAME_ITEMS:
+            if self._pace and size < _FRAME_TARGET_BYTES and len(items) < _wire.FRAME_ITEMS:
                 with contextlib.suppress(asyncio.TimeoutError):
-                    await asyncio.wait_for(self._heard.wait(), self.pace)
+                    await asyncio.wait_for(self._heard.wait(), self._pace)
