@@ -1,6 +1,7 @@
 """How an SDK holds back when a replica tells it that it is one of a crowd."""
 
 import time
+from collections.abc import Callable
 
 import pytest
 
@@ -9,6 +10,7 @@ from gavel.v1 import types_pb2 as types
 from rig import Agent, Proxy, Sdk, Stream, until
 
 SLOWEST_PACE = 2.0
+HEAD_START_IN_CROWD = 1.5
 TROUBLE = pb.Reply(leave=pb.Leave(problem=types.Problem(code=types.CODE_NO_QUORUM)))
 
 
@@ -42,12 +44,13 @@ class Stranded:
         until(f"it has dialled {count} times", lambda: len(self.dials(since)) >= count)
         return self.dials(since)
 
-    def send_away(self) -> tuple[int, list[Stream]]:
-        """Returns a waiting call, and a dial to each endpoint. Until they are refused, no other can start."""
+    def send_away(self) -> float:
+        """Leaves it searching, with a call waiting. Returns when that began."""
         began = time.monotonic()
         self.stream.inject(TROUBLE)
         until("it has left", lambda: self.stream.is_cut)
-        return self.ask(), self.until_dials(2, since=began)
+        self.ask()
+        return began
 
 
 @pytest.fixture
@@ -95,55 +98,47 @@ def test_nothing_is_held_once_the_pace_is_lifted(stranded: Stranded, proxy: Prox
     assert time.monotonic() < began + SLOWEST_PACE
 
 
-def test_after_a_refusal_with_a_pace_it_rests_and_then_dials_one_at_a_time(stranded: Stranded, proxy: Proxy) -> None:
-    call, refused = stranded.send_away()
-    proxy.pace_ms = 400
-    for _ in range(3):
-        refused_at = time.monotonic()
-        for dial in refused:
-            dial.inject(TROUBLE)
-        stranded.until_dials(1, since=refused_at)
-        time.sleep(0.2)
-        refused = stranded.dials(since=refused_at)
-        assert len(refused) == 1
-        assert refused[0].opened_at >= refused_at + 0.2
-
-    proxy.on_request, proxy.pace_ms = lambda stream, request: True, 0
-    refused[0].inject(TROUBLE)
-    assert stranded.client.answer(call)["state"] == "waiting"
-
-
-def test_after_a_rest_replicas_that_were_out_of_reach_hold_up_no_other(sdk: Sdk, proxy: Proxy, name: str) -> None:
+def test_pauses_grow_with_the_size_of_the_round(sdk: Sdk, proxy: Proxy, name: str) -> None:
     stranded = Stranded(sdk, proxy, name, replicas=3)
+    proxy.on_request = lambda stream, request: True
+    proxy.on_reply = lambda stream, reply: [TROUBLE]
+    began = stranded.send_away()
+
+    def times(endpoint: str) -> list[float]:
+        return [dial.opened_at for dial in stranded.dials(since=began) if dial.endpoint == endpoint]
+
+    until("it has dialled each 8 times", lambda: all(len(times(endpoint)) >= 8 for endpoint in proxy.endpoints))
+    for endpoint in proxy.endpoints:
+        assert times(endpoint)[7] - times(endpoint)[6] >= 3 * 0.4 / 2
+
+
+def test_in_a_crowd_it_is_slow_to_dial_again_and_to_give_up(stranded: Stranded, proxy: Proxy) -> None:
+    proxy.patience_ms, proxy.is_crowded = 250, True
+    stranded.hear_one_last_frame()
     began = time.monotonic()
-    stranded.stream.inject(TROUBLE)
-    until("it has left", lambda: stranded.stream.is_cut)
     stranded.ask()
-    for place in range(2):
-        stranded.until_dials(place + 1, since=began)[place].cut()
-    reached = stranded.until_dials(3, since=began)[2]
-    time.sleep(0.2)  # The other two wait out their pauses, and so come before it in the round.
-    proxy.pace_ms, refused_at = 400, time.monotonic()
-    reached.inject(TROUBLE)
-
-    def first_dials() -> dict[str, float]:
-        return {dial.endpoint: dial.opened_at for dial in reversed(stranded.dials(since=refused_at))}
-
-    until("it has dialled all three again", lambda: len(first_dials()) == 3)
-    assert first_dials()[reached.endpoint] < refused_at + 3, "it waited out the others' head starts, of 1 s and 2 s"
+    first, second = stranded.until_dials(2, since=began)[:2]
+    assert second.opened_at >= began + HEAD_START_IN_CROWD
+    assert not first.is_cut
+    until("it has given the stream up", lambda: stranded.stream.is_cut)
+    assert time.monotonic() >= began + 3
 
 
-def test_a_rest_calls_off_a_dial_that_was_waiting_out_its_pause(stranded: Stranded, proxy: Proxy) -> None:
-    _, (slow, failing) = stranded.send_away()
-    for _ in range(5):  # Its next pause is then the longest.
-        refused_at = time.monotonic()
-        failing.inject(TROUBLE)
-        failing = stranded.until_dials(1, since=refused_at)[0]
-    failing.inject(TROUBLE)
-    until("it has taken the refusal", lambda: failing.is_cut)
-    proxy.pace_ms, refused_at = int(1000 * SLOWEST_PACE), time.monotonic()
-    slow.inject(TROUBLE)
-    assert stranded.until_dials(1, since=refused_at)[0].opened_at >= refused_at + SLOWEST_PACE / 2
+def test_in_a_crowd_it_stands_back_once_when_a_replica_is_out_of_reach(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    stranded = Stranded(sdk, proxy, name, replicas=3)
+    proxy.patience_ms, proxy.is_crowded = 250, True
+    dial = stranded.until_dials(1, since=stranded.send_away())[0]
+
+    def gap_after(fail: Callable[[Stream], None]) -> float:
+        nonlocal dial
+        failed_at = time.monotonic()
+        fail(dial)
+        dial = stranded.until_dials(1, since=failed_at)[0]
+        return dial.opened_at - failed_at
+
+    gap_after(lambda dial: dial.inject(TROUBLE))  # This one was reached, and so does not count.
+    assert gap_after(Stream.cut) >= HEAD_START_IN_CROWD / 2
+    assert sum(gap_after(Stream.cut) for _ in range(3)) < 3 * HEAD_START_IN_CROWD / 2
 
 
 def test_it_is_slow_to_leave_a_replica_that_once_asked_for_patience(stranded: Stranded, proxy: Proxy) -> None:

@@ -53,6 +53,8 @@ class Proxy:
         """Asked of the SDK in every frame. By default it is so much that a slow machine moves no stream."""
         self.pace_ms = 0
         """Also asked of the SDK in every frame."""
+        self.is_crowded = False
+        """What every frame says."""
         self._servers = []
         self.replicas = replicas
         self.endpoints: list[str] = []
@@ -99,7 +101,7 @@ class Proxy:
             threading.Thread(target=self._pass_replies, args=(stream, call)).start()
             while (frame := stream.frames.get()) is not None:
                 stream.flowing.wait()
-                frame.patience_ms, frame.pace_ms = self.patience_ms, self.pace_ms
+                frame.patience_ms, frame.pace_ms, frame.crowded = self.patience_ms, self.pace_ms, self.is_crowded
                 yield frame
 
     def _pass_requests(self, stream: Stream, frames: Iterator[pb.Requests]) -> Iterator[pb.Requests]:
