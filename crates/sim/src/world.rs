@@ -282,10 +282,15 @@ impl World {
         self.answer(party).expect("it has been").clone()
     }
 
-    /// Moves a shard or a worker to a replica, and waits until it has arrived.
-    pub fn attach(&mut self, party: usize, machine: usize) {
+    /// Has a shard or a worker try a replica, which may send it on.
+    pub fn steer(&mut self, party: usize, machine: usize) {
         self.parties[party].move_to(machine, &mut self.env);
         self.run(ms(100));
+    }
+
+    /// Moves a shard or a worker to a replica, and waits until it has arrived.
+    pub fn attach(&mut self, party: usize, machine: usize) {
+        self.steer(party, machine);
         assert_eq!(self.parties[party].front(), Some(machine));
     }
 

@@ -59,3 +59,14 @@ fn a_crowded_front_that_lags_does_not_keep_its_shards_waiting() {
         assert!(world.is_serving(b), "it must not have needed to close");
     });
 }
+
+#[test]
+fn a_crowded_front_that_lags_does_not_keep_a_shard_that_arrives_later() {
+    crowded_story(5000, ms(1), |world, [a, b, ..]| {
+        world.inject(StallLog(b, ms(6000)));
+        world.run(ms(1500));
+        world.steer(SHARD, b);
+        let answer = world.ask(a, Order::transaction("x"));
+        assert!(matches!(answer, Body::Transaction(_)), "{answer:?}");
+    });
+}
