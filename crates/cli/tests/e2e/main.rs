@@ -19,6 +19,7 @@ mod keys;
 mod members;
 mod metrics;
 mod operations;
+mod outages;
 mod postgres;
 mod readme;
 mod security;
