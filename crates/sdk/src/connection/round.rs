@@ -17,6 +17,8 @@ pub(super) struct Round {
     stops: Vec<Stop>,
     /// The place after the one that was last dialled.
     next: usize,
+    /// Whether the last dial to be given a head start was to a spare.
+    is_spare_ahead: bool,
 }
 
 struct Stop {
@@ -53,7 +55,7 @@ impl Round {
             pause: Duration::ZERO,
             choice,
         };
-        Self { stops: choices.into_iter().map(stop).collect(), next: 0 }
+        Self { stops: choices.into_iter().map(stop).collect(), next: 0, is_spare_ahead: false }
     }
 
     pub(super) fn endpoint(&self, place: usize) -> &Endpoint {
@@ -77,10 +79,12 @@ impl Round {
         self.is_waiting() && stop.problem.as_ref().is_some_and(dial::is_unreachable)
     }
 
-    /// When the endpoint may be dialled. Unless the way `is_clear` of head starts, only a probe may be.
+    /// When the endpoint may be dialled. Unless the way `is_clear` of head starts, only a probe may be,
+    /// or a first choice that is behind a spare.
     fn due_at(&self, stop: &Stop, is_clear: bool) -> Option<Instant> {
         let State::Free { since, spread } = stop.state else { return None };
-        let is_wanted = (is_clear || self.is_probe(stop)) && self.stalled().all(|address| *address != stop.replica);
+        let may_pass = is_clear || self.is_probe(stop) || (self.is_spare_ahead && !stop.choice.is_spare);
+        let is_wanted = may_pass && self.stalled().all(|address| *address != stop.replica);
         is_wanted.then(|| since + if self.is_waiting() { LONGEST_PAUSE } else { stop.pause }.mul_f64(spread))
     }
 
@@ -93,10 +97,12 @@ impl Round {
         let (now, count) = (Instant::now(), self.stops.len());
         let is_due = |place: &usize| self.due_at(&self.stops[*place], is_clear).is_some_and(|at| at <= now);
         let place = (self.next..count).chain(0..self.next).find(is_due)?;
-        // A spare gets no head start over a first choice.
-        let goes_with_next =
-            self.stops[place].choice.is_spare && self.stops.get(place + 1).is_some_and(|next| !next.choice.is_spare);
+        let is_spare = self.stops[place].choice.is_spare;
+        let goes_with_next = is_spare && self.stops.get(place + 1).is_some_and(|next| !next.choice.is_spare);
         let holds_up_others = !goes_with_next && !self.is_probe(&self.stops[place]);
+        if holds_up_others {
+            self.is_spare_ahead = is_spare;
+        }
         (self.stops[place].state, self.next) = (State::Dialling { holds_up_others }, place + 1);
         Some(place)
     }
