@@ -41,3 +41,49 @@ async fn listed_addresses_that_are_out_of_reach_do_not_keep_a_client_from_the_on
     let _ = tokio::time::timeout(Duration::from_millis(300), Client::new(connection.clone()).get_job("first")).await;
     expect_back(&mut cluster, &["replica-1"], &[connection]).await;
 }
+
+/// An address that could lead to any replica, and happens always to lead to one.
+struct Balancer {
+    address: String,
+    dials: tokio::sync::watch::Receiver<usize>,
+}
+
+impl Balancer {
+    async fn start(endpoint: String) -> Self {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, (count, dials)) = (listener.local_addr().unwrap().to_string(), tokio::sync::watch::channel(0));
+        tokio::spawn(async move {
+            while let Ok((mut near, _)) = listener.accept().await {
+                count.send_modify(|count| *count += 1);
+                if let Ok(mut far) = tokio::net::TcpStream::connect(endpoint.trim_start_matches("http://")).await {
+                    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+                }
+            }
+        });
+        Self { address, dials }
+    }
+
+    /// The client cannot tell a dead majority from one that is serving behind the balancer.
+    async fn expect_dials(&mut self) {
+        self.dials.mark_unchanged();
+        for before in 0..3 {
+            let dialled = tokio::time::timeout(BACK_WITHIN, self.dials.changed()).await;
+            assert!(dialled.is_ok(), "it stopped dialling the balancer after {before} dials");
+        }
+    }
+}
+
+async fn leave_only_the_first(cluster: &Cluster) {
+    cluster.kill("replica-2").await;
+    cluster.kill("replica-3").await;
+    until("it refuses", async || cluster.http("replica-1").get("/v1/jobs/none").await.status == 503).await;
+}
+
+#[tokio::test]
+async fn a_client_that_waits_at_a_replica_goes_on_dialling_a_balancer_that_once_led_there() {
+    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let mut balancer = Balancer::start(cluster.http("replica-1").0).await;
+    leave_only_the_first(&cluster).await;
+    let _connection = connect_only_to([cluster.http("replica-1").0, balancer.address.clone()]);
+    balancer.expect_dials().await;
+}
