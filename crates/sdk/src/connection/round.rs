@@ -25,8 +25,6 @@ struct Stop {
     choice: Choice,
     state: State,
     problem: Option<Problem>,
-    /// The listed address of the replica there, as far as is known.
-    replica: String,
     /// Before it is dialled again.
     pause: Duration,
 }
@@ -49,7 +47,6 @@ enum State {
 impl Round {
     pub(super) fn new(choices: Vec<Choice>) -> Self {
         let stop = |choice: Choice| Stop {
-            replica: choice.endpoint.address().into(),
             state: State::Free { since: Instant::now(), spread: 0.0 },
             problem: None,
             pause: Duration::ZERO,
@@ -84,7 +81,7 @@ impl Round {
     fn due_at(&self, stop: &Stop, is_clear: bool) -> Option<Instant> {
         let State::Free { since, spread } = stop.state else { return None };
         let may_pass = is_clear || self.is_probe(stop) || (self.is_spare_ahead && !stop.choice.is_spare);
-        let is_wanted = may_pass && self.stalled().all(|address| *address != stop.replica);
+        let is_wanted = may_pass && self.stalled().all(|address| address != stop.choice.endpoint.address());
         is_wanted.then(|| since + if self.is_waiting() { LONGEST_PAUSE } else { stop.pause }.mul_f64(spread))
     }
 
@@ -121,8 +118,7 @@ impl Round {
     /// Whether to keep the stream. An address that is not its replica's own may lead to another replica next time.
     pub(super) fn note_wait(&mut self, place: usize, why: Problem, stalled: Vec<String>) -> bool {
         let stop = &mut self.stops[place];
-        stop.replica = stalled.first().cloned().unwrap_or_default();
-        let stays = stop.replica == stop.choice.endpoint.address();
+        let stays = stalled.first().is_some_and(|own| own == stop.choice.endpoint.address());
         if stays {
             (stop.problem, stop.state) = (Some(why), State::Waiting { stalled });
         } else {
