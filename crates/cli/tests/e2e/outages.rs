@@ -87,3 +87,17 @@ async fn a_client_that_waits_at_a_replica_goes_on_dialling_a_balancer_that_once_
     let _connection = connect_only_to([cluster.http("replica-1").0, balancer.address.clone()]);
     balancer.expect_dials().await;
 }
+
+#[tokio::test]
+async fn a_client_goes_on_dialling_a_balancer_that_every_replica_advertises() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let mut balancer = Balancer::start(cluster.http("replica-1").0).await;
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+        cluster.restart_with(&name, &["--advertise", &balancer.address]);
+        cluster.until_serving(&name).await;
+    }
+    leave_only_the_first(&cluster).await;
+    let _connection = Connection::open([balancer.address.clone()]).unwrap();
+    balancer.expect_dials().await;
+}
