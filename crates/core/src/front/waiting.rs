@@ -27,7 +27,7 @@ pub(super) struct WaitingRoom {
 /// What a replica knows of those in touch with it.
 #[derive(Default)]
 pub(crate) struct Outlook {
-    /// Its own address, and those of the others that cannot serve.
+    /// Its own address, and those of the others that cannot serve. With none, nobody may wait.
     pub(crate) stalled: Arc<[Name]>,
     pub(crate) serving: usize,
     /// How many streams are waiting at the others.

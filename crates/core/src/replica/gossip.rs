@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Replica;
 use crate::{
-    Gossip, Message, Output, ReplicaId,
+    Gossip, Message, Name, Output, ReplicaId,
     consensus::Consensus,
     front::{Neighbour, Outlook},
 };
@@ -66,8 +66,15 @@ impl Replica {
         let others = || in_touch(&self.gossip, &self.consensus).map(|(_, gossip)| gossip);
         let (stalled, serving): (Vec<_>, Vec<_>) = others().partition(|gossip| gossip.is_stalled || is_news);
         let stalled = stalled.iter().map(|gossip| &gossip.address);
+        // An address that two replicas give is a balancer's, and may lead to one that is serving.
+        let own = &self.settings.address;
+        let is_one_replicas = |address: &&Name| {
+            let given = self.gossip.values().map(|gossip| &gossip.address).chain([own]);
+            given.filter(|other| other == address).count() == 1
+        };
+        let stalled = [own].into_iter().chain(stalled).filter(is_one_replicas).cloned();
         self.front.note_outlook(Outlook {
-            stalled: [&self.settings.address].into_iter().chain(stalled).cloned().collect(),
+            stalled: if is_one_replicas(&own) { stalled.collect() } else { Default::default() },
             serving: serving.len(),
             waiting: others().map(|gossip| gossip.waiting).sum(),
         });
