@@ -63,6 +63,8 @@ pub(crate) struct Front {
     closed: Option<Refusal>,
     /// While the replica is stopping, how many streams to send on their way at each sweep.
     leaving: Option<usize>,
+    /// Why shards had better be elsewhere, although it is open.
+    shuns_shards: Option<Refusal>,
     /// Whether another replica is known to lead.
     follows: bool,
     streams: streams::Streams,
@@ -97,6 +99,7 @@ impl Front {
             now: Duration::ZERO,
             closed: Some(Refusal::new(Code::Recovering, "this replica is starting; try another")),
             leaving: None,
+            shuns_shards: None,
             follows: false,
             streams: Default::default(),
             calls: Default::default(),
@@ -133,7 +136,10 @@ impl Front {
                     self.greet(from, Wishes { leader_only, movable, district })
                 }
                 (_, Some(why)) => self.streams.send(from, Reply::Leave(why)),
-                (Request::OpenShard(open), None) => self.take_claim(from, &Outgoing::OpenShard(open), state),
+                (Request::OpenShard(open), None) => match &self.shuns_shards {
+                    Some(why) if self.streams.is_movable(stream) => self.streams.send(from, Reply::Leave(why.clone())),
+                    _ => self.take_claim(from, &Outgoing::OpenShard(open), state),
+                },
                 (Request::OpenWorker(open), None) => self.take_claim(from, &Outgoing::OpenWorker(open), state),
                 (Request::ShardReport(report), None) => self.take_shard_report(from, report),
                 (Request::Inventory(inventory), None) => self.take_inventory(from, inventory),
@@ -257,8 +263,14 @@ impl Front {
         self.leaving.is_some()
     }
 
-    pub(crate) fn send_shards_away(&mut self, why: &Refusal) {
-        self.streams.send_away(why, |stream, _| stream.has_shard());
+    /// Those that come later are sent on too, if they have anywhere else to go.
+    pub(crate) fn send_shards_away(&mut self, why: Refusal) {
+        self.streams.send_away(&why, |stream, _| stream.has_shard());
+        self.shuns_shards = Some(why);
+    }
+
+    pub(crate) fn take_shards_again(&mut self) {
+        self.shuns_shards = None;
     }
 
     /// Refuses new requests and sends every stream away, but sees through the calls that it has.

@@ -81,6 +81,10 @@ impl Streams {
         self.open.get(&id).is_some_and(|stream| stream.lasting.is_some())
     }
 
+    pub(super) fn is_movable(&self, id: StreamId) -> bool {
+        self.open.get(&id).and_then(|stream| stream.lasting).is_some_and(|wishes| wishes.movable)
+    }
+
     pub(super) fn lasting(&self) -> usize {
         self.lasting
     }

@@ -173,7 +173,9 @@ impl Replica {
         // A crowded front is slow to close, but its shards are few, and every other front's clients wait for them.
         let lags = self.trails_by(HOLD);
         if !mem::replace(&mut self.health.lags, lags) && lags && self.front.is_crowded() {
-            self.front.send_shards_away(&Trouble::Behind.refusal());
+            self.front.send_shards_away(Trouble::Behind.refusal());
+        } else if !lags {
+            self.front.take_shards_again();
         }
         let trouble = self.trouble();
         if let Some(since) = self.health.stopping_since {
