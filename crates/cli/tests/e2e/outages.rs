@@ -101,3 +101,29 @@ async fn a_client_goes_on_dialling_a_balancer_that_every_replica_advertises() {
     let _connection = Connection::open([balancer.address.clone()]).unwrap();
     balancer.expect_dials().await;
 }
+
+#[tokio::test]
+async fn a_worker_and_a_client_sit_out_a_lost_majority_on_the_stream_that_they_had() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let balancer = Balancer::start(cluster.http("replica-1").0).await;
+    cluster.kill("replica-1").await;
+    cluster.restart_with("replica-1", &["--advertise", &balancer.address]);
+    cluster.until_serving("replica-1").await;
+    let connection = connect_only_to([balancer.address.clone()]);
+    let (mut worker, client) = (ManualWorker::start(&connection, &["default"], 1), Client::new(connection.clone()));
+    client.enqueue(job("before")).await.unwrap();
+    let held = worker.next().await;
+
+    leave_only_the_first(&cluster).await;
+    until("it is told to wait", async || connection.replica().is_none()).await;
+    let dials = *balancer.dials.borrow();
+    held.succeed("1");
+    // Longer than it would wait without a reminder.
+    tokio::time::sleep(Duration::from_millis(4500)).await;
+    expect_back(&mut cluster, &["replica-2"], &[connection]).await;
+    let before = client.wait_for_job("before", gavel_sdk::JobWait::Finished).await.unwrap();
+    assert_eq!((before.attempts, before.result), (1, "1".into()));
+    client.enqueue(job("after")).await.unwrap();
+    worker.next().await.succeed("2");
+    assert_eq!(*balancer.dials.borrow(), dials, "it must not have dialled again");
+}

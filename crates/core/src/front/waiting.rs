@@ -118,3 +118,6 @@ impl Front {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
