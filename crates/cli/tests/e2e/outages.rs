@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use gavel_sdk::{Client, Connection};
+use nix::sys::signal::Signal::{SIGKILL, SIGSTOP};
 
 use crate::harness::*;
 
@@ -126,4 +127,31 @@ async fn a_worker_and_a_client_sit_out_a_lost_majority_on_the_stream_that_they_h
     client.enqueue(job("after")).await.unwrap();
     worker.next().await.succeed("2");
     assert_eq!(*balancer.dials.borrow(), dials, "it must not have dialled again");
+}
+
+#[tokio::test]
+async fn a_crowd_finds_replicas_that_come_straight_back_although_two_others_are_silent() {
+    let mut cluster = Cluster::start("--replicas 5 --shards 0 --workers 0").await;
+    let connections = Vec::from_iter((0..1000).map(|_| cluster.connect()));
+    for connection in &connections {
+        connection.ready().await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    // Each hears that it is one of a crowd, and from then on wants a stream at all times.
+    for connection in connections.iter().cloned() {
+        Client::new(connection.clone()).get_job("none").await.unwrap_err();
+        tokio::spawn(async move {
+            while connection.ready().await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(30)).await;
+            }
+        });
+    }
+    let killed = ["replica-1", "replica-2", "replica-3"];
+    ["replica-4", "replica-5"].into_iter().for_each(|name| cluster.signal(name, SIGSTOP));
+    killed.into_iter().for_each(|name| cluster.signal(name, SIGKILL));
+    for name in killed {
+        cluster.until_gone(name).await;
+    }
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    expect_back(&mut cluster, &killed, &connections).await;
 }
