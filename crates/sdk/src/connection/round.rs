@@ -12,6 +12,8 @@ pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_PER_ENDPOINT: Duration = Duration::from_millis(400);
 /// Half as much again, and a second for a lost packet, must leave a client within 5 s of service.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Nor may the head starts of several silent replicas add up to more than this.
+const LONGEST_HOLD_UP: Duration = Duration::from_secs(4);
 
 pub(super) struct Round {
     stops: Vec<Stop>,
@@ -77,12 +79,13 @@ impl Round {
     }
 
     /// When the endpoint may be dialled. Unless the way `is_clear` of head starts, only a probe may be,
-    /// or a first choice that is behind a spare.
+    /// or a first choice that is behind a spare, or one that has been held up for too long.
     fn due_at(&self, stop: &Stop, is_clear: bool) -> Option<Instant> {
         let State::Free { since, spread } = stop.state else { return None };
         let may_pass = is_clear || self.is_probe(stop) || (self.is_spare_ahead && !stop.choice.is_spare);
-        let is_wanted = may_pass && self.stalled().all(|address| address != stop.choice.endpoint.address());
-        is_wanted.then(|| since + if self.is_waiting() { LONGEST_PAUSE } else { stop.pause }.mul_f64(spread))
+        let is_wanted = self.stalled().all(|address| address != stop.choice.endpoint.address());
+        let pause = if self.is_waiting() { LONGEST_PAUSE } else { stop.pause }.mul_f64(spread);
+        is_wanted.then(|| since + if may_pass { pause } else { LONGEST_HOLD_UP })
     }
 
     pub(super) fn next_due(&self, is_clear: bool) -> Option<Instant> {
