@@ -6,7 +6,7 @@ mod storage;
 use std::time::Duration;
 
 use gavel_core::{
-    BootId, Now, Replica, UnixMillis,
+    BootId, Now, Replica, Settings, UnixMillis,
     consensus::{Identity, Standing},
 };
 use gavel_storage::{Error, Result, recover, snapshot};
@@ -126,8 +126,8 @@ impl Machine {
         let entries = recovered.contents.entries.clone();
         // Recovery syncs whatever it finds.
         entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));
-        let replica =
-            Replica::new(&identity, env.profile.settings.clone(), recovered.contents, snapshot, self.now(env));
+        let settings = Settings { address: format!("front-{}", self.index).into(), ..env.profile.settings.clone() };
+        let replica = Replica::new(&identity, settings, recovered.contents, snapshot, self.now(env));
         env.referee.log.inspect(self.index, &replica, true);
         self.process = Some(Process::new(self.index, replica, recovered.log, entries));
         (self.paused_until, self.is_stopping) = (Duration::ZERO, false);
