@@ -290,6 +290,10 @@ impl World {
 
     /// Moves a shard or a worker to a replica, and waits until it has arrived.
     pub fn attach(&mut self, party: usize, machine: usize) {
+        // Crowded fronts would gather it to wherever the other participants are.
+        if self.env.profile.crowd > 0 {
+            self.parties[party].mean_to_stay();
+        }
         self.steer(party, machine);
         assert_eq!(self.parties[party].front(), Some(machine));
     }

@@ -48,6 +48,8 @@ pub(crate) struct Link {
     /// The stream that it gave up last, which is still read.
     lingering: Option<Stream>,
     next_machine: usize,
+    /// Its next stream will not be movable.
+    means_to_stay: bool,
 }
 
 impl Link {
@@ -86,7 +88,8 @@ impl Link {
             patience: PATIENCE,
         };
         if !is_ready {
-            let hello = Hello { protocol_version: PROTOCOL_VERSION, movable: true, ..Hello::default() };
+            let movable = !std::mem::take(&mut self.means_to_stay);
+            let hello = Hello { protocol_version: PROTOCOL_VERSION, movable, ..Hello::default() };
             self.post(&mut stream, Some(vec![Request { id: 0, body: Some(request::Body::Hello(hello)) }]), env);
         }
         self.stream = Some(stream);
@@ -115,7 +118,7 @@ pub(crate) struct Party {
 
 impl Party {
     pub(crate) fn new(party: usize, role: Role, pinned: Option<usize>) -> Self {
-        let link = Link { party, pinned, stream: None, lingering: None, next_machine: party };
+        let link = Link { party, pinned, stream: None, lingering: None, next_machine: party, means_to_stay: false };
         Self { link, role, inbox: VecDeque::new(), wake_at: Duration::ZERO, paused_until: Duration::ZERO }
     }
 
@@ -141,6 +144,10 @@ impl Party {
     pub(crate) fn move_to(&mut self, machine: usize, env: &mut Env) {
         self.give_up(env);
         self.link.next_machine = machine + env.profile.machines() - 1;
+    }
+
+    pub(crate) fn mean_to_stay(&mut self) {
+        self.link.means_to_stay = true;
     }
 
     pub(crate) fn grant(&mut self, on: StreamId, patience: Duration) {
