@@ -17,6 +17,8 @@ pub(crate) struct Client {
     /// Each with whether to try again.
     unsent: Vec<(Order, bool)>,
     in_flight: BTreeMap<u64, (Sent, bool)>,
+    /// A stream that was kept for a second welcome may still answer these.
+    given_up: BTreeMap<u64, Sent>,
     last_id: u64,
     pub(crate) last_answer: Option<reply::Body>,
 }
@@ -39,12 +41,15 @@ impl Client {
     }
 
     pub(super) fn lose_stream(&mut self) {
-        let unanswered = std::mem::take(&mut self.in_flight).into_values();
-        self.unsent.extend(unanswered.filter(|(_, persists)| *persists).map(|(sent, _)| (sent.order, true)));
+        for (id, (sent, persists)) in std::mem::take(&mut self.in_flight) {
+            self.unsent.extend(persists.then(|| (sent.order.clone(), true)));
+            self.given_up.insert(id, sent);
+        }
     }
 
     pub(super) fn take_answer(&mut self, id: u64, answer: reply::Body, env: &mut Env) {
-        let (sent, persists) = self.in_flight.remove(&id).expect("each request is answered once");
+        let late = self.given_up.remove(&id).map(|sent| (sent, false));
+        let (sent, persists) = self.in_flight.remove(&id).or(late).expect("each request is answered once");
         env.referee.note_answer(&sent, &answer, env.now);
         if persists && matches!(&answer, reply::Body::Problem(problem) if problem.code().is_retryable()) {
             self.unsent.push((sent.order, true));
