@@ -138,7 +138,8 @@ async fn a_crowd_finds_replicas_that_come_straight_back_although_two_others_are_
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
     // Each hears that it is one of a crowd, and from then on wants a stream at all times.
-    for connection in connections.iter().cloned() {
+    for connection in &connections {
+        let connection = connection.clone();
         Client::new(connection.clone()).get_job("none").await.unwrap_err();
         tokio::spawn(async move {
             while connection.ready().await.is_ok() {

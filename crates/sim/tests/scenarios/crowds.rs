@@ -62,7 +62,9 @@ fn a_crowded_front_that_lags_does_not_keep_its_shards_waiting() {
 
 #[test]
 fn a_crowded_front_that_lags_does_not_keep_a_shard_that_arrives_later() {
-    crowded_story(5000, ms(1), |world, [a, b, ..]| {
+    crowded_story(5000, ms(1), |world, [a, b, c, ..]| {
+        // With no movable stream elsewhere, balance has no reason to move the shard on.
+        [SHARD, SHARD + 1, WORKER].into_iter().for_each(|party| world.attach(party, c));
         world.inject(StallLog(b, ms(6000)));
         world.run(ms(1500));
         world.steer(SHARD, b);
