@@ -214,6 +214,29 @@ def no_front_paces(h):
     yield [(event, None) for event in h.events["crowd"] if "pace_ms" in event]
 
 
+@forges(crowd.the_crowd_made_fronts_pace)
+def one_replica_has_packets_to_spare(h):
+    return ([(queue, {"overlimits": 0})] for queue in h.events["packets"] if queue["overlimits"] > queue["sent"] / 2)
+
+
+@forges(crowd.the_crowd_waited)
+def no_waiting_stream_is_welcomed(h):
+    yield [(wait, {"how": "refused"}) for wait in h.events["wait"] if wait["how"] == "welcomed"]
+
+
+@forges(crowd.a_stream_is_told_to_wait_in_due_form)
+def a_reply_follows_the_word_to_wait(h):
+    return ([(leave, {"ends_frame": False})] for leave in h.events["stalled"] if leave["ends_frame"])
+
+
+@forges(crowd.waiting_streams_mostly_hear_within_2_s)
+def a_replica_forgets_its_waiting_streams(h):
+    for replica, silences in crowd.silences_in_waits(h).items():
+        waits = [wait for wait in h.events["wait"] if wait["replica"] == replica]
+        if len(waits) >= crowd.CROWDED and 2 * sum(s > crowd.REPEAT_S for s in silences) <= max(len(silences) - 1, 0):
+            yield [(wait, {"leaves_at": [wait["at"] - 4], "how": "silent"}) for wait in waits]
+
+
 @forges(crowd.a_pace_is_at_most_1_s)
 def a_pace_is_too_slow(h):
     return ([(event, {"pace_ms": 1001})] for event in h.events["crowd"] if 0 < event.get("pace_ms", 0) <= 1000)

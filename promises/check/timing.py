@@ -8,6 +8,15 @@ from .history import grouped
 RESUME_S, REFUSE_S, LEASE_S = 5, 2, 4
 
 
+def outages(history):
+    """(begin, end) of each time without a majority."""
+    return [
+        (min(f["asked"] for f in faults), max(f["at"] for f in faults))
+        for step, faults in history.strandings()
+        if step.stranded == step.members
+    ]
+
+
 def gaps(history, via=None):
     """(seconds, step) for each stretch in which there was a majority and no new key was acknowledged."""
     if not history.events["load_ended"]:
@@ -18,16 +27,12 @@ def gaps(history, via=None):
         for call in history.events["call"]
         if call["verb"] == "submit" and call.get("duplicate") is False and via in (None, call["via"])
     ]
-    outages = [
-        (min(f["asked"] for f in faults), max(f["at"] for f in faults))
-        for step, faults in history.strandings()
-        if step.stranded == step.members
-    ]
+    excused = outages(history)
     moments = sorted(
-        [start, until, *(at for at in saved if start < at < until), *(edge for outage in outages for edge in outage)]
+        [start, until, *(at for at in saved if start < at < until), *(edge for outage in excused for edge in outage)]
     )
     for earlier, later in pairwise(moments):
-        if later - earlier > 0.1 and not any(begin <= earlier and later <= end for begin, end in outages):
+        if later - earlier > 0.1 and not any(begin <= earlier and later <= end for begin, end in excused):
             steps = [step.name for step in history.steps if start + step.at - 2 <= earlier]
             yield later - earlier, (steps or ["the start"])[-1]
 

@@ -49,6 +49,11 @@ def _tally(items):
     return ", ".join(f"{count:,} {name}" for name, count in Counter(items).most_common()) or "none"
 
 
+def _over(limit_s, times):
+    late = sum(seconds > limit_s for seconds in times)
+    return f"{late:,} of {len(times):,} over {limit_s} s; longest {max(times, default=0):.2f} s"
+
+
 def _describe(history):
     events = history.events
     cut = sum(event["truncated_operations"] > 0 for event in events["status"])
@@ -94,9 +99,13 @@ def _describe_crowd(history):
     yield "packets", ", ".join(f"{sum(e[n] for e in history.events['packets']):,} {n}" for n in ("sent", "drops"))
     yield (
         "the crowd heard",
-        f"{totals('frames', 'paced_workers', 'paced_clients', 'rests')}; longest pace {crowd.longest_pace_ms(history)} ms",
+        f"{totals('frames', 'crowded', 'paced_workers', 'paced_clients')}; longest pace {crowd.longest_pace_ms(history)} ms",
     )
-    yield "the crowd's streams", totals("dials", "moved", "sent_away", "silent", "broken")
+    yield "the crowd's streams", totals("dials", "moved", "sent_away", "silences", "silent", "broken")
+    yield "the crowd's waits", _tally(wait["how"] for wait in history.events["wait"])
+    silences = [seconds for each in crowd.silences_in_waits(history).values() for seconds in each]
+    yield "silences in those waits", _over(crowd.REPEAT_S, silences)
+    yield "searches, given a majority", _over(timing.RESUME_S, list(crowd.times_without_a_stream(history)))
     yield "the crowd's longest gap", f"{gap:.2f} s, at '{step}'"
 
 
@@ -113,8 +122,8 @@ def judge(folders):
         print(f"{label}: {text}")
     found = {}
     for group, checks in {
-        "record": [the_record_is_whole, crowd.the_crowd_made_fronts_pace],
-        "safety": keys.CHECKS + effects.CHECKS,
+        "record": [the_record_is_whole, crowd.the_crowd_made_fronts_pace, crowd.the_crowd_waited],
+        "safety": keys.CHECKS + effects.CHECKS + [crowd.a_stream_is_told_to_wait_in_due_form],
         "timing": timing.CHECKS + crowd.CHECKS,
     }.items():
         for check in checks:

@@ -1,44 +1,52 @@
-"""An Exchange stream that takes turns, and can be moved, as docs/protocol.md asks."""
+"""An Exchange stream that takes turns, can be moved, and can be told to wait, as docs/protocol.md asks."""
 
 import asyncio
 import time
 
 from .exchange import Exchange
-from .grpc import Call
 
-MOST_GRANTED_S, DIAL_S = 2, 4
+MOST_GRANTED_S = 2
 
 
 class PacedExchange(Exchange):
-    def __init__(self, call, listener, on_frame):
+    """It is `usable` from a Welcome to the next Leave. Its owner hears of each frame, and of its end as a frame of None."""
+
+    def __init__(self, call, hello, listener, on_frame):
         super().__init__(call, listener)
         self.on_frame = on_frame
         self.pace_s = self.patience_s = 0
         self.hold = self.leave = None
+        self.usable = self.crowded = self.barred = self.given_up = False
+        self.welcomes = 0
+        # From a Welcome until it is told to wait, what it brings counts.
         self.welcomed, self.owed_since = False, time.time()
+        self.reading.add_done_callback(lambda _: on_frame(self, None))
+        call.send({"items": [{"id": 0, "hello": hello}]})
 
-    @classmethod
-    async def dial(cls, address, tls, token, listener, on_frame):
-        """A stream that has had its answer, and is closed unless that was a welcome. None if there was no answer."""
-        stream = None
-        try:
-            async with asyncio.timeout(DIAL_S):
-                stream = cls(
-                    await Call.dial(address, "Exchange", "Requests", "Replies", tls, token), listener, on_frame
-                )
-                reply = await stream.ask({"hello": {"protocol_version": 1, "movable": True}}, id_=0)
-                stream.welcomed = "welcome" in reply and stream.usable
-                return stream
-        except (OSError, EOFError):
-            return None
-        finally:
-            if stream and not stream.welcomed:
-                stream.close()
+    @property
+    def refused(self):
+        return self.barred or "problem" in (self.leave or {})
+
+    @property
+    def stalled(self):
+        return self.leave["stalled"] if self.leave and not self.reading.done() else []
 
     async def ask(self, body, id_=None):
+        if self.given_up:
+            raise EOFError
         if not self.waiting:
             self.owed_since = time.time()
         return await super().ask(body, id_)
+
+    def tell(self, body, *id_):
+        if not self.given_up:
+            super().tell(body, *id_)
+
+    def give_up(self):
+        """Fails the calls in flight, and goes on reading."""
+        self.usable, self.given_up, self.queued = False, True, []
+        for waiter in self.waiting.values():
+            self._answer(waiter, None)
 
     def _flush(self):
         if self.queued and not self.hold:
@@ -53,8 +61,20 @@ class PacedExchange(Exchange):
             self._flush()
 
     def _take(self, frame):
+        self.heard_at, self.crowded = time.time(), frame["crowded"]
         self.pace_s, self.patience_s = (min(frame[name] / 1000, MOST_GRANTED_S) for name in ("pace_ms", "patience_ms"))
-        self.leave = next((reply["leave"] for reply in frame["items"] if "leave" in reply), self.leave)
+        for reply in frame["items"]:
+            if "leave" in reply:
+                self.leave, self.usable = reply["leave"], False
+                if self.refused:
+                    self.give_up()
+                self.welcomed = self.welcomed and not self.stalled
+            elif self.welcomed:
+                super()._take({"items": [reply]})
+            elif "welcome" in reply:
+                self.leave, self.welcomed, self.usable, self.given_up = None, True, True, False
+                self.welcomes += 1
+            elif "problem" in reply and reply["id"] == 0:
+                self.barred = True
         self.on_frame(self, frame)
-        super()._take(frame)
         self._release()
