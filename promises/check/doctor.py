@@ -6,7 +6,7 @@ A forgery yields lists of (event, changes) to try. Changes of None remove the ev
 import zlib
 
 from . import crowd, effects, keys, timing
-from .history import FINISHED, History
+from .history import FINISHED, SKEW_S, History
 
 FORGERIES = []
 
@@ -121,7 +121,8 @@ def applied_is_said_early(h):
 @forges(effects.aborts_have_a_cause)
 def a_failover_aborts(h):
     for key in _firm(h.transactions, "committed"):
-        if key.work["vote_timeout_ms"] == 30000:
+        # One that was first answered after its timeout could truly have timed out.
+        if key.work["vote_timeout_ms"] == 30000 and key.answers[0]["at"] + SKEW_S < key.work["at"] + 30:
             yield [(call, {"state": "aborted", "abort_cause": "timed_out"}) for call in key.answers]
 
 
@@ -233,7 +234,7 @@ def a_reply_follows_the_word_to_wait(h):
 def a_replica_forgets_its_waiting_streams(h):
     for replica, silences in crowd.silences_in_waits(h).items():
         waits = [wait for wait in h.events["wait"] if wait["replica"] == replica]
-        if len(waits) >= crowd.CROWDED and 2 * sum(s > crowd.REPEAT_S for s in silences) <= max(len(silences) - 1, 0):
+        if len(waits) >= crowd.CROWDED and sum(s > crowd.REPEAT_S for s in silences) < len(silences) / 2:
             yield [(wait, {"leaves_at": [wait["at"] - 4], "how": "silent"}) for wait in waits]
 
 
