@@ -99,7 +99,8 @@ def _describe_crowd(history):
     yield "packets", ", ".join(f"{sum(e[n] for e in history.events['packets']):,} {n}" for n in ("sent", "drops"))
     yield (
         "the crowd heard",
-        f"{totals('frames', 'crowded', 'paced_workers', 'paced_clients')}; longest pace {crowd.longest_pace_ms(history)} ms",
+        f"{totals('frames', 'crowded', 'paced_workers', 'paced_clients')}; "
+        f"longest pace {crowd.longest_pace_ms(history)} ms",
     )
     yield "the crowd's streams", totals("dials", "moved", "sent_away", "silences", "silent", "broken")
     yield "the crowd's waits", _tally(wait["how"] for wait in history.events["wait"])

@@ -9,7 +9,7 @@ MOST_GRANTED_S = 2
 
 
 class PacedExchange(Exchange):
-    """It is `usable` from a Welcome to the next Leave. Its owner hears of each frame, and of its end as a frame of None."""
+    """It is `usable` from a Welcome to the next Leave. Its owner hears each frame, and None at its end."""
 
     def __init__(self, call, hello, listener, on_frame):
         super().__init__(call, listener)
