@@ -147,7 +147,9 @@ pub struct Gossip {
     pub census: Census,
     /// It has more to do than its network can carry, so it may not be hearing its workers.
     pub is_strained: bool,
-    /// It refuses requests, or holds them for lack of a leader or of a majority.
+    /// It is so far past that that its messages may be very late.
+    pub is_swamped: bool,
+    /// It refuses requests, or is getting none of them committed.
     pub is_stalled: bool,
     /// How many streams are waiting there for a replica to serve.
     pub waiting: usize,

@@ -8,7 +8,8 @@ use crate::{BootId, ReplicaId};
 const PULSES_PER_TIMEOUT: u32 = 8;
 /// After a leader is lost, the others campaign in turn, this many turns to a failure timeout.
 const TURNS_PER_TIMEOUT: u32 = 12;
-const MOST_DOUBLINGS: u32 = 3;
+/// On a full network, an election takes two round trips of half a second.
+const MOST_DOUBLINGS: u32 = 4;
 /// A leader whose own disk is this late makes way.
 const DISK_STALL: Duration = Duration::from_secs(1);
 

@@ -7,7 +7,7 @@ use crate::{BootId, Index, ReplicaId};
 
 /// A peer that comes back from a silence shorter than this was only slow, and is given longer next time.
 const LONGEST_HICCUP: Duration = Duration::from_secs(1);
-const LONGEST_ALLOWANCE: Duration = Duration::from_millis(1400);
+const LONGEST_ALLOWANCE: Duration = Duration::from_millis(1100);
 /// The allowance wears off at one part in this many of the time that passes.
 const WEAR: u32 = 25;
 /// How long the backlog of an election may clog a crowded network.
@@ -19,6 +19,8 @@ pub(super) struct Peer {
     pub(super) boot: Option<BootId>,
     pub(super) counts: bool,
     heard_at: Option<Duration>,
+    /// Its connection has closed since then, so its silence is no queue.
+    has_hung_up: bool,
     /// When, by its own clock, it wrote the newest message that has arrived.
     newest: Option<Duration>,
     /// How long a silence it is allowed, if that is more than the failure timeout.
@@ -54,7 +56,7 @@ impl Consensus {
             let silence = self.now - peer.heard_at.replace(self.now).unwrap_or(self.now);
             let earned = if silence < LONGEST_HICCUP { (2 * silence).min(LONGEST_ALLOWANCE) } else { Duration::ZERO };
             peer.allowance = peer.allowance.saturating_sub(silence / WEAR).max(earned);
-            peer.newest = Some(header.written_at);
+            (peer.newest, peer.has_hung_up) = (Some(header.written_at), false);
         }
         header.to_boot == Some(self.boot)
     }
@@ -73,6 +75,7 @@ impl Consensus {
 
     /// The peer's process is gone, or its connection is.
     pub(crate) fn lose(&mut self, id: ReplicaId) {
+        self.peers.entry(id).and_modify(|peer| peer.has_hung_up = true);
         if self.leader() == Some(id) {
             self.forget_leader();
         }
@@ -131,9 +134,24 @@ impl Consensus {
     }
 
     pub(super) fn hears(&self, id: ReplicaId) -> bool {
-        let Some(&Peer { heard_at, allowance, excused_until, .. }) = self.peers.get(&id) else { return false };
-        let allowance = if self.now < excused_until { allowance.max(LONGEST_HICCUP) } else { allowance };
+        let Some(&Peer { heard_at, has_hung_up, allowance, excused_until, .. }) = self.peers.get(&id) else {
+            return false;
+        };
+        let allowance = match allowance {
+            _ if has_hung_up => Duration::ZERO,
+            _ if self.now < excused_until => allowance.max(LONGEST_HICCUP),
+            _ => allowance,
+        };
         heard_at.is_some_and(|at| self.now < at + self.timers.failure_timeout.max(allowance))
+    }
+
+    pub(crate) fn has_heard_within(&self, id: ReplicaId, span: Duration) -> bool {
+        self.peers.get(&id).and_then(|peer| peer.heard_at).is_some_and(|at| self.now < at + span)
+    }
+
+    /// Whether too few are left for a quorum, without those whose connections have closed.
+    pub(crate) fn has_majority_hung_up(&self) -> bool {
+        !self.roster().has_majority(|voter| self.peers.get(&voter).is_none_or(|peer| !peer.has_hung_up))
     }
 
     /// Whether messages have lately got through in both directions.

@@ -307,8 +307,9 @@ impl Front {
         self.streams() >= pace::CROWD
     }
 
+    /// Whether its network is full, or is about to be.
     pub(crate) fn is_swamped(&self) -> bool {
-        !self.streams.pace.for_clients().is_zero()
+        !self.streams.pace.for_clients().is_zero() || self.waiting() >= pace::CROWD
     }
 
     pub(crate) fn calls(&self) -> usize {

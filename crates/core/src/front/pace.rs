@@ -21,15 +21,25 @@ const FALLS_WITHIN: Duration = Duration::from_secs(3);
 const SLOWEST_FOR_SHARDS: Duration = Duration::from_millis(100);
 const SLOWEST_FOR_WORKERS: Duration = Duration::from_millis(500);
 /// A client's requests are far apart, so only a long wait finds them company. That is the last resort.
-const CLIENTS_WAIT_FROM: Duration = Duration::from_millis(300);
+const CLIENTS_WAIT_FROM: Duration = Duration::from_millis(200);
+/// Trips that are so slow for this long are no hiccup, and the clients' pace is then firm.
+const FIRM_AFTER: Duration = Duration::from_secs(1);
+/// That time counts up to twice as much, and wears off at one part in this many of the time that passes.
+const WEAR: u32 = 20;
+/// The network is then at its very limit, and only a slow fall leaves it any room for a fault.
+const FIRM_FALLS_WITHIN: Duration = Duration::from_secs(15);
 /// The least delay at which everybody is paced as slowly as can be.
-const BRACED: Duration = Duration::from_millis(425);
+const BRACED: Duration = Duration::from_millis(325);
+/// More would only take longer to fall.
+const LONGEST_DELAY: Duration = Duration::from_millis(425);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Pace {
     /// How much longer than quick the trips have lately been.
     delay: Duration,
     quickest: Option<Duration>,
+    /// For how long they have been slow enough to make clients wait, less what has worn off.
+    slow_for: Duration,
 }
 
 impl Pace {
@@ -39,15 +49,27 @@ impl Pace {
     pub(super) fn observe(&mut self, trip: Duration, streams: usize, elapsed: Duration) {
         self.quickest = self.quickest.into_iter().chain([trip]).filter(|trip| !trip.is_zero()).min();
         let quick = QUICK.max(SPREAD * self.quickest.unwrap_or_default());
-        let delay = if streams >= CROWD { trip.saturating_sub(quick).min(Self::SLOWEST) } else { Duration::ZERO };
-        let within = if delay > self.delay { RISES_WITHIN } else { FALLS_WITHIN };
+        let delay = if streams >= CROWD { trip.saturating_sub(quick) } else { Duration::ZERO };
+        self.slow_for = match self.slow_for {
+            so_far if delay > CLIENTS_WAIT_FROM => (so_far + elapsed).min(2 * FIRM_AFTER),
+            so_far => so_far.saturating_sub(elapsed / WEAR),
+        };
+        let within = match self.delay {
+            lately if delay > lately => RISES_WITHIN,
+            _ if self.is_firm() => FIRM_FALLS_WITHIN,
+            _ => FALLS_WITHIN,
+        };
         let weight = elapsed.div_duration_f64(within + elapsed);
-        self.delay = self.delay.mul_f64(1.0 - weight) + delay.mul_f64(weight);
+        self.delay = (self.delay.mul_f64(1.0 - weight) + delay.min(Self::SLOWEST).mul_f64(weight)).min(LONGEST_DELAY);
     }
 
     /// For a rush that is known to be coming. By the time that trips had shown it, packets would have been lost.
     pub(super) fn brace(&mut self) {
-        self.delay = self.delay.max(BRACED);
+        (self.delay, self.slow_for) = (self.delay.max(BRACED), 2 * FIRM_AFTER);
+    }
+
+    pub(super) fn is_firm(self) -> bool {
+        self.delay > CLIENTS_WAIT_FROM && self.slow_for >= FIRM_AFTER
     }
 
     /// The least time between two messages to one shard.
@@ -81,6 +103,15 @@ mod tests {
     }
 
     #[test]
+    fn a_hiccup_makes_no_pace_firm() {
+        let calm = after(Pace::default(), 1, 2, 5000);
+        let mut hiccup = calm;
+        (0..25).for_each(|_| hiccup.observe(Duration::from_secs(1), 5000, Duration::from_millis(20)));
+        assert!(!hiccup.is_firm() && after(hiccup, 3, 2, 5000).for_clients().is_zero());
+        assert!(after(after(calm, 3, 500, 5000), 3, 2, 5000).is_firm());
+    }
+
+    #[test]
     fn only_a_crowd_with_slow_trips_waits_and_clients_last_of_all() {
         let waits = |pace: Pace| [pace.for_shards(), pace.for_workers(), pace.for_clients()].map(|it| it.as_millis());
         let calm = after(Pace::default(), 1, 2, 5000);
@@ -89,6 +120,6 @@ mod tests {
         assert_eq!(waits(after(calm, 1, 100, 5000)), [100, 500, 0]);
         let swamped = after(calm, 1, 60_000, 5000);
         assert_eq!(waits(swamped), [100, 500, 1000]);
-        assert_eq!(waits(after(swamped, 30, 5, 5000)), [0, 0, 0]);
+        assert_eq!(waits(after(swamped, 40, 5, 5000)), [0, 0, 0]);
     }
 }

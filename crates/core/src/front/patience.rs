@@ -25,6 +25,8 @@ pub struct Terms {
     pub patience: Patience,
     /// How long to hold a frame while the last has had no reply.
     pub pace: Duration,
+    /// Whether that holds even if the last has had one.
+    pub is_firm: bool,
     /// Whether, if it is lost, it must look for another as one of a crowd.
     pub is_crowded: bool,
 }

@@ -24,6 +24,10 @@ pub(super) struct Stream {
     pub(super) participants: BTreeMap<u64, Presence>,
     quiet_since: Duration,
     patience: Patience,
+    /// The firm pace that it was last given, if any. Its replies then go with the answer to its next frame.
+    spacing: Duration,
+    /// If that has not come by this time, they go by themselves.
+    held_until: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -56,12 +60,18 @@ pub(super) struct Streams {
     defers_refusals: bool,
     /// It outlasts the crowd, for the frames that send it away.
     crowded_until: Duration,
+    clients_crowd_until: Duration,
+    swept_at: Duration,
     lone_workers: usize,
 }
 
 impl Streams {
     pub(super) fn open(&mut self, id: StreamId, now: Duration) {
         let stream = self.open.entry(id).or_default();
+        // TCP would acknowledge the frame in any case, and an answer at once shares that packet.
+        if !stream.spacing.is_zero() && !mem::replace(&mut stream.is_due, true) {
+            self.with_replies.push(id);
+        }
         if !stream.is_owed() {
             stream.patience = stream.patience.after_idling(now - stream.quiet_since);
             stream.quiet_since = now;
@@ -147,7 +157,7 @@ impl Streams {
             // A refusal costs as many packets as an answer, and brings a retry. So it waits for the next frame.
             if self.defers_refusals && stream.lasting.is_some() && is_for_lack_of_room(&reply) {
                 stream.is_being_refused = true;
-            } else if !mem::replace(&mut stream.is_due, true) {
+            } else if !stream.may_hold(&reply) && !mem::replace(&mut stream.is_due, true) {
                 self.with_replies.push(to.stream);
             }
             stream.replies.push((to.id, reply));
@@ -165,7 +175,9 @@ impl Streams {
     pub(super) fn let_go(&mut self, chosen: impl Fn(&Stream, Wishes) -> bool) -> Vec<(StreamId, Wishes)> {
         let leaving = Vec::from_iter(self.open.iter_mut().filter_map(|(&id, stream)| {
             let is_chosen = chosen(stream, stream.lasting?);
-            Some((id, stream.lasting.take_if(|_| is_chosen)?))
+            let wishes = stream.lasting.take_if(|_| is_chosen)?;
+            stream.held_until = self.swept_at + scatter(id, stream.spacing / 2);
+            Some((id, wishes))
         }));
         self.lasting -= leaving.len();
         for (stream, _) in &leaving {
@@ -194,18 +206,24 @@ impl Streams {
     /// Counts the streams, and says "still waiting" to those that need it, so that an election moves nobody.
     pub(super) fn sweep(&mut self, now: Duration) {
         (self.lone_workers, self.defers_refusals) = (0, !self.strain(now).is_zero());
+        self.swept_at = now;
         if self.lasting >= CROWD {
             self.crowded_until = now + CROWD_LINGERS;
         }
-        let mut movable = Vec::with_capacity(self.lasting);
+        let (mut movable, mut clients) = (Vec::with_capacity(self.lasting), 0);
         for (&id, stream) in &mut self.open {
             movable.extend(stream.lasting.filter(|wishes| wishes.movable).map(|wishes| wishes.district));
+            clients += usize::from(stream.lasting.is_some() && stream.participants.is_empty());
             self.lone_workers += usize::from(stream.is_one_worker());
             let is_overdue = stream.is_owed() && now >= stream.quiet_since + stream.patience.sign_of_life_after();
-            if is_overdue && stream.lasting.is_some() && !mem::replace(&mut stream.is_due, true) {
+            let wants_frame = (is_overdue && stream.lasting.is_some()) || stream.holds_replies();
+            if wants_frame && now >= stream.held_until && !mem::replace(&mut stream.is_due, true) {
                 self.strain.note_sign_of_life();
                 self.with_replies.push(id);
             }
+        }
+        if clients >= CROWD {
+            self.clients_crowd_until = now + CROWD_LINGERS;
         }
         self.census = movable.into_iter().collect();
     }
@@ -213,6 +231,8 @@ impl Streams {
     pub(super) fn flush(&mut self, now: Duration, out: &mut impl FnMut(Output)) {
         let usual = self.usual_patience(now);
         let (for_workers, for_clients) = (self.pace.for_workers(), self.pace.for_clients());
+        // A few clients batch by themselves, however many workers there are beside them.
+        let holds_clients = self.pace.is_firm() && now < self.clients_crowd_until;
         for id in self.with_replies.drain(..) {
             if let Some(stream) = self.open.get_mut(&id) {
                 let is_being_refused = mem::take(&mut stream.is_being_refused);
@@ -225,7 +245,8 @@ impl Streams {
                     _ => usual,
                 };
                 let pace = match stream {
-                    _ if stream.lasting.is_none() => Duration::ZERO,
+                    // The frame that sends it away keeps to its pace, which then spreads out the dials.
+                    _ if stream.lasting.is_none() => stream.spacing,
                     _ if stream.is_one_worker() => for_workers,
                     // A shard speaks only when spoken to, and its votes must not wait.
                     _ if stream.has_participants() => Duration::ZERO,
@@ -234,11 +255,20 @@ impl Streams {
                 };
                 // Shards are few, and everybody waits for them.
                 let is_crowded = now < self.crowded_until && !stream.has_shard();
+                let is_firm = holds_clients && !pace.is_zero() && !stream.has_participants();
+                stream.spacing = if is_firm && stream.lasting.is_some() { pace } else { Duration::ZERO };
+                stream.held_until = now + stream.spacing + stream.spacing / 4;
                 (stream.quiet_since, stream.patience, stream.is_due) = (now, patience, false);
-                out(Output::Reply(id, Terms { patience, pace, is_crowded }, mem::take(&mut stream.replies)));
+                out(Output::Reply(id, Terms { patience, pace, is_firm, is_crowded }, mem::take(&mut stream.replies)));
             }
         }
     }
+}
+
+/// A part of `span` that differs from one stream to the next, so that a crowd is not all sent a frame at once.
+pub(super) fn scatter(stream: StreamId, span: Duration) -> Duration {
+    const PARTS: u64 = 47;
+    span * (stream.0 % PARTS) as u32 / PARTS as u32
 }
 
 fn is_for_lack_of_room(reply: &Reply) -> bool {
@@ -248,6 +278,17 @@ fn is_for_lack_of_room(reply: &Reply) -> bool {
 impl Stream {
     fn is_owed(&self) -> bool {
         self.calls > 0 || self.is_being_refused || self.has_participants()
+    }
+
+    /// A participant that has just claimed its name is not kept waiting as the client that it seemed to be.
+    fn may_hold(&self, reply: &Reply) -> bool {
+        let is_for_client =
+            matches!(reply, Reply::Status { .. } | Reply::Refused(_) | Reply::Leave(_) | Reply::Wait(..));
+        is_for_client && !self.spacing.is_zero()
+    }
+
+    fn holds_replies(&self) -> bool {
+        !self.spacing.is_zero() && !self.replies.is_empty()
     }
 
     fn has_participants(&self) -> bool {

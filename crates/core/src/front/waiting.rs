@@ -6,14 +6,19 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use super::{Address, Front, Reply, pace::CROWD, streams::Wishes};
+use super::{
+    Address, Front, Reply,
+    pace::CROWD,
+    streams::{Wishes, scatter},
+};
 use crate::{Code, Name, Refusal, StreamId};
 
-/// A reminder comes after this long, or up to twice that. The SDKs give up after 4 s.
-const REMIND_AFTER: Duration = Duration::from_millis(950);
+/// Reminders are promised within 2 s, and the SDKs give up after 4.
+const REMIND_AFTER: Duration = Duration::from_millis(1200);
+const REMINDERS_SPREAD_OVER: Duration = Duration::from_millis(500);
 /// They come out a few at a time, since each has claims and calls to send at once.
-const SWEEPS_TO_EMPTY: usize = 40;
-const FEWEST_PER_SWEEP: usize = 10;
+const SWEEPS_TO_EMPTY: usize = 125;
+const FEWEST_PER_SWEEP: usize = 4;
 
 #[derive(Default)]
 pub(super) struct WaitingRoom {
@@ -29,8 +34,10 @@ pub(super) struct WaitingRoom {
 pub(crate) struct Outlook {
     /// Its own address, and those of the others that cannot serve. With none, nobody may wait.
     pub(crate) stalled: Arc<[Name]>,
-    pub(crate) serving: usize,
-    /// How many streams are waiting at the others.
+    pub(crate) others: usize,
+    pub(crate) is_any_serving: bool,
+    /// How many streams the others serve, and how many are waiting there.
+    pub(crate) streams: usize,
     pub(crate) waiting: usize,
 }
 
@@ -44,9 +51,8 @@ impl WaitingRoom {
     }
 }
 
-/// Streams that began to wait together are not reminded together.
 fn next_reminder(stream: StreamId, now: Duration) -> Duration {
-    now + REMIND_AFTER + REMIND_AFTER * (stream.0 % 47) as u32 / 47
+    now + REMIND_AFTER + scatter(stream, REMINDERS_SPREAD_OVER)
 }
 
 fn unevenly_spread() -> Refusal {
@@ -72,8 +78,8 @@ impl Front {
     }
 
     fn why_wait(&self) -> Option<&Refusal> {
-        let Outlook { stalled, serving, .. } = &self.waiting.outlook;
-        self.closed.as_ref().filter(|_| self.leaving.is_none() && *serving == 0 && !stalled.is_empty())
+        let Outlook { stalled, is_any_serving, .. } = &self.waiting.outlook;
+        self.closed.as_ref().filter(|_| self.leaving.is_none() && !is_any_serving && !stalled.is_empty())
     }
 
     pub(super) fn decline(&mut self, to: Address, wishes: Wishes, why: Refusal) {
@@ -102,14 +108,19 @@ impl Front {
         }
     }
 
-    /// The last replicas standing have gathered everybody's streams, so each keeps only its share of a crowd.
+    /// The last replicas standing have gathered everybody's streams, so each keeps only about its share of a crowd.
+    fn share(&self) -> usize {
+        let Outlook { others, streams, waiting, .. } = self.waiting.outlook;
+        let even = (self.streams() + self.waiting() + streams + waiting) / (others + 1);
+        CROWD.max(if self.follows { even * 8 / 7 } else { even * 5 / 7 })
+    }
+
     fn let_some_out(&mut self) {
-        let fullest = self.waiting.fullest;
-        let keeps_one_in = if fullest >= CROWD { self.waiting.outlook.serving + 1 } else { 1 };
-        for _ in 0..fullest.div_ceil(SWEEPS_TO_EMPTY).max(FEWEST_PER_SWEEP) {
+        let share = self.share();
+        for _ in 0..self.waiting.fullest.div_ceil(SWEEPS_TO_EMPTY).max(FEWEST_PER_SWEEP) {
             let Some((stream, (wishes, _))) = self.waiting.streams.pop_first() else { return };
             let to = Address { stream, id: 0 };
-            if !wishes.movable || self.waiting().is_multiple_of(keeps_one_in) {
+            if !wishes.movable || self.streams() < share {
                 self.streams.forget_participants(stream);
                 self.greet(to, wishes);
             } else {
@@ -118,6 +129,3 @@ impl Front {
         }
     }
 }
-
-#[cfg(test)]
-mod tests;

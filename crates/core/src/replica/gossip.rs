@@ -1,15 +1,7 @@
 //! What the fronts tell each other with each pulse, and what this one does about it.
 
-use std::time::Duration;
-
 use super::Replica;
-use crate::{
-    Gossip, Message, Name, Output, ReplicaId,
-    consensus::Consensus,
-    front::{Neighbour, Outlook},
-};
-
-const NEWS_SPREADS_WITHIN: Duration = Duration::from_millis(500);
+use crate::{Gossip, Message, Output, ReplicaId, consensus::Consensus, front::Neighbour};
 
 /// What is fresh of the gossip.
 pub(super) fn in_touch<'a>(
@@ -28,9 +20,8 @@ impl Replica {
             streams: self.front.refusal().is_none().then(|| self.front.streams()),
             census: self.front.census(),
             is_strained: self.front.is_strained(),
-            is_stalled: self.front.refusal().is_some()
-                || self.consensus.leader().is_none()
-                || !self.consensus.has_majority(),
+            is_swamped: self.front.is_swamped(),
+            is_stalled: self.is_stalled(),
             waiting: self.front.waiting(),
         };
         let peers: Vec<_> = self.consensus.peers().collect();
@@ -58,26 +49,6 @@ impl Replica {
         });
         // During an election, nobody knows who will want to be spared.
         self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
-    }
-
-    pub(super) fn look_for_service(&mut self) {
-        // The others have probably just lost the same majority, and have yet to say so.
-        let is_news = self.health.outnumbered_since.is_some_and(|since| self.uptime < since + NEWS_SPREADS_WITHIN);
-        let others = || in_touch(&self.gossip, &self.consensus).map(|(_, gossip)| gossip);
-        let (stalled, serving): (Vec<_>, Vec<_>) = others().partition(|gossip| gossip.is_stalled || is_news);
-        let stalled = stalled.iter().map(|gossip| &gossip.address);
-        // An address that two replicas give is a balancer's, and may lead to one that is serving.
-        let own = &self.settings.address;
-        let is_one_replicas = |address: &&Name| {
-            let given = self.gossip.values().map(|gossip| &gossip.address).chain([own]);
-            given.filter(|other| other == address).count() == 1
-        };
-        let stalled = [own].into_iter().chain(stalled).filter(is_one_replicas).cloned();
-        self.front.note_outlook(Outlook {
-            stalled: if is_one_replicas(&own) { stalled.collect() } else { Default::default() },
-            serving: serving.len(),
-            waiting: others().map(|gossip| gossip.waiting).sum(),
-        });
     }
 
     /// Whether other fronts are serving, all with ease, and so could take this one's streams.

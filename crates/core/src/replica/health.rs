@@ -5,7 +5,7 @@
 
 use std::{mem, time::Duration};
 
-use super::Replica;
+use super::{Replica, gossip::in_touch};
 use crate::{
     Code, Epoch, Index, Refusal, ReplicaId,
     consensus::{Member, Standing},
@@ -21,8 +21,9 @@ const LONGEST_HOLD: Duration = Duration::from_secs(4);
 /// While the log still reaches it, a front with nowhere to send its streams may lag by this much more for each.
 const LAG_PER_STREAM: Duration = Duration::from_micros(1500);
 const LONGEST_GRACE: Duration = Duration::from_millis(750);
-/// Without a majority, requests must be refused within 2 s, however long the peers' silence took to count.
-const NO_GRACE_AFTER: Duration = Duration::from_millis(1800);
+/// Without a majority, refusals must arrive within 2 s, however long the peers' silence took to count, and a full
+/// network takes the rest.
+const NO_GRACE_AFTER: Duration = Duration::from_millis(1100);
 /// A replica whose state is older than the leader's by this much is catching up.
 const LAG: Duration = Duration::from_millis(500);
 const SLOW_LOOK_UP: Duration = Duration::from_millis(1500);
@@ -34,7 +35,8 @@ const STOP_WITHIN: Duration = Duration::from_millis(2500);
 pub(super) struct Health {
     /// When this replica last applied an entry that left it level with the current leader.
     fresh_at: Option<Duration>,
-    applied_at: Duration,
+    pub(super) applied_at: Duration,
+    pub(super) closed_on_crowd_at: Option<Duration>,
     /// The latest that it has known a leader for.
     led_term: Epoch,
     lags: bool,
@@ -143,7 +145,8 @@ impl Replica {
             *since = holds.then(|| since.unwrap_or(self.uptime));
             since.is_some_and(|since| self.uptime >= since + span)
         };
-        let spared = if self.uptime < health.applied_at + NO_GRACE_AFTER { grace } else { Duration::ZERO };
+        let is_in_doubt = self.uptime < health.applied_at + NO_GRACE_AFTER && !self.consensus.has_majority_hung_up();
+        let spared = if is_in_doubt { grace } else { Duration::ZERO };
         let is_outnumbered = has_lasted(&mut health.outnumbered_since, !self.consensus.has_majority(), spared);
         // In an ordinary failover the others give up on the leader a moment after we do, and apply nothing meanwhile.
         let moment = self.settings.failure_timeout / 2;
@@ -167,7 +170,9 @@ impl Replica {
         self.front.set_following(self.consensus.leader().is_some_and(|leader| leader != self.id));
         let term = self.consensus.term();
         let has_new_leader = self.consensus.leader().is_some() && mem::replace(&mut self.health.led_term, term) != term;
-        if self.front.is_swamped() || (has_new_leader && self.front.is_strained()) {
+        let is_any_swamped =
+            self.front.is_swamped() || in_touch(&self.gossip, &self.consensus).any(|(_, gossip)| gossip.is_swamped);
+        if is_any_swamped || (has_new_leader && self.front.is_strained()) {
             self.consensus.excuse_the_living();
         }
         // A crowded front is slow to close, but its shards are few, and every other front's clients wait for them.
@@ -206,6 +211,9 @@ impl Replica {
     /// It opens again only after it has applied a further entry of the current leader's.
     pub(super) fn close_front(&mut self, why: Refusal) {
         self.health.fresh_at = None;
+        if self.front.is_open() && self.front.is_crowded() {
+            self.health.closed_on_crowd_at = Some(self.uptime);
+        }
         self.look_for_service();
         self.front.close(why, &self.state);
     }

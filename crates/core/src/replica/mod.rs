@@ -4,6 +4,7 @@ mod bulletins;
 mod gossip;
 mod group;
 mod health;
+mod outlook;
 mod snapshots;
 mod story;
 

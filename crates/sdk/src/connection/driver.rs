@@ -146,6 +146,9 @@ impl Driver {
         let Found { endpoint, stream } = match next {
             Next::Suggested(_) | Next::Unsought | Next::Stalled(_) => {
                 let mut search = self.search(aim.as_deref());
+                if aim.is_none() {
+                    search.begin_after(self.patience.first_pause());
+                }
                 wait.into_iter().for_each(|wait| search.wait_at(self.in_use(), wait));
                 self.finish(search).await
             }
@@ -182,7 +185,7 @@ impl Driver {
             };
             observe(&self.options.tap, &frame);
             self.patience.grant(&frame);
-            stream.wire.turns.note_received(frame.pace_ms);
+            stream.wire.turns.note_received(&frame);
             let mut leave = None;
             for reply in &frame.items {
                 match &reply.body {

@@ -5,6 +5,8 @@ use std::time::Duration;
 use gavel_proto::Replies;
 use tokio::time::Instant;
 
+use super::turns;
+
 /// A second silence soon after the first is probably load, which moving makes worse. So each doubles the patience.
 const MOST_DOUBLINGS: u32 = 3;
 /// Each spell of this length undoes one doubling.
@@ -15,6 +17,9 @@ const MOST_GRANTED: Duration = Duration::from_secs(2);
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(500);
 /// A crowd's dials are slow because there are so many, and a second dial each would double them.
 const HEAD_START_IN_CROWD: Duration = Duration::from_millis(1500);
+/// A dial takes as many packets as this many frames, and a network with a firm pace has none to spare.
+const PACES_TO_DIAL: u32 = 3;
+const LONGEST_FIRST_PAUSE: Duration = Duration::from_secs(3);
 
 pub(super) struct Patience {
     least: Duration,
@@ -23,18 +28,33 @@ pub(super) struct Patience {
     asked: Duration,
     asked_at: Instant,
     is_in_crowd: bool,
+    firm_pace: Duration,
 }
 
 impl Patience {
     pub(super) fn new(least: Duration) -> Self {
         let now = Instant::now();
-        Self { least, silences: 0, last_silence: now, asked: Duration::ZERO, asked_at: now, is_in_crowd: false }
+        Self {
+            least,
+            silences: 0,
+            last_silence: now,
+            asked: Duration::ZERO,
+            asked_at: now,
+            is_in_crowd: false,
+            firm_pace: Duration::ZERO,
+        }
     }
 
     /// Every frame says how much its replica would like.
     pub(super) fn grant(&mut self, frame: &Replies) {
         self.asked = Duration::from_millis(frame.patience_ms.into()).min(MOST_GRANTED);
         (self.asked_at, self.is_in_crowd) = (Instant::now(), frame.crowded);
+        self.firm_pace = if frame.firm_pace { turns::pace(frame) } else { Duration::ZERO };
+    }
+
+    /// How long to wait before dialling, when the stream has broken or been sent away.
+    pub(super) fn first_pause(&self) -> Duration {
+        (PACES_TO_DIAL * self.firm_pace).min(LONGEST_FIRST_PAUSE).mul_f64(fastrand::f64())
     }
 
     pub(super) fn is_in_crowd(&self) -> bool {

@@ -10,9 +10,10 @@ use super::{Endpoint, addresses::Choice, dial};
 pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// Pauses grow until the whole round takes this long for each endpoint.
 const PAUSE_PER_ENDPOINT: Duration = Duration::from_millis(400);
-/// Half as much again, and a second for a lost packet, must leave a client within 5 s of service.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// Nor may the head starts of several silent replicas add up to more than this.
+/// While a dial is waiting, its replica will probably be the first to know, so every pause is the longest and this more.
+const EXTRA_PAUSE: Duration = Duration::from_secs(1);
+/// No pause or head start keeps an endpoint waiting for longer, which leaves a client within 5 s of service.
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(4);
 
 pub(super) struct Round {
@@ -21,6 +22,9 @@ pub(super) struct Round {
     next: usize,
     /// Whether the last dial to be given a head start was to a spare.
     is_spare_ahead: bool,
+    begins_at: Instant,
+    /// Those that were passed over until then have not been held up.
+    last_wait_ended_at: Instant,
 }
 
 struct Stop {
@@ -48,13 +52,24 @@ enum State {
 
 impl Round {
     pub(super) fn new(choices: Vec<Choice>) -> Self {
+        let now = Instant::now();
         let stop = |choice: Choice| Stop {
-            state: State::Free { since: Instant::now(), spread: 0.0 },
+            state: State::Free { since: now, spread: 0.0 },
             problem: None,
             pause: Duration::ZERO,
             choice,
         };
-        Self { stops: choices.into_iter().map(stop).collect(), next: 0, is_spare_ahead: false }
+        Self {
+            stops: choices.into_iter().map(stop).collect(),
+            next: 0,
+            is_spare_ahead: false,
+            begins_at: now,
+            last_wait_ended_at: now,
+        }
+    }
+
+    pub(super) fn hold_back(&mut self, pause: Duration) {
+        self.begins_at += pause;
     }
 
     pub(super) fn endpoint(&self, place: usize) -> &Endpoint {
@@ -84,8 +99,12 @@ impl Round {
         let State::Free { since, spread } = stop.state else { return None };
         let may_pass = is_clear || self.is_probe(stop) || (self.is_spare_ahead && !stop.choice.is_spare);
         let is_wanted = self.stalled().all(|address| address != stop.choice.endpoint.address());
-        let pause = if self.is_waiting() { LONGEST_PAUSE } else { stop.pause }.mul_f64(spread);
-        is_wanted.then(|| since + if may_pass { pause } else { LONGEST_HOLD_UP })
+        let due_at = match stop.problem {
+            _ if !may_pass => since.max(self.last_wait_ended_at) + LONGEST_HOLD_UP,
+            Some(_) if self.is_waiting() => since + LONGEST_PAUSE.mul_f64(spread) + EXTRA_PAUSE,
+            _ => since + stop.pause.mul_f64(spread),
+        };
+        is_wanted.then(|| due_at.max(self.begins_at))
     }
 
     pub(super) fn next_due(&self, is_clear: bool) -> Option<Instant> {
@@ -114,15 +133,24 @@ impl Round {
     pub(super) fn note_failure(&mut self, place: usize, problem: Problem) {
         let longest = (PAUSE_PER_ENDPOINT * self.stops.len() as u32).min(LONGEST_PAUSE);
         let stop = &mut self.stops[place];
+        if matches!(stop.state, State::Waiting { .. }) {
+            self.last_wait_ended_at = Instant::now();
+        }
         stop.state = State::Free { since: Instant::now(), spread: 0.5 + fastrand::f64() };
         (stop.problem, stop.pause) = (Some(problem), (stop.pause * 2).clamp(FIRST_PAUSE, longest));
     }
 
     /// Whether to keep the stream. An address that is not its replica's own may lead to another replica next time.
+    /// And each wait costs its replica reminders, so one that another speaks for in full is not kept.
     pub(super) fn note_wait(&mut self, place: usize, why: Problem, stalled: Vec<String>) -> bool {
-        let stop = &mut self.stops[place];
-        let stays = stalled.first().is_some_and(|own| own == stop.choice.endpoint.address());
+        let covers = |(other, stop): (usize, &Stop)| {
+            other != place
+                && matches!(&stop.state, State::Waiting { stalled: theirs } if stalled.iter().all(|it| theirs.contains(it)))
+        };
+        let is_own = stalled.first().is_some_and(|own| own == self.endpoint(place).address());
+        let stays = is_own && !self.stops.iter().enumerate().any(covers);
         if stays {
+            let stop = &mut self.stops[place];
             (stop.problem, stop.state) = (Some(why), State::Waiting { stalled });
         } else {
             self.note_failure(place, why);

@@ -64,6 +64,11 @@ impl Search {
         }
     }
 
+    /// Meanwhile, it still hears a stream that is waiting.
+    pub(super) fn begin_after(&mut self, pause: Duration) {
+        self.round.hold_back(pause);
+    }
+
     /// Takes a stream that was in use as a dial that has been told to wait.
     pub(super) fn wait_at(&mut self, endpoint: &Endpoint, wait: Wait) {
         if let Some(place) = self.round.place_of(endpoint) {
@@ -83,15 +88,14 @@ impl Search {
             self.start_dials(turn.take());
             let wake_at = self.held_until.into_iter().chain(self.round.next_due(self.held_until.is_none())).min();
             tokio::select! {
-                           biased;
-                           Some(joined) = self.dials.join_next() => match joined {
-                               Ok(dialled) => break dialled,
-                               Err(crash) if crash.is_panic() => std::panic::resume_unwind(crash.into_panic()),
-                               Err(_runtime_is_ending) => std::future::pending().await,
-                           },
-                           () = sleep_until(wake_at.unwrap_or_else(Instant::now)), if wake_at.is_some() => self.note_time(),
-            else => std::future::pending().await,
-                       }
+                biased;
+                Some(joined) = self.dials.join_next() => match joined {
+                    Ok(dialled) => break dialled,
+                    Err(crash) if crash.is_panic() => std::panic::resume_unwind(crash.into_panic()),
+                    Err(_runtime_is_ending) => std::future::pending().await,
+                },
+                () = sleep_until(wake_at.unwrap_or_else(|| Instant::now() + DIAL_WITHIN)) => self.note_time(),
+            }
         };
         if self.round.held_up_others(place) {
             // Several are down, so the crowd is that much larger, and those that are left are fewer.

@@ -7,11 +7,16 @@ use std::{
     time::Duration,
 };
 
+use gavel_proto::Replies;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 const SLOWEST_PACE: Duration = Duration::from_secs(2);
 
-/// After a frame has gone, the next waits for one from the replica, but no longer than the replica's pace.
+pub(super) fn pace(frame: &Replies) -> Duration {
+    Duration::from_millis(frame.pace_ms.into()).min(SLOWEST_PACE)
+}
+
+/// After a frame has gone, the next waits for the replica's pace or, unless that is firm, for a frame from it.
 #[derive(Default)]
 pub(super) struct Turns(Mutex<State>);
 
@@ -27,8 +32,11 @@ impl Turns {
         self.0.lock().expect("nothing panics under this lock")
     }
 
-    pub(super) fn note_received(&self, pace_ms: u32) {
-        let pace = Duration::from_millis(pace_ms.into()).min(SLOWEST_PACE);
+    pub(super) fn note_received(&self, frame: &Replies) {
+        let pace = pace(frame);
+        if frame.firm_pace {
+            return self.state().pace = pace;
+        }
         let before = std::mem::replace(&mut *self.state(), State { pace, ..State::default() });
         if let Some((_, sender)) = before.waiting {
             sender.wake();

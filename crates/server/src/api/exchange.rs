@@ -106,11 +106,12 @@ pub(super) struct Frames {
 
 impl Frames {
     fn frame(&self, items: Vec<proto::Reply>) -> proto::Replies {
-        let Terms { patience, pace, is_crowded } = self.terms;
+        let Terms { patience, pace, is_firm, is_crowded } = self.terms;
         proto::Replies {
             items,
             patience_ms: patience.duration().as_millis() as u32,
             pace_ms: pace.as_millis() as u32,
+            firm_pace: is_firm,
             crowded: is_crowded,
         }
     }

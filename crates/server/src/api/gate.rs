@@ -29,7 +29,10 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
-use super::access::{Visit, Visitor};
+use super::{
+    access::{Visit, Visitor},
+    cork::Corkable,
+};
 use crate::trust::Trust;
 
 const RESERVED_FILES: u64 = 512;
@@ -44,6 +47,8 @@ const FAREWELL: Duration = Duration::from_secs(1);
 /// Frees the connections of machines that vanish.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(25);
+/// With this many connections, packets matter more than a new one's first milliseconds.
+const CROWD: usize = 100;
 const WINDOW_BYTES: u32 = 2 << 20;
 const CALLS_PER_CONNECTION: u32 = 1024;
 const HEADER_BYTES: usize = 16 << 10;
@@ -53,6 +58,7 @@ struct Arrival {
     number: u64,
     district: District,
     at: Instant,
+    is_in_crowd: bool,
 }
 
 struct Gate {
@@ -76,8 +82,8 @@ pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<T
             sleep(AFTER_FAILED_ACCEPT).await;
             continue;
         };
-        let is_crowded = places.available_permits() == 0 || gate.strangers().len() >= MOST_STRANGERS;
-        let place = if is_crowded && gate.oust_a_stranger() {
+        let is_full = places.available_permits() == 0 || gate.strangers().len() >= MOST_STRANGERS;
+        let place = if is_full && gate.oust_a_stranger() {
             places.clone().acquire_owned().await.ok()
         } else {
             places.clone().try_acquire_owned().ok()
@@ -87,8 +93,10 @@ pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<T
         }
         if let Some(place) = place {
             let (mut strangers, gate) = (gate.strangers(), gate.clone());
+            let is_in_crowd = most - places.available_permits() >= CROWD;
             let visit = async move {
-                gate.receive(socket, Arrival { number, district: from.ip().into(), at: Instant::now() }).await;
+                gate.receive(socket, Arrival { number, district: from.ip().into(), at: Instant::now(), is_in_crowd })
+                    .await;
                 gate.strangers().remove(&number);
                 drop(place);
             };
@@ -137,9 +145,21 @@ impl Gate {
         // These fail only if the connection already has.
         let _ = socket.set_nodelay(true);
         let _ = SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE));
-        let Some(trust) = &self.trust else { return Box::pin(self.converse(socket, arrival)).await };
+        let mut socket = Corkable::new(socket);
+        let Some(trust) = &self.trust else {
+            if arrival.is_in_crowd && timeout_at(introduce_by, socket.speaks_plain_http2()).await == Ok(true) {
+                socket.cork();
+            }
+            return Box::pin(self.converse(socket, arrival)).await;
+        };
         match Box::pin(timeout_at(introduce_by, TlsAcceptor::from(trust.current().api.clone()).accept(socket))).await {
-            Ok(Ok(stream)) => Box::pin(self.converse(Box::new(stream), arrival)).await,
+            Ok(Ok(mut stream)) => {
+                let (socket, session) = stream.get_mut();
+                if arrival.is_in_crowd && session.alpn_protocol() == Some(b"h2") {
+                    socket.cork();
+                }
+                Box::pin(self.converse(Box::new(stream), arrival)).await
+            }
             Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
             Err(_) => tracing::debug!("a TLS handshake took too long"),
         }

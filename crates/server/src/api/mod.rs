@@ -2,6 +2,7 @@
 
 mod access;
 mod backup;
+mod cork;
 mod decode;
 mod drain;
 mod exchange;
@@ -45,7 +46,9 @@ pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
         socket.set_reuseaddr(true)?;
         tcp::send_bursts_at_once((&socket).into());
         socket.bind(address)?;
-        socket.listen(ACCEPT_BACKLOG)
+        let listener = socket.listen(ACCEPT_BACKLOG)?;
+        tcp::acknowledge_with_answers((&listener).into());
+        std::io::Result::Ok(listener)
     };
     listen().with_context(|| format!("cannot listen on {address}; free that port, or choose another with --listen"))
 }

@@ -34,6 +34,8 @@ pub(crate) use transfer::Wanted;
 const QUEUED_BATCHES: usize = 4096;
 const WRITE_BYTES: usize = 256 << 10;
 const RECONNECT_AFTER: Duration = Duration::from_millis(25);
+/// It doubles to this, since the dials to several dead replicas add up on a network that is full.
+const SLOWEST_RECONNECT: Duration = Duration::from_millis(100);
 /// A peer is sent many pulses a second, so one that is sent nothing for this long is no longer a peer.
 const IDLE_FOR: Duration = Duration::from_secs(10);
 const AFTER_REFUSAL: Duration = Duration::from_secs(2);
@@ -102,7 +104,7 @@ impl Shared {
     fn keep_sending(&self, peer: ReplicaId, queued: &Receiver<Vec<Envelope>>) {
         hurry();
         let name = &*self.group.name(peer);
-        let mut wanted_at = Instant::now();
+        let (mut wanted_at, mut pause) = (Instant::now(), Duration::ZERO);
         while wanted_at.elapsed() < IDLE_FOR {
             let lineage = self.group.lineage();
             let dialled = Link::dial(&self.group, peer, self.source, Purpose::Messages);
@@ -110,7 +112,7 @@ impl Shared {
             if queued.try_iter().take(queued.len()).count() > 0 {
                 wanted_at = Instant::now();
             }
-            let pause = match dialled {
+            pause = match dialled {
                 Ok(link) => {
                     let Err(error) = send_all(link, queued, || self.group.lineage() == lineage) else { return };
                     tracing::debug!(peer = name, %error, "lost the connection to a replica");
@@ -121,7 +123,7 @@ impl Shared {
                     tracing::error!(peer = name, %error, "a replica refuses to talk to this one");
                     AFTER_REFUSAL
                 }
-                Err(_) => RECONNECT_AFTER,
+                Err(_) => (2 * pause).clamp(RECONNECT_AFTER, SLOWEST_RECONNECT),
             };
             thread::sleep(pause);
         }

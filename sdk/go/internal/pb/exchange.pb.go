@@ -141,7 +141,9 @@ type Replies struct {
 	// Set by a replica whose network is full. After sending a frame, hold the next until one arrives, but no longer than this.
 	PaceMs uint32 `protobuf:"varint,3,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
 	// If this stream is lost, so are a crowd of others. Be slow to dial a second replica.
-	Crowded       bool `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Crowded bool `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// The network is fuller still. This frame does not end a hold, and if the stream is lost, the next dial must wait too.
+	FirmPace      bool `protobuf:"varint,5,opt,name=firm_pace,json=firmPace,proto3" json:"firm_pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *Replies) GetPaceMs() uint32 {
 func (x *Replies) GetCrowded() bool {
 	if x != nil {
 		return x.Crowded
+	}
+	return false
+}
+
+func (x *Replies) GetFirmPace() bool {
+	if x != nil {
+		return x.FirmPace
 	}
 	return false
 }
@@ -2075,13 +2084,14 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\n" +
 	"\x17gavel/v1/exchange.proto\x12\bgavel.v1\x1a\x14gavel/v1/types.proto\"3\n" +
 	"\bRequests\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.gavel.v1.RequestR\x05items\"\x84\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.gavel.v1.RequestR\x05items\"\xa1\x01\n" +
 	"\aReplies\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.gavel.v1.ReplyR\x05items\x12\x1f\n" +
 	"\vpatience_ms\x18\x02 \x01(\rR\n" +
 	"patienceMs\x12\x17\n" +
 	"\apace_ms\x18\x03 \x01(\rR\x06paceMs\x12\x18\n" +
-	"\acrowded\x18\x04 \x01(\bR\acrowded\"\xb8\x05\n" +
+	"\acrowded\x18\x04 \x01(\bR\acrowded\x12\x1b\n" +
+	"\tfirm_pace\x18\x05 \x01(\bR\bfirmPace\"\xb8\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +

@@ -14,16 +14,18 @@ class Requests(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ("items", "patience_ms", "pace_ms", "crowded")
+    __slots__ = ("items", "patience_ms", "pace_ms", "crowded", "firm_pace")
     ITEMS_FIELD_NUMBER: _ClassVar[int]
     PATIENCE_MS_FIELD_NUMBER: _ClassVar[int]
     PACE_MS_FIELD_NUMBER: _ClassVar[int]
     CROWDED_FIELD_NUMBER: _ClassVar[int]
+    FIRM_PACE_FIELD_NUMBER: _ClassVar[int]
     items: _containers.RepeatedCompositeFieldContainer[Reply]
     patience_ms: int
     pace_ms: int
     crowded: bool
-    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., patience_ms: _Optional[int] = ..., pace_ms: _Optional[int] = ..., crowded: bool = ...) -> None: ...
+    firm_pace: bool
+    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., patience_ms: _Optional[int] = ..., pace_ms: _Optional[int] = ..., crowded: bool = ..., firm_pace: bool = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory")
