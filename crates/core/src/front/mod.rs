@@ -335,7 +335,8 @@ impl Front {
             match self.leaving {
                 Some(moves) => self.streams.ask_to_move(moves, None, &self.balance.roomiest),
                 None => {
-                    let moves = self.balance.moves(SWEEP_EVERY);
+                    // Each move is a dial, and a full network has room for few.
+                    let moves = self.balance.moves(if self.is_swamped() { SWEEP_EVERY / 3 } else { SWEEP_EVERY });
                     self.streams.ask_to_move(moves, self.balance.errand.district, &self.balance.errand.to);
                 }
             }

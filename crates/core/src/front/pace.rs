@@ -21,16 +21,16 @@ const FALLS_WITHIN: Duration = Duration::from_secs(3);
 const SLOWEST_FOR_SHARDS: Duration = Duration::from_millis(100);
 const SLOWEST_FOR_WORKERS: Duration = Duration::from_millis(500);
 /// A client's requests are far apart, so only a long wait finds them company. That is the last resort.
-const CLIENTS_WAIT_FROM: Duration = Duration::from_millis(200);
+const CLIENTS_WAIT_FROM: Duration = Duration::from_millis(250);
 /// Trips that are so slow for this long are no hiccup, and the clients' pace is then firm.
 const FIRM_AFTER: Duration = Duration::from_secs(1);
 /// That time counts up to twice as much, and wears off at one part in this many of the time that passes.
 const WEAR: u32 = 20;
 /// The network is then at its very limit, and only a slow fall leaves it any room for a fault.
 const FIRM_FALLS_WITHIN: Duration = Duration::from_secs(15);
-/// The least delay at which everybody is paced as slowly as can be.
-const BRACED: Duration = Duration::from_millis(325);
-/// More would only take longer to fall.
+/// For the same reason, a firm pace lasts until the delay is this short.
+const FIRM_FROM: Duration = Duration::from_millis(100);
+/// Everybody is paced as slowly as can be well before this, and more would only take longer to fall.
 const LONGEST_DELAY: Duration = Duration::from_millis(425);
 
 #[derive(Clone, Copy, Default)]
@@ -51,12 +51,12 @@ impl Pace {
         let quick = QUICK.max(SPREAD * self.quickest.unwrap_or_default());
         let delay = if streams >= CROWD { trip.saturating_sub(quick) } else { Duration::ZERO };
         self.slow_for = match self.slow_for {
-            so_far if delay > CLIENTS_WAIT_FROM => (so_far + elapsed).min(2 * FIRM_AFTER),
+            so_far if delay > self.clients_wait_from() => (so_far + elapsed).min(2 * FIRM_AFTER),
             so_far => so_far.saturating_sub(elapsed / WEAR),
         };
         let within = match self.delay {
             lately if delay > lately => RISES_WITHIN,
-            _ if self.is_firm() => FIRM_FALLS_WITHIN,
+            _ if self.is_firm() && !(delay.is_zero() && streams >= CROWD) => FIRM_FALLS_WITHIN,
             _ => FALLS_WITHIN,
         };
         let weight = elapsed.div_duration_f64(within + elapsed);
@@ -65,11 +65,11 @@ impl Pace {
 
     /// For a rush that is known to be coming. By the time that trips had shown it, packets would have been lost.
     pub(super) fn brace(&mut self) {
-        (self.delay, self.slow_for) = (self.delay.max(BRACED), 2 * FIRM_AFTER);
+        (self.delay, self.slow_for) = (LONGEST_DELAY, 2 * FIRM_AFTER);
     }
 
     pub(super) fn is_firm(self) -> bool {
-        self.delay > CLIENTS_WAIT_FROM && self.slow_for >= FIRM_AFTER
+        self.delay > FIRM_FROM && self.slow_for >= FIRM_AFTER
     }
 
     /// The least time between two messages to one shard.
@@ -83,7 +83,11 @@ impl Pace {
     }
 
     pub(super) fn for_clients(self) -> Duration {
-        (8 * self.delay.saturating_sub(CLIENTS_WAIT_FROM)).min(Self::SLOWEST)
+        (8 * self.delay.saturating_sub(self.clients_wait_from())).min(Self::SLOWEST)
+    }
+
+    fn clients_wait_from(self) -> Duration {
+        if self.is_firm() { FIRM_FROM } else { CLIENTS_WAIT_FROM }
     }
 
     /// About twice what a transaction takes, so that few need a sign of life.

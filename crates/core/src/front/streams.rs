@@ -60,7 +60,7 @@ pub(super) struct Streams {
     defers_refusals: bool,
     /// It outlasts the crowd, for the frames that send it away.
     crowded_until: Duration,
-    clients_crowd_until: Duration,
+    are_mostly_clients: bool,
     swept_at: Duration,
     lone_workers: usize,
 }
@@ -222,9 +222,7 @@ impl Streams {
                 self.with_replies.push(id);
             }
         }
-        if clients >= CROWD {
-            self.clients_crowd_until = now + CROWD_LINGERS;
-        }
+        self.are_mostly_clients = 2 * clients >= self.lasting;
         self.census = movable.into_iter().collect();
     }
 
@@ -232,7 +230,7 @@ impl Streams {
         let usual = self.usual_patience(now);
         let (for_workers, for_clients) = (self.pace.for_workers(), self.pace.for_clients());
         // A few clients batch by themselves, however many workers there are beside them.
-        let holds_clients = self.pace.is_firm() && now < self.clients_crowd_until;
+        let holds_clients = self.pace.is_firm() && self.are_mostly_clients;
         for id in self.with_replies.drain(..) {
             if let Some(stream) = self.open.get_mut(&id) {
                 let is_being_refused = mem::take(&mut stream.is_being_refused);

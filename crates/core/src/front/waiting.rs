@@ -17,7 +17,7 @@ use crate::{Code, Name, Refusal, StreamId};
 const REMIND_AFTER: Duration = Duration::from_millis(1200);
 const REMINDERS_SPREAD_OVER: Duration = Duration::from_millis(500);
 /// They come out a few at a time, since each has claims and calls to send at once.
-const SWEEPS_TO_EMPTY: usize = 125;
+const SWEEPS_TO_EMPTY: usize = 150;
 const FEWEST_PER_SWEEP: usize = 4;
 
 #[derive(Default)]
