@@ -51,6 +51,10 @@ impl Replica {
         self.front.survey(leader == Some(self.id), &serving.filter(|_| leader.is_some()).collect::<Vec<_>>());
     }
 
+    pub(super) fn is_any_swamped(&self) -> bool {
+        self.front.is_swamped() || in_touch(&self.gossip, &self.consensus).any(|(_, gossip)| gossip.is_swamped)
+    }
+
     /// Whether other fronts are serving, all with ease, and so could take this one's streams.
     pub(super) fn others_have_room(&self) -> bool {
         let mut serving = in_touch(&self.gossip, &self.consensus).filter(|(_, it)| it.streams.is_some()).peekable();

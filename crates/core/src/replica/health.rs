@@ -5,7 +5,7 @@
 
 use std::{mem, time::Duration};
 
-use super::{Replica, gossip::in_touch};
+use super::Replica;
 use crate::{
     Code, Epoch, Index, Refusal, ReplicaId,
     consensus::{Member, Standing},
@@ -15,6 +15,8 @@ use crate::{
 
 /// How long requests are held while nothing commits, as during an election.
 const HOLD: Duration = Duration::from_millis(1200);
+/// On a full network, it takes a second to miss a leader, and as long again to elect another.
+const SWAMPED_HOLD: Duration = Duration::from_millis(3200);
 /// A crowded front holds them for longer. Its streams would land on the others all at once, and make them late in turn.
 const HOLD_PER_STREAM: Duration = Duration::from_micros(600);
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
@@ -135,7 +137,8 @@ impl Replica {
 
     fn trouble(&mut self) -> Option<Trouble> {
         let streams = self.front.streams() as u32;
-        let hold = (HOLD + HOLD_PER_STREAM * streams).min(LONGEST_HOLD);
+        let usual = if self.is_any_swamped() { SWAMPED_HOLD } else { HOLD };
+        let hold = (usual + HOLD_PER_STREAM * streams).min(LONGEST_HOLD);
         let must_carry_on = self.uptime < self.health.applied_at + hold && !self.others_have_room();
         let hold = if must_carry_on { hold + LAG_PER_STREAM * streams } else { hold };
         let health = &mut self.health;
@@ -170,9 +173,7 @@ impl Replica {
         self.front.set_following(self.consensus.leader().is_some_and(|leader| leader != self.id));
         let term = self.consensus.term();
         let has_new_leader = self.consensus.leader().is_some() && mem::replace(&mut self.health.led_term, term) != term;
-        let is_any_swamped =
-            self.front.is_swamped() || in_touch(&self.gossip, &self.consensus).any(|(_, gossip)| gossip.is_swamped);
-        if is_any_swamped || (has_new_leader && self.front.is_strained()) {
+        if self.is_any_swamped() || (has_new_leader && self.front.is_strained()) {
             self.consensus.excuse_the_living();
         }
         // A crowded front is slow to close, but its shards are few, and every other front's clients wait for them.
