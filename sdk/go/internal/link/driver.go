@@ -44,7 +44,7 @@ func newDriver(l *Link, options Options, creds credentials) *driver {
 }
 
 func (d *driver) run(ctx context.Context) {
-	for current := d.find(ctx); current != nil; {
+	for current := d.find(ctx, 0); current != nil; {
 		since := time.Now()
 		d.adopt(ctx, current)
 		next, leave := d.listen(ctx, current)
@@ -69,7 +69,11 @@ func (d *driver) run(ctx context.Context) {
 			if !wasOwed {
 				d.waitUntilWanted(ctx)
 			}
-			next = d.find(ctx)
+			var pause time.Duration
+			if leave.Problem != nil {
+				pause = d.patience.firstPause()
+			}
+			next = d.find(ctx, pause)
 		}
 		current = next
 	}
@@ -91,13 +95,13 @@ func (d *driver) waitUntilWanted(ctx context.Context) {
 	}
 }
 
-func (d *driver) startSearching() {
+func (d *driver) startSearching(pause time.Duration) {
 	if d.search.cancel == nil {
 		choices := d.addresses.order(d.aim)
 		// A replica lists the others before it sends anyone to them.
 		movable := (len(choices) > 1 || !d.options.FixedEndpoints) && d.blindMoves < mostBlindMoves
 		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Movable: movable}
-		d.search, d.waiting = newSearch(choices, d.creds, hello, &d.patience, d.waiting), nil
+		d.search, d.waiting = newSearch(choices, d.creds, hello, &d.patience, d.waiting, pause), nil
 	}
 }
 
@@ -109,9 +113,9 @@ func (d *driver) stopSearching() {
 }
 
 // find returns a welcomed stream, or nil once the link is closed.
-func (d *driver) find(ctx context.Context) *stream {
+func (d *driver) find(ctx context.Context, pause time.Duration) *stream {
 	for refusals := 0; ctx.Err() == nil; refusals++ {
-		d.startSearching()
+		d.startSearching(pause)
 		select {
 		case found := <-d.search.found:
 			return found
@@ -188,7 +192,7 @@ func (d *driver) listen(ctx context.Context, s *stream) (*stream, *pb.Leave) {
 		case <-silence.C:
 			// A silence is often one lost packet, and leaving means sending everything again. So the stream is kept meanwhile.
 			if giveUpBy == nil && d.isOwed() {
-				d.startSearching()
+				d.startSearching(0)
 				d.patience.noteSilence()
 				giveUpBy = time.After(d.patience.benefitOfDoubt())
 			}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"gavel/internal/pb"
@@ -17,6 +18,9 @@ const (
 	leastBenefit   = 500 * time.Millisecond
 	// A crowd's dials are slow because there are so many, and a second dial each would double them.
 	headStartInCrowd = 1500 * time.Millisecond
+	// A dial takes as many packets as this many frames, and a network with a firm pace has none to spare.
+	pacesToDial       = 3
+	longestFirstPause = 3 * time.Second
 )
 
 // patience is how long a replica that owes an answer may be silent before another is sought.
@@ -26,12 +30,21 @@ type patience struct {
 	lastSilence time.Time
 	asked       time.Duration // by the last frame, however old: it tells of the crowd that would move with this stream
 	askedAt     time.Time
-	isInCrowd   bool // also by the last frame
+	isInCrowd   bool          // also by the last frame
+	firmPace    time.Duration // likewise
 }
 
 func (p *patience) grant(frame *pb.Replies) {
 	p.asked = min(time.Duration(frame.PatienceMs)*time.Millisecond, mostGranted)
 	p.askedAt, p.isInCrowd = time.Now(), frame.Crowded
+	if p.firmPace = 0; frame.FirmPace {
+		p.firmPace = time.Duration(frame.PaceMs) * time.Millisecond
+	}
+}
+
+// firstPause is how long to wait before dialling, when the stream has broken or been sent away.
+func (p *patience) firstPause() time.Duration {
+	return rand.N(min(pacesToDial*p.firmPace, longestFirstPause) + 1)
 }
 
 // headStart is how long a dial has before another joins it.

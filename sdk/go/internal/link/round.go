@@ -15,18 +15,24 @@ const (
 	// Pauses grow until the whole round takes this long for each endpoint.
 	pausePerEndpoint = 400 * time.Millisecond
 	longestPause     = 2 * time.Second
+	// While a dial is waiting, its replica will probably be the first to know, so every pause is the longest and this more.
+	extraPause = time.Second
+	// No head start keeps an endpoint waiting for longer.
+	longestHoldUp = 4 * time.Second
 )
 
 // A round is what a search knows of each endpoint, and so which to dial next.
 type round struct {
-	stops []*stop
-	next  int // the place after the one that was last dialled
+	stops           []*stop
+	next            int  // the place after the one that was last dialled
+	isSpareAhead    bool // the last dial to be given a head start was to a spare
+	beginsAt        time.Time
+	lastWaitEndedAt time.Time // those that were passed over until then have not been held up
 }
 
 type stop struct {
 	choice
-	replica       string // the listed address of the replica there, as far as is known
-	goesWithNext  bool   // a spare gets no head start over a first choice
+	goesWithNext  bool // a spare gets no head start over a first choice
 	hasDial       bool
 	holdsUpOthers bool     // its dial was given a head start, and has not been answered
 	stalled       []string // what its dial was last told, if that is waiting
@@ -36,10 +42,11 @@ type stop struct {
 	spread        float64 // stretches or shrinks the pause
 }
 
-func newRound(choices []choice) (r round) {
+func newRound(choices []choice, after time.Duration) round {
+	r := round{beginsAt: time.Now().Add(after), lastWaitEndedAt: time.Now()}
 	for place, choice := range choices {
 		goesWithNext := choice.isSpare && place+1 < len(choices) && !choices[place+1].isSpare
-		r.stops = append(r.stops, &stop{choice: choice, replica: choice.endpoint, goesWithNext: goesWithNext})
+		r.stops = append(r.stops, &stop{choice: choice, goesWithNext: goesWithNext})
 	}
 	return r
 }
@@ -55,14 +62,24 @@ func (r *round) isWaiting() bool {
 // Long pauses leave no time for the head starts of those that are probably still down.
 func (r *round) isProbe(s *stop) bool { return r.isWaiting() && isUnreachable(s.problem) }
 
-// dueAt is when the endpoint may be dialled, if at all. Unless the way is clear of head starts, only a probe may be.
+// dueAt is when the endpoint may be dialled, if at all. Unless the way is clear of head starts, only a probe may be,
+// or a first choice that is behind a spare, or one that has been held up for too long.
 func (r *round) dueAt(s *stop, isClear bool) (time.Time, bool) {
-	isStalled := slices.ContainsFunc(r.stops, func(other *stop) bool { return slices.Contains(other.stalled, s.replica) })
-	pause := s.pause
-	if r.isWaiting() {
-		pause = longestPause
+	at := s.failedAt.Add(time.Duration(float64(s.pause) * s.spread))
+	if mayPass := isClear || r.isProbe(s) || (r.isSpareAhead && !s.isSpare); !mayPass {
+		at = later(s.failedAt, r.lastWaitEndedAt).Add(longestHoldUp)
+	} else if s.problem != nil && r.isWaiting() {
+		at = s.failedAt.Add(time.Duration(float64(longestPause)*s.spread) + extraPause)
 	}
-	return s.failedAt.Add(time.Duration(float64(pause) * s.spread)), !s.hasDial && !isStalled && (isClear || r.isProbe(s))
+	isStalled := slices.ContainsFunc(r.stops, func(other *stop) bool { return slices.Contains(other.stalled, s.endpoint) })
+	return later(at, r.beginsAt), !s.hasDial && !isStalled
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 func (r *round) dueTimes(isClear bool) (times []time.Time) {
@@ -81,6 +98,9 @@ func (r *round) takeDue(isClear bool) *stop {
 		s := r.stops[place]
 		if at, ok := r.dueAt(s, isClear); ok && !at.After(time.Now()) {
 			s.hasDial, s.holdsUpOthers, r.next = true, !s.goesWithNext && !r.isProbe(s), place+1
+			if s.holdsUpOthers {
+				r.isSpareAhead = s.isSpare
+			}
 			return s
 		}
 	}
@@ -89,13 +109,19 @@ func (r *round) takeDue(isClear bool) *stop {
 
 // noteRefusal reports whether to keep the stream waiting.
 // An address that is not its replica's own may lead to another replica next time.
+// And each wait costs its replica reminders, so one that another speaks for in full is not kept.
 func (r *round) noteRefusal(s *stop, refusal answer) bool {
 	s.problem, s.holdsUpOthers = refusal.problem, false
-	if len(refusal.stalled) > 0 {
-		if s.replica = refusal.stalled[0]; s.replica == s.endpoint {
-			s.hasDial, s.stalled = true, refusal.stalled
-			return true
-		}
+	covers := func(other *stop) bool {
+		isLeftOut := func(address string) bool { return !slices.Contains(other.stalled, address) }
+		return other != s && !slices.ContainsFunc(refusal.stalled, isLeftOut)
+	}
+	if len(refusal.stalled) > 0 && refusal.stalled[0] == s.endpoint && !slices.ContainsFunc(r.stops, covers) {
+		s.hasDial, s.stalled = true, refusal.stalled
+		return true
+	}
+	if len(s.stalled) > 0 {
+		r.lastWaitEndedAt = time.Now()
 	}
 	s.hasDial, s.stalled, s.failedAt, s.spread = false, nil, time.Now(), 0.5+rand.Float64()
 	s.pause = min(max(2*s.pause, firstPause), time.Duration(len(r.stops))*pausePerEndpoint, longestPause)

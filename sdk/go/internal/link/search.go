@@ -33,12 +33,13 @@ type seeker struct {
 	mustStandBack bool
 }
 
-// newSearch takes over the stream that was in use, if that has been told to wait.
-func newSearch(choices []choice, creds credentials, hello *pb.Hello, p *patience, waiting *answer) search {
+// newSearch takes over the stream that was in use, if that has been told to wait, and hears it from the start.
+// It dials nothing until after the pause.
+func newSearch(choices []choice, creds credentials, hello *pb.Hello, p *patience, waiting *answer, pause time.Duration) search {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := search{len(choices), make(chan *stream), make(chan *pb.Problem), cancel}
 	k := &seeker{
-		round: newRound(choices), creds: creds, hello: hello, answers: make(chan answer),
+		round: newRound(choices, pause), creds: creds, hello: hello, answers: make(chan answer),
 		headStart: p.headStart(), mustStandBack: p.isInCrowd,
 	}
 	if waiting != nil {

@@ -36,7 +36,7 @@ type stream struct {
 	frames   chan *pb.Replies // closed when the stream has ended
 	ending   error            // why, once frames is closed
 	paceMs   atomic.Uint32    // what the last frame asked for
-	heard    chan struct{}    // a frame has come since the last was sent
+	heard    chan struct{}    // a frame without a firm pace has come since the last was sent
 	close    func()
 }
 
@@ -177,9 +177,11 @@ func (s *stream) read(ctx context.Context, call grpc.ClientStream) error {
 			return err
 		}
 		s.paceMs.Store(frame.PaceMs)
-		select {
-		case s.heard <- struct{}{}:
-		default:
+		if !frame.FirmPace {
+			select {
+			case s.heard <- struct{}{}:
+			default:
+			}
 		}
 		select {
 		case s.frames <- frame:

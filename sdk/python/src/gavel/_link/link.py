@@ -91,8 +91,9 @@ class Link:
             movable = (len(choices) > 1 or self._learns) and self._blind_moves < _MOST_BLIND_MOVES
             hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self._cluster, movable=movable)
             waiting, self._waiting = self._waiting, None
+            pause = self._patience.first_pause() if self._stream is None and self._aim is None else 0
             self._search = Search(
-                choices, self._credentials, hello, self._patience, waiting, self._adopt, self._note_refusal
+                choices, self._credentials, hello, self._patience, waiting, pause, self._adopt, self._note_refusal
             )
 
     def close(self) -> None:

@@ -14,6 +14,10 @@ _FIRST_PAUSE = 0.02
 _PAUSE_PER_ENDPOINT = 0.4
 """Pauses grow until the whole round takes this long for each endpoint."""
 _LONGEST_PAUSE = 2.0
+_EXTRA_PAUSE = 1.0
+"""While a dial is waiting, its replica will probably be the first to know, so pauses are the longest and this more."""
+_LONGEST_HOLD_UP = 4.0
+"""No head start keeps an endpoint waiting for longer."""
 
 
 def jitter(seconds: float) -> float:
@@ -25,8 +29,6 @@ def jitter(seconds: float) -> float:
 class Stop:
     endpoint: str
     is_spare: bool
-    replica: str
-    """The listed address of the replica there, as far as is known."""
     has_dial: bool = False
     holds_up_others: bool = False
     """Its dial was given a head start, and has not been answered."""
@@ -40,18 +42,35 @@ class Stop:
 
 
 class Round:
-    def __init__(self, choices: list[Choice]) -> None:
-        self.stops = [Stop(endpoint, is_spare, replica=endpoint) for endpoint, is_spare in choices]
+    def __init__(self, choices: list[Choice], first_pause: float) -> None:
+        self.stops = [Stop(endpoint, is_spare) for endpoint, is_spare in choices]
         self._next = 0
         """The place after the one that was last dialled."""
+        self._is_spare_ahead = False
+        """Whether the last dial to be given a head start was to a spare."""
+        self._begins_at = time.monotonic() + first_pause
+        self._last_wait_ended_at = time.monotonic()
+        """Those that were passed over until then have not been held up."""
 
     def due_times(self, is_clear: bool) -> dict[int, float]:
-        """When each place may be dialled. Unless the way is clear of head starts, only a probe may be."""
+        """When each place may be dialled.
+
+        Unless the way is clear of head starts, only a probe may be, or a first choice that is behind a spare,
+        or one that has been held up for too long.
+        """
         stalled = {address for stop in self.stops for address in stop.stalled}
+
+        def due_at(stop: Stop) -> float:
+            if not (is_clear or self._is_probe(stop) or (self._is_spare_ahead and not stop.is_spare)):
+                return max(stop.failed_at, self._last_wait_ended_at) + _LONGEST_HOLD_UP
+            if stalled and stop.error:
+                return stop.failed_at + _LONGEST_PAUSE * stop.spread + _EXTRA_PAUSE
+            return stop.failed_at + stop.pause * stop.spread
+
         return {
-            place: stop.failed_at + (_LONGEST_PAUSE if stalled else stop.pause) * stop.spread
+            place: max(due_at(stop), self._begins_at)
             for place, stop in enumerate(self.stops)
-            if not stop.has_dial and stop.replica not in stalled and (is_clear or self._is_probe(stop))
+            if not stop.has_dial and stop.endpoint not in stalled
         }
 
     def take_due(self, is_clear: bool) -> Stop | None:
@@ -64,19 +83,23 @@ class Round:
         # A spare gets no head start over a first choice.
         goes_with_next = stop.is_spare and any(not after.is_spare for after in self.stops[place + 1 :])
         stop.has_dial, stop.holds_up_others = True, not goes_with_next and not self._is_probe(stop)
+        if stop.holds_up_others:
+            self._is_spare_ahead = stop.is_spare
         return stop
 
     def note_refusal(self, stop: Stop, why: Error, stalled: Sequence[str]) -> bool:
         """Returns whether to keep the stream waiting.
 
         An address that is not its replica's own may lead to another replica next time.
+        And each wait costs its replica reminders, so one that another speaks for in full is not kept.
         """
         stop.error, stop.holds_up_others = why, False
-        if stalled:
-            stop.replica = stalled[0]
-            if stop.replica == stop.endpoint:
-                stop.has_dial, stop.stalled = True, stalled
-                return True
+        is_covered = any(other is not stop and set(stalled) <= set(other.stalled) for other in self.stops)
+        if stalled and stalled[0] == stop.endpoint and not is_covered:
+            stop.has_dial, stop.stalled = True, stalled
+            return True
+        if stop.stalled:
+            self._last_wait_ended_at = time.monotonic()
         stop.has_dial, stop.stalled, stop.failed_at, stop.spread = False, (), time.monotonic(), jitter(1)
         stop.pause = min(max(2 * stop.pause, _FIRST_PAUSE), len(self.stops) * _PAUSE_PER_ENDPOINT, _LONGEST_PAUSE)
         return False

@@ -30,12 +30,13 @@ class Search:
         hello: pb.Hello,
         patience: Patience,
         waiting: tuple[Stream, pb.Leave] | None,
+        first_pause: float,
         found: Callable[[Stream], None],
         refused: Callable[[Error], None],
     ) -> None:
         self._credentials, self._hello, self._found, self._refused = credentials, hello, found, refused
         self.choices = choices
-        self._round = Round(choices)
+        self._round = Round(choices, first_pause)
         self._head_start = patience.head_start()
         """It doubles, since slow dials are more often a crowd than several dead replicas."""
         self._held_until: float | None = None

@@ -87,7 +87,8 @@ class Stream:
         if not isinstance(frame, pb.Replies):
             raise unreachable(self.endpoint, "it closed the stream")
         self._pace = min(frame.pace_ms / 1000, _SLOWEST_PACE)
-        self._heard.set()
+        if not frame.firm_pace:
+            self._heard.set()
         return frame
 
     def send(self, request: pb.Request) -> bool:
