@@ -11,6 +11,7 @@ from rig import Agent, Proxy, Sdk, Stream, until
 
 SLOWEST_PACE = 2.0
 HEAD_START_IN_CROWD = 1.5
+LONGEST_FIRST_PAUSE = 3.0
 TROUBLE = pb.Reply(leave=pb.Leave(problem=types.Problem(code=types.CODE_NO_QUORUM)))
 
 
@@ -96,6 +97,53 @@ def test_nothing_is_held_once_the_pace_is_lifted(stranded: Stranded, proxy: Prox
         stranded.ask()
         stranded.until_frames(count)
     assert time.monotonic() < began + SLOWEST_PACE
+
+
+def test_a_frame_with_a_firm_pace_does_not_end_a_hold(stranded: Stranded, proxy: Proxy) -> None:
+    proxy.pace_ms, proxy.is_pace_firm = int(1000 * SLOWEST_PACE), True
+    stranded.hear_one_last_frame()
+    began = time.monotonic()
+    call = stranded.ask()
+    stranded.until_frames(1)
+    stranded.ask()
+    stranded.stream.flowing.set()
+    stranded.client.answer(call)
+    went, _ = stranded.until_frames(2)[1]
+    assert went >= began + SLOWEST_PACE
+
+
+def time_to_redial(client: Agent, proxy: Proxy, name: str, ending: str) -> float:
+    """Ends the client's stream, and returns once it has been served on another."""
+    stream, began = proxy.until_stream_with("job"), time.monotonic()
+    if ending == "leave":
+        stream.inject(TROUBLE)
+        until("it has left", lambda: stream.is_cut)
+    else:
+        stream.cut()
+    client.call("get_job", key=name)
+    proxy.until_stream_with("job", other_than=stream)
+    return min(dial.opened_at for dial in proxy.streams if dial.opened_at > began) - began
+
+
+@pytest.mark.parametrize("ending", ["break", "leave"])
+def test_only_after_a_firm_pace_is_there_a_pause_before_the_first_dial(
+    sdk: Sdk, proxy: Proxy, name: str, ending: str
+) -> None:
+    proxy.pace_ms = int(1000 * SLOWEST_PACE)
+    client = sdk.client()
+    client.call("enqueue", key=name, queue=name, payload=1)
+    gaps = sorted(time_to_redial(client, proxy, name, ending) for _ in range(15))
+    assert gaps[-4] < LONGEST_FIRST_PAUSE / 3
+
+    proxy.is_pace_firm = True
+    client.call("get_job", key=name)
+    # Two pauses in three are this long, so chance fails it once in three billion runs.
+    for _ in range(20):
+        gap = time_to_redial(client, proxy, name, ending)
+        assert gap < LONGEST_FIRST_PAUSE + 2
+        if gap >= LONGEST_FIRST_PAUSE / 3:
+            return
+    pytest.fail("it always dialled again at once")
 
 
 def test_pauses_grow_with_the_size_of_the_round(sdk: Sdk, proxy: Proxy, name: str) -> None:

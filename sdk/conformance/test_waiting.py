@@ -13,7 +13,7 @@ from rig import Agent, Proxy, Sdk, Stream, until
 
 NO_QUORUM = types.Problem(code=types.CODE_NO_QUORUM)
 TROUBLE = pb.Reply(leave=pb.Leave(problem=NO_QUORUM))
-LONG_PAUSE = 2.0
+SHORTEST_PAUSE, LONGEST_PAUSE = 2.0, 4.0
 GIVES_UP_AFTER = 4.0
 
 
@@ -155,7 +155,7 @@ def test_a_replica_that_is_not_named_is_dialled_slowly_and_may_win(client: Agent
         dials, refused_at = len(outage.dials()), time.monotonic()
         dial.inject(TROUBLE)
         dial = outage.until_dial(dials)
-        assert LONG_PAUSE / 2 <= dial.opened_at - refused_at < 2.5 * LONG_PAUSE
+        assert SHORTEST_PAUSE <= dial.opened_at - refused_at < LONGEST_PAUSE + 1
     assert not stream.is_cut
 
     outage.welcome(dial)
@@ -181,8 +181,9 @@ def test_when_the_wait_fails_those_named_are_dialled(client: Agent, outage: Outa
     assert_served(client, call, name)
 
 
+@pytest.mark.parametrize("wait_ends", [False, True])
 def test_a_replica_that_drops_off_the_list_is_dialled_without_waiting_for_one_that_is_down(
-    client: Agent, outage: Outage, name: str
+    client: Agent, outage: Outage, name: str, wait_ends: bool
 ) -> None:
     stream, (down, dropped) = outage.begin("job")
     call = ask(client, stream, name)
@@ -191,7 +192,10 @@ def test_a_replica_that_drops_off_the_list_is_dialled_without_waiting_for_one_th
     time.sleep(1.3)  # Its head start runs out, so the next would be the longest: 2 s.
     slow.cut()
     probe = outage.until_dial(1)
-    outage.stall(stream, stream.endpoint)
+    if wait_ends:  # Then the 4 s for which an endpoint may be held up begin again, and cannot hide a head start.
+        outage.end_wait(stream, TROUBLE)
+    else:
+        outage.stall(stream, stream.endpoint)
     dial = outage.until_dial(2)
     assert [slow.endpoint, probe.endpoint, dial.endpoint] == [down, down, dropped]
     assert dial.opened_at < probe.opened_at + 1.5
@@ -199,17 +203,36 @@ def test_a_replica_that_drops_off_the_list_is_dialled_without_waiting_for_one_th
     assert_served(client, call, name)
 
 
-def test_it_waits_only_at_a_replicas_own_address(client: Agent, outage: Outage, name: str) -> None:
-    stream, others = outage.begin("job")
+def test_it_drops_a_wait_once_another_covers_it(client: Agent, outage: Outage, name: str) -> None:
+    stream, (named, unnamed) = outage.begin("job")
     call = ask(client, stream, name)
-    outage.stall(stream, *others, stream.endpoint)
-    until("it has left", lambda: stream.is_cut)
-
-    # The first endpoint is not named now, but the replica that answered there is.
+    outage.stall(stream, stream.endpoint, named)
     dial = outage.until_dial(0)
-    outage.stall(dial, dial.endpoint, *others)
-    time.sleep(1.5 * LONG_PAUSE + 0.2)
-    assert outage.dials() == [dial]
+    outage.stall(dial, unnamed, named)
+    time.sleep(1.2)  # Both repeat lists that only overlap.
+    assert not stream.is_cut
+    assert not dial.is_cut
+
+    outage.stall(dial, unnamed, named, stream.endpoint)
+    until("the covered wait is closed", lambda: stream.is_cut)
     outage.welcome(dial)
     assert_served(client, call, name)
     assert outage.dials() == [dial]
+
+
+def test_it_waits_only_at_a_replicas_own_address(client: Agent, outage: Outage, name: str) -> None:
+    stream, others = outage.begin("job")
+    call = ask(client, stream, name)
+    refused_at = time.monotonic()
+    outage.stall(stream, *others, stream.endpoint)
+    until("it has left", lambda: stream.is_cut)
+
+    # The first endpoint is not named now. The replica that answered there is, but another may answer next time.
+    dial = outage.until_dial(0)
+    outage.stall(dial, dial.endpoint, *others)
+    again = outage.until_dial(1)
+    assert again.endpoint == stream.endpoint
+    assert SHORTEST_PAUSE <= again.opened_at - refused_at < LONGEST_PAUSE + 1
+    outage.welcome(dial)
+    assert_served(client, call, name)
+    assert outage.dials() == [dial, again]

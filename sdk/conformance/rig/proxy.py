@@ -55,6 +55,8 @@ class Proxy:
         """Also asked of the SDK in every frame."""
         self.is_crowded = False
         """What every frame says."""
+        self.is_pace_firm = False
+        """Also what every frame says."""
         self._servers = []
         self.replicas = replicas
         self.endpoints: list[str] = []
@@ -102,6 +104,7 @@ class Proxy:
             while (frame := stream.frames.get()) is not None:
                 stream.flowing.wait()
                 frame.patience_ms, frame.pace_ms, frame.crowded = self.patience_ms, self.pace_ms, self.is_crowded
+                frame.firm_pace = self.is_pace_firm
                 yield frame
 
     def _pass_requests(self, stream: Stream, frames: Iterator[pb.Requests]) -> Iterator[pb.Requests]:
