@@ -128,14 +128,14 @@ impl Balance {
     }
 
     /// How many of its streams to ask to move, `elapsed` after the last time.
-    pub(super) fn moves(&mut self, elapsed: Duration) -> usize {
+    pub(super) fn moves(&mut self, elapsed: Duration, share: f64) -> usize {
         self.rest = self.rest.saturating_sub(elapsed);
         let mut per_s = if self.rest.is_zero() { self.moves_per_s.min(MOST_MOVES_PER_S) } else { 0.0 };
         if per_s > 0.0 && self.errand.to == self.roomiest {
             self.in_vain += elapsed;
             per_s = if self.in_vain > ARRIVE_WITHIN { per_s.min(SCOUTS_PER_S) } else { per_s };
         }
-        self.due = self.due.fract() + per_s * elapsed.as_secs_f64();
+        self.due = self.due.fract() + share * per_s * elapsed.as_secs_f64();
         self.due as usize
     }
 }
@@ -161,7 +161,7 @@ mod tests {
                 leads: at == 0,
             };
             balances[own].survey(&front(own), &Vec::from_iter((0..N).filter(|&at| at != own).map(front)));
-            let moves = balances[own].moves(Duration::from_millis(20));
+            let moves = balances[own].moves(Duration::from_millis(20), 1.0);
             let Errand { district, to } = &balances[own].errand;
             let going = fronts[own].extract_if(.., |it| district.is_none_or(|district| *it == district)).take(moves);
             under_way.push_back((to.parse().unwrap(), going.collect()));
@@ -214,7 +214,7 @@ mod tests {
         let mut moves_in = |seconds: usize, arrived: usize| -> usize {
             let sweep = |_| {
                 balance.survey(&front(0, 6000), &[front(1, 6000), front(2, arrived)]);
-                balance.moves(Duration::from_millis(20))
+                balance.moves(Duration::from_millis(20), 1.0)
             };
             (0..50 * seconds).map(sweep).sum()
         };

@@ -36,6 +36,7 @@ const REST_PER_CALL: Duration = Duration::from_nanos(1500);
 const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
 const TIDY_EVERY: Duration = Duration::from_millis(400);
 const SEVERE_STRAIN: Duration = Duration::from_millis(250);
+const SWAMPED_MOVES: f64 = 0.3;
 const SWEEPS_TO_LEAVE: usize = 40;
 /// With this much on its way to the log, even reports are refused, by sending their streams away.
 const OUTBOX_BYTES: usize = 128 << 20;
@@ -335,8 +336,9 @@ impl Front {
             match self.leaving {
                 Some(moves) => self.streams.ask_to_move(moves, None, &self.balance.roomiest),
                 None => {
-                    // Each move is a dial, and a full network has room for few.
-                    let moves = self.balance.moves(if self.is_swamped() { SWEEP_EVERY / 3 } else { SWEEP_EVERY });
+                    // Each move is a dial, and a full network has room for few. But the log needs the leader's.
+                    let share = if self.is_swamped() && self.follows { SWAMPED_MOVES } else { 1.0 };
+                    let moves = self.balance.moves(SWEEP_EVERY, share);
                     self.streams.ask_to_move(moves, self.balance.errand.district, &self.balance.errand.to);
                 }
             }

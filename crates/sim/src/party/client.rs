@@ -41,6 +41,11 @@ impl Client {
     }
 
     pub(super) fn lose_stream(&mut self) {
+        self.wait_on_stream();
+        self.given_up.clear();
+    }
+
+    pub(super) fn wait_on_stream(&mut self) {
         for (id, (sent, persists)) in std::mem::take(&mut self.in_flight) {
             self.unsent.extend(persists.then(|| (sent.order.clone(), true)));
             self.given_up.insert(id, sent);

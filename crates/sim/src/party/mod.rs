@@ -227,11 +227,10 @@ impl Party {
                     let stream = self.link.stream.as_mut().expect("it is current");
                     (stream.is_ready, stream.patience) = (false, PATIENCE);
                     if let Role::Client(client) = role {
-                        client.lose_stream();
+                        client.wait_on_stream();
                     }
                 }
                 (reply::Body::Leave(_), _) => must_leave = true,
-                _ if !self.link.is_ready() => {}
                 (answer, Role::Client(client)) => client.take_answer(id, answer, env),
                 (message, _) => heard.push(Heard::Message(message)),
             }
