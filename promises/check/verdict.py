@@ -99,10 +99,11 @@ def _describe_crowd(history):
     yield "packets", ", ".join(f"{sum(e[n] for e in history.events['packets']):,} {n}" for n in ("sent", "drops"))
     yield (
         "the crowd heard",
-        f"{totals('frames', 'crowded', 'paced_workers', 'paced_clients')}; "
+        f"{totals('frames', 'crowded', 'firm', 'paced_workers', 'paced_clients')}; "
         f"longest pace {crowd.longest_pace_ms(history)} ms",
     )
     yield "the crowd's streams", totals("dials", "moved", "sent_away", "silences", "silent", "broken")
+    yield "the crowd's restraint", totals("first_pauses", "covered")
     yield "the crowd's waits", _tally(wait["how"] for wait in history.events["wait"])
     silences = [seconds for each in crowd.silences_in_waits(history).values() for seconds in each]
     yield "silences in those waits", _over(crowd.REPEAT_S, silences)

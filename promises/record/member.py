@@ -20,7 +20,7 @@ GIVE_UP_S, CROWDED_GIVE_UP_S = 0.5, 3
 class Member:
     def __init__(self, crowd, worker):
         self.crowd, self.site, self.worker = crowd, crowd.site, worker
-        self.round, self.failures = random.sample(FOUNDERS, len(FOUNDERS)), {}
+        self.round = random.sample(FOUNDERS, len(FOUNDERS))
         self.replica = self.stream = self.search = None
         self.found, self.news = asyncio.Event(), asyncio.Event()
         self.hello = {"protocol_version": 1, "movable": True}
@@ -76,6 +76,7 @@ class Member:
             return
         counts = self.crowd.count(replica, "frames")
         counts["crowded"] += frame["crowded"]
+        counts["firm"] += frame["firm_pace"]
         if frame["pace_ms"]:
             counts["paced_workers" if self.worker else "paced_clients"] += 1
             counts["pace_ms"] = max(counts["pace_ms"], frame["pace_ms"])
@@ -130,7 +131,6 @@ class Member:
 
     async def _use(self, stream):
         """Why the stream is to be given up, and what has been found in its place, if anything."""
-        self.failures.pop(self.replica, None)
         self.found.set()
         if self.worker:
             self.worker.adopt(stream)
@@ -166,6 +166,9 @@ class Member:
         self.found.clear()
         stream.give_up()
         self._start_searching()
+        if stream.firm and why in ("broken", "sent_away"):
+            self.crowd.count(self.replica, "first_pauses")
+            self.search.pause_first(stream.pace_s)
         if suggested := self.crowd.replica_at.get((stream.leave or {}).get("address")):
             self.round.sort(key=lambda replica: replica != suggested)
         if stream.stalled:

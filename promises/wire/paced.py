@@ -14,9 +14,9 @@ class PacedExchange(Exchange):
     def __init__(self, call, hello, listener, on_frame):
         super().__init__(call, listener)
         self.on_frame = on_frame
-        self.pace_s = self.patience_s = 0
+        self.pace_s = self.patience_s = self.leave_at = 0
         self.hold = self.leave = None
-        self.usable = self.crowded = self.barred = self.given_up = False
+        self.usable = self.crowded = self.firm = self.barred = self.given_up = False
         self.welcomes = 0
         # From a Welcome until it is told to wait, what it brings counts.
         self.welcomed, self.owed_since = False, time.time()
@@ -61,11 +61,11 @@ class PacedExchange(Exchange):
             self._flush()
 
     def _take(self, frame):
-        self.heard_at, self.crowded = time.time(), frame["crowded"]
+        self.heard_at, self.crowded, self.firm = time.time(), frame["crowded"], frame["firm_pace"]
         self.pace_s, self.patience_s = (min(frame[name] / 1000, MOST_GRANTED_S) for name in ("pace_ms", "patience_ms"))
         for reply in frame["items"]:
             if "leave" in reply:
-                self.leave, self.usable = reply["leave"], False
+                self.leave, self.leave_at, self.usable = reply["leave"], self.heard_at, False
                 if self.refused:
                     self.give_up()
                 self.welcomed = self.welcomed and not self.stalled
@@ -77,4 +77,5 @@ class PacedExchange(Exchange):
             elif "problem" in reply and reply["id"] == 0:
                 self.barred = True
         self.on_frame(self, frame)
-        self._release()
+        if not self.firm:
+            self._release()
