@@ -20,18 +20,15 @@ pub(crate) fn acknowledge_with_answers(listener: SockRef) {
     let _ = listener.set_tcp_quickack(false);
 }
 
-/// Has the kernel send a lost packet again well within the failure timeout, rather than after its usual 200 ms, and
-/// go on doing so at least every second. Returns whether it will: Linux can since 6.15.
-pub(crate) fn resend_early(socket: SockRef) -> bool {
-    const TCP_RTO_MAX_MS: libc::c_int = 44;
-    const TCP_RTO_MIN_US: libc::c_int = 45;
-    let _ = socket.set_tcp_thin_linear_timeouts(true);
-    set_option(&socket, TCP_RTO_MIN_US, 50_000) && set_option(&socket, TCP_RTO_MAX_MS, 1000)
-}
-
+/// Has the kernel send a lost packet again well within the failure timeout, rather than after its usual 200 ms.
 #[allow(unsafe_code)]
-fn set_option(socket: &SockRef, option: libc::c_int, value: libc::c_int) -> bool {
-    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+pub(crate) fn resend_early(socket: SockRef) {
+    /// Linux has had it since 6.15. Earlier kernels refuse it, which does no harm.
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let microseconds: libc::c_int = 50_000;
+    let (value, length) = ((&raw const microseconds).cast(), size_of_val(&microseconds) as libc::socklen_t);
     // SAFETY: the socket is open, and the value is an integer of that length which outlives the call.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, pointer, length) == 0 }
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
+    // Nor does it wait twice as long each time, while a full queue goes on dropping them.
+    let _ = socket.set_tcp_thin_linear_timeouts(true);
 }

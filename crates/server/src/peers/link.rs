@@ -24,8 +24,6 @@ const FRAME_BYTES: usize = 32 << 20;
 const CONNECT_WITHIN: Duration = Duration::from_millis(900);
 /// TCP's own retries back off for minutes. A fresh connection notices a healed network much sooner.
 const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(2);
-/// Where they can be kept from backing off, the old connection is the better bet: a full network makes a new one slow.
-const RESENT_FOR: Duration = Duration::from_secs(10);
 const TRANSFER_STALL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -67,8 +65,8 @@ impl Link {
             socket.bind(&SocketAddr::new(source, 0).into())?;
         }
         tcp::send_bursts_at_once((&socket).into());
-        let keeps_trying = tcp::resend_early((&socket).into());
-        socket.set_tcp_user_timeout(Some(if keeps_trying { RESENT_FOR } else { UNACKNOWLEDGED_FOR }))?;
+        tcp::resend_early((&socket).into());
+        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
         // Whoever fetches a snapshot only listens, and without probes could not tell a lost link from a slow sender.
         socket
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(UNACKNOWLEDGED_FOR).with_interval(UNACKNOWLEDGED_FOR))?;
