@@ -157,9 +157,6 @@ impl Front {
         match self.refusal() {
             Some(why) => self.decline(newcomer, wishes, why),
             None if wishes.leader_only && self.follows => self.streams.send(newcomer, Reply::Leave(not_the_leader())),
-            None if wishes.movable && self.sends_on(newcomer.stream) => {
-                self.streams.send(newcomer, Reply::Leave(waiting::unevenly_spread()))
-            }
             None => self.streams.welcome(newcomer, wishes),
         }
     }

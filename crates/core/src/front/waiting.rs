@@ -35,7 +35,7 @@ pub(crate) struct Outlook {
     /// Its own address, and those of the others that cannot serve. With none, nobody may wait.
     pub(crate) stalled: Arc<[Name]>,
     pub(crate) others: usize,
-    pub(crate) serving: usize,
+    pub(crate) is_any_serving: bool,
     /// How many streams the others serve, and how many are waiting there.
     pub(crate) streams: usize,
     pub(crate) waiting: usize,
@@ -55,8 +55,11 @@ fn next_reminder(stream: StreamId, now: Duration) -> Duration {
     now + REMIND_AFTER + scatter(stream, REMINDERS_SPREAD_OVER)
 }
 
-pub(super) fn unevenly_spread() -> Refusal {
-    Refusal::new(Code::Overloaded, "this replica has far more than its share of the connections; try another")
+fn unevenly_spread() -> Refusal {
+    Refusal::new(
+        Code::Recovering,
+        "the cluster is serving again, and this replica has more than its share; try another",
+    )
 }
 
 impl Front {
@@ -75,8 +78,8 @@ impl Front {
     }
 
     fn why_wait(&self) -> Option<&Refusal> {
-        let Outlook { stalled, serving, .. } = &self.waiting.outlook;
-        self.closed.as_ref().filter(|_| self.leaving.is_none() && *serving == 0 && !stalled.is_empty())
+        let Outlook { stalled, is_any_serving, .. } = &self.waiting.outlook;
+        self.closed.as_ref().filter(|_| self.leaving.is_none() && !is_any_serving && !stalled.is_empty())
     }
 
     pub(super) fn decline(&mut self, to: Address, wishes: Wishes, why: Refusal) {
@@ -110,13 +113,6 @@ impl Front {
         let Outlook { others, streams, waiting, .. } = self.waiting.outlook;
         let even = (self.streams() + self.waiting() + streams + waiting) / (others + 1);
         CROWD.max(if self.follows { even * 8 / 7 } else { even * 5 / 7 })
-    }
-
-    /// Moves are too slow to save a full front from a rush. It still takes a few, who may be able to reach no other.
-    pub(super) fn sends_on(&self, newcomer: StreamId) -> bool {
-        let Outlook { serving, streams, .. } = self.waiting.outlook;
-        let even = (self.streams() + streams) / (serving + 1);
-        self.streams.pace.is_firm() && self.streams() > CROWD.max(even * 5 / 4) && !newcomer.0.is_multiple_of(4)
     }
 
     fn let_some_out(&mut self) {

@@ -34,7 +34,7 @@ impl Replica {
         self.front.note_outlook(Outlook {
             stalled: if self.is_one_replicas(own) { listed.cloned().collect() } else { Default::default() },
             others: others.len(),
-            serving: others.len() - stalled.count(),
+            is_any_serving: stalled.count() < others.len(),
             streams: others.iter().filter_map(|gossip| gossip.streams).sum(),
             waiting: others.iter().map(|gossip| gossip.waiting).sum(),
         });
