@@ -129,3 +129,6 @@ impl Front {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -52,8 +52,9 @@ impl Bench {
     }
 
     fn see(&mut self, stalled: &[&str], serving: usize) {
+        let others = stalled.len() - 1 + serving;
         let stalled = stalled.iter().map(|&address| address.into()).collect();
-        self.front.note_outlook(Outlook { stalled, serving, waiting: 0 });
+        self.front.note_outlook(Outlook { stalled, others, is_any_serving: serving > 0, streams: 0, waiting: 0 });
     }
 
     fn ask(&mut self, stream: StreamId, request: Request) {
@@ -147,13 +148,13 @@ fn only_so_many_may_wait_and_one_that_hangs_up_makes_room() {
 }
 
 #[test]
-fn it_keeps_only_its_share_of_a_crowd_that_can_move_and_lets_all_out_within_a_second() {
-    for (streams, movable, kept) in [(900, true, 300), (900, false, 900), (90, true, 90)] {
+fn it_keeps_only_its_share_of_a_crowd_that_can_move_and_lets_all_out_within_three_seconds() {
+    for (streams, movable, kept) in [(900, true, 300 * 5 / 7), (900, false, 900), (90, true, 90)] {
         let (mut bench, _) = Bench::stalled(streams, movable, Settings::default());
         bench.see(&["a"], 2);
         bench.front.open();
-        assert!(bench.run(20).len() <= 25, "they must come out a few at a time");
-        bench.run(980);
+        assert!(bench.run(20).len() <= 6, "they must come out a few at a time");
+        bench.run(2980);
         assert_eq!((bench.front.streams(), bench.front.waiting()), (kept, 0));
     }
 }
