@@ -301,3 +301,6 @@ impl Stream {
         self.calls == 0 && self.participants.values().eq([&Presence::Worker])
     }
 }
+
+#[cfg(test)]
+mod tests;
