@@ -54,9 +54,11 @@ impl Pace {
             so_far if delay > self.clients_wait_from() => (so_far + elapsed).min(2 * FIRM_AFTER),
             so_far => so_far.saturating_sub(elapsed / WEAR),
         };
+        // With no streams, it has no trips to judge by.
+        let has_room = trip <= quick && streams > 0;
         let within = match self.delay {
             lately if delay > lately => RISES_WITHIN,
-            _ if self.is_firm() && !(delay.is_zero() && streams >= CROWD) => FIRM_FALLS_WITHIN,
+            _ if self.is_firm() && !has_room => FIRM_FALLS_WITHIN,
             _ => FALLS_WITHIN,
         };
         let weight = elapsed.div_duration_f64(within + elapsed);
@@ -113,6 +115,17 @@ mod tests {
         (0..25).for_each(|_| hiccup.observe(Duration::from_secs(1), 5000, Duration::from_millis(20)));
         assert!(!hiccup.is_firm() && after(hiccup, 3, 2, 5000).for_clients().is_zero());
         assert!(after(after(calm, 3, 500, 5000), 3, 2, 5000).is_firm());
+    }
+
+    #[test]
+    fn quick_trips_end_a_firm_pace_within_five_seconds_however_few_the_streams() {
+        let mut braced = after(Pace::default(), 1, 2, 5000);
+        braced.brace();
+        for streams in [5000, 40, 1] {
+            assert!(after(braced, 5, 2, streams).for_clients().is_zero(), "with {streams} streams");
+        }
+        // A front that has sent everybody away has seen nothing to say that there is room.
+        assert!(after(braced, 15, 0, 0).is_firm() && after(braced, 15, 200, 40).is_firm());
     }
 
     #[test]
