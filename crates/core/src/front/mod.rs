@@ -296,6 +296,11 @@ impl Front {
         self.wind_down(why);
     }
 
+    /// Whether it is closed, and has sent every answer.
+    pub(crate) fn has_finished(&self) -> bool {
+        !self.is_open() && self.calls() == 0 && !self.streams.holds_replies()
+    }
+
     pub(crate) fn strain(&self) -> Duration {
         self.strain
     }

@@ -95,6 +95,10 @@ impl Streams {
         self.open.get(&id).and_then(|stream| stream.lasting).is_some_and(|wishes| wishes.movable)
     }
 
+    pub(super) fn holds_replies(&self) -> bool {
+        self.open.values().any(Stream::holds_replies)
+    }
+
     pub(super) fn lasting(&self) -> usize {
         self.lasting
     }

@@ -228,7 +228,7 @@ impl Replica {
     /// Whether a replica that was told to stop has finished what it could.
     pub fn has_stopped(&self) -> bool {
         let has_retired = |since| self.is_removed || self.consensus.has_retired() || self.uptime >= since + STOP_WITHIN;
-        !self.front.is_open() && self.front.calls() == 0 && self.health.stopping_since.is_some_and(has_retired)
+        self.health.stopping_since.is_some_and(has_retired) && self.front.has_finished()
     }
 
     /// The epoch that it believes itself to lead.

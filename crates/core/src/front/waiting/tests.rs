@@ -158,3 +158,18 @@ fn it_keeps_only_its_share_of_a_crowd_that_can_move_and_lets_all_out_within_thre
         assert_eq!((bench.front.streams(), bench.front.waiting()), (kept, 0));
     }
 }
+
+#[test]
+fn a_front_that_stops_under_a_firm_pace_has_not_finished_until_it_has_sent_what_it_held() {
+    let (mut bench, _) = Bench::stalled(200, false, Settings::default());
+    bench.front.open();
+    assert_eq!(count(&bench.run(1000), &Told::Welcome), 200);
+    bench.front.start_leaving();
+    bench.front.wind_down(crate::front::stopping());
+    let mut told = 0;
+    for _ in 0..25 {
+        assert_eq!(bench.front.has_finished(), told == 200);
+        told += count(&bench.run(20), &Told::Leave);
+    }
+    assert!(bench.front.has_finished() && told == 200);
+}
