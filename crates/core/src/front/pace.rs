@@ -137,6 +137,6 @@ mod tests {
         assert_eq!(waits(after(calm, 1, 100, 5000)), [100, 500, 0]);
         let swamped = after(calm, 1, 60_000, 5000);
         assert_eq!(waits(swamped), [100, 500, 1000]);
-        assert_eq!(waits(after(swamped, 40, 5, 5000)), [0, 0, 0]);
+        assert_eq!(waits(after(swamped, 30, 5, 5000)), [0, 0, 0]);
     }
 }
