@@ -149,6 +149,8 @@ pub struct Gossip {
     pub is_strained: bool,
     /// It is so far past that that its messages may be very late.
     pub is_swamped: bool,
+    /// That has lasted, or a crowd is waiting there.
+    pub is_mobbed: bool,
     /// It refuses requests, or is getting none of them committed.
     pub is_stalled: bool,
     /// How many streams are waiting there for a replica to serve.

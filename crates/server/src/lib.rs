@@ -70,7 +70,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     config.security.check_exposure(config.listen)?;
     let owner = Owner { cluster: config.cluster.clone(), replica: config.name.clone() };
     let directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
-    let api_listener = api::bind(config.listen)?;
+    let api_socket = api::bind(config.listen)?;
     let peer_listener = peers::bind(config.peer_listen, &group)?;
     config.security.check_exposure(peer_listener.local_addr()?)?;
     let opened = open(&directory, &config).with_context(|| cannot_use(&config.data))?;
@@ -95,7 +95,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
         replica.send(Input::Stop);
         std::future::pending().await
     };
-    let serve = api::serve(api_listener, replica.clone(), keys, group, &config, address);
+    let serve = api::serve(api_socket, replica.clone(), keys, group, &config, address);
     let mut serve = std::pin::pin!(serve);
     let outcome = tokio::select! {
         outcome = &mut ended => outcome.context("the replica's thread died")?,

@@ -149,6 +149,10 @@ impl Consensus {
         self.peers.get(&id).and_then(|peer| peer.heard_at).is_some_and(|at| self.now < at + span)
     }
 
+    pub(crate) fn has_heard_majority_within(&self, span: Duration) -> bool {
+        self.roster().has_majority(|voter| voter == self.id || self.has_heard_within(voter, span))
+    }
+
     /// Whether too few are left for a quorum, without those whose connections have closed.
     pub(crate) fn has_majority_hung_up(&self) -> bool {
         !self.roster().has_majority(|voter| self.peers.get(&voter).is_none_or(|peer| !peer.has_hung_up))

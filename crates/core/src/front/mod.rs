@@ -318,6 +318,17 @@ impl Front {
         !self.streams.pace.for_clients().is_zero() || self.waiting() >= pace::CROWD
     }
 
+    /// Like [`Front::is_swamped`], but by its own evidence alone, and only once that has lasted.
+    pub(crate) fn is_mobbed(&self) -> bool {
+        let has_crowd = self.streams() + self.waiting() >= pace::CROWD;
+        (has_crowd && self.streams.pace.needs_to_be_firm()) || self.waiting() >= pace::CROWD
+    }
+
+    /// The streams that other fronts cannot carry will come here, sooner than its own trips could show it.
+    pub(crate) fn follow_firm_pace(&mut self, is_firm_elsewhere: bool) {
+        self.streams.pace.is_firm_elsewhere = is_firm_elsewhere;
+    }
+
     pub(crate) fn calls(&self) -> usize {
         self.calls.len()
     }

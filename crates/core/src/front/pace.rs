@@ -40,6 +40,8 @@ pub(super) struct Pace {
     quickest: Option<Duration>,
     /// For how long they have been slow enough to make clients wait, less what has worn off.
     slow_for: Duration,
+    /// It is then as slow as can be here too, whatever the trips say.
+    pub(super) is_firm_elsewhere: bool,
 }
 
 impl Pace {
@@ -58,7 +60,7 @@ impl Pace {
         let has_room = trip <= quick && streams > 0;
         let within = match self.delay {
             lately if delay > lately => RISES_WITHIN,
-            _ if self.is_firm() && !has_room => FIRM_FALLS_WITHIN,
+            _ if self.needs_to_be_firm() && !has_room => FIRM_FALLS_WITHIN,
             _ => FALLS_WITHIN,
         };
         let weight = elapsed.div_duration_f64(within + elapsed);
@@ -70,22 +72,30 @@ impl Pace {
         (self.delay, self.slow_for) = (LONGEST_DELAY, 2 * FIRM_AFTER);
     }
 
-    pub(super) fn is_firm(self) -> bool {
+    pub(super) fn needs_to_be_firm(self) -> bool {
         self.delay > FIRM_FROM && self.slow_for >= FIRM_AFTER
+    }
+
+    pub(super) fn is_firm(self) -> bool {
+        self.needs_to_be_firm() || self.is_firm_elsewhere
+    }
+
+    fn delay(self) -> Duration {
+        if self.is_firm_elsewhere { LONGEST_DELAY } else { self.delay }
     }
 
     /// The least time between two messages to one shard.
     pub(super) fn for_shards(self) -> Duration {
-        (2 * self.delay).min(SLOWEST_FOR_SHARDS)
+        (2 * self.delay()).min(SLOWEST_FOR_SHARDS)
     }
 
     /// A worker with no job left has no result to hold back, so this keeps none idle for long.
     pub(super) fn for_workers(self) -> Duration {
-        (12 * self.delay).min(SLOWEST_FOR_WORKERS)
+        (12 * self.delay()).min(SLOWEST_FOR_WORKERS)
     }
 
     pub(super) fn for_clients(self) -> Duration {
-        (8 * self.delay.saturating_sub(self.clients_wait_from())).min(Self::SLOWEST)
+        (8 * self.delay().saturating_sub(self.clients_wait_from())).min(Self::SLOWEST)
     }
 
     fn clients_wait_from(self) -> Duration {
@@ -94,7 +104,7 @@ impl Pace {
 
     /// About twice what a transaction takes, so that few need a sign of life.
     pub(super) fn patience(self) -> Patience {
-        Patience::of(12 * self.delay)
+        Patience::of(12 * self.delay())
     }
 }
 
@@ -126,6 +136,15 @@ mod tests {
         }
         // A front that has sent everybody away has seen nothing to say that there is room.
         assert!(after(braced, 15, 0, 0).is_firm() && after(braced, 15, 200, 40).is_firm());
+    }
+
+    #[test]
+    fn a_borrowed_pace_is_firm_at_once_and_leaves_nothing_behind() {
+        let borrowed = after(Pace { is_firm_elsewhere: true, ..Pace::default() }, 5, 2, 5000);
+        assert!(borrowed.is_firm() && borrowed.for_clients() == Pace::SLOWEST);
+        // Or fronts would keep each other firm for ever.
+        assert!(!borrowed.needs_to_be_firm());
+        assert!(Pace { is_firm_elsewhere: false, ..borrowed }.for_workers().is_zero());
     }
 
     #[test]

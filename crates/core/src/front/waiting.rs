@@ -27,6 +27,8 @@ pub(super) struct WaitingRoom {
     /// The most that it has held since it was last empty.
     fullest: usize,
     outlook: Outlook,
+    /// Those who have yet to be let out go on hearing it, or they would give up and dial.
+    last_order: Option<(Refusal, Arc<[Name]>)>,
 }
 
 /// What a replica knows of those in touch with it.
@@ -77,13 +79,18 @@ impl Front {
         }
     }
 
-    fn why_wait(&self) -> Option<&Refusal> {
+    /// Why streams should wait here, and who is stalled.
+    fn order_to_wait(&self) -> Option<(Refusal, Arc<[Name]>)> {
         let Outlook { stalled, is_any_serving, .. } = &self.waiting.outlook;
-        self.closed.as_ref().filter(|_| self.leaving.is_none() && !is_any_serving && !stalled.is_empty())
+        let why = self.closed.as_ref().filter(|_| self.leaving.is_none() && !is_any_serving && !stalled.is_empty())?;
+        Some((why.clone(), stalled.clone()))
     }
 
     pub(super) fn decline(&mut self, to: Address, wishes: Wishes, why: Refusal) {
-        if self.waiting() < self.settings.most_waiting && self.why_wait().is_some() {
+        if self.waiting() < self.settings.most_waiting
+            && let Some(order) = self.order_to_wait()
+        {
+            self.waiting.last_order = Some(order);
             self.waiting.streams.insert(to.stream, (wishes, next_reminder(to.stream, self.now)));
             self.streams.send(to, Reply::Wait(why, self.waiting.outlook.stalled.clone()));
         } else {
@@ -94,17 +101,18 @@ impl Front {
     pub(super) fn attend_to_waiting(&mut self) {
         let room = &mut self.waiting;
         room.fullest = if room.streams.is_empty() { 0 } else { room.fullest.max(room.streams.len()) };
-        match self.why_wait().cloned() {
-            Some(why) => self.remind_waiting(&why),
+        match self.order_to_wait() {
+            Some(order) => self.waiting.last_order = Some(order),
             None => self.let_some_out(),
         }
+        self.remind_waiting();
     }
 
-    fn remind_waiting(&mut self, why: &Refusal) {
-        let WaitingRoom { streams, outlook, .. } = &mut self.waiting;
+    fn remind_waiting(&mut self) {
+        let WaitingRoom { streams, last_order: Some((why, stalled)), .. } = &mut self.waiting else { return };
         for (&stream, (_, remind_at)) in streams.iter_mut().filter(|(_, (_, remind_at))| self.now >= *remind_at) {
             *remind_at = next_reminder(stream, self.now);
-            self.streams.send(Address { stream, id: 0 }, Reply::Wait(why.clone(), outlook.stalled.clone()));
+            self.streams.send(Address { stream, id: 0 }, Reply::Wait(why.clone(), stalled.clone()));
         }
     }
 

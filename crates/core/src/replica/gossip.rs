@@ -1,7 +1,12 @@
 //! What the fronts tell each other with each pulse, and what this one does about it.
 
+use std::time::Duration;
+
 use super::Replica;
 use crate::{Gossip, Message, Output, ReplicaId, consensus::Consensus, front::Neighbour};
+
+/// A full network keeps replicas out of touch for a while, and that is when their news matters most.
+pub(super) const NEWS_LASTS: Duration = Duration::from_secs(2);
 
 /// What is fresh of the gossip.
 pub(super) fn in_touch<'a>(
@@ -21,6 +26,7 @@ impl Replica {
             census: self.front.census(),
             is_strained: self.front.is_strained(),
             is_swamped: self.front.is_swamped(),
+            is_mobbed: self.front.is_mobbed(),
             is_stalled: self.is_stalled(),
             waiting: self.front.waiting(),
         };
@@ -31,6 +37,8 @@ impl Replica {
         {
             sequencer.note_strain(self.now);
         }
+        // One may only be sick, and must not slow everybody's clients.
+        self.front.follow_firm_pace(self.others_mobbed() >= 2);
         self.announce_addresses();
         self.survey_fronts();
         self.look_for_service();
@@ -53,6 +61,21 @@ impl Replica {
 
     pub(super) fn is_any_swamped(&self) -> bool {
         self.front.is_swamped() || in_touch(&self.gossip, &self.consensus).any(|(_, gossip)| gossip.is_swamped)
+    }
+
+    /// Whether a crowd has kept any replica's network full, or is waiting to fill it. A hiccup does not count.
+    pub fn is_any_mobbed(&self) -> bool {
+        self.front.is_mobbed() || self.others_mobbed() > 0
+    }
+
+    fn others_mobbed(&self) -> usize {
+        let mobbed = self.gossip.iter().filter(|(_, gossip)| gossip.is_mobbed);
+        mobbed.filter(|(peer, _)| self.consensus.has_heard_within(**peer, NEWS_LASTS)).count()
+    }
+
+    /// Whether any other replica has told this run how it is doing.
+    pub fn has_gossip(&self) -> bool {
+        !self.gossip.is_empty()
     }
 
     /// Whether other fronts are serving, all with ease, and so could take this one's streams.

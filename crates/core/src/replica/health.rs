@@ -148,7 +148,10 @@ impl Replica {
             *since = holds.then(|| since.unwrap_or(self.uptime));
             since.is_some_and(|since| self.uptime >= since + span)
         };
-        let is_in_doubt = self.uptime < health.applied_at + NO_GRACE_AFTER && !self.consensus.has_majority_hung_up();
+        // In a minority, a follower that was behind goes on applying for a while.
+        let is_in_doubt = self.uptime < health.applied_at + NO_GRACE_AFTER
+            && self.consensus.has_heard_majority_within(NO_GRACE_AFTER)
+            && !self.consensus.has_majority_hung_up();
         let spared = if is_in_doubt { grace } else { Duration::ZERO };
         let is_outnumbered = has_lasted(&mut health.outnumbered_since, !self.consensus.has_majority(), spared);
         // In an ordinary failover the others give up on the leader a moment after we do, and apply nothing meanwhile.

@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use super::Replica;
+use super::{Replica, gossip::NEWS_LASTS};
 use crate::{Gossip, Name, ReplicaId, front::Outlook};
 
 /// The log never rests for this long while it has a leader.
 const STALLED_AFTER: Duration = Duration::from_millis(400);
 const NEWS_SPREADS_WITHIN: Duration = Duration::from_millis(500);
-/// A full network keeps replicas out of touch for a while, and to forget a stalled one would set the crowd on it.
-const STALL_IS_BELIEVED_FOR: Duration = Duration::from_secs(2);
 /// A crowded front that closes among strained ones is probably only congested, and quiet will cure that.
 const CROWD_STAYS_FOR: Duration = Duration::from_millis(2500);
 
@@ -22,9 +20,10 @@ impl Replica {
     }
 
     pub(super) fn look_for_service(&mut self) {
+        // To forget a stalled one would set the crowd on it.
         let is_known = |(peer, gossip): &(&ReplicaId, &Gossip)| {
             self.consensus.is_in_touch(**peer)
-                || (gossip.is_stalled && self.consensus.has_heard_within(**peer, STALL_IS_BELIEVED_FOR))
+                || (gossip.is_stalled && self.consensus.has_heard_within(**peer, NEWS_LASTS))
         };
         let others = Vec::from_iter(self.gossip.iter().filter(is_known).map(|(_, gossip)| gossip));
         let doubts_all = self.doubts_the_others();

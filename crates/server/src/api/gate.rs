@@ -32,6 +32,7 @@ use tower::ServiceExt;
 use super::{
     access::{Visit, Visitor},
     cork::Corkable,
+    doorman::Doorman,
 };
 use crate::trust::Trust;
 
@@ -71,7 +72,7 @@ struct Gate {
 }
 
 /// Never returns. With every place taken by known callers, it closes newcomers at once, so they try another replica.
-pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<Trust>) {
+pub(super) async fn serve(listener: &TcpListener, doorman: &Doorman, routes: Router, trust: Option<Trust>) {
     let most = most_connections();
     let places = Arc::new(Semaphore::new(most));
     let strangers_calls = Arc::new(Semaphore::new(STRANGERS_CALLS));
@@ -82,6 +83,7 @@ pub(super) async fn serve(listener: TcpListener, routes: Router, trust: Option<T
             sleep(AFTER_FAILED_ACCEPT).await;
             continue;
         };
+        doorman.note_arrival(&socket);
         let is_full = places.available_permits() == 0 || gate.strangers().len() >= MOST_STRANGERS;
         let place = if is_full && gate.oust_a_stranger() {
             places.clone().acquire_owned().await.ok()

@@ -4,6 +4,7 @@ mod access;
 mod backup;
 mod cork;
 mod decode;
+mod doorman;
 mod drain;
 mod exchange;
 mod failure;
@@ -21,7 +22,7 @@ use anyhow::Context;
 use axum::middleware;
 use gavel_proto::limits;
 use gavel_storage::KeyStore;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpSocket;
 use tonic::service::Routes;
 use tonic_health::{ServingStatus, server::HealthReporter};
 
@@ -40,28 +41,33 @@ const HEALTH_CHECK_BYTES: usize = 256;
 const REFLECTION_REQUEST_BYTES: usize = 1024;
 const REPORT_HEALTH_EVERY: Duration = Duration::from_millis(100);
 
-pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
-    let listen = || {
+/// Dials are refused until [`serve`] listens.
+pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpSocket> {
+    let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         tcp::send_bursts_at_once((&socket).into());
-        socket.bind(address)?;
-        let listener = socket.listen(ACCEPT_BACKLOG)?;
-        tcp::acknowledge_with_answers((&listener).into());
-        std::io::Result::Ok(listener)
+        socket.bind(address).map(|()| socket)
     };
-    listen().with_context(|| format!("cannot listen on {address}; free that port, or choose another with --listen"))
+    bind().with_context(|| cannot_listen(address))
+}
+
+fn cannot_listen(address: SocketAddr) -> String {
+    format!("cannot listen on {address}; free that port, or choose another with --listen")
 }
 
 /// `address` is where clients reach this replica.
 pub(crate) async fn serve(
-    listener: TcpListener,
+    socket: TcpSocket,
     core: Handle,
     keys: KeyStore,
     group: Arc<Group>,
     config: &Config,
     address: String,
 ) -> anyhow::Result<()> {
+    doorman::wait_to_open(&core).await;
+    let listener = socket.listen(ACCEPT_BACKLOG).with_context(|| cannot_listen(config.listen))?;
+    tcp::acknowledge_with_answers((&listener).into());
     let trust = group.trust.clone();
     let policy = match trust.clone() {
         Some(trust) => Policy::Tokens(Passes::start(group.cluster.clone(), trust, core.revoked())),
@@ -88,8 +94,10 @@ pub(crate) async fn serve(
     let routes =
         grpc.into_axum_router().merge(http::router(service.clone(), monitor.clone())).layer(guard).with_state(());
 
+    let doorman = doorman::Doorman::default();
     tokio::select! {
-        () = gate::serve(listener, routes, trust) => unreachable!("it never completes"),
+        () = gate::serve(&listener, &doorman, routes, trust) => unreachable!("it never completes"),
+        () = doorman.keep(&listener, &service.core) => unreachable!("it never completes"),
         () = monitor.keep_watch() => unreachable!("it never completes"),
         () = report_health(reporter, &service) => unreachable!("it never completes"),
     }

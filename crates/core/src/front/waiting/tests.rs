@@ -160,6 +160,18 @@ fn it_keeps_only_its_share_of_a_crowd_that_can_move_and_lets_all_out_within_thre
 }
 
 #[test]
+fn those_who_have_yet_to_be_let_out_are_still_reminded() {
+    let (mut bench, _) = Bench::stalled(900, false, Settings::default());
+    bench.run(1000);
+    bench.see(&["a"], 2);
+    bench.front.open();
+    let told = bench.run(980);
+    assert_eq!(told.len(), 900);
+    assert_eq!(count(&told, &wait(&["a", "b"])), bench.front.waiting());
+    assert!(bench.front.waiting() > 500);
+}
+
+#[test]
 fn a_front_that_stops_under_a_firm_pace_has_not_finished_until_it_has_sent_what_it_held() {
     let (mut bench, _) = Bench::stalled(200, false, Settings::default());
     bench.front.open();

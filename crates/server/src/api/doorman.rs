@@ -1,0 +1,164 @@
+//! Ignores some dials while a crowd has filled this replica's way out.
+//!
+//! Answering a dial takes about five packets, even to say no, and they share one queue with the log's. Once that
+//! overflows, TCP slows the replicas' links to a crawl, fronts close, and more streams dial. A dial that is ignored costs
+//! nothing: its client tries again in a second, or finds a replica that has room.
+
+use std::{
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use gavel_core::Replica;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::{handle::Handle, tcp};
+
+const TURN: Duration = Duration::from_millis(50);
+/// Well short of the 200 ms after which clients send everything again, and each repeat has to be acknowledged.
+const LONG_QUEUE: Duration = Duration::from_millis(100);
+/// The share that is let in shrinks by the first at each turn while the queue is long, and otherwise grows by the second.
+const CUT: f64 = 0.7;
+const RISE: f64 = 0.04;
+const LEAST_SHARE: f64 = 0.05;
+/// With few let in, a turn without a dial does not show that the queue has gone.
+const QUIET_TURNS: u32 = 6;
+
+/// Time enough to connect to the other replicas through a full network, and then to elect a leader.
+const HEAR_WITHIN: Duration = Duration::from_millis(700);
+const SERVE_WITHIN: Duration = Duration::from_millis(2500);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// A replica that has just started may be the one that a whole crowd is dialling. It needs its network for the election.
+pub(super) async fn wait_to_open(core: &Handle) {
+    let started = Instant::now();
+    let patience = |replica: &Replica| match replica.refusal() {
+        Some(_) if !replica.has_gossip() => HEAR_WITHIN,
+        Some(_) if replica.is_any_mobbed() => SERVE_WITHIN,
+        _ => Duration::ZERO,
+    };
+    while core.inspect(patience).await.is_some_and(|patience| started.elapsed() < patience) {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Doorman {
+    /// The quickest handshake of this turn. A far client makes only its own slow; our queue makes them all so.
+    handshake: Mutex<Option<Duration>>,
+}
+
+impl Doorman {
+    pub(super) fn note_arrival(&self, socket: &TcpStream) {
+        let is_local = socket.peer_addr().ok().map(|it| it.ip()) == socket.local_addr().ok().map(|it| it.ip());
+        if let Some(took) = tcp::round_trip(socket.into()).filter(|_| !is_local) {
+            let mut handshake = self.handshake.lock().expect("nothing panics under this lock");
+            *handshake = Some(handshake.map_or(took, |other| other.min(took)));
+        }
+    }
+
+    /// Never returns.
+    pub(super) async fn keep(&self, listener: &TcpListener, core: &Handle) {
+        let (mut door, mut has_warned) = (Door::default(), false);
+        loop {
+            tokio::time::sleep(TURN).await;
+            let handshake = self.handshake.lock().expect("nothing panics under this lock").take();
+            let before = door.share;
+            match door.has_long_queue(handshake) {
+                // A short rush, as when one replica fails, is over sooner than an ignored dial would be repeated.
+                Some(true) if core.inspect(Replica::is_any_mobbed).await == Some(true) => door.narrow(),
+                Some(_) => door.widen(),
+                None => {}
+            }
+            if door.share != before
+                && let Err(error) = tcp::answer_dials(listener.into(), door.share)
+                && !std::mem::replace(&mut has_warned, true)
+            {
+                tracing::warn!(%error, "the network is full, but dials cannot be ignored; this kernel needs CAP_NET_ADMIN for that");
+            }
+        }
+    }
+}
+
+struct Door {
+    share: f64,
+    quickest_ever: Duration,
+    quiet_turns: u32,
+}
+
+impl Default for Door {
+    fn default() -> Self {
+        Self { share: 1.0, quickest_ever: Duration::MAX, quiet_turns: 0 }
+    }
+}
+
+impl Door {
+    /// None if this turn does not tell.
+    fn has_long_queue(&mut self, handshake: Option<Duration>) -> Option<bool> {
+        let Some(took) = handshake else {
+            self.quiet_turns = self.quiet_turns.saturating_add(1);
+            return (self.quiet_turns >= QUIET_TURNS).then_some(false);
+        };
+        (self.quiet_turns, self.quickest_ever) = (0, self.quickest_ever.min(took));
+        Some(took > self.quickest_ever + LONG_QUEUE)
+    }
+
+    fn narrow(&mut self) {
+        self.share = (self.share * CUT).max(LEAST_SHARE);
+    }
+
+    fn widen(&mut self) {
+        self.share = (self.share + RISE).min(1.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv4Addr, SocketAddr};
+
+    use socket2::{Domain, SockRef, Socket, Type};
+
+    use super::*;
+
+    #[test]
+    fn only_a_rise_over_the_quickest_handshake_is_a_queue_and_a_short_silence_tells_nothing() {
+        let (mut door, ms) = (Door::default(), |millis| Some(Duration::from_millis(millis)));
+        assert_eq!([150, 240, 260].map(|millis| door.has_long_queue(ms(millis))), [false, false, true].map(Some));
+        assert_eq!([(); 6].map(|()| door.has_long_queue(None)), [None, None, None, None, None, Some(false)]);
+    }
+
+    #[test]
+    fn it_never_shuts_and_is_wide_open_again_within_25_turns() {
+        let mut door = Door::default();
+        (0..1000).for_each(|_| door.narrow());
+        assert!((0.01..0.1).contains(&door.share));
+        (0..25).for_each(|_| door.widen());
+        assert_eq!(door.share, 1.0);
+    }
+
+    #[test]
+    fn the_kernel_ignores_its_share_of_others_dials_and_nothing_else() {
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        SockRef::from(&listener).listen(1024).unwrap();
+        let answered = |from: u8| {
+            let dials = Vec::from_iter((0..200).map(|_| {
+                let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None).unwrap();
+                socket.bind(&SocketAddr::from(([127, 0, 0, from], 0)).into()).unwrap();
+                let _ = socket.connect(&listener.local_addr().unwrap().into());
+                socket
+            }));
+            std::thread::sleep(Duration::from_millis(50));
+            dials.iter().filter(|socket| socket.peer_addr().is_ok()).count()
+        };
+        match tcp::answer_dials((&listener).into(), 0.25) {
+            Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
+                return eprintln!("*** NOT RUN: this kernel lets only CAP_NET_ADMIN filter a listener");
+            }
+            outcome => outcome.unwrap(),
+        }
+        assert!((20..=100).contains(&answered(2)));
+        assert_eq!(answered(1), 200);
+        tcp::answer_dials((&listener).into(), 1.0).unwrap();
+        assert_eq!(answered(2), 200);
+    }
+}
