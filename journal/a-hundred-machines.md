@@ -101,4 +101,4 @@ Over half of what a follower then receives is retries, with their payloads. The 
 ## Where it ended
 
 At `21fa6ce`, three runs gave 733, 1,149 and 1,459, and kept every promise. So did the thirteen other runs of that commit, of which three were overloaded: [docs/performance.md](../docs/performance.md) has them.
-One loop is left. When the majority is lost on a network that is already full, [redialling can keep it down](release-check.md#with-a-crowd), which is the step 4 that we set out to mend.
+One loop was left: when the majority was lost on a network that was already full, redialling kept it down. [That has its own story.](an-outage-in-a-crowd.md)

@@ -1,7 +1,7 @@
 # An outage in a crowd
 
 [The outside check](release-check.md#with-a-crowd) gave each replica 2,000 packets a second, a quarter of what its 2,100 streams would like, and then broke things. The cluster stayed down for 44 s, and errors took 6 s.
-We thought that redialling during a lost majority was the whole cause. It was one of about eight. **The check now passes in roughly half of its runs, and the rest miss the 5 s or the 2 s.** No run of it has given a wrong answer.
+We thought that redialling during a lost majority was the whole cause. It was one of about eight. With what is here, the check passed in roughly half of its runs. [Ignoring dials](ignoring-dials.md) did the rest. No run of it has given a wrong answer.
 
 Two rigs were used, both on a shared machine, with several runs at once. *The lab* is `short-of-packets-and-replicas.toml`, which kills three followers for 4 s. *The crowd* is the check's scenario, in a copy that skips the final reads.
 Most figures are from one run, and runs of the same code differ widely, so small differences mean nothing.
@@ -78,6 +78,8 @@ We would next have such a leader hand over, and keep streams from all preferring
 
 An attack on the waiting found no breach of safety, and five ways to strand or delay a client or a shard. Each has a test, and was mended: a balancer's address was passed over for good; spares that were out of reach held a crowd up for 11.8 s;
 head starts added up to 5.9 s; replicas that all advertise one address trapped their clients; and a shard that came late to a lagging front was not sent on.
+
+A second, on the firm pace, found that it never ended at a front with few streams, and that a stopping replica left without sending the replies that it held. It also found that we had dropped the waiting room's tests by mistake.
 
 ## What it costs
 
