@@ -84,3 +84,6 @@ impl Replica {
         serving.peek().is_some() && serving.all(|(_, gossip)| !gossip.is_strained)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -160,6 +160,19 @@ fn it_keeps_only_its_share_of_a_crowd_that_can_move_and_lets_all_out_within_thre
 }
 
 #[test]
+fn a_follower_keeps_more_than_a_leader_and_each_counts_the_streams_of_the_others() {
+    for (follows, kept) in [(true, 700 * 8 / 7), (false, 700 * 5 / 7)] {
+        let (mut bench, _) = Bench::stalled(900, true, Settings::default());
+        let stalled = ["a".into()].into();
+        bench.front.note_outlook(Outlook { stalled, others: 2, is_any_serving: true, streams: 500, waiting: 700 });
+        bench.front.set_following(follows);
+        bench.front.open();
+        let told = bench.run(3000);
+        assert_eq!([Told::Welcome, Told::Leave].map(|last| count(&told, &last)), [kept, 900 - kept]);
+    }
+}
+
+#[test]
 fn those_who_have_yet_to_be_let_out_are_still_reminded() {
     let (mut bench, _) = Bench::stalled(900, false, Settings::default());
     bench.run(1000);
