@@ -149,6 +149,11 @@ impl Consensus {
         self.peers.get(&id).and_then(|peer| peer.heard_at).is_some_and(|at| self.now < at + span)
     }
 
+    /// A new run that cannot hear this replica is heard, but its pulses are dropped, so the last run's gossip remains.
+    pub(crate) fn has_news_within(&self, id: ReplicaId, span: Duration) -> bool {
+        self.pulse_of(id).is_some() && self.has_heard_within(id, span)
+    }
+
     pub(crate) fn has_heard_majority_within(&self, span: Duration) -> bool {
         self.roster().has_majority(|voter| voter == self.id || self.has_heard_within(voter, span))
     }

@@ -70,7 +70,7 @@ impl Replica {
 
     fn others_mobbed(&self) -> usize {
         let mobbed = self.gossip.iter().filter(|(_, gossip)| gossip.is_mobbed);
-        mobbed.filter(|(peer, _)| self.consensus.has_heard_within(**peer, NEWS_LASTS)).count()
+        mobbed.filter(|(peer, _)| self.consensus.has_news_within(**peer, NEWS_LASTS)).count()
     }
 
     /// Whether any other replica has told this run how it is doing.

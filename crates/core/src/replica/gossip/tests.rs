@@ -73,3 +73,15 @@ fn a_mobbed_neighbour_that_falls_silent_is_believed_for_two_seconds() {
     assert!(bench.is_firm_after(1800));
     assert!(!bench.is_firm_after(400) && !bench.replicas[0].is_any_mobbed());
 }
+
+#[test]
+fn a_neighbour_that_has_restarted_and_cannot_hear_is_not_mobbed_for_ever() {
+    let mut bench = Bench::new();
+    bench.mobbed = vec![1, 2];
+    assert!(bench.is_firm_after(1000));
+    bench.deaf = std::mem::take(&mut bench.mobbed);
+    for at in [1, 2] {
+        bench.replicas[at] = start(at as u64, BootId(10 + at as u64), bench.now);
+    }
+    assert!(!bench.is_firm_after(2200) && !bench.replicas[0].is_any_mobbed());
+}
