@@ -53,7 +53,7 @@ impl Pace {
         let quick = QUICK.max(SPREAD * self.quickest.unwrap_or_default());
         let delay = if streams >= CROWD { trip.saturating_sub(quick) } else { Duration::ZERO };
         self.slow_for = match self.slow_for {
-            so_far if delay > self.clients_wait_from() => (so_far + elapsed).min(2 * FIRM_AFTER),
+            so_far if delay > clients_wait_from(self.needs_to_be_firm()) => (so_far + elapsed).min(2 * FIRM_AFTER),
             so_far => so_far.saturating_sub(elapsed / WEAR),
         };
         // With no streams, it has no trips to judge by.
@@ -95,17 +95,17 @@ impl Pace {
     }
 
     pub(super) fn for_clients(self) -> Duration {
-        (8 * self.delay().saturating_sub(self.clients_wait_from())).min(Self::SLOWEST)
-    }
-
-    fn clients_wait_from(self) -> Duration {
-        if self.is_firm() { FIRM_FROM } else { CLIENTS_WAIT_FROM }
+        (8 * self.delay().saturating_sub(clients_wait_from(self.is_firm()))).min(Self::SLOWEST)
     }
 
     /// About twice what a transaction takes, so that few need a sign of life.
     pub(super) fn patience(self) -> Patience {
         Patience::of(12 * self.delay())
     }
+}
+
+fn clients_wait_from(is_firm: bool) -> Duration {
+    if is_firm { FIRM_FROM } else { CLIENTS_WAIT_FROM }
 }
 
 #[cfg(test)]
@@ -145,6 +145,14 @@ mod tests {
         // Or fronts would keep each other firm for ever.
         assert!(!borrowed.needs_to_be_firm());
         assert!(Pace { is_firm_elsewhere: false, ..borrowed }.for_workers().is_zero());
+    }
+
+    #[test]
+    fn a_borrowed_pace_does_not_lower_the_bar_for_a_firm_one_of_its_own() {
+        let calm = after(Pace::default(), 1, 2, 5000);
+        for is_firm_elsewhere in [false, true] {
+            assert!(!after(Pace { is_firm_elsewhere, ..calm }, 5, 150, 5000).needs_to_be_firm());
+        }
     }
 
     #[test]
