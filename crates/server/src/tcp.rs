@@ -54,21 +54,28 @@ pub(crate) fn answer_dials(listener: SockRef, share: f64) -> io::Result<()> {
     const FLAGS: i32 = 13;
     const SYN: u32 = 0x02;
     const ACK: u32 = 0x10;
+    /// The least that such a header's first byte can be.
+    const IPV6: u32 = 0x60;
     if share >= 1.0 {
         return listener.detach_filter();
     }
-    // Where the IP header has the last four bytes of each address.
-    let (source, destination) = if listener.local_addr()?.is_ipv4() { (12, 16) } else { (20, 36) };
     let step = |code: u32, value| SockFilter::new(code as u16, 0, 0, value);
     let load = |size, offset: i32| step(BPF_LD | size | BPF_ABS, offset as u32);
     let skip = |test: u32, value, if_so, if_not| SockFilter::new((BPF_JMP | test) as u16, if_so, if_not, value);
     listener.attach_filter(&[
         load(BPF_B, FLAGS),
         step(BPF_ALU | BPF_AND, SYN | ACK),
-        skip(BPF_JEQ, SYN, 0, 7),
-        load(BPF_W, libc::SKF_NET_OFF + source),
+        skip(BPF_JEQ, SYN, 0, 13),
+        // It compares the last four bytes of the two addresses. An IPv6 listener gets IPv4's headers too.
+        load(BPF_B, libc::SKF_NET_OFF),
+        skip(libc::BPF_JGE, IPV6, 4, 0),
+        load(BPF_W, libc::SKF_NET_OFF + 12),
         step(BPF_MISC | libc::BPF_TAX, 0),
-        load(BPF_W, libc::SKF_NET_OFF + destination),
+        load(BPF_W, libc::SKF_NET_OFF + 16),
+        step(BPF_JMP | libc::BPF_JA, 3),
+        load(BPF_W, libc::SKF_NET_OFF + 20),
+        step(BPF_MISC | libc::BPF_TAX, 0),
+        load(BPF_W, libc::SKF_NET_OFF + 36),
         skip(BPF_JEQ | BPF_X, 0, 3, 0),
         load(BPF_W, libc::SKF_AD_OFF + libc::SKF_AD_RANDOM),
         skip(BPF_JGT, (share * f64::from(u32::MAX)) as u32, 0, 1),

@@ -114,7 +114,10 @@ impl Door {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{Ipv4Addr, SocketAddr};
+    use std::{
+        io::{Read, Write},
+        net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    };
 
     use socket2::{Domain, SockRef, Socket, Type};
 
@@ -160,5 +163,34 @@ mod tests {
         assert_eq!(answered(1), 200);
         tcp::answer_dials((&listener).into(), 1.0).unwrap();
         assert_eq!(answered(2), 200);
+    }
+
+    #[test]
+    fn a_listener_for_both_families_answers_its_own_machine_in_either() {
+        let listen = || {
+            let listener = Socket::new(Domain::IPV6, Type::STREAM, None)?;
+            listener.set_only_v6(false)?;
+            listener.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)).into())?;
+            listener.listen(8)?;
+            std::net::UdpSocket::bind((Ipv6Addr::LOCALHOST, 0))?;
+            tcp::answer_dials((&listener).into(), 1e-9).map(|()| std::net::TcpListener::from(listener))
+        };
+        let listener = match listen() {
+            Err(error) if error.kind() != std::io::ErrorKind::InvalidInput => {
+                return eprintln!("*** NOT RUN: it needs IPv6, and the right to filter a listener: {error}");
+            }
+            outcome => outcome.unwrap(),
+        };
+        let dial = |from: IpAddr, to: IpAddr| {
+            let to = SocketAddr::new(to, listener.local_addr().unwrap().port());
+            let socket = Socket::new(Domain::for_address(to), Type::STREAM, None).unwrap();
+            socket.bind(&SocketAddr::new(from, 0).into()).unwrap();
+            socket.connect_timeout(&to.into(), Duration::from_millis(300)).map(|()| socket)
+        };
+        for own in [IpAddr::from(Ipv6Addr::LOCALHOST), IpAddr::from(Ipv4Addr::LOCALHOST)] {
+            dial(own, own).expect("its own machine must be answered").write_all(b"x").unwrap();
+            listener.accept().unwrap().0.read_exact(&mut [0]).unwrap();
+        }
+        assert!(dial([127, 0, 0, 2].into(), Ipv4Addr::LOCALHOST.into()).is_err());
     }
 }
