@@ -73,9 +73,9 @@ impl Replica {
         mobbed.filter(|(peer, _)| self.consensus.has_news_within(**peer, NEWS_LASTS)).count()
     }
 
-    /// Whether any other replica has told this run how it is doing.
-    pub fn has_gossip(&self) -> bool {
-        !self.gossip.is_empty()
+    /// Whether every other replica has told this run how it is doing.
+    pub fn has_all_gossip(&self) -> bool {
+        self.consensus.peers().all(|peer| self.gossip.contains_key(&peer))
     }
 
     /// Whether other fronts are serving, all with ease, and so could take this one's streams.

@@ -32,13 +32,17 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A replica that has just started may be the one that a whole crowd is dialling. It needs its network for the election.
 pub(super) async fn wait_to_open(core: &Handle) {
     let started = Instant::now();
-    let patience = |replica: &Replica| match replica.refusal() {
-        Some(_) if !replica.has_gossip() => HEAR_WITHIN,
-        Some(_) if replica.is_any_mobbed() => SERVE_WITHIN,
-        _ => Duration::ZERO,
-    };
     while core.inspect(patience).await.is_some_and(|patience| started.elapsed() < patience) {
         tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+fn patience(replica: &Replica) -> Duration {
+    match replica.refusal() {
+        Some(_) if replica.is_any_mobbed() => SERVE_WITHIN,
+        // The mobbed are the last to get through, and one that restarted with this one is the first.
+        Some(_) if !replica.has_all_gossip() => HEAR_WITHIN,
+        _ => Duration::ZERO,
     }
 }
 
@@ -119,9 +123,48 @@ mod tests {
         net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     };
 
+    use gavel_core::{
+        BootId, Epoch, Index, Input, Message, Now, Output, ReplicaId, UnixMillis,
+        consensus::{HardState, Identity, Member, RecoveredLog, Roster, Standing},
+    };
     use socket2::{Domain, SockRef, Socket, Type};
 
     use super::*;
+
+    /// That of one of three replicas, when only so many are running, and their disks have yet to answer.
+    fn patience_among(running: u64, is_mobbed: bool) -> Duration {
+        let now = |millis| Now { monotonic: Duration::from_millis(millis), wall: UnixMillis(0) };
+        let member = |id| Member { id: ReplicaId(id), name: "a".into(), address: "a".into(), votes: true };
+        let founders = Roster { members: (1..=3).map(member).collect(), ..Roster::default() };
+        let mut replicas = Vec::from_iter((1..=running).map(|id| {
+            let identity = Identity { id: ReplicaId(id), boot: BootId(id), founders: founders.clone() };
+            let hard = HardState { term: Epoch(0), vote: None, commit: Index(0), standing: Standing::Confirmed };
+            let log = RecoveredLog { hard, base: Index(0), entries: Vec::new() };
+            Replica::new(&identity, Default::default(), log, None, now(0))
+        }));
+        for (millis, from) in (0..200).zip((0..replicas.len()).cycle()) {
+            let mut outputs = Vec::new();
+            replicas[from].advance(now(millis));
+            replicas[from].drain(&mut |output| outputs.push(output));
+            for output in outputs {
+                let Output::Send(ReplicaId(to), envelopes) = output else { continue };
+                for mut envelope in envelopes.into_iter().filter(|_| to <= running) {
+                    if let Message::Pulse(_, gossip) = &mut envelope.message {
+                        gossip.is_mobbed = is_mobbed;
+                    }
+                    replicas[to as usize - 1].handle(Input::Peer(envelope));
+                }
+            }
+        }
+        patience(&replicas[0])
+    }
+
+    #[test]
+    fn a_replica_waits_to_listen_until_it_has_heard_from_all_and_longer_if_any_is_mobbed() {
+        let (zero, hear, serve) = (Duration::ZERO, HEAR_WITHIN, SERVE_WITHIN);
+        assert_eq!([1, 2, 3].map(|running| patience_among(running, true)), [hear, serve, serve]);
+        assert_eq!([1, 2, 3].map(|running| patience_among(running, false)), [hear, hear, zero]);
+    }
 
     #[test]
     fn only_a_rise_over_the_quickest_handshake_is_a_queue_and_a_short_silence_tells_nothing() {
