@@ -33,6 +33,21 @@ fn a_crowded_front_that_has_learned_patience_still_refuses_within_two_seconds() 
 }
 
 #[test]
+fn a_crowded_follower_gets_no_more_grace_for_applying_old_entries_in_a_minority() {
+    crowded_story(2000, ms(1), |world, [a, b, c, d, e]| {
+        for hiccup in [150, 280, 500, 800] {
+            world.all([a, c, d, e].map(|replica| Pause(replica, ms(hiccup))));
+            world.save(b, &format!("x-{hiccup}"));
+            world.run(ms(100));
+        }
+        world.inject(StallLog(b, ms(1100)));
+        world.run(ms(300));
+        world.inject(Partition(vec![b]));
+        assert!(world.run_until(ms(1150), |world| !world.is_serving(b)), "a full network needs the rest of the 2 s");
+    });
+}
+
+#[test]
 fn distance_is_not_taken_for_a_full_network() {
     crowded_story(200, ms(20), |world, [_, b, ..]| {
         world.set_job_length(WORKER, ms(60_000));
