@@ -33,7 +33,3 @@ pub use times::{PackedTimes, Times};
 // A fixed hasher, so that iteration order, and with it a whole simulated run, follows from the seed.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
-
-/// For experiments only.
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *K }} }

@@ -72,24 +72,18 @@ struct Gate {
 }
 
 /// Never returns. With every place taken by known callers, it closes newcomers at once, so they try another replica.
-pub(super) async fn serve(listener: &TcpListener, _doorman: &Doorman, routes: Router, trust: Option<Trust>) {
+pub(super) async fn serve(listener: &TcpListener, doorman: &Doorman, routes: Router, trust: Option<Trust>) {
     let most = most_connections();
     let places = Arc::new(Semaphore::new(most));
     let strangers_calls = Arc::new(Semaphore::new(STRANGERS_CALLS));
     let gate = Arc::new(Gate { routes, trust, http: http(), strangers: Mutex::default(), strangers_calls });
     let mut was_full = false;
-    let mut door = Door { p: 1.0, least: None, at: Instant::now(), sampled: Instant::now(), shut_until: None, shut_for: 0.0 };
     for number in 0.. {
-        door.tend(&listener);
-        if door.shut_until.is_some() { sleep(Duration::from_millis(10)).await; continue }
-        let Ok(accepted) = timeout(Duration::from_millis(20), listener.accept()).await else { continue };
-        let Ok((socket, from)) = accepted else {
+        let Ok((socket, from)) = listener.accept().await else {
             sleep(AFTER_FAILED_ACCEPT).await;
             continue;
         };
-        if !from.ip().is_loopback() && socket.local_addr().is_ok_and(|a| a.ip() != from.ip()) {
-            door.note(&socket);
-        }
+        doorman.note_arrival(&socket);
         let is_full = places.available_permits() == 0 || gate.strangers().len() >= MOST_STRANGERS;
         let place = if is_full && gate.oust_a_stranger() {
             places.clone().acquire_owned().await.ok()
@@ -209,54 +203,6 @@ impl Gate {
             biased;
             () = visitor.has_called_too_much.notified() => {}
             () = serve => {}
-        }
-    }
-}
-
-struct Door { p: f64, least: Option<f64>, at: Instant, sampled: Instant, shut_until: Option<Instant>, shut_for: f64 }
-#[allow(unsafe_code)]
-impl Door {
-    fn note(&mut self, socket: &TcpStream) {
-        use std::os::fd::AsRawFd;
-        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-        let mut length = size_of_val(&info) as libc::socklen_t;
-        unsafe { libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length) };
-        if info.tcpi_rtt == 0 { return }
-        let rtt = info.tcpi_rtt as f64 / 1000.0;
-        self.least = Some(self.least.unwrap_or(rtt).min(rtt));
-        self.sampled = Instant::now();
-    }
-    fn tend(&mut self, listener: &TcpListener) {
-        use gavel_core::knob;
-        use socket2::SockFilter as F;
-        if self.at.elapsed() < Duration::from_millis(50) || knob!("DOOR", 0.) == 0. { return }
-        self.at = Instant::now();
-        let least = self.least.take();
-        if knob!("DOOR", 0.) >= 2. {
-            let s = SockRef::from(listener);
-            if self.shut_until.take_if(|at| *at < Instant::now()).is_some() {
-                s.listen(16384).unwrap();
-                crate::tcp::acknowledge_with_answers(listener.into());
-            } else if self.shut_until.is_none() && let Some(least) = least {
-                if least > knob!("TARGET", 100.) {
-                    self.shut_for = (self.shut_for * 2.).clamp(knob!("SHUT0", 0.15), knob!("SHUT1", 1.0));
-                    self.shut_until = Some(Instant::now() + Duration::from_secs_f64(self.shut_for));
-                    if knob!("DOOR", 0.) == 2. { let _ = s.shutdown(std::net::Shutdown::Read); } else { s.listen(0).unwrap(); }
-                } else { self.shut_for *= 0.7 }
-            }
-            return;
-        }
-        let before = self.p;
-        match least {
-            Some(least) if least > knob!("TARGET", 100.) => self.p = (self.p * 0.7).max(knob!("FLOOR", 0.05)),
-            None if self.sampled.elapsed() < Duration::from_millis(300) => {}
-            _ => self.p = (self.p + 0.04).min(1.0),
-        }
-        if before != self.p {
-            let limit = (self.p * u32::MAX as f64) as u32;
-            let program = [F::new(0x30,0,0,13), F::new(0x54,0,0,0x12), F::new(0x15,0,3,2), F::new(0x20,0,0,0xfffff000+56),
-                F::new(0x25,0,1,limit), F::new(6,0,0,0), F::new(6,0,0,u32::MAX)];
-            SockRef::from(listener).attach_filter(&program).unwrap();
         }
     }
 }
