@@ -1,13 +1,16 @@
 """What only the `crowd` scenario has to show: that its crowd was one, and was served."""
 
+import math
 from collections import Counter
 from itertools import pairwise
 
 from ..plan import FOUNDERS
 from . import timing
-from .history import grouped
+from .history import SKEW_S, grouped
 
 CROWDED, LONGEST_PACE_MS, REPEAT_S = 256, 1000, 2
+# A dial that fails sooner than DIAL_S was refused, and not ignored.
+LISTEN_S, DIAL_S = 2.5, 1.9
 
 
 def total(history, what):
@@ -52,6 +55,57 @@ def a_stream_is_told_to_wait_in_due_form(history, expect):
         expect(set(leave["stalled"]) <= set(FOUNDERS), "not a replica's address", leave)
 
 
+def _lists_while_stranded(history, after_s=0):
+    for step, faults in history.strandings() if history.events["crowd"] else []:
+        begin, end = max(f["began"] for f in faults) + after_s, min(f["ended"] for f in faults)
+        yield step, [leave for leave in history.events["stalled"] if begin < leave["at"] < end]
+
+
+def lists_in_outages(history):
+    """Each replica that ran while there was no majority, with its words to wait."""
+    for step, leaves in _lists_while_stranded(history):
+        if step.stranded == step.members:
+            for replica in sorted(set(step.members) - {act.node for act in step.acts if act.verb != "cut"}):
+                yield replica, [leave for leave in leaves if leave["replica"] == replica]
+
+
+def survivors_tell_streams_to_wait(history, expect):
+    for replica, leaves in lists_in_outages(history):
+        expect(leaves, "it told nobody to wait", replica)
+
+
+def lists_of_minorities(history):
+    """What a minority said once it had had time to notice that it was one."""
+    for step, leaves in _lists_while_stranded(history, timing.REFUSE_S):
+        if step.stranded != step.members:
+            yield from ((step, leave) for leave in leaves if leave["replica"] in step.stranded)
+
+
+def a_minority_hides_none_of_the_majority(history, expect):
+    """A waiting stream does not dial what is listed."""
+    for step, leave in lists_of_minorities(history):
+        expect(set(leave["stalled"]) <= set(step.stranded), "it listed one of the majority", leave)
+
+
+def calls_after_restarts(history):
+    """HTTP calls to a replica from when it was due to listen again, until the next step. Only they show a refused dial."""
+    faults = history.events["fault"] if history.events["crowd"] else []
+    calls = grouped(history.events["call"], "via", "replica")
+    for fault in faults:
+        if fault["verb"] in ("kill", "wipe"):
+            started = fault["began" if fault["planned"] == "wipe" else "at"]
+            end = min((f["asked"] for f in faults if f["step"] > fault["step"]), default=math.inf)
+            end = min([end, *(event["until"] for event in history.events["load_ended"])])
+            for call in calls["http", fault["node"]]:
+                if started + LISTEN_S + SKEW_S < call["began"] and call["at"] < end - SKEW_S:
+                    yield call
+
+
+def a_restarted_replica_listens_in_time(history, expect):
+    for call in calls_after_restarts(history):
+        expect(call["code"] != "unsent" or call["at"] - call["began"] > DIAL_S, "a dial was refused", call)
+
+
 def silences_in_waits(history):
     """For each replica, how long its waiting streams went from one word to the next.
 
@@ -92,4 +146,11 @@ def the_crowd_is_served_within_5_s(history, expect):
         expect(seconds <= timing.RESUME_S, f"nothing of the crowd's was saved for {seconds:.2f} s", step)
 
 
-CHECKS = [a_pace_is_at_most_1_s, waiting_streams_mostly_hear_within_2_s, the_crowd_is_served_within_5_s]
+CHECKS = [
+    a_pace_is_at_most_1_s,
+    survivors_tell_streams_to_wait,
+    a_minority_hides_none_of_the_majority,
+    waiting_streams_mostly_hear_within_2_s,
+    a_restarted_replica_listens_in_time,
+    the_crowd_is_served_within_5_s,
+]

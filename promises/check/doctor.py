@@ -230,6 +230,24 @@ def a_reply_follows_the_word_to_wait(h):
     return ([(leave, {"ends_frame": False})] for leave in h.events["stalled"] if leave["ends_frame"])
 
 
+@forges(crowd.survivors_tell_streams_to_wait)
+def a_survivor_sends_its_streams_dialling(h):
+    return ([(leave, None) for leave in leaves] for _, leaves in crowd.lists_in_outages(h))
+
+
+@forges(crowd.a_minority_hides_none_of_the_majority)
+def a_minority_lists_everybody(h):
+    for step, leave in crowd.lists_of_minorities(h):
+        if set(leave["stalled"]) <= set(step.stranded):
+            yield [(leave, {"stalled": step.members})]
+
+
+@forges(crowd.a_restarted_replica_listens_in_time)
+def a_restarted_replica_stays_shut(h):
+    sent = (call for call in crowd.calls_after_restarts(h) if call["code"] != "unsent")
+    return ([(call, {"code": "unsent", "at": call["began"]})] for call in sent)
+
+
 @forges(crowd.waiting_streams_mostly_hear_within_2_s)
 def a_replica_forgets_its_waiting_streams(h):
     for replica, silences in crowd.silences_in_waits(h).items():

@@ -1,7 +1,6 @@
 """Hundreds of streams from one machine, each kept as an SDK would keep it. The machine's load goes through them."""
 
 import asyncio
-import random
 import time
 from collections import Counter
 
