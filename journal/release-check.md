@@ -38,17 +38,26 @@ Checks are named as `promises/run` prints them. B marks the brief's own promises
 | a request that lists too much is `invalid`, and its stream carries on | bad requests get their codes |
 | all of this holds while crowded fronts pace their streams, defer refusals, move streams by machine, and wait longer for their links | every check, in `crowd`; the crowd made fronts pace |
 | a pace delays a request by at most 1 s | *timing:* a pace is at most 1 s |
-| the 5 s hold for a crowd that was sent away, and told to rest | *timing:* the crowd is served within 5 s |
+| a full network costs time, and not service: the 5 s and the 2 s hold under a firm pace and ignored dials | *timing:* those two checks, in `crowd`; the crowd is served within 5 s |
+| while no replica serves, streams wait where they are, and are welcomed there | the crowd waited; *timing:* survivors tell streams to wait |
+| a word to wait has a problem, ends its frame, and lists its sender first | a stream is told to wait in due form |
+| it lists only replicas that cannot serve | *timing:* a minority hides none of the majority |
+| it is repeated within 2 s | *timing:* waiting streams mostly hear within 2 s. Only each replica's habit is judged, since the network drops some |
+| a replica that starts among a crowd refuses connections for 2.5 s at most | *timing:* a restarted replica listens in time |
 
 **Not checked here.**
 - Scale. The load is a few hundred keys a second, so the brief's 20,000 clients and two million entries are left to `gavel-lab`. Replicas did copy snapshots.
 - Overload and its limits; memory that does not grow; every figure in performance.md. No run was ever refused as `overloaded`, so the 3 s for which such a refusal may wait are untried.
-- How long a front holds requests when disks hang (1.2 to 4 s), and when one that lags sends away its shards (1.2 s) and its other streams (up to 12 s). No disk is slowed here.
+- How long a front holds requests when disks hang (1.2 to 4 s, and from 3.2 s on a full network), and when one that lags sends away its shards (1.2 s) and its other streams (up to 12 s). No disk is slowed here.
 - The pace's 0.1 s for a shard and 0.5 s for a worker, the longer lease, and a crowd with TLS. Only what replicas send is limited, and not what they receive.
+- **A replica that may not ignore dials.** The check runs replicas as root, so they always can. As the systemd unit is shipped, on a recent kernel, they cannot, and guarantees.md says that the 5 s and the 2 s are then sometimes missed.
+- That at most 95% of dials are ignored, and only those from other machines. From outside, an ignored dial looks like a lost one.
+- That a firm pace is only for clients, and holds an answer for 1.25 s at most. Firm frames are counted, but no run fails for having none.
+- How long one stream takes to find a place. It is reported, but the 5 s are promised only for the cluster. A request that got no connection is not held to the 2 s.
 - The limits on numbers, on lists in unary calls, and on unread replies.
 - Wrong clocks; damaged, full or failing disks; a damaged backup; `trust-disk`, `--accept-data-loss` and `--rerun-jobs`; a PostgreSQL that has been rolled back, or two adapters at once.
 - That three rebooted replicas of five refuse to serve. Only one rebooted replica beside two dead ones is tried.
-- The Python and Go SDKs. The Rust one is used only through `gavel shard`, `gavel worker` and the commands.
+- The Python and Go SDKs. The Rust one is used only through `gavel shard`, `gavel worker` and the commands. The crowd is our own reading of protocol.md, so it does not show that an SDK waits or keeps a pace.
 - Priorities, attempt timeouts, `job retry`, how soon a dead worker's jobs move, traces, and contention for one item.
 - Renewing and rotating certificates, the expiry of tokens, the limits on strangers, and most cells of the table of roles.
 - Aborts as `refused` are taken on trust when a PostgreSQL shard has a part, since its adapter may vote no by itself.
@@ -66,7 +75,7 @@ Checks are named as `promises/run` prints them. B marks the brief's own promises
 
 The gap is the longest time with a majority and no new key acknowledged. On e7990a6, the same command passed, and so did `faults` with TLS at seed 3 (1.09 s), and `members` on seven namespaces at seed 2 and twice the load.
 
-It was run again on **51d231e**, after the last change to the server, with a release build and seed 1. **Every promise was kept,** in namespaces and on separate machines.
+It was run again on **51d231e**, with a release build and seed 1. **Every promise was kept,** in namespaces and on separate machines.
 
 | where | scenario | transactions | jobs | final reads | epochs | longest gap | forgeries caught |
 | --- | --- | --: | --: | --: | --: | --: | --: |
@@ -88,11 +97,45 @@ It was run again, unchanged, on **21fa6ce**, after pacing was added: a release b
 | `members` | 26,440 | 23,198 | 90,026 | 248,190 | 42, and three changes | 49 | 0.23 s | 27 of 27 |
 | `restore` | 11,181 | 9,804 | 38,272 | 104,925 | 9, and 381 doubts | 6 | 0.25 s | 26 of 26 |
 
+## The release
+
+The whole command was run on **5b71154** at seed 1. `faults`, `members`, `restore` and `fences` passed. `crowd` kept every safety promise, but **broke "waiting streams mostly hear within 2 s"** on one replica. c1d026f mends that.
+
+It was run on **0544981**, 2027-01-01, with a release build and three new checks: once whole at seed 1, in 6 min 46 s, and once more for `crowd` at seed 3. There were no other runs.
+**At seed 1 no promise was broken, but the command did not pass.** It exited with 2, because [the proof of the shortage fell short](#the-shortage) in `crowd`. **At seed 3 it passed.** One of its two wipes was only a kill.
+
+| commit | scenario | transactions | jobs | final reads | faults | epochs | longest gap | slowest refusal | forgeries caught |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| 5b71154 | `faults` | 44,444 | | 418,920 | | | 0.25 s | | 28 of 28 |
+| | `members` | | | | | | 0.23 s | | 27 of 27 |
+| | `restore` | | | | | | 0.31 s | | 26 of 26 |
+| | `crowd` | | | | | | 3.05 s; 4.21 s for the crowd | 1.59 s | 33 of 33 |
+| 0544981 | `faults` | 44,229 | 39,489 | 418,590 | 82 | 49 | 0.60 s | 0.06 s | 28 of 28 |
+| | `members` | 25,637 | 22,860 | 242,485 | 41, and three changes | 34 | 0.43 s | | 26 of 26 |
+| | `restore` | 10,913 | 9,661 | 102,870 | 9, and 658 doubts | 6 | 0.72 s | | 26 of 26 |
+| | `fences` | | | | 9 trials | | | | 1 of 1 |
+| | `crowd` | 24,252 | 21,784 | 230,180 | 10 | 10 | 0.53 s; 1.50 s for the crowd | 1.16 s | 37 of 37 |
+| | `crowd`, seed 3 | 24,212 | 21,726 | 229,690 | 10 | 9 | 1.03 s; 1.47 s for the crowd | 1.27 s | 37 of 37 |
+
+| `crowd` on 0544981 | packets sent | dropped | firm frames | dials | silences over 2 s in a wait | searches over 5 s, given a majority |
+| --- | --: | --: | --: | --: | --: | --: |
+| seed 1 | 552,697 | 8,697 | 116,296 | 23,544 | 176 of 4,536; longest 2.64 s | 59 of 10,276; longest 6.29 s |
+| seed 3 | 531,756 | 4,812 | 117,288 | 23,886 | 140 of 7,055; longest 3.30 s | 448 of 11,262; longest 12.55 s |
+
+<a id="the-shortage"></a>**The shortage.** Over half of each replica's packets must have waited, or the run does not count as short of packets. At seed 1, 46% of replica-3's did: 55,100 of 118,928. The record does not show why.
+The other four passed, and every replica's queue overflowed. So the run is weaker evidence than the check asks for. The check was not changed.
+
+At seed 1, 17 of 40 `gavel cluster lead` commands in `faults` failed within their 1 s, 15 of 33 in `members`, and 1 of 6 in `crowd`. So some faults that were meant for the leader may have hit a follower.
+
+### On separate machines
+
+*Not yet run on 0544981.*
+
 ## With a crowd
 
 None of those loads makes a front pace, so `crowd` was added: 2,100 streams from seven addresses, a tenth of them workers, each making two calls a second, all recorded. The replicas' own
 machines add 200 keys a second over HTTP and unpaced gRPC. Its ten faults are in six steps. **On 21fa6ce it kept every safety promise, and missed timing promises in every run that was short of packets.**
-These are all the runs that were made, in order, at seed 1 on a busy machine.
+These are all the runs that were made on it, in order, at seed 1 on a busy machine.
 
 | packets a second | longest gap | for the crowd | refusals over 2 s | slowest | paced frames | dropped packets |
 | --- | --: | --: | --: | --: | --: | --: |
@@ -104,24 +147,22 @@ These are all the runs that were made, in order, at seed 1 on a busy machine.
 
 The last took 106 s, with 24,502 transactions, 21,749 jobs, 344,154 calls and 231,255 final reads. Each replica had 719 to 969 streams at its fullest, and 59,212 of the paced frames went to clients.
 
-- **When the majority is lost, the crowd's redials fill the survivors' network.** Errors then take up to 5 s. At 6,000, 64 of the 66 late calls were HTTP, and none was the unpaced gRPC's.
-- **When it returns, they can keep it from serving.** With its rests, each stream still dials about once a second, however full the network is. At 2,000 that alone prevented service
+- **When the majority was lost, the crowd's redials filled the survivors' network.** Errors then took up to 5 s. At 6,000, 64 of the 66 late calls were HTTP, and none was the unpaced gRPC's.
+- **When it returned, they could keep it from serving.** With the rests that the protocol then had, each stream still dialled about once a second, however full the network was. At 2,000 that alone prevented service
   until the limit was lifted, although the crowd had been mostly carried before the first fault. At 6,000 the next fault came before it had recovered, and two newly elected leaders soon lost the lead.
-  guarantees.md excuses only streams that ignore the pace.
-- **Our client is not the cause,** though its dials may cost more packets than an SDK's. With three followers killed for 4 s in place of the leader, the lab's `short-of-packets` acknowledged nothing for 6.1 s, and gave 14 errors late (one run).
+  guarantees.md excused only streams that ignore the pace.
+- **Our client was not the cause,** though its dials may cost more packets than an SDK's. With three followers killed for 4 s in place of the leader, the lab's `short-of-packets` acknowledged nothing for 6.1 s, and gave 14 errors late (one run).
 
-The scenario was changed three times after a failure. The author of the pacing has read them, and nobody else. The first was undone, since a limit must not be eased after a failure: the default is 2,000 again.
+**Since then,** streams [wait through an outage](an-outage-in-a-crowd.md) in place of resting, a pace can be firm, and a replica [ignores some dials](ignoring-dials.md). The crowd was rewritten
+to follow the new protocol.md. [The runs of the release](#the-release) have the results, at the first limit of 2,000 packets.
 
-| change | why |
-| --- | --- |
-| 6,000 packets, not 2,000 | 2,000 was chosen before the need was measured, and collapsed before the first fault, so the later faults tested nothing. It is milder, and still fails. |
-| a pace that comes with a `Leave` is counted as a rest | 1,250 ms looked like a breach of the 1 s, but that stream sends nothing more. On streams that stay, it never passed 1,000 |
-| proof of the shortage: each replica's queue overflowed, and over half of all packets waited | it was over half of each replica's. One that was down or cut off for three of the steps had 45%. The run without a limit fails both forms |
+The scenario was changed three times after a failure. **All three are undone.** The queue must still overflow on each replica, which the third had added.
 
-**This is not mended.** A closed replica that knows of none serving should keep a stream, and tell it to wait there, so that an outage costs no dials. The stream would look elsewhere only now and then,
-in case its replica is the one that is cut off. That needs a new reply, in all three SDKs.
-
-After the second run, the crowd's search was also rewritten so that a rest holds up every dial, as protocol.md says.
+| change | why it was made | why it was undone |
+| --- | --- | --- |
+| 6,000 packets, not 2,000 | 2,000 was chosen before the need was measured, and collapsed before the first fault, so the later faults tested nothing | a limit must not be eased after a failure |
+| a pace that comes with a `Leave` is counted as a rest | 1,250 ms looked like a breach of the 1 s, but that stream sent nothing more | there are no rests now. Every pace is held to 1 s |
+| proof of the shortage: each replica's queue overflowed, and over half of all packets waited | it was over half of each replica's. One that was down or cut off for three of the steps had 45% | a second reader found it to be an easing. It is over half of each replica's again |
 
 ## That the checker can fail
 
@@ -135,8 +176,10 @@ Each `check` plants about thirty forgeries in the record that it has just passed
 ## What was found
 
 - **On 50ef849, a PostgreSQL shard never came back after a restore.** It did not answer the call for an inventory, so 453 doubts could not be settled. That had already been found by reading, and passes since e5375bb.
-- **On 21fa6ce, a crowd that is short of packets [misses the 2 s and the 5 s](#with-a-crowd).**
+- **On 21fa6ce, a crowd that was short of packets [missed the 2 s and the 5 s](#with-a-crowd).** It was mended by [waiting](an-outage-in-a-crowd.md) and by [ignoring dials](ignoring-dials.md).
+- **On 5b71154, one replica was mostly late in telling its waiting streams to wait on.** c1d026f mends that.
 - No other breach, of safety or of timing.
+- On 0544981, `crowd` [did not prove its shortage](#the-shortage) on one replica. Some streams also searched for over 5 s while there was a majority, and one for 12.55 s. guarantees.md allows that.
 - Not a promise, but worth knowing: a stock shard on the wrong disk serves `GET /stock` from it for the moment before it is quarantined, 0.2 s in our case.
 
 Three alarms were the check's own mistakes, and each was mended as narrowly as we could:
