@@ -8,7 +8,7 @@ from ..plan import FOUNDERS
 from . import timing
 from .history import SKEW_S, grouped
 
-CROWDED, LONGEST_PACE_MS, REPEAT_S = 256, 1000, 2
+CROWDED, CROWDED_S, LONGEST_PACE_MS, REPEAT_S = 256, 10, 1000, 2
 # A dial that fails sooner than DIAL_S was refused, and not ignored.
 LISTEN_S, DIAL_S = 2.5, 1.9
 
@@ -21,21 +21,37 @@ def longest_pace_ms(history):
     return max(event.get("pace_ms", 0) for event in history.events["crowd"])
 
 
+def streams_by_second(history):
+    reports = grouped(history.events["crowd"], "replica", "second")
+    return {when: sum(event.get("streams", 0) for event in events) for when, events in reports.items()}
+
+
 def most_streams(history):
     most = Counter()
-    for (replica, _), events in grouped(history.events["crowd"], "replica", "second").items():
-        most[replica] = max(most[replica], sum(event.get("streams", 0) for event in events))
+    for (replica, _), streams in streams_by_second(history).items():
+        most[replica] = max(most[replica], streams)
     return most
 
 
+def crowded_seconds(history, machine):
+    """What its replica's queue did in each second that ended with a crowd there."""
+    streams, seconds = streams_by_second(history), grouped(history.events["queue"], "machine")[machine]
+    return [queue for queue in seconds if streams.get((FOUNDERS[machine], queue["second"]), 0) >= CROWDED]
+
+
+def _mostly_waited(queues):
+    return sum(queue["overlimits"] for queue in queues) > sum(queue["sent"] for queue in queues) / 2
+
+
 def the_crowd_made_fronts_pace(history, expect):
+    """A replica that is down, or leads, has no streams, and the timetable decides for how long."""
     if history.run["scenario"] == "crowd":
-        most, reports = most_streams(history), grouped(history.events["crowd"], "replica")
-        queues = grouped(history.events["packets"], "machine")
+        reports, queues = grouped(history.events["crowd"], "replica"), grouped(history.events["packets"], "machine")
+        expect(_mostly_waited(history.events["packets"]), "most of the run's packets did not wait")
         for machine, replica in enumerate(FOUNDERS):
-            waited, sent = (sum(queue[name] for queue in queues[machine]) for name in ("overlimits", "sent"))
-            expect(waited > sent / 2, "most of its packets did not wait", replica, waited, sent)
-            expect(most[replica] >= CROWDED, "never crowded", replica, most[replica])
+            crowded = crowded_seconds(history, machine)
+            expect(len(crowded) >= CROWDED_S, "hardly ever crowded", replica, len(crowded))
+            expect(_mostly_waited(crowded), "most of its packets did not wait while it was crowded", replica)
             expect(any(queue["drops"] for queue in queues[machine]), "its queue never overflowed", replica)
             expect(any("pace_ms" in event for event in reports[replica]), "never asked for a pace", replica)
 

@@ -217,7 +217,14 @@ def no_front_paces(h):
 
 @forges(crowd.the_crowd_made_fronts_pace)
 def one_replica_has_packets_to_spare(h):
-    return ([(queue, {"overlimits": 0})] for queue in h.events["packets"] if queue["overlimits"] > queue["sent"] / 2)
+    machines = (queue["machine"] for queue in h.events["packets"])
+    return ([(queue, {"overlimits": 0}) for queue in crowd.crowded_seconds(h, machine)] for machine in machines)
+
+
+@forges(crowd.the_crowd_made_fronts_pace)
+def the_shortage_is_brief(h):
+    if queues := h.events["packets"]:
+        yield [(queue, {"sent": 2 * queue["overlimits"]}) for queue in queues]
 
 
 @forges(crowd.the_crowd_waited)

@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import struct
+import time
 from contextlib import asynccontextmanager
 
 from .site import API_PORT, PEER_PORT, SHARD_PORT, command
@@ -57,6 +58,21 @@ async def heal():
     await command("nft", "-f", "-", stdin=f"table {TABLE}\ndelete table {TABLE}\n")
 
 
+async def _queue_counts(device):
+    whole, queue = json.loads((await command("tc", "-json", "-s", "qdisc", "show", "dev", device))[1])
+    return {"sent": queue["packets"], "drops": queue["drops"], "overlimits": whole["overlimits"]}
+
+
+async def _watch_queue(site, device):
+    """Notes what each second added, by the second that it ends at, as the crowd does."""
+    last = await _queue_counts(device)
+    while True:
+        await asyncio.sleep(1 - time.time() % 1)
+        second, counts = round(time.time()), await _queue_counts(device)
+        site.note("queue", second=second, **{name: counts[name] - last[name] for name in counts})
+        last = counts
+
+
 @asynccontextmanager
 async def short_of_packets(site):
     """Lets this machine's replica send only so many packets a second, whatever their size, through a queue that drops."""
@@ -72,9 +88,11 @@ async def short_of_packets(site):
         await command("tc", "-batch", "-", stdin=script)
         chain = f"chain output {{\ntype filter hook output priority 0\n{rules}}}"
         await command("nft", "-f", "-", stdin=f"table {SHAPING_TABLE} {{\n{chain}\n}}\n")
-        yield
-        whole, queue = json.loads((await command("tc", "-json", "-s", "qdisc", "show", "dev", device))[1])
-        site.note("packets", limit=rate, sent=queue["packets"], drops=queue["drops"], overlimits=whole["overlimits"])
+        async with asyncio.TaskGroup() as group:
+            watcher = group.create_task(_watch_queue(site, device))
+            yield
+            watcher.cancel()
+        site.note("packets", limit=rate, **await _queue_counts(device))
     finally:
         await command("nft", "delete", "table", *SHAPING_TABLE.split(), check=False)
         await command("tc", "qdisc", "delete", "dev", device, "root")
