@@ -26,7 +26,8 @@ const QUIET_TURNS: u32 = 6;
 
 /// Time enough to connect to the other replicas through a full network, and then to elect a leader.
 const HEAR_WITHIN: Duration = Duration::from_millis(700);
-const SERVE_WITHIN: Duration = Duration::from_millis(2500);
+/// 2.5 s are promised, which must also cover reading the disk.
+const SERVE_WITHIN: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// A replica that has just started may be the one that a whole crowd is dialling. It needs its network for the election.
