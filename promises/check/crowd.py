@@ -109,7 +109,7 @@ def calls_after_restarts(history):
     calls = grouped(history.events["call"], "via", "replica")
     for fault in faults:
         if fault["verb"] in ("kill", "wipe"):
-            started = fault["began" if fault["planned"] == "wipe" else "at"]
+            started = fault["began" if fault["verb"] == "wipe" else "at"]
             end = min((f["asked"] for f in faults if f["step"] > fault["step"]), default=math.inf)
             end = min([end, *(event["until"] for event in history.events["load_ended"])])
             for call in calls["http", fault["node"]]:
