@@ -185,3 +185,37 @@ No fault was "normal" again afterwards, where five of the quiet rounds' ten had 
 
 `RUN peak --set 'fault=[{at_s=0,do="kill",target="follower",count=2,for_s=30}]'`, on the idle 32-core machine that we develop on. Decided: 24 / 108, 26 / 217 and 28 / 150, the kill included.
 The median second's p99 was 44, 48 and 49. All three carried the whole load, with no election, and passed their checks.
+
+## Part 6: the last runs
+
+At `5b71154`, on the machine that we then developed on, `RUN failover` gave 96, 665, 329, 307, 278 (decided 52 / 338) and 35, 276, 283, 285, 248 (22 / 140). Row B's one run gave 268, 372, 66 and 215. That machine was then lost.
+
+The next had as many cores, but its host took about 38% of their time under the lab's load, and 3% under plain busy loops. So we think that it was slow to wake an idle core.
+
+| at `0544981` | CPU wait, s | decided | kill, pause, isolate, split, deafen |
+|---|--:|---|---|
+| failover 1 | 2,216 | 2226 / 9802 | 2315, 3862, 7191, 6732, 13302 |
+| failover 2 | 2,257 | 1958 / 8204 | 2224, 3537, 3386, 13347, 8093 |
+| failover 3 | 2,020 | 1287 / 4090 | 1959, 4350, 1521, 3438, 5858 |
+| with a busy loop of the lowest priority on each core | 155 | 666 / 2586 | 2701, 1845, 978, 981, 1284 |
+
+To tell the machine from the code, `RUN peak` was run there for 12 s after 5, alternately. Both are overloaded alike, and all six passed their checks. That rules out only a large change.
+
+| decided, and CPU wait in s | 1 | 2 | 3 |
+|---|---|---|---|
+| `21fa6ce` | 1550 / 4518, 800 | 1306 / 2666, 825 | 1518 / 3338, 773 |
+| `c05c299` | 1823 / 3641, 1,149 | 1349 / 3553, 962 | 1183 / 2768, 1,193 |
+
+### Overload, with every refusal retried
+
+| where | load | what happened |
+|---|---|---|
+| that machine, `0f6101a`, with compilers beside it at times | row G | It fell behind in the eleventh minute, and was stopped unchecked eight minutes after the load had ended. One replica was then answering 1,800 a second, and refusing 70,000 |
+| the same, with a compiler throughout | the peak, and three times that for 30 s | Under 2,000 a second from the first second, before the overload began. The load took 12 cores, and the five replicas 1.8. It failed its check: 6.2 million unanswered, and 354,162 timed out |
+| the same, by itself, `0544981` | tenfold's 64 connections, at 300,000 a second for 20 s | About 69,000 a second throughout, no election, and all answered in the end. It passed |
+| 106 machines, `0f6101a` | the peak, three times that for 30 s, and then half | 74,000 to 85,000 a second, beside up to 303,000 refusals. No election, and clear 40 s later. It passed |
+
+**Wrong guess:** that a low priority would keep a compiler out of a benchmark's way. Linux shares the processors between terminals first.
+
+We had taken the first two for a storm of retries that the replicas could not survive, and were about to change the budget in all three SDKs. The last run says otherwise, where the load has processors of its own.
+It is still true that retries grow with the backlog, since a call that has waited about 32 s goes whatever the budget. We would next let the least-refused call go first, and drop that rule.

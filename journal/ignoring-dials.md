@@ -29,9 +29,14 @@ A new connection's handshake has just crossed our own queue, so the kernel's fir
 | with them: **a filter that drops a share of first packets** | 6 | 12 | 0 | 5 | 3.4 | 3 to 7 |
 | the same, only while a crowd is known | 8 | 24 | 0 | 0 | 3.1 | 4 to 12 |
 | **as built** (`c1d026f`) | 8 | 24 | 0 | 0 | 3.4 | 4 to 18 |
-| as built, but not allowed to filter | 8 | 24 | 5 | 4 | 16.6 | 12 to 131 |
+| after the review, on 24 other seeds (`0544981`) | 8 | 24 | 0 | 1 | 2.3 | 4 to 12 |
+| and listening after 1.5 s at most (`c05c299`) | 8 | 24 | 0 | 2 | 2.0 | 4 to 12 |
+| `c1d026f`, but not allowed to filter | 8 | 24 | 5 | 4 | 16.6 | 12 to 131 |
 
 Six cores starved the check itself, which was up to 0.8 s late with a fault. That is probably why so many errors were late there: in the one trace that we read, the network was idle by then.
+The three late runs on eight cores had 2, 3 and 14 errors over 2 s, the worst at 2.56. In two of them the check was 0.5 and 1.4 s late with its own fault. The front itself closed a second after the cut each time.
+
+The two designs that lost are in `02d24a0`, and were removed by `dd125f9`.
 
 - **Not listening** answers each dial with a reset, which is still a packet, and sends the client straight to the next replica. There were a third more dials.
 - **A full backlog** needs no privilege, but Linux then also drops the last packet of handshakes that have begun. Those clients believe that they are connected, and two runs gave HTTP requests their errors after 3.3 and 4.0 s.
@@ -57,10 +62,18 @@ With the filter, on 8 cores, six runs each:
 
 - **Reminders stopped while the waiting room emptied,** which takes 3 s. That broke our own rule of 2 s, and the check had caught it.
 - **A front follows a firm pace that two others have.** One is not enough, or a replica with a sick disk would slow every client in the cluster.
-- **A replica that starts among a crowd does not listen until it serves,** for 2.5 s at most. The election then has the network to itself.
+- **A replica that starts among a crowd does not listen until it serves,** for 1.5 s at most (2.5 in these runs). The election then has the network to itself.
+
+## Review
+
+An attack found no breach of safety, and four defects, each mended with a test. A neighbour that had restarted could stay "mobbed" for ever. A borrowed pace lowered a front's bar for its own, so it spread.
+A listener for both families ignored its own machine's IPv4 dials. One calm pulse, from a fellow restarter, ended the wait to listen.
+Two crowded replicas with slow disks still pace everybody, and only the outside check exercises the doorman's loop.
 
 ## Wrong guesses
 
+- **That replicas were listening late,** when a new check said so in 5 runs of 24. We shortened the wait, and it said so in 4. The check had timed a restart from the wrong end of a wipe that had been made only a kill.
+  The shorter wait cost nothing, and leaves time to read the disk, so it stayed.
 - **That the leader was the one to protect.** Most collapses began with a follower.
 - **That turning newcomers away was the same idea,** and so had been tried. It paid five packets for each refusal.
 - **That the replicas' links could be made to bear the loss.** We considered a second connection for votes, and sending both ways on one. Neither gives the log more than a few segments for each round trip, so we built neither.
