@@ -44,11 +44,12 @@ def _mostly_waited(queues):
 
 
 def the_crowd_made_fronts_pace(history, expect):
-    """A replica that is down, or leads, has no streams, and the timetable decides for how long."""
+    """The whole run counts too: crowded seconds leave out outages and a replica's time as leader, which matter most."""
     if history.run["scenario"] == "crowd":
         reports, queues = grouped(history.events["crowd"], "replica"), grouped(history.events["packets"], "machine")
-        expect(_mostly_waited(history.events["packets"]), "most of the run's packets did not wait")
         for machine, replica in enumerate(FOUNDERS):
+            waited, sent = (sum(queue[name] for queue in queues[machine]) for name in ("overlimits", "sent"))
+            expect(waited > sent / 2, "most of its packets did not wait", replica, waited, sent)
             crowded = crowded_seconds(history, machine)
             expect(len(crowded) >= CROWDED_S, "hardly ever crowded", replica, len(crowded))
             expect(_mostly_waited(crowded), "most of its packets did not wait while it was crowded", replica)

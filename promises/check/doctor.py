@@ -222,9 +222,9 @@ def one_replica_has_packets_to_spare(h):
 
 
 @forges(crowd.the_crowd_made_fronts_pace)
-def the_shortage_is_brief(h):
-    if queues := h.events["packets"]:
-        yield [(queue, {"sent": 2 * queue["overlimits"]}) for queue in queues]
+def one_replicas_shortage_is_brief(h):
+    short = (queue for queue in h.events["packets"] if queue["overlimits"] > queue["sent"] / 2)
+    return ([(queue, {"sent": 2 * queue["overlimits"]})] for queue in short)
 
 
 @forges(crowd.the_crowd_waited)
