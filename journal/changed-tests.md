@@ -165,3 +165,29 @@ Read by somebody who wrote none of it. No existing workload, seed or limit chang
 | The simulator's parties grant a front's patience. | Only with a crowd, so old seeds are as impatient as before. |
 
 The new `short-of-packets` fails only the leader, which holds no streams. [With three followers killed, it breaks two promises](release-check.md#with-a-crowd).
+
+## The proof of the crowd's shortage
+
+A `crowd` run counts only if over half of each replica's packets waited. [One run failed that](release-check.md#the-shortage), with 46% on replica-3. 13915e9 then asked for over half of all replicas' packets together,
+and for over half of each replica's in the seconds when it held 256 streams, of which there must be ten.
+
+**Verdict of a second reader: the old test was not wrong, and the replacement was weaker. The old demand is restored** (b58b361).
+
+- **The failure was true.** Replica-3 held a crowd in only 16 seconds, and 14 of those came before it was killed. It then led for most of the run, and a leader sheds its streams. It was never paused or wiped.
+  So the usual leader mostly had packets to spare, which is just what the test is there to say. It blames the run, and not the server.
+- **The pooled half is the easing that was [undone before](release-check.md#with-a-crowd).** Four replicas can cover for the fifth.
+- **The crowded seconds do not make up for that.** They leave out a replica's time as leader, and outages, since a stream that waits or dials is not counted. Those are when the 5 s and the 2 s are at stake.
+- **A forgery shows it.** In a record that passes, we let none of replica-2's packets wait outside its 28 crowded seconds, of 66. The replacement passed that, and the old test fails it.
+
+The demands on the crowded seconds are kept as well, so the test is now stricter than either. Each `check` plants a brief shortage on one replica, where 13915e9 planted it on all five.
+
+The price is that a sound server can still get exit code 2, when one replica wins most elections. That run has proved too little, and must be reported so. The cure would be a timetable that shares out the lead, and not a lower bar.
+
+## When a restart begins
+
+"A restarted replica listens in time" failed in 5 of 24 scratch runs of `crowd`. The server's wait was shortened (c05c299), and it failed in 4. Then 0670a57 changed the check.
+
+**Verdict of a second reader,** by reading the recorder, and without those runs' records. The old check was wrong, and the new one is as strict. A wipe starts its replica before the fault's `began`, and a kill starts it at the fault's end.
+A wipe that was made only a kill was timed as a wipe, so up to 2 s in which we ourselves kept the replica dead counted against it. Now it is timed as any other kill. The 2.5 s and all other faults are untouched.
+
+c05c299 also added "if it has read its disk within one" to the promise. The check makes no such allowance.

@@ -43,7 +43,7 @@ Checks are named as `promises/run` prints them. B marks the brief's own promises
 | a word to wait has a problem, ends its frame, and lists its sender first | a stream is told to wait in due form |
 | it lists only replicas that cannot serve | *timing:* a minority hides none of the majority |
 | it is repeated within 2 s | *timing:* waiting streams mostly hear within 2 s. Only each replica's habit is judged, since the network drops some |
-| a replica that starts among a crowd refuses connections for 2.5 s at most | *timing:* a restarted replica listens in time |
+| a replica that starts among a crowd refuses connections for 2.5 s at most, if it has read its disk within one | *timing:* a restarted replica listens in time, however slow its disk |
 
 **Not checked here.**
 - Scale. The load is a few hundred keys a second, so the brief's 20,000 clients and two million entries are left to `gavel-lab`. Replicas did copy snapshots.
@@ -99,10 +99,19 @@ It was run again, unchanged, on **21fa6ce**, after pacing was added: a release b
 
 ## The release
 
+**On the final server, c05c299, the whole command kept every promise.** It was run once, on 2027-01-01: a release build, seed 1, 6 min 41 s, exit code 0. The check had [its strict proof of the shortage](#the-shortage).
+The machine was very busy, so [some faults were milder than planned](#milder-faults). Two earlier servers did not pass at first.
+
 The whole command was run on **5b71154** at seed 1. `faults`, `members`, `restore` and `fences` passed. `crowd` kept every safety promise, but **broke "waiting streams mostly hear within 2 s"** on one replica. c1d026f mends that.
 
-It was run on **0544981**, 2027-01-01, with a release build and three new checks: once whole at seed 1, in 6 min 46 s, and once more for `crowd` at seed 3. There were no other runs.
+It was run on **0544981**, 2027-01-01, with a release build and three new checks: once whole at seed 1, in 6 min 46 s, and once more for `crowd` at seed 3.
 **At seed 1 no promise was broken, but the command did not pass.** It exited with 2, because [the proof of the shortage fell short](#the-shortage) in `crowd`. **At seed 3 it passed.** One of its two wipes was only a kill.
+
+In scratch runs of `crowd` at seeds 25 to 48, "a restarted replica listens in time" then failed in 5 of 24. c05c299 shortens that wait, and changes nothing else in the server. It failed in 4 more,
+and [the check proved to be wrong](changed-tests.md#when-a-restart-begins) about a wipe that was made only a kill. The final run had no such wipe, so it did not need that mend.
+
+**[Those scratch runs](ignoring-dials.md#the-designs) also missed the 2 s:** one of 24 on 0544981, and two of 24 on c05c299. The latest error took 2.56 s. That was not mended. guarantees.md now admits it,
+and the check still allows only 2 s. So one pass does not show that `crowd` always passes.
 
 | commit | scenario | transactions | jobs | final reads | faults | epochs | longest gap | slowest refusal | forgeries caught |
 | --- | --- | --: | --: | --: | --: | --: | --: | --: | --: |
@@ -116,20 +125,47 @@ It was run on **0544981**, 2027-01-01, with a release build and three new checks
 | | `fences` | | | | 9 trials | | | | 1 of 1 |
 | | `crowd` | 24,252 | 21,784 | 230,180 | 10 | 10 | 0.53 s; 1.50 s for the crowd | 1.16 s | 37 of 37 |
 | | `crowd`, seed 3 | 24,212 | 21,726 | 229,690 | 10 | 9 | 1.03 s; 1.47 s for the crowd | 1.27 s | 37 of 37 |
+| **c05c299** | `faults` | 44,025 | 38,881 | 414,530 | 82 | 39 | 0.90 s | 0.84 s | 28 of 28 |
+| | `members` | 25,552 | 22,574 | 240,630 | 41, and three changes | 24 | 1.66 s | | 26 of 26 |
+| | `restore` | 10,744 | 9,347 | 100,455 | 9, and 582 doubts | 6 | 0.81 s | | 26 of 26 |
+| | `fences` | | | | 9 trials | | | | 1 of 1 |
+| | `crowd` | 22,919 | 20,357 | 216,380 | 10 | 7 | 0.29 s; 1.23 s for the crowd | 1.89 s | 38 of 38 |
 
-| `crowd` on 0544981 | packets sent | dropped | firm frames | dials | silences over 2 s in a wait | searches over 5 s, given a majority |
+| `crowd` | packets sent | dropped | firm frames | dials | silences over 2 s in a wait | searches over 5 s, given a majority |
 | --- | --: | --: | --: | --: | --: | --: |
-| seed 1 | 552,697 | 8,697 | 116,296 | 23,544 | 176 of 4,536; longest 2.64 s | 59 of 10,276; longest 6.29 s |
-| seed 3 | 531,756 | 4,812 | 117,288 | 23,886 | 140 of 7,055; longest 3.30 s | 448 of 11,262; longest 12.55 s |
+| 0544981, seed 1 | 552,697 | 8,697 | 116,296 | 23,544 | 176 of 4,536; longest 2.64 s | 59 of 10,276; longest 6.29 s |
+| 0544981, seed 3 | 531,756 | 4,812 | 117,288 | 23,886 | 140 of 7,055; longest 3.30 s | 448 of 11,262; longest 12.55 s |
+| **c05c299**, seed 1 | 494,773 | 4,980 | 113,457 | 21,159 | 87 of 4,174; longest 2.90 s | 224 of 10,297; longest 7.17 s |
 
-<a id="the-shortage"></a>**The shortage.** Over half of each replica's packets must have waited, or the run does not count as short of packets. At seed 1, 46% of replica-3's did: 55,100 of 118,928. The record does not show why.
-The other four passed, and every replica's queue overflowed. So the run is weaker evidence than the check asks for. The check was not changed.
+<a id="the-shortage"></a>**The shortage.** Over half of each replica's packets must have waited, or the run does not count as short of packets. On 0544981 at seed 1, 46% of replica-3's did: 55,100 of 118,928. It led for most of the run, and a leader sheds its streams.
+The other four passed, and every replica's queue overflowed. So the run is weaker evidence than the check asks for. 13915e9 then eased the check, and [a second reader restored it](changed-tests.md#the-proof-of-the-crowds-shortage). Each replica must now also have had a crowd for ten seconds, in which most of its packets waited.
+On c05c299, 54% to 73% of each replica's packets waited, and each had a crowd for 28 to 60 seconds. That margin is thin, so a sound server may fall short again.
 
-At seed 1, 17 of 40 `gavel cluster lead` commands in `faults` failed within their 1 s, 15 of 33 in `members`, and 1 of 6 in `crowd`. So some faults that were meant for the leader may have hit a follower.
+<a id="milder-faults"></a>**Milder faults.** On 0544981 at seed 1, 17 of 40 `gavel cluster lead` commands in `faults` failed within their 1 s, 15 of 33 in `members`, and 1 of 6 in `crowd`. So some faults that were meant for the leader may have hit a follower.
+
+On c05c299, 23 of 40 failed in `faults`, 20 of 33 in `members`, and 2 of 6 in `crowd`. The load average was 80 at the start and 35 at the end, on 32 cores. No check fails for any of this:
+
+- By the replicas' own statuses, one of the 16 steps that name a leader missed it in `faults`, and none in `members` or `restore`. The storms were not counted.
+- **In `crowd`, "kill the leader" and "pause the leader" both hit a follower.** The leader was still cut off twice, and wiped.
+- Faults began up to 2.5 s late, and ended on time. In the storm of `members`, two cuts lasted under 0.1 s, and two kills were followed at once by the restart.
 
 ### On separate machines
 
-*Not yet run on 0544981.*
+The server was **0544981**, and not the final one. Each virtual machine had 3 cores. The seed was 1, and there was no PostgreSQL. **Every promise was kept,** and each `check` exited with 0.
+
+| scenario | machines | transactions | jobs | final reads | faults | epochs | longest gap | slowest refusal | forgeries caught |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| `faults` | 6, with TLS and tokens | 44,310 | 39,273 | 417,915 | 78 | 61 | 0.92 s | 0.06 s | 29 of 29 |
+| `members` | the same | 26,352 | 23,242 | 247,970 | 41, and three changes | 44 | 0.28 s | | 27 of 27 |
+| `restore` | the same | 11,172 | 9,712 | 104,420 | 9, and 420 doubts | 6 | 0.45 s | | 26 of 26 |
+| `crowd` | 12, without TLS | 24,649 | 21,690 | 231,695 | 10 | 7 | 0.84 s; 1.39 s for the crowd | 1.13 s | 38 of 38 |
+
+- `members` and `crowd` were recorded twice. One machine's record of the first pair was lost in copying, so that pair was never judged.
+- `crowd` was judged at 13915e9, and again with the strict proof of the shortage. It passed both: 73% to 85% of each replica's packets waited. The queues sent 545,451 and dropped 19,336.
+- Its waiting streams had 459 silences over 2 s, of 5,452, and the longest was 3.60 s. Of 11,050 searches with a majority, 200 took over 5 s, and the longest 7.51 s.
+- **It was milder than planned.** "Kill the leader" and "cut off two" missed the leader, one cut came 1.8 s late, and one of the two wipes was only a kill.
+- In the other three, every step that names a leader hit it, although 8 of 40 `lead` commands failed in `faults`, and 9 of 33 in `members`.
+- `members` and `restore` gave the check of the 2 s nothing to judge, as in namespaces. `fences` needs no cluster, and was not run there.
 
 ## With a crowd
 
@@ -156,17 +192,18 @@ The last took 106 s, with 24,502 transactions, 21,749 jobs, 344,154 calls and 23
 **Since then,** streams [wait through an outage](an-outage-in-a-crowd.md) in place of resting, a pace can be firm, and a replica [ignores some dials](ignoring-dials.md). The crowd was rewritten
 to follow the new protocol.md. [The runs of the release](#the-release) have the results, at the first limit of 2,000 packets.
 
-The scenario was changed three times after a failure. **All three are undone.** The queue must still overflow on each replica, which the third had added.
+The scenario was eased four times after a failure. **All four are undone.** The queue must still overflow on each replica, which the third had added.
 
 | change | why it was made | why it was undone |
 | --- | --- | --- |
 | 6,000 packets, not 2,000 | 2,000 was chosen before the need was measured, and collapsed before the first fault, so the later faults tested nothing | a limit must not be eased after a failure |
 | a pace that comes with a `Leave` is counted as a rest | 1,250 ms looked like a breach of the 1 s, but that stream sent nothing more | there are no rests now. Every pace is held to 1 s |
 | proof of the shortage: each replica's queue overflowed, and over half of all packets waited | it was over half of each replica's. One that was down or cut off for three of the steps had 45% | a second reader found it to be an easing. It is over half of each replica's again |
+| the same, and over half of each replica's while it had a crowd | one that mostly led had 46% | [an easing too](changed-tests.md#the-proof-of-the-crowds-shortage). What it added is kept, beside the old demand |
 
 ## That the checker can fail
 
-Each `check` plants about thirty forgeries in the record that it has just passed, at least one for each check that has material there, and fails if one is missed. It was also given two real faults, on 50ef849:
+Each `check` plants up to 38 forgeries in the record that it has just passed, at least one for each check that has material there, and fails if one is missed. It was also given two real faults, on 50ef849:
 
 | Gavel was told to | what the check said |
 | --- | --- |
@@ -178,17 +215,19 @@ Each `check` plants about thirty forgeries in the record that it has just passed
 - **On 50ef849, a PostgreSQL shard never came back after a restore.** It did not answer the call for an inventory, so 453 doubts could not be settled. That had already been found by reading, and passes since e5375bb.
 - **On 21fa6ce, a crowd that was short of packets [missed the 2 s and the 5 s](#with-a-crowd).** It was mended by [waiting](an-outage-in-a-crowd.md) and by [ignoring dials](ignoring-dials.md).
 - **On 5b71154, one replica was mostly late in telling its waiting streams to wait on.** c1d026f mends that.
-- No other breach, of safety or of timing.
-- On 0544981, `crowd` [did not prove its shortage](#the-shortage) on one replica. Some streams also searched for over 5 s while there was a majority, and one for 12.55 s. guarantees.md allows that.
+- **On 0544981 and c05c299, 3 of 48 scratch runs of `crowd` gave a few errors late,** by 0.6 s at most. That is not mended.
+- No other breach, of safety or of timing, in the runs told here.
+- On 0544981, `crowd` [did not prove its shortage](#the-shortage) on one replica. There and on c05c299, some streams searched for over 5 s while there was a majority, and one for 12.55 s. guarantees.md allows that.
 - Not a promise, but worth knowing: a stock shard on the wrong disk serves `GET /stock` from it for the moment before it is quarantined, 0.2 s in our case.
 
-Three alarms were the check's own mistakes, and each was mended as narrowly as we could:
+Four alarms were the check's own mistakes, and each was mended as narrowly as we could:
 
 | alarm | cause | change |
 | --- | --- | --- |
 | `applied`, but not on the shard | the read hit the empty disk that we had just swapped in | reads of that shard are not judged during its swap |
 | a shard was not quarantined | a slow disk left it 4 ms to run | the swap lasts until it exits, or for 10 s |
 | timed keys expired early after a restore | that is how a restore keeps them from running twice | allowed for keys made before the restore. Such keys are now resent, and one that the backup held must still be known |
+| a restarted replica listened late | a wipe that was made only a kill was timed from before its restart | it is timed as a kill |
 
 ## Choices
 
