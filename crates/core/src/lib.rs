@@ -27,9 +27,15 @@ pub use io::*;
 pub use key::*;
 pub use model::*;
 pub use replica::{Bulletin, Load, Replica, ReplicaStatus, Role};
-pub use settings::Settings;
+pub use settings::{ClusterSettings, Settings};
 pub use times::{PackedTimes, Times};
 
-// A fixed hasher, so that iteration order, and with it a whole simulated run, follows from the seed.
+/// For keys that the cluster chooses. The hasher is fixed, so that the order of iteration, and with it a whole
+/// simulated run, follows from the seed.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+/// For keys that clients choose. The hasher is seeded at random, or a client could pick keys that all collide, and make
+/// each look-up a scan on every replica. Nothing may depend on the order of iteration.
+type ClientKeyedMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
+type ClientKeyedSet<K> = std::collections::HashSet<K, foldhash::fast::RandomState>;

@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    BootId, Epoch, HashMap, LogTime, Now, Relay, ReplicaId, SessionId, Settings, UnixMillis,
+    BootId, Epoch, HashMap, LogTime, Now, Relay, ReplicaId, SessionId, Settings,
     consensus::Consensus,
     state::{Batch, Directive, Parcel, State},
     steward,
@@ -54,7 +54,7 @@ impl Sequencer {
             directives: vec![
                 Directive::Introduce(settings.name.clone()),
                 Directive::RestartDeadlines,
-                Directive::KeepRecentKeys(settings.recent_keys),
+                Directive::Configure(settings.into()),
             ],
             last_entry: origin.0,
             last_check: LogTime(0),
@@ -112,7 +112,7 @@ impl Sequencer {
     }
 
     /// Appends an entry if one is due. Returns whether it did.
-    pub(crate) fn propose(&mut self, consensus: &mut Consensus, state: &State, settings: &Settings, now: Now) -> bool {
+    pub(crate) fn propose(&mut self, consensus: &mut Consensus, state: &State, now: Now) -> bool {
         let time = self.time(now);
         let stalled = time.since(state.time()) > STALL;
         if stalled {
@@ -120,7 +120,7 @@ impl Sequencer {
         }
         if time.since(self.last_check) >= CHECK_EVERY {
             self.last_check = time;
-            self.check_leases(state, settings.worker_lease, time);
+            self.check_leases(state, time);
             self.admit_replicas(consensus);
         }
 
@@ -132,6 +132,7 @@ impl Sequencer {
         let has_work = !self.parcels.is_empty()
             || !self.directives.is_empty()
             || state.next_timer().is_some_and(|due| self.last_entry < due && due <= time)
+            || (state.has_due_work() && state.applied() == consensus.last().index)
             || time.since(self.last_entry) >= IDLE_ENTRY_EVERY;
         let has_room = consensus.last().index.0 - consensus.commit().0 < ENTRIES_IN_FLIGHT;
         if !(consensus.can_propose() && ((has_work && has_room) || self.parcel_bytes >= FULL_ENTRY_BYTES)) {
@@ -140,11 +141,9 @@ impl Sequencer {
         if stalled {
             self.directives.push(Directive::RestartDeadlines);
         }
-        let retention = settings.key_retention.as_millis().try_into().unwrap_or(u64::MAX);
         let batch = Batch {
             time,
             wall: now.wall,
-            horizon: UnixMillis(now.wall.0.saturating_sub(retention)),
             directives: std::mem::take(&mut self.directives),
             parcels: self.take_parcels(),
         };
@@ -167,13 +166,15 @@ impl Sequencer {
     }
 
     /// A session's lease starts when this leader first sees it, so an election gives each a full period.
-    fn check_leases(&mut self, state: &State, lease: Duration, time: LogTime) {
-        let is_strained = self.strained_at.is_some_and(|at| time.since(at) < lease / 2);
-        let lease = if is_strained { lease * LENIENCY } else { lease };
+    fn check_leases(&mut self, state: &State, time: LogTime) {
         let mut renewed = HashMap::with_capacity_and_hasher(self.leases.len(), Default::default());
         for session in state.worker_sessions() {
+            let lease = state.worker_lease(session).expect("the session is open");
+            let is_strained = self.strained_at.is_some_and(|at| time.since(at) < lease / 2);
+            let lease = if is_strained { lease * LENIENCY } else { lease };
             let mut heard = self.leases.get(&session).copied().unwrap_or(Some(time));
-            if heard.take_if(|heard| time.since(*heard) > lease).is_some() {
+            let has_room = self.directives.len() < state.settings().steps_per_entry;
+            if has_room && heard.take_if(|heard| time.since(*heard) > lease).is_some() {
                 let worker = state.worker_name(session).map(|name| name.as_str());
                 tracing::warn!(worker, "a worker has fallen silent, so its jobs move on");
                 self.directives.push(Directive::ExpireWorker(session));

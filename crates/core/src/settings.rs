@@ -1,6 +1,9 @@
-//! What can be tuned. No setting affects a promise, and replicas need not agree on any.
+//! What can be tuned. Replicas may be started with different settings: those that they must agree on are the
+//! [`ClusterSettings`], which each leader writes to the log.
 
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use crate::Name;
 
@@ -18,6 +21,8 @@ pub struct Settings {
     pub key_retention: Duration,
     /// How many of the latest finished keys stay in memory, at least, to cover the time between a look-up and its entry.
     pub recent_keys: usize,
+    /// How many steps each kind of due work may take in one entry, a step being about a microsecond. At least 1.
+    pub steps_per_entry: usize,
     /// How much log is applied between snapshots.
     pub snapshot_every_bytes: usize,
     /// A laggard copies a snapshot, although the log would do, if that spares it this many operations.
@@ -34,6 +39,31 @@ pub struct Settings {
     pub most_waiting: usize,
 }
 
+/// The settings that applying an entry depends on. They are the leader's, from its first batch on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    /// The lease of each worker session that starts from now on.
+    pub worker_lease: Duration,
+    pub key_retention: Duration,
+    pub recent_keys: usize,
+    pub steps_per_entry: usize,
+    /// The memory that open jobs' errors may take before further ones are shortened.
+    pub job_error_bytes: usize,
+}
+
+impl From<&Settings> for ClusterSettings {
+    fn from(settings: &Settings) -> Self {
+        let &Settings { worker_lease, key_retention, recent_keys, steps_per_entry, backlog_bytes, .. } = settings;
+        Self { worker_lease, key_retention, recent_keys, steps_per_entry, job_error_bytes: backlog_bytes / 8 }
+    }
+}
+
+impl Default for ClusterSettings {
+    fn default() -> Self {
+        Self::from(&Settings::default())
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -43,6 +73,7 @@ impl Default for Settings {
             worker_lease: Duration::from_secs(4),
             key_retention: Duration::from_secs(24 * 3600),
             recent_keys: 100_000,
+            steps_per_entry: 4096,
             snapshot_every_bytes: 128 << 20,
             shortcut_operations: 50_000,
             log_cache_bytes: 32 << 20,

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use ::gavel_server::wire;
 use bytes::Bytes;
 use gavel_core::{
-    BootId, Epoch, Index, LogTime, Position, UnixMillis,
+    BootId, ClusterSettings, Epoch, Index, LogTime, Position, UnixMillis,
     consensus::Entry,
     front::{self, Action},
     state::{Batch, Command, Directive, KeyCheck, Parcel, State},
@@ -119,8 +119,8 @@ fn entry(state: &State, data: Bytes) -> Entry {
 fn batch(time: LogTime, command: &Command) -> Bytes {
     let commands = postcard::to_stdvec(command).unwrap().into();
     let parcels = vec![Parcel { origin: BootId(1), number: 0, operations: 0, commands }];
-    let directives = vec![Directive::KeepRecentKeys(1000)];
-    Batch { time, wall: UnixMillis(0), horizon: UnixMillis(0), directives, parcels }.encode()
+    let directives = vec![Directive::Configure(ClusterSettings { recent_keys: 1000, ..Default::default() })];
+    Batch { time, wall: UnixMillis(0), directives, parcels }.encode()
 }
 
 fn json_value() -> impl Strategy<Value = Value> {

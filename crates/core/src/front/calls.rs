@@ -12,7 +12,8 @@ use super::{
     lobby::Lobby,
 };
 use crate::{
-    Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, LookUp, Milestone, Record, Refusal, Status, Ticket,
+    ClientKeyedMap, Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, LookUp, Milestone, Record, Refusal,
+    Status, Ticket,
     state::{KeyCheck, Outgoing, State, Verdict},
 };
 
@@ -26,8 +27,8 @@ enum Stage {
     /// The disk is being asked whether the key had finished by this entry.
     Checking(Index),
     InLog,
-    /// The key is not open, so the disk has the answer, if there is one.
-    Fetching,
+    /// The key was not open at this entry, so the disk has the answer, if the key had finished by then.
+    Fetching(Index),
     Watching,
 }
 
@@ -46,7 +47,7 @@ struct Pending {
 #[derive(Default)]
 pub(super) struct Calls {
     pending: HashMap<Ticket, Pending>,
-    watchers: HashMap<KeyId, BTreeSet<Ticket>>,
+    watchers: ClientKeyedMap<KeyId, BTreeSet<Ticket>>,
     last_ticket: Ticket,
     pub(super) look_ups: Vec<LookUp>,
     /// The submissions that are waiting for the disk.
@@ -62,7 +63,8 @@ impl Calls {
 
     /// When the look-up that has waited longest began.
     pub(super) fn oldest_look_up(&self) -> Option<Duration> {
-        let waiting = self.pending.values().filter(|call| matches!(call.stage, Stage::Checking(_) | Stage::Fetching));
+        let waiting =
+            self.pending.values().filter(|call| matches!(call.stage, Stage::Checking(_) | Stage::Fetching(_)));
         waiting.map(|call| call.stage_since).min()
     }
 
@@ -165,7 +167,9 @@ impl Front {
 
     pub(crate) fn take_found(&mut self, Found { ticket, record, taken_job }: Found, state: &State) {
         let Some(Pending { call, stage, .. }) = self.calls.pending.get(&ticket) else { return };
-        if let Some(record) = record.filter(|record| !record.has_expired(state.horizon())) {
+        // A job that was submitted after a cancellation may have finished by now, and its end is no answer to that.
+        let is_too_late = |record: &Record| matches!(*stage, Stage::Fetching(at) if record.finished_at > at);
+        if let Some(record) = record.filter(|record| !record.has_expired(state.horizon()) && !is_too_late(record)) {
             return self.answer_with(ticket, record.fingerprint, record.status);
         }
         let Stage::Checking(through) = *stage else {
@@ -195,6 +199,7 @@ impl Front {
         match verdict {
             Verdict::Refused(refusal) => return self.answer(ticket, Reply::Refused(refusal)),
             Verdict::CheckAgain => return self.start(ticket, state),
+            Verdict::NotOpen => return self.fetch_record(ticket, state),
             verdict => pending.took_effect = verdict == Verdict::Accepted,
         }
         let Call { id, action, until, .. } = &pending.call;
@@ -209,11 +214,13 @@ impl Front {
                 self.calls.set_stage(ticket, Stage::Watching, self.now);
                 self.calls.watchers.entry(id).or_default().insert(ticket);
             }
-            None => {
-                self.calls.set_stage(ticket, Stage::Fetching, self.now);
-                self.calls.look_ups.push(LookUp { ticket, key: id, job_keys: Vec::new() });
-            }
+            None => self.fetch_record(ticket, state),
         }
+    }
+
+    fn fetch_record(&mut self, ticket: Ticket, state: &State) {
+        let key = self.calls.set_stage(ticket, Stage::Fetching(state.applied()), self.now).call.id;
+        self.calls.look_ups.push(LookUp { ticket, key, job_keys: Vec::new() });
     }
 
     pub(super) fn note_underway(&mut self, id: KeyId, state: &State) {
@@ -253,7 +260,7 @@ impl Front {
             if *stage == Stage::Watching && !self.streams.is_lasting(from.stream) {
                 self.answer_from_state(ticket, state);
             } else if !matches!(call.action, Action::Read)
-                && (in_doubt.contains(&ticket) || matches!(stage, Stage::Watching | Stage::Fetching))
+                && (in_doubt.contains(&ticket) || matches!(stage, Stage::Watching | Stage::Fetching(_)))
             {
                 let detail = format!("the request may yet take effect; try again with the same key ({})", why.detail);
                 self.answer(ticket, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
@@ -264,7 +271,13 @@ impl Front {
     }
 
     fn answer_from_state(&mut self, ticket: Ticket, state: &State) {
-        let id = self.calls.pending[&ticket].call.id;
+        let Call { id, ref action, .. } = self.calls.pending[&ticket].call;
+        // Callers take any success for the end of the job, so a cancellation has no "state so far".
+        if matches!(action, Action::Cancel) {
+            let detail = "the cancellation is saved, but a transaction that would complete the job is not decided \
+                          yet, and the job succeeds if that commits; cancel again to learn which";
+            return self.answer(ticket, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
+        }
         let (open, status) = state.open(id).zip(state.status(id)).expect("a watched key is open");
         self.answer_with(ticket, open.fingerprint, status);
     }

@@ -7,16 +7,19 @@ use std::{collections::hash_map::Entry, mem, time::Duration};
 
 use super::{Address, Assignments, Front, Reply, Waiter, streams::Presence};
 use crate::{
-    HashMap, HashSet, Sequence, SessionId,
+    ClientKeyedMap, HashMap, HashSet, Sequence, SessionId,
     state::{
-        Delivery, Dismissal, Dispatch, Effect, Grant, Intent, Inventory, Notice, OpenWorker, Outgoing, Participant,
-        ShardId, ShardReport, State, Step, Verdict, WorkerReport,
+        Delivery, DeliveryKind, Dismissal, Dispatch, Effect, Grant, Intent, Inventory, OpenWorker, Outgoing,
+        Participant, ShardId, ShardReport, State, Step, Verdict, WorkerReport,
     },
 };
 
 /// A message is closed once its payloads reach this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 const ITEM_OVERHEAD_BYTES: usize = 300;
+/// One flush reads about this much from the state for all shards together. A shard that attaches may be owed a million
+/// deliveries, and building them all at once would silence the replica.
+const DELIVERY_BYTES_PER_FLUSH: usize = 16 * MESSAGE_BYTES;
 /// A front that sends its participants more messages than this between two sweeps is busy. A decision then waits
 /// for the next prepare or the next sweep but one, which saves a packet each way and one of the shard's syncs.
 const BUSY_MESSAGES: usize = 50;
@@ -24,7 +27,10 @@ const BUSY_MESSAGES: usize = 50;
 struct Line {
     address: Address,
     grant: Grant,
-    deliveries: Vec<Delivery>,
+    /// The first delivery that a shard has not been sent. The state keeps the rest, so nothing piles up here.
+    next_delivery: Sequence,
+    /// A shard has decisions that wait for another message to travel with.
+    has_held_decisions: bool,
     dispatches: Vec<Dispatch>,
     /// Never worth a packet of their own, until many have waited.
     settled: Vec<Sequence>,
@@ -47,15 +53,36 @@ struct Floors {
 #[derive(Default)]
 pub(super) struct Participants {
     lines: HashMap<SessionId, Line>,
-    by_address: HashMap<Address, SessionId>,
+    by_address: ClientKeyedMap<Address, SessionId>,
     by_shard: HashMap<ShardId, SessionId>,
     /// The session that each worker has asked to resume. It shows life while its claim is still in the log.
-    resuming: HashMap<Address, SessionId>,
+    resuming: ClientKeyedMap<Address, SessionId>,
     due: Vec<SessionId>,
     messages_since_sweep: usize,
     is_busy: bool,
     /// The workers heard from since the leader was last told.
     pub(super) alive: HashSet<SessionId>,
+}
+
+impl Line {
+    /// The shard's next message, and roughly how many bytes were read for it.
+    fn read_deliveries(&mut self, shard: ShardId, state: &State) -> (Vec<Delivery>, usize) {
+        self.has_held_decisions = false;
+        let mut items = Vec::new();
+        let mut bytes = 0;
+        for (number, delivery) in state.deliveries_from(shard, self.next_delivery) {
+            self.next_delivery = number.next();
+            bytes += ITEM_OVERHEAD_BYTES;
+            if let Some(Delivery { step: Step::Prepare(payload), .. }) = &delivery {
+                bytes += payload.len();
+            }
+            items.extend(delivery);
+            if bytes >= MESSAGE_BYTES {
+                break;
+            }
+        }
+        (items, bytes)
+    }
 }
 
 impl Participants {
@@ -91,15 +118,16 @@ impl Participants {
 
     pub(super) fn sweep(&mut self) {
         self.is_busy = mem::take(&mut self.messages_since_sweep) > BUSY_MESSAGES;
-        self.wake_all(|line| !line.deliveries.is_empty() && mem::replace(&mut line.was_passed_over, true));
+        self.wake_all(|line| line.has_held_decisions && mem::replace(&mut line.was_passed_over, true));
     }
 
-    fn deliver(&mut self, shard: ShardId, notice: Notice, state: &State) {
+    fn deliver(&mut self, shard: ShardId, kind: DeliveryKind) {
         let Some(&session) = self.by_shard.get(&shard) else { return };
-        let Some(delivery) = state.delivery(shard, notice) else { return };
-        let can_wait = self.is_busy && !matches!(delivery.step, Step::Prepare(_));
-        let line = if can_wait { self.lines.get_mut(&session) } else { self.wake(session) };
-        line.expect("an attached shard has a line").deliveries.push(delivery);
+        if self.is_busy && kind == DeliveryKind::Decision {
+            self.lines.get_mut(&session).expect("an attached shard has a line").has_held_decisions = true;
+        } else {
+            self.wake(session);
+        }
     }
 
     /// Sends what lets participants forget things, if it has found no other message to travel with.
@@ -132,7 +160,7 @@ fn in_messages<T>(items: Vec<T>, payload_bytes: impl Fn(&T) -> usize) -> Vec<Vec
 
 impl Front {
     pub(crate) fn attached(&self) -> Vec<SessionId> {
-        self.participants.by_address.values().copied().collect()
+        self.participants.lines.keys().copied().collect()
     }
 
     pub(super) fn take_claim(&mut self, from: Address, command: &Outgoing, state: &State) {
@@ -191,31 +219,32 @@ impl Front {
         let Grant { session, participant, .. } = grant;
         self.hang_up(address);
         let mut floors = None;
-        let (position, deliveries, dispatches) = match participant {
+        let (position, has_work, dispatches) = match participant {
             Participant::Shard(shard) => {
                 self.streams.set_participant(address, Presence::Shard);
                 self.participants.by_shard.insert(shard, session);
                 floors = Some(Floors { sent: Sequence(1), awaited: state.next_delivery(shard) });
-                (state.shard_position(shard), state.unanswered(shard), Vec::new())
+                let has_work = state.deliveries_from(shard, Sequence(0)).next().is_some();
+                (state.shard_position(shard), has_work, Vec::new())
             }
             Participant::Worker => {
                 self.streams.set_participant(address, Presence::Worker);
                 self.participants.alive.insert(session);
                 let (issued, dispatches) = state.dispatches(session);
-                (issued, Vec::new(), dispatches)
+                (issued, !dispatches.is_empty(), dispatches)
             }
         };
         let running = dispatches.iter().map(|dispatch| dispatch.number).collect();
-        let lease = self.settings.worker_lease;
-        let wants_inventory = matches!(participant, Participant::Shard(shard) if state.owes_inventory(shard));
+        let lease = state.worker_lease(session).unwrap_or_default();
+        let wants_inventory = matches!(participant, Participant::Shard(shard) if state.wants_inventory(shard));
         self.streams
             .send(address, Reply::Opened { epoch: state.epoch(), session, position, running, lease, wants_inventory });
 
-        let has_work = !deliveries.is_empty() || !dispatches.is_empty();
         let line = Line {
             address,
             grant,
-            deliveries,
+            next_delivery: Sequence(0),
+            has_held_decisions: false,
             dispatches,
             settled: vec![],
             revoked: vec![],
@@ -257,7 +286,7 @@ impl Front {
                 self.outbox.open_epoch();
             }
             Effect::Underway(id) => self.note_underway(id, state),
-            Effect::Deliver(shard, notice) => participants.deliver(shard, notice, state),
+            Effect::Deliver(shard, kind) => participants.deliver(shard, kind),
             Effect::Dispatch(session, dispatch) => {
                 if let Some(line) = participants.wake(session) {
                     line.dispatches.push(state.dispatch(session, dispatch));
@@ -291,21 +320,26 @@ impl Front {
     pub(super) fn flush_participants(&mut self, state: &State) {
         let (epoch, pace) = (state.epoch(), self.streams.pace.for_shards());
         let mut resting = Vec::new();
+        let mut unfinished = Vec::new();
+        let mut delivery_bytes = 0;
         for session in self.participants.due.drain(..) {
             let Some(line) = self.participants.lines.get_mut(&session).filter(|line| line.is_due) else { continue };
-            if line.grant.participant != Participant::Worker && self.now < line.sent_at + pace {
+            let must_wait = self.now < line.sent_at + pace || delivery_bytes >= DELIVERY_BYTES_PER_FLUSH;
+            if line.grant.participant != Participant::Worker && must_wait {
                 resting.push(session);
                 continue;
             }
             (line.is_due, line.was_passed_over, line.sent_at) = (false, false, self.now);
             self.participants.messages_since_sweep += 1;
             if let Participant::Shard(shard) = line.grant.participant {
-                let size =
-                    |delivery: &Delivery| if let Step::Prepare(payload) = &delivery.step { payload.len() } else { 0 };
                 let floor = state.floor(shard);
                 line.floors = line.floors.filter(|it| floor < it.awaited).map(|it| Floors { sent: floor, ..it });
-                for items in in_messages(mem::take(&mut line.deliveries), size) {
-                    self.streams.send(line.address, Reply::Deliveries { epoch, floor, items });
+                let (items, bytes) = line.read_deliveries(shard, state);
+                self.streams.send(line.address, Reply::Deliveries { epoch, floor, items });
+                delivery_bytes += bytes;
+                if bytes >= MESSAGE_BYTES {
+                    line.is_due = true;
+                    unfinished.push(session);
                 }
                 continue;
             }
@@ -320,6 +354,6 @@ impl Front {
                 self.streams.send(line.address, Reply::Assignments(message));
             }
         }
-        self.participants.due.extend(resting);
+        self.participants.due.extend(resting.into_iter().chain(unfinished));
     }
 }

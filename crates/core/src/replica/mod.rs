@@ -27,6 +27,8 @@ use crate::{
 const LONGEST_STEP: Duration = Duration::from_millis(50);
 /// One step applies about this much, so that catching up does not silence the replica.
 const APPLY_BYTES_PER_STEP: usize = 256 << 10;
+/// A step of due work takes about as long as applying this much log. An entry that is nearly empty can cause thousands.
+const BYTES_PER_DUE_STEP: usize = 64;
 /// Applying pauses while this many records are waiting for the disk.
 const UNSTORED_KEYS: usize = 1 << 19;
 
@@ -204,7 +206,7 @@ impl Replica {
             }
         }
         if let Some(sequencer) = &mut self.sequencer {
-            while sequencer.propose(&mut self.consensus, &self.state, &self.settings, self.now) {}
+            while sequencer.propose(&mut self.consensus, &self.state, self.now) {}
         }
         for action in self.consensus.take_actions() {
             match action {
@@ -232,8 +234,8 @@ impl Replica {
             && self.unstored_keys < UNSTORED_KEYS
             && let Some(entry) = self.consensus.next_committed()
         {
-            bytes += entry.bytes();
             self.state.apply(&entry, self.boot, &mut self.applied);
+            bytes += entry.bytes().max(std::mem::take(&mut self.applied.steps) * BYTES_PER_DUE_STEP);
             self.front.take_applied(&mut self.applied, &self.state);
             if !self.applied.finished.is_empty() {
                 let room = Vec::with_capacity(self.applied.finished.len() * 3 / 2);

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{
-    BootId, Few, Index, JobSpec, Key, KeyId, Keyed, LogTime, Name, Names, ReplicaId, Sequence, SessionId,
-    TransactionSpec, UnixMillis, Vote, consensus::Member,
+    BootId, ClusterSettings, Few, Index, JobSpec, Key, KeyId, Keyed, LogTime, Name, Names, ReplicaId, Sequence,
+    SessionId, TransactionSpec, UnixMillis, Vote, consensus::Member,
 };
 
 /// Tells a batch from the entries that consensus writes for itself.
@@ -18,8 +18,6 @@ pub struct Batch {
     pub time: LogTime,
     /// The leader's wall clock.
     pub wall: UnixMillis,
-    /// Where the leader would have the horizon of keys. The state moves towards it at a bounded rate.
-    pub horizon: UnixMillis,
     pub directives: Vec<Directive>,
     pub parcels: Vec<Parcel>,
 }
@@ -45,7 +43,8 @@ impl Batch {
 pub enum Directive {
     /// Gives every vote and attempt its full time again, after a spell in which nobody could have been heard.
     RestartDeadlines,
-    KeepRecentKeys(usize),
+    /// Puts the leader's settings in force, in its first batch.
+    Configure(ClusterSettings),
     /// Confirms a replica's run once that run has applied this.
     Admit(ReplicaId, BootId),
     ExpireWorker(SessionId),
@@ -131,7 +130,7 @@ pub struct KeyCheck {
 }
 
 /// A shard's place in the order of joining.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub(super) usize);
 
 /// A process's claim on a shard's or worker's name.

@@ -15,6 +15,8 @@ pub struct Applied {
     pub verdicts: Vec<(u64, Vec<Verdict>)>,
     /// The replica that an operator wants to lead.
     pub successor: Option<ReplicaId>,
+    /// How many steps of due work were taken. An entry's size does not show that cost.
+    pub steps: usize,
 }
 
 #[derive(Debug, PartialEq)]
@@ -22,8 +24,9 @@ pub enum Effect {
     EpochOpened,
     /// A transaction was decided, or a job started.
     Underway(KeyId),
-    /// Only the front that holds the shard needs more, which it gets from [`State::delivery`](super::State::delivery).
-    Deliver(ShardId, Notice),
+    /// The shard has a new delivery, which the front that holds it reads with
+    /// [`State::deliveries_from`](super::State::deliveries_from).
+    Deliver(ShardId, DeliveryKind),
     /// Likewise, see [`State::dispatch`](super::State::dispatch).
     Dispatch(SessionId, Sequence),
     /// The attempt's end is in the log.
@@ -35,11 +38,10 @@ pub enum Effect {
     Dismiss(SessionId, Dismissal),
 }
 
-/// Names a delivery by its part's number.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Notice {
-    Prepare(Sequence),
-    Decision(Sequence),
+pub enum DeliveryKind {
+    Prepare,
+    Decision,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -94,6 +96,8 @@ pub enum Verdict {
     Duplicate,
     /// The front's look at its disk is too old to rely on. It must look again.
     CheckAgain,
+    /// The job to be cancelled had finished, or had not been submitted. One that is submitted later is not affected.
+    NotOpen,
     Refused(Refusal),
     /// A claim was granted.
     Opened(Grant),

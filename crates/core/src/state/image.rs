@@ -8,6 +8,7 @@ use super::{
     Head, State,
     jobs::Job,
     keys::{KeyRows, Keys},
+    pools::PendingChecks,
     shards::{Shard, Shards},
     table::Table,
     transactions::Transaction,
@@ -25,6 +26,7 @@ pub struct Image {
     keys: KeyRows,
     shards: Vec<Shard>,
     workers: Vec<Worker>,
+    pending_checks: PendingChecks,
     queues: BTreeMap<Name, Token>,
     transactions: Table<Transaction>,
     jobs: Table<Job>,
@@ -45,7 +47,7 @@ impl Image {
     }
 
     pub fn horizon(&self) -> UnixMillis {
-        self.keys.horizon()
+        self.head.retention.horizon()
     }
 
     /// A hash of all the work and the sessions that it holds. The passing of time alone does not change it.
@@ -54,9 +56,9 @@ impl Image {
         transactions.sort_by_key(|transaction| transaction.serial);
         let mut jobs: Vec<_> = self.jobs.iter().map(|(_, row)| row).collect();
         jobs.sort_by_key(|job| job.serial);
-        let Head { counters, roster, orders, restoration, .. } = &self.head;
-        let work =
-            (counters, roster, orders, restoration, &self.shards, &self.workers, &self.queues, transactions, jobs);
+        let Head { counters, roster, orders, restoration, recovering_shards, .. } = &self.head;
+        let head = (counters, roster, orders, restoration, recovering_shards);
+        let work = (head, &self.shards, &self.workers, &self.pending_checks, &self.queues, transactions, jobs);
         postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
     }
 }
@@ -68,6 +70,7 @@ impl State {
             keys: self.keys.rows.clone(),
             shards: self.shards.rows.clone(),
             workers: self.workers.rows(),
+            pending_checks: self.workers.pools.pending.clone(),
             queues: self.queues.rows(),
             transactions: self.transactions.rows.clone(),
             jobs: self.jobs.rows.clone(),
@@ -75,8 +78,9 @@ impl State {
     }
 
     pub fn restore(image: Image) -> Self {
-        let Image { head, keys, shards, workers, queues, transactions, jobs } = image;
-        let mut state = Self { head, keys: Keys::restore(keys), shards: Shards::restore(shards), ..Self::default() };
+        let Image { head, keys, shards, workers, pending_checks, queues, transactions, jobs } = image;
+        let shards = Shards::restore(shards, head.applied.epoch);
+        let mut state = Self { head, keys: Keys::restore(keys), shards, ..Self::default() };
         for worker in workers {
             state.workers.add(worker);
         }
@@ -87,10 +91,13 @@ impl State {
         for slot in state.transactions.rows.slots_by(|transaction| transaction.serial) {
             state.index_transaction(slot);
         }
+        state.resume_verdicts();
         state.jobs.rows = jobs;
         for slot in state.jobs.rows.slots_by(|job| job.serial) {
             state.index_job(slot);
         }
+        // Last, since rebuilding the indexes asks for checks of its own.
+        state.workers.pools.pending = pending_checks;
         state
     }
 }

@@ -7,14 +7,18 @@ use smol_str::SmolStr;
 
 use super::{
     Dispatch, Effect, Ending, KeyCheck, Open, ROW_BYTES, Saved, State, Verdict,
+    budget::Budget,
+    key_bytes,
     table::{Slot, Table},
 };
 use crate::{
-    Completion, HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Names, Retries, Sequence,
-    SessionId, Status, Token, UnixMillis,
+    ClientKeyedMap, Completion, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Names, Retries,
+    Sequence, SessionId, Status, Token, UnixMillis,
 };
 
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
+/// How much is kept of a waiting job's error once errors have used up their share of memory.
+const SHORT_ERROR_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Job {
@@ -67,15 +71,30 @@ pub(super) enum Pinning {
 #[derive(Debug, Default)]
 pub(super) struct Jobs {
     pub(super) rows: Table<Job>,
-    pub(super) by_key: HashMap<KeyId, Slot>,
+    pub(super) by_key: ClientKeyedMap<KeyId, Slot>,
     /// The ends of delays, and the deadlines of attempts.
     timers: BTreeSet<(LogTime, u64, Slot)>,
     bytes: usize,
+    /// The part of `bytes` that is errors.
+    error_bytes: usize,
 }
 
 impl Job {
+    /// The memory that it holds, which counts as backlog.
     pub(super) fn bytes(&self) -> usize {
-        self.submission.spec.payload.len() + ROW_BYTES
+        let deferred = match &self.phase {
+            Phase::Running(Attempt { pin: Some(Pin { deferred: Some(ending), .. }), .. }) => ending.bytes(),
+            _ => 0,
+        };
+        submission_bytes(&self.submission) + self.error_bytes() + deferred
+    }
+
+    fn error_bytes(&self) -> usize {
+        self.error.as_ref().map_or(0, SmolStr::len)
+    }
+
+    fn attempt(&self) -> Option<&Attempt> {
+        if let Phase::Running(attempt) = &self.phase { Some(attempt) } else { None }
     }
 
     fn timer(&self, slot: Slot) -> Option<(LogTime, u64, Slot)> {
@@ -135,6 +154,21 @@ impl Job {
     }
 }
 
+impl Ending {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Succeeded(result) => result.len(),
+            Self::Failed { error, .. } => error.len(),
+            Self::TimedOut | Self::WorkerLost | Self::Cancelled => 0,
+        }
+    }
+}
+
+/// The memory that a job holds from the moment that it is submitted.
+pub(super) fn submission_bytes(Keyed { key, spec, .. }: &Keyed<JobSpec>) -> usize {
+    ROW_BYTES + spec.payload.len() + key_bytes(key) + spec.retry_of.as_deref().map_or(0, key_bytes)
+}
+
 impl Jobs {
     pub(super) fn open(&self, id: KeyId) -> Option<Open> {
         let job = &self.rows[*self.by_key.get(&id)?];
@@ -149,10 +183,6 @@ impl Jobs {
 
     pub(super) fn next_timer(&self) -> Option<LogTime> {
         self.timers.first().map(|&(due, ..)| due)
-    }
-
-    fn attempt(&mut self, slot: Slot) -> Option<&mut Attempt> {
-        if let Phase::Running(attempt) = &mut self.rows[slot].phase { Some(attempt) } else { None }
     }
 }
 
@@ -188,10 +218,9 @@ impl State {
     }
 
     fn lose_job(&mut self, slot: Slot) {
-        let job = &mut self.jobs.rows[slot];
-        job.error = Some(SmolStr::new_static("the cluster was restored from a backup, and this may have run since"));
-        let submission = job.for_the_record();
-        self.finish_job(slot, JobState::Lost(submission));
+        let error = SmolStr::new_static("the cluster was restored from a backup, and this may have run since");
+        let submission = self.jobs.rows[slot].for_the_record();
+        self.finish_job(slot, JobState::Lost(submission), Some(error));
     }
 
     /// After a restore, any job may have run, unless its delay lasts beyond `safe_after`.
@@ -218,7 +247,6 @@ impl State {
     pub(super) fn index_job(&mut self, slot: Slot) {
         let job = &self.jobs.rows[slot];
         self.jobs.by_key.insert(job.submission.id, slot);
-        self.jobs.bytes += job.bytes();
         self.queues.ensure(&job.submission.spec.queue, self.head.counters.token);
         self.enter_phase(slot);
     }
@@ -226,7 +254,11 @@ impl State {
     fn enter_phase(&mut self, slot: Slot) {
         let job = &self.jobs.rows[slot];
         self.jobs.timers.extend(job.timer(slot));
-        self.queues.add(job, slot);
+        self.jobs.bytes += job.bytes();
+        self.jobs.error_bytes += job.error_bytes();
+        if self.queues.add(job, slot) {
+            self.workers.pools.check_queue_later(&job.submission.spec.queue);
+        }
         if let Phase::Running(attempt) = &job.phase {
             self.workers.occupy(attempt.worker, attempt.dispatch, slot);
         }
@@ -237,33 +269,45 @@ impl State {
         if let Some(timer) = job.timer(slot) {
             self.jobs.timers.remove(&timer);
         }
+        self.jobs.bytes -= job.bytes();
+        self.jobs.error_bytes -= job.error_bytes();
         self.queues.remove(job, slot);
         if let Phase::Running(attempt) = &job.phase {
             self.workers.vacate(attempt.worker, attempt.dispatch);
         }
     }
 
-    fn set_phase(&mut self, slot: Slot, phase: Phase) {
+    /// Changes a job's phase or size, and keeps the indexes and totals true.
+    fn change_job(&mut self, slot: Slot, change: impl FnOnce(&mut Job)) {
         self.leave_phase(slot);
-        self.jobs.rows[slot].phase = phase;
+        change(&mut self.jobs.rows[slot]);
         self.enter_phase(slot);
     }
 
-    fn set_attempt_deadline(&mut self, slot: Slot, deadline: Option<LogTime>) {
-        if let Some(attempt) = self.jobs.attempt(slot).cloned() {
-            self.set_phase(slot, Phase::Running(Attempt { deadline, ..attempt }));
-        }
+    fn set_phase(&mut self, slot: Slot, phase: Phase) {
+        self.change_job(slot, |job| job.phase = phase);
     }
 
-    fn finish_job(&mut self, slot: Slot, state: JobState) {
+    fn change_attempt(&mut self, slot: Slot, change: impl FnOnce(&mut Attempt)) {
+        self.change_job(slot, |job| match &mut job.phase {
+            Phase::Running(attempt) => change(attempt),
+            Phase::Delayed { .. } | Phase::Ready => unreachable!("only a running job has an attempt"),
+        });
+    }
+
+    fn finish_job(&mut self, slot: Slot, state: JobState, error: Option<SmolStr>) {
         self.leave_phase(slot);
-        let job = self.jobs.rows.remove(slot);
+        let job = Job { error, ..self.jobs.rows.remove(slot) };
         let Keyed { id, fingerprint, spec, .. } = &job.submission;
         self.jobs.by_key.remove(id);
-        self.jobs.bytes -= job.bytes();
         self.queues.drop_if_empty(&spec.queue);
         self.head.annals.tally.count_job(&state);
         self.finish(*id, *fingerprint, Status::Job(job.status(state)), job.saved, job.started);
+    }
+
+    fn finish_as_cancelled(&mut self, slot: Slot) {
+        let error = self.jobs.rows[slot].error.clone();
+        self.finish_job(slot, JobState::Cancelled, error);
     }
 
     pub(super) fn start_attempt(&mut self, slot: Slot, worker: SessionId) {
@@ -283,67 +327,90 @@ impl State {
     }
 
     pub(super) fn end_attempt(&mut self, slot: Slot, ending: Ending) {
-        let attempt = self.jobs.attempt(slot).expect("only a running job has an attempt to end");
-        if let Some(pin) = &mut attempt.pin {
-            match ending {
-                Ending::Cancelled => pin.cancelled = true,
-                ending => _ = pin.deferred.get_or_insert(ending),
-            }
-            return;
+        let job = &self.jobs.rows[slot];
+        let attempt = job.attempt().expect("only a running job has an attempt to end");
+        if attempt.pin.is_some() {
+            return self.defer_ending(slot, ending);
         }
         let is_workers_own = matches!(ending, Ending::Succeeded(_) | Ending::Failed { .. });
         let notice = if is_workers_own { Effect::Settle } else { Effect::Revoke };
         self.out.effects.push(notice(attempt.worker, attempt.dispatch));
 
-        let job = &mut self.jobs.rows[slot];
-        job.error = Some(match &ending {
-            Ending::Succeeded(result) => {
-                job.error = None;
-                return self.finish_job(slot, JobState::Succeeded(result.clone()));
-            }
-            Ending::Cancelled => return self.finish_job(slot, JobState::Cancelled),
+        let error = match &ending {
+            Ending::Succeeded(result) => return self.finish_job(slot, JobState::Succeeded(result.clone()), None),
+            Ending::Cancelled => return self.finish_as_cancelled(slot),
             Ending::Failed { error, .. } => error.clone(),
             Ending::TimedOut => SmolStr::new_static("the attempt timed out"),
             Ending::WorkerLost => SmolStr::new_static("the worker was lost"),
-        });
+        };
         match job.backoff(&ending) {
-            Some(backoff) => self.set_phase(slot, self.waiting(backoff)),
+            Some(backoff) => self.retry_later(slot, backoff, error),
             None => {
                 let may_have_run = !is_workers_own && job.submission.spec.retries == Retries::AtMostOnce;
                 let state = if may_have_run { JobState::Lost } else { JobState::Failed };
-                let submission = job.for_the_record();
-                self.finish_job(slot, state(submission));
+                self.finish_job(slot, state(job.for_the_record()), Some(error));
             }
         }
     }
 
-    pub(super) fn cancel(&mut self, id: KeyId) {
-        let Some(&slot) = self.jobs.by_key.get(&id) else { return };
+    fn defer_ending(&mut self, slot: Slot, ending: Ending) {
+        self.change_attempt(slot, |attempt| {
+            let pin = attempt.pin.as_mut().expect("the attempt is pinned");
+            match ending {
+                Ending::Cancelled => pin.cancelled = true,
+                ending => _ = pin.deferred.get_or_insert(ending),
+            }
+        });
+    }
+
+    /// A report cannot be refused, and an error can be eight times the size of the job that was admitted. So when a
+    /// whole backlog fails, only shortening the errors keeps it inside its memory.
+    fn retry_later(&mut self, slot: Slot, backoff: Duration, mut error: SmolStr) {
+        let others = self.jobs.error_bytes - self.jobs.rows[slot].error_bytes();
+        if error.len() > SHORT_ERROR_BYTES && others + error.len() > self.head.settings.job_error_bytes {
+            let start = &error[..error.floor_char_boundary(SHORT_ERROR_BYTES - "...".len())];
+            error = format!("{start}...").into();
+        }
+
+        let phase = self.waiting(backoff);
+        self.change_job(slot, |job| {
+            job.error = Some(error);
+            job.phase = phase;
+        });
+    }
+
+    pub(super) fn cancel(&mut self, id: KeyId) -> Verdict {
+        let Some(&slot) = self.jobs.by_key.get(&id) else { return Verdict::NotOpen };
         match self.jobs.rows[slot].phase {
             Phase::Running(_) => self.end_attempt(slot, Ending::Cancelled),
-            Phase::Delayed { .. } | Phase::Ready => self.finish_job(slot, JobState::Cancelled),
+            Phase::Delayed { .. } | Phase::Ready => self.finish_as_cancelled(slot),
         }
+        Verdict::Done
     }
 
     pub(super) fn pin_attempt(&mut self, completion: &Completion, by: Option<&Names>) -> Pinning {
-        let slot = self.jobs.by_key.get(&completion.job).copied();
-        match slot.and_then(|slot| self.jobs.attempt(slot)).filter(|attempt| attempt.token == completion.token) {
-            None => Pinning::Stale,
-            Some(Attempt { pin: Some(_), .. }) => Pinning::Taken,
-            Some(Attempt { worker, .. }) if by.is_some_and(|by| !self.workers.is_among(*worker, by)) => {
-                Pinning::Foreign
-            }
-            Some(Attempt { pin, .. }) => {
-                *pin = Some(Pin::default());
-                Pinning::Pinned
-            }
+        let Some(&slot) = self.jobs.by_key.get(&completion.job) else { return Pinning::Stale };
+        let attempt = self.jobs.rows[slot].attempt().filter(|attempt| attempt.token == completion.token);
+        let Some(attempt) = attempt else { return Pinning::Stale };
+        if attempt.pin.is_some() {
+            return Pinning::Taken;
         }
+        // The attempt is over once its session is, although ending it may still be due work.
+        if self.workers.holder(attempt.worker).is_none() {
+            return Pinning::Stale;
+        }
+        if by.is_some_and(|by| !self.workers.is_among(attempt.worker, by)) {
+            return Pinning::Foreign;
+        }
+        self.change_attempt(slot, |attempt| attempt.pin = Some(Pin::default()));
+        Pinning::Pinned
     }
 
     pub(super) fn unpin_attempt(&mut self, completion: Completion, committed: bool) {
         let slot = self.jobs.by_key[&completion.job];
-        let pin = self.jobs.attempt(slot).and_then(|attempt| attempt.pin.take()).expect("a pinned attempt stays");
-        let ending = match pin {
+        let mut pin = None;
+        self.change_attempt(slot, |attempt| pin = attempt.pin.take());
+        let ending = match pin.expect("a pinned attempt stays") {
             _ if committed => Ending::Succeeded(completion.result),
             Pin { deferred: Some(success @ Ending::Succeeded(_)), .. } => success,
             Pin { cancelled: true, .. } => Ending::Cancelled,
@@ -353,18 +420,20 @@ impl State {
         self.end_attempt(slot, ending);
     }
 
-    pub(super) fn run_job_timers(&mut self) {
-        while let Some(&(due, _, slot)) = self.jobs.timers.first()
+    pub(super) fn run_job_timers(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some(&(due, _, slot)) = self.jobs.timers.first()
             && due <= self.time()
         {
+            budget.spend(1);
             let job = &self.jobs.rows[slot];
             match (&job.phase, job.submission.spec.timeout.map(|timeout| self.head.deadlines_restarted + timeout)) {
                 (Phase::Running(_), Some(restarted)) if restarted > due => {
-                    self.set_attempt_deadline(slot, Some(restarted))
+                    self.change_attempt(slot, |attempt| attempt.deadline = Some(restarted));
                 }
                 (Phase::Running(_), _) => {
                     // A pinned attempt outlives its deadline, which must not fire again.
-                    self.set_attempt_deadline(slot, None);
+                    self.change_attempt(slot, |attempt| attempt.deadline = None);
                     self.end_attempt(slot, Ending::TimedOut);
                 }
                 _ => self.set_phase(slot, Phase::Ready),

@@ -3,18 +3,15 @@
 //! The front has looked on its disk as of some entry. What finished after that entry is among the recent keys here;
 //! if the entry is too old for them to cover, the front is asked to look again.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use super::{State, Verdict};
-use crate::{Code, HashSet, Index, KeyId, Keyed, Refusal, UnixMillis};
+use crate::{ClientKeyedSet, Code, Index, KeyId, Keyed, Refusal, UnixMillis};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct KeyRows {
-    /// An unknown key made before this may have run and been forgotten. Unset until the first batch.
-    horizon: Option<Duration>,
-    capacity: usize,
     /// Two generations, so that forgetting is one sweep of memory and not a search for each key.
     newer: Vec<KeyId>,
     older: Arc<Vec<KeyId>>,
@@ -24,17 +21,11 @@ pub(super) struct KeyRows {
     covers_after: Index,
 }
 
-impl KeyRows {
-    pub(super) fn horizon(&self) -> UnixMillis {
-        UnixMillis(self.horizon.unwrap_or_default().as_millis() as u64)
-    }
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Keys {
     pub(super) rows: KeyRows,
-    newer: HashSet<KeyId>,
-    older: HashSet<KeyId>,
+    newer: ClientKeyedSet<KeyId>,
+    older: ClientKeyedSet<KeyId>,
 }
 
 /// Why a key cannot be used for new work.
@@ -52,27 +43,12 @@ impl Keys {
         Self { newer: index(&rows.newer), older: index(&rows.older), rows }
     }
 
-    /// The horizon runs at most an eighth faster than the log's own time, so a wild wall clock does little harm.
-    pub(super) fn move_horizon(&mut self, wanted: UnixMillis, elapsed: Duration) {
-        let wanted = Duration::from_millis(wanted.0);
-        let horizon = self.rows.horizon.get_or_insert(wanted);
-        *horizon = wanted.clamp(*horizon, *horizon + elapsed + elapsed / 8);
-    }
-
-    pub(super) fn raise_horizon(&mut self, to: UnixMillis) {
-        self.rows.horizon = self.rows.horizon.map(|horizon| horizon.max(Duration::from_millis(to.0)));
-    }
-
-    pub(super) fn keep_recent(&mut self, count: usize) {
-        self.rows.capacity = count;
-    }
-
-    pub(super) fn note_finished(&mut self, id: KeyId, at: Index) {
+    pub(super) fn note_finished(&mut self, id: KeyId, at: Index, capacity: usize) {
         assert!(self.newer.insert(id), "a key finishes once");
         let rows = &mut self.rows;
         rows.newer.push(id);
-        if rows.newer.len() >= rows.capacity {
-            rows.older = Arc::new(mem::replace(&mut rows.newer, Vec::with_capacity(rows.capacity)));
+        if rows.newer.len() >= capacity {
+            rows.older = Arc::new(mem::replace(&mut rows.newer, Vec::with_capacity(capacity)));
             rows.covers_after = mem::replace(&mut rows.older_through, at);
             mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();
@@ -83,7 +59,7 @@ impl Keys {
 impl State {
     /// The time before which unknown keys are refused.
     pub fn horizon(&self) -> UnixMillis {
-        self.keys.rows.horizon()
+        self.head.retention.horizon()
     }
 
     pub(super) fn check_free(&self, id: KeyId, checked_through: Index) -> Result<(), NotFree> {

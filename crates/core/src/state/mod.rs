@@ -4,18 +4,22 @@
 //! choice of a worker for each job are made here, from votes and times in the log, so a new leader has nothing to
 //! recover. Finished work leaves as [`Record`]s, and memory holds only what is open.
 //!
+//! What one entry can cost is bounded: see `budget`.
+//!
 //! Each component keeps rows, which go into an [`Image`], and indexes, which are rebuilt from the rows.
 
 mod annals;
+mod budget;
 mod command;
 mod effect;
 mod image;
 mod jobs;
 mod keys;
-mod numbered;
 mod orders;
+mod pools;
 mod queues;
 mod restoration;
+mod retention;
 mod session;
 mod shards;
 mod survey;
@@ -26,7 +30,10 @@ mod workers;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -42,8 +49,8 @@ pub use survey::*;
 pub use transactions::{Doubt, Evidence};
 
 use crate::{
-    BootId, Epoch, Fingerprint, Index, KeyId, Kind, LogTime, Milestone, Position, Record, ReplicaId, SessionId, Status,
-    Times, Token, UnixMillis,
+    BootId, ClusterSettings, Epoch, Fingerprint, Index, Key, KeyId, Kind, LogTime, Milestone, Position, Record,
+    ReplicaId, SessionId, Status, Times, Token, UnixMillis,
     consensus::{Entry, Roster},
 };
 
@@ -52,6 +59,11 @@ const EPOCH_HISTORY: usize = 1024;
 /// Roughly what an open transaction or job takes in memory besides its payloads.
 const ROW_BYTES: usize = 512;
 
+/// The memory that a key takes outside its row.
+fn key_bytes(key: &Key) -> usize {
+    if key.spilled() { key.len() } else { 0 }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Head {
     applied: Position,
@@ -59,12 +71,16 @@ struct Head {
     epochs: Vec<Position>,
     time: LogTime,
     wall: UnixMillis,
+    settings: ClusterSettings,
+    retention: retention::Retention,
     /// No deadline counts from before this. Each is put back when it comes up, so restarting them all costs nothing.
     deadlines_restarted: LogTime,
     admitted: BTreeMap<ReplicaId, BootId>,
     roster: Option<Roster>,
     orders: orders::Orders,
     restoration: Option<Arc<Restoration>>,
+    /// The shards whose recovery is due work, in the order in which it began.
+    recovering_shards: VecDeque<ShardId>,
     counters: Counters,
     annals: annals::Annals,
 }
@@ -86,6 +102,8 @@ pub struct State {
     jobs: jobs::Jobs,
     queues: queues::Queues,
     workers: workers::Workers,
+    /// What is left, in the entry being applied, for deciding transactions as their votes arrive.
+    decision_budget: budget::Budget,
     out: Applied,
 }
 
@@ -108,7 +126,7 @@ impl State {
                 self.head.epochs.remove(0);
             }
             self.head.epochs.push(entry.position);
-            self.shards.open_epoch();
+            self.shards.epoch = entry.position.epoch;
             self.out.effects.push(Effect::EpochOpened);
         } else if let Some(roster) = entry.roster() {
             self.take_roster(roster);
@@ -119,13 +137,16 @@ impl State {
     }
 
     fn apply_batch(&mut self, batch: Batch, listener: BootId) {
-        self.keys.move_horizon(batch.horizon, batch.time.since(self.head.time));
-        self.head.time = self.head.time.max(batch.time);
+        let before = self.head.time;
+        self.head.time = before.max(batch.time);
         self.head.wall = batch.wall;
         self.head.annals.note_batch(self.epoch(), batch.wall);
         for directive in batch.directives {
             self.obey(directive);
         }
+        self.head.retention.advance(before, self.head.time, batch.wall, self.head.settings.key_retention);
+
+        self.decision_budget = budget::Budget::new(self.head.settings.steps_per_entry);
         for parcel in batch.parcels {
             let commands = parcel.commands().map(|command| command.expect("a committed parcel is readable"));
             let verdicts = commands.map(|command| self.execute(command));
@@ -136,15 +157,15 @@ impl State {
                 verdicts.for_each(drop);
             }
         }
-        self.abort_overdue_transactions();
-        self.run_job_timers();
-        self.assign_jobs();
+        self.out.steps += self.decision_budget.spent();
+
+        self.do_due_work();
     }
 
     fn obey(&mut self, directive: Directive) {
         match directive {
             Directive::RestartDeadlines => self.head.deadlines_restarted = self.head.time,
-            Directive::KeepRecentKeys(count) => self.keys.keep_recent(count),
+            Directive::Configure(settings) => self.head.settings = settings,
             Directive::Admit(replica, boot) => _ = self.head.admitted.insert(replica, boot),
             Directive::ExpireWorker(session) => {
                 self.head.annals.tally.workers_lost += u64::from(self.workers.holder(session).is_some());
@@ -162,7 +183,7 @@ impl State {
             Command::OpenShard(open) => return self.open_shard(open),
             Command::OpenWorker(open) => return self.open_worker(open),
             Command::Order(order) => return self.take_order(order),
-            Command::Cancel(job) => self.cancel(job),
+            Command::Cancel(job) => return self.cancel(job),
             Command::Barrier => {}
             Command::ShardReport(shard, session, report) => self.take_shard_report(shard, session, report),
             Command::Inventory(shard, session, inventory) => self.take_inventory(shard, session, inventory),
@@ -175,9 +196,10 @@ impl State {
     /// Hands a finished transaction or job over to the disk.
     fn finish(&mut self, id: KeyId, fingerprint: Fingerprint, status: Status, saved: Saved, underway: UnixMillis) {
         let finished_at = self.head.applied.index;
-        let expires = id.time().map(|made| made.max(self.head.wall));
+        let Head { retention, time, wall, settings, .. } = &mut self.head;
+        let expires = id.time().map(|made| retention.note_finish(made, *time, *wall, settings.key_retention));
         let times = Times { saved_in: saved.epoch, saved: saved.at, underway, finished: self.head.wall }.pack(expires);
-        self.keys.note_finished(id, finished_at);
+        self.keys.note_finished(id, finished_at, self.head.settings.recent_keys);
         self.out.finished.push((id, Record { expires, finished_at, fingerprint, status, times }));
     }
 
@@ -202,6 +224,10 @@ impl State {
     /// By the clock of the leader that made the last entry.
     pub fn wall(&self) -> UnixMillis {
         self.head.wall
+    }
+
+    pub fn settings(&self) -> ClusterSettings {
+        self.head.settings
     }
 
     pub fn operations(&self) -> u64 {

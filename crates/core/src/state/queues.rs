@@ -7,10 +7,12 @@ use std::{
 
 use super::{
     State,
+    budget::Budget,
     jobs::{Job, Phase},
+    pools::PoolId,
     table::Slot,
 };
-use crate::{HashMap, Name, Token};
+use crate::{ClientKeyedMap, Name, Token};
 
 #[derive(Debug, Default)]
 struct Queue {
@@ -25,7 +27,7 @@ struct Queue {
 /// The queues that have open jobs.
 #[derive(Debug, Default)]
 pub(super) struct Queues {
-    by_name: HashMap<Name, Queue>,
+    by_name: ClientKeyedMap<Name, Queue>,
     ready: usize,
 }
 
@@ -67,7 +69,8 @@ impl Queues {
         self.by_name.get_mut(name).expect("an open job's queue exists")
     }
 
-    pub(super) fn add(&mut self, job: &Job, slot: Slot) {
+    /// Returns whether the job is ready, and is its queue's only ready one.
+    pub(super) fn add(&mut self, job: &Job, slot: Slot) -> bool {
         let queue = self.queue(&job.submission.spec.queue);
         queue.bytes += job.bytes();
         match job.phase {
@@ -75,9 +78,12 @@ impl Queues {
             Phase::Running(_) => queue.running += 1,
             Phase::Ready => {
                 queue.ready.insert(rank(job, slot));
+                let is_first = queue.ready.len() == 1;
                 self.ready += 1;
+                return is_first;
             }
         }
+        false
     }
 
     pub(super) fn remove(&mut self, job: &Job, slot: Slot) {
@@ -102,32 +108,46 @@ impl Queues {
     }
 
     fn first_ready(&self, name: &Name) -> Option<Slot> {
-        self.by_name[name].ready.first().map(|&(.., slot)| slot)
+        self.by_name.get(name)?.ready.first().map(|&(.., slot)| slot)
     }
 }
 
 impl State {
-    pub(super) fn assign_jobs(&mut self) {
-        let mut previous = None;
-        while self.queues.ready > 0
-            && let Some((pool, queues)) = self.workers.next_pool_with_room(previous)
-        {
-            previous = Some(pool);
-            let mut turns = self.queues.in_turn(&queues);
-            while !turns.is_empty()
-                && let Some((worker, mut wanted)) = self.workers.least_busy(pool)
-            {
-                while wanted > 0
-                    && let Some(queue) = turns.pop_front()
-                {
-                    if let Some(job) = self.queues.first_ready(queue) {
-                        self.start_attempt(job, worker);
-                        turns.push_back(queue);
-                        wanted -= 1;
-                    }
-                }
+    pub(super) fn assign_jobs(&mut self, budget: &mut Budget) {
+        while self.queues.ready > 0 && self.workers.pools.has_pending() && budget.has_room() {
+            budget.spend(1);
+            if let Some(pool) = self.workers.pools.next_to_fill(|queue| self.queues.first_ready(queue).is_some()) {
+                self.fill_pool(pool, budget);
             }
         }
+        if self.queues.ready == 0 && self.workers.pools.has_pending() {
+            self.workers.pools.pending = Default::default();
+        }
+    }
+
+    /// Starts jobs until the pool is full, its queues are empty or the budget is spent.
+    fn fill_pool(&mut self, pool: PoolId, budget: &mut Budget) {
+        let Some(queues) = self.workers.pools.queues_if_room(pool) else { return };
+        let mut turns = self.queues.in_turn(&queues);
+        while !turns.is_empty()
+            && let Some((worker, wanted)) = self.workers.least_busy(pool)
+        {
+            for _ in 0..wanted {
+                let Some(queue) = turns.pop_front() else { break };
+                let job = self.queues.first_ready(queue).expect("only queues with a ready job take turns");
+                self.start_attempt(job, worker);
+                budget.spend(1);
+                if self.queues.first_ready(queue).is_some() {
+                    turns.push_back(queue);
+                }
+            }
+            if !budget.has_room() && !turns.is_empty() {
+                self.workers.pools.check_pool_later(pool);
+                break;
+            }
+        }
+        // Charged last, so that a pool with many queues still gets jobs and not only a look at its queues.
+        budget.spend(queues.len());
     }
 
     /// The memory that a queue's open jobs hold.
@@ -145,7 +165,7 @@ impl State {
         };
         let mut summaries: BTreeMap<_, _> =
             self.queues.by_name.iter().map(|(name, queue)| (name.clone(), summarise(queue))).collect();
-        for (queue, workers) in self.workers.count_by_queue() {
+        for (queue, workers) in self.workers.pools.count_by_queue() {
             summaries.entry(queue.clone()).or_default().workers += workers;
         }
         summaries

@@ -51,7 +51,7 @@ impl Image {
         let now = plan.now.max(backup_time);
         state.head.wall = now;
         state.head.time = state.head.time + Duration::from_millis(now.0 - backup_time.0);
-        state.keys.raise_horizon(plan.horizon);
+        state.head.retention.raise_horizon(plan.horizon);
 
         // No cluster opens an epoch each millisecond, or issues a token each microsecond, so these are past its last.
         let term = Epoch(now.0.max(state.epoch().0 + 1));
@@ -63,6 +63,7 @@ impl Image {
         state.lose_open_jobs(plan.rerun_jobs, state.time() + CLOCK_ERROR);
         state.workers = Default::default();
         state.shards.await_inventories();
+        state.head.recovering_shards.clear();
 
         let newcomers = plan.others.iter().map(|member| member.id).collect();
         let join = |member: Member| (member.id, Wish::join(member, None));

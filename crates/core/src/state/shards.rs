@@ -2,17 +2,22 @@
 
 mod inventory;
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
+
 use serde::{Deserialize, Serialize};
 
 use inventory::Listing;
 
 use super::{
-    Delivery, Dismissal, Effect, Notice, OpenShard, Participant, ShardId, ShardReport, State, Step, Verdict,
-    numbered::Numbered,
+    Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
+    budget::Budget,
     session::{Holder, Ruling, judge},
     transactions::PartRef,
 };
-use crate::{Epoch, HashMap, Name, Sequence, SessionId, UnixMillis};
+use crate::{ClientKeyedMap, Epoch, Name, Sequence, SessionId, UnixMillis};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Shard {
@@ -26,9 +31,19 @@ pub(super) struct Shard {
     quarantined: bool,
     /// After a restore, it is sent nothing until it has listed what it holds.
     inventory: Option<Listing>,
+    /// After it has accepted a loss of data, it is sent nothing until what it still owes has been renumbered.
+    write_off: Option<WriteOff>,
     /// How many deliveries it had seen that the backup did not have.
     lost_deliveries: u64,
     pub(super) heard: Heard,
+}
+
+/// The deliveries that may still need new numbers. A shard that accepts a loss writes off every number up to the
+/// position that it had reported. An answer under a new number raises its position, so losing that too is noticed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct WriteOff {
+    next: Sequence,
+    through: Sequence,
 }
 
 /// What its reports have shown. A report does not give the shard's fence, but no delivery carries an epoch older than
@@ -37,14 +52,17 @@ pub(super) struct Shard {
 pub(super) struct Heard {
     pub(super) at: Option<UnixMillis>,
     pub(super) fence: Epoch,
-    /// Its latest delivery when the current epoch opened.
+    /// The epoch of its latest delivery, and its last delivery before that epoch.
+    issued_in: Epoch,
     issued_earlier: Sequence,
 }
 
 #[derive(Debug, Default)]
 struct Backlog {
     /// Its unfinished parts, by the numbers of their prepares.
-    parts: Numbered<PartRef>,
+    parts: BTreeMap<Sequence, PartRef>,
+    /// Those that are decided, by the numbers of their decisions.
+    decisions: BTreeMap<Sequence, PartRef>,
     /// How many of them wait for this shard rather than for another, and the memory that their transactions hold.
     owed: usize,
     owed_bytes: usize,
@@ -54,7 +72,12 @@ struct Backlog {
 pub(super) struct Shards {
     pub(super) rows: Vec<Shard>,
     backlogs: Vec<Backlog>,
-    by_name: HashMap<Name, ShardId>,
+    by_name: ClientKeyedMap<Name, ShardId>,
+    owing_inventories: BTreeSet<ShardId>,
+    /// How many parts all the inventories in hand list.
+    pub(super) listed_parts: usize,
+    /// The epoch of the entry being applied.
+    pub(super) epoch: Epoch,
 }
 
 #[derive(Clone, Debug)]
@@ -66,9 +89,16 @@ pub struct ShardSummary {
     pub quarantined: bool,
 }
 
+impl Shard {
+    /// Whether it may be neither sent work nor believed, until the state has caught up with what its disk holds.
+    fn is_recovering(&self) -> bool {
+        self.inventory.is_some() || self.write_off.is_some()
+    }
+}
+
 impl Shards {
-    pub(super) fn restore(rows: Vec<Shard>) -> Self {
-        let mut shards = Self::default();
+    pub(super) fn restore(rows: Vec<Shard>, epoch: Epoch) -> Self {
+        let mut shards = Self { epoch, ..Self::default() };
         for shard in rows {
             shards.add(shard);
         }
@@ -79,6 +109,10 @@ impl Shards {
         let id = ShardId(self.rows.len());
         self.by_name.insert(shard.name.clone(), id);
         self.backlogs.push(Backlog::default());
+        if let Some(listing) = &shard.inventory {
+            self.owing_inventories.insert(id);
+            self.listed_parts += listing.len();
+        }
         self.rows.push(shard);
         id
     }
@@ -103,33 +137,68 @@ impl Shards {
         self.rows[shard.0].inventory.is_some()
     }
 
+    /// Changes only the rows, so the state must be rebuilt from its image next.
     pub(super) fn await_inventories(&mut self) {
         for shard in &mut self.rows {
-            (shard.holder, shard.inventory, shard.lost_deliveries) = (Holder::NOBODY, Some(Listing::default()), 0);
+            shard.holder = Holder::NOBODY;
+            shard.inventory = Some(Listing::default());
+            shard.write_off = None;
+            shard.lost_deliveries = 0;
         }
     }
 
     pub(super) fn next_number(&mut self, shard: ShardId) -> Sequence {
-        let issued = &mut self.rows[shard.0].issued;
+        let Shard { issued, heard, .. } = &mut self.rows[shard.0];
+        if heard.issued_in != self.epoch {
+            heard.issued_in = self.epoch;
+            heard.issued_earlier = *issued;
+        }
         *issued = issued.next();
         *issued
     }
 
-    pub(super) fn open_epoch(&mut self) {
-        self.rows.iter_mut().for_each(|shard| shard.heard.issued_earlier = shard.issued);
-    }
-
     /// Its unfinished parts, oldest first.
-    pub(super) fn parts(&self, shard: ShardId) -> &Numbered<PartRef> {
+    pub(super) fn parts(&self, shard: ShardId) -> &BTreeMap<Sequence, PartRef> {
         &self.backlogs[shard.0].parts
     }
 
     pub(super) fn add_part(&mut self, shard: ShardId, number: Sequence, part: PartRef) {
-        self.backlogs[shard.0].parts.insert(number, part);
+        let earlier = self.backlogs[shard.0].parts.insert(number, part);
+        assert!(earlier.is_none(), "a number is issued once");
     }
 
     pub(super) fn remove_part(&mut self, shard: ShardId, number: Sequence) {
-        self.backlogs[shard.0].parts.remove(number);
+        self.backlogs[shard.0].parts.remove(&number).expect("an unfinished part is indexed");
+    }
+
+    pub(super) fn add_decision(&mut self, shard: ShardId, number: Sequence, part: PartRef) {
+        let earlier = self.backlogs[shard.0].decisions.insert(number, part);
+        assert!(earlier.is_none(), "a number is issued once");
+    }
+
+    /// Gives a part's decision the shard's next number.
+    pub(super) fn issue_decision(&mut self, shard: ShardId, part: PartRef) -> Sequence {
+        let number = self.next_number(shard);
+        self.add_decision(shard, number, part);
+        number
+    }
+
+    pub(super) fn remove_decision(&mut self, shard: ShardId, number: Sequence) {
+        self.backlogs[shard.0].decisions.remove(&number).expect("an unacknowledged decision is indexed");
+    }
+
+    /// The prepares and decisions of the shard's unfinished parts, in order, from `first` on.
+    fn issued_from(&self, shard: ShardId, first: Sequence) -> impl Iterator<Item = (Sequence, DeliveryKind, PartRef)> {
+        let backlog = &self.backlogs[shard.0];
+        let mut prepares = backlog.parts.range(first..).peekable();
+        let mut decisions = backlog.decisions.range(first..).peekable();
+        iter::from_fn(move || {
+            let next_decision = decisions.peek().map(|&(&number, _)| number);
+            match prepares.next_if(|&(&number, _)| next_decision.is_none_or(|decision| number < decision)) {
+                Some((&number, &part)) => Some((number, DeliveryKind::Prepare, part)),
+                None => decisions.next().map(|(&number, &part)| (number, DeliveryKind::Decision, part)),
+            }
+        })
     }
 
     pub(super) fn charge(&mut self, shard: ShardId, bytes: usize) {
@@ -186,18 +255,27 @@ impl State {
             Err(verdict) => return verdict,
         };
         let id = known.unwrap_or_else(|| {
-            let (name, (issued, position, quarantined, lost_deliveries, heard)) = (open.claim.name, Default::default());
-            // It may have joined the lost cluster after the backup.
-            let inventory = self.restoration().map(|_| Listing::default());
-            self.shards.add(Shard { name, holder, issued, position, quarantined, inventory, lost_deliveries, heard })
+            self.shards.add(Shard {
+                name: open.claim.name,
+                holder,
+                issued: Sequence(0),
+                position: Sequence(0),
+                quarantined: false,
+                // It may have joined the lost cluster after the backup.
+                inventory: self.restoration().map(|_| Listing::default()),
+                write_off: None,
+                lost_deliveries: 0,
+                heard: Heard::default(),
+            })
         });
         let shard = &mut self.shards.rows[id.0];
-        (shard.holder, shard.quarantined) = (holder, false);
+        shard.holder = holder;
+        shard.quarantined = false;
         holder.grant(Participant::Shard(id))
     }
 
     fn start_shard(&mut self, known: Option<ShardId>, open: &OpenShard) -> Result<Holder, Verdict> {
-        let may_know_more = known.map_or(self.restoration().is_some(), |id| self.shards.owes_inventory(id));
+        let may_know_more = known.map_or(self.restoration().is_some(), |id| self.shards.is_collecting_inventory(id));
         let shard = known.map(|id| &mut self.shards.rows[id.0]);
         let (issued, acknowledged) = shard.as_ref().map(|shard| (shard.issued, shard.position)).unwrap_or_default();
         let doubt = doubt(open, if may_know_more { open.position } else { issued }, acknowledged);
@@ -206,36 +284,52 @@ impl State {
             shard.quarantined = doubt.is_some();
             let why = if shard.quarantined { Dismissal::Challenged } else { Dismissal::Replaced };
             self.out.effects.push(Effect::Dismiss(shard.holder.session, why));
-            // What its predecessor has listed may be true of another disk.
-            if let Some(listing) = shard.inventory.as_mut().filter(|_| doubt.is_none()) {
-                listing.held.clear();
-                listing.has_lost_data |= open.position < acknowledged;
-            }
         }
         if let Some(why) = doubt {
             return Err(Verdict::Dismissed(why));
         }
-        if let Some(id) = known.filter(|_| open.position < acknowledged) {
-            self.renumber_unanswered(id, acknowledged);
+        if let Some(id) = known {
+            let has_lost_data = open.position < acknowledged;
+            self.shards.restart_inventory(id, has_lost_data);
+            // An inventory gives every decision a number above the shard's position anyway.
+            if has_lost_data && !self.shards.owes_inventory(id) {
+                self.write_off(id, acknowledged);
+            }
         }
         Ok(self.start_session(&open.claim))
     }
 
-    /// A shard that accepts a loss writes off every number up to the position that it had reported. Whatever it still
-    /// owes there gets a new number, so that the answer raises its position, and losing that too is noticed.
-    fn renumber_unanswered(&mut self, shard: ShardId, written_off: Sequence) {
-        for delivery in self.unanswered(shard).into_iter().take_while(|delivery| delivery.number <= written_off) {
-            let at = self.shards.backlogs[shard.0].parts.get(delivery.part).expect("an unanswered part is unfinished");
-            match delivery.step {
-                Step::Prepare(_) => {
-                    let number = self.shards.next_number(shard);
-                    self.shards.remove_part(shard, delivery.part);
-                    self.shards.add_part(shard, number, at);
-                    self.transactions.renumber_prepare(at, number);
-                }
-                Step::Commit | Step::Abort => self.transactions.renumber_decision(at, self.shards.next_number(shard)),
-                // It has no answer.
-                Step::Skip => {}
+    fn write_off(&mut self, id: ShardId, through: Sequence) {
+        // The position stands still while a shard recovers, so a write-off that has begun covers this one.
+        let write_off = &mut self.shards.rows[id.0].write_off;
+        if write_off.is_none() {
+            *write_off = Some(WriteOff { next: Sequence(0), through });
+            self.head.recovering_shards.push_back(id);
+        }
+    }
+
+    /// Deals with one written-off number. Returns how many steps that took, or `None` if there is no write-off.
+    fn renumber_next(&mut self, id: ShardId) -> Option<usize> {
+        let WriteOff { next, through } = self.shards.rows[id.0].write_off.take()?;
+        let found = self.shards.issued_from(id, next).next().filter(|&(number, ..)| number <= through);
+        match found {
+            Some((number, kind, part)) => {
+                self.shards.rows[id.0].write_off = Some(WriteOff { next: number.next(), through });
+                self.renumber(part, kind);
+            }
+            None => self.out.effects.push(Effect::Deliver(id, DeliveryKind::Prepare)),
+        }
+        Some(1)
+    }
+
+    pub(super) fn recover_shards(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some(&id) = self.head.recovering_shards.front()
+        {
+            let steps = self.reconcile_next(id).or_else(|| self.renumber_next(id));
+            budget.spend(steps.expect("a shard is listed only while it has work"));
+            if !self.shards.rows[id.0].is_recovering() {
+                self.head.recovering_shards.pop_front();
             }
         }
     }
@@ -243,52 +337,43 @@ impl State {
     pub(super) fn take_shard_report(&mut self, id: ShardId, session: SessionId, report: ShardReport) {
         let shard = &mut self.shards.rows[id.0];
         // What a replaced process says may be true of a disk that its successor does not have.
-        if shard.holder.session != session || shard.inventory.is_some() {
+        if shard.holder.session != session || shard.is_recovering() {
             return;
         }
         shard.position = shard.position.max(report.position.min(shard.issued));
         shard.heard.at = Some(self.head.wall);
         if shard.position > shard.heard.issued_earlier {
-            shard.heard.fence = self.head.applied.epoch;
+            shard.heard.fence = shard.heard.fence.max(shard.heard.issued_in);
         }
         for (number, vote) in report.votes {
-            if let Some(part) = self.shards.backlogs[id.0].parts.get(number) {
+            if let Some(&part) = self.shards.parts(id).get(&number) {
                 self.take_vote(part, vote);
             }
         }
         for number in report.applied {
-            if let Some(part) = self.shards.backlogs[id.0].parts.get(number) {
+            if let Some(&part) = self.shards.parts(id).get(&number) {
                 self.take_acknowledgement(part);
             }
         }
     }
 
-    /// The delivery, unless it has an answer in the log already.
-    pub fn delivery(&self, shard: ShardId, notice: Notice) -> Option<Delivery> {
-        let part = |number| self.shards.backlogs[shard.0].parts.get(number);
-        match notice {
-            Notice::Prepare(number) => self.transactions.prepare(part(number)?),
-            Notice::Decision(number) => self.transactions.decision(part(number)?),
-        }
-    }
-
-    /// Every delivery to the shard that has no answer in the log, in order.
-    pub fn unanswered(&self, shard: ShardId) -> Vec<Delivery> {
-        let parts = self.shards.backlogs[shard.0].parts.items().filter(|_| !self.owes_inventory(shard));
-        let mut deliveries: Vec<_> = parts
-            .flat_map(|part| [self.transactions.prepare(part), self.transactions.decision(part)])
-            .flatten()
-            .collect();
-        deliveries.sort_by_key(|delivery| delivery.number);
-        deliveries
+    /// The numbers issued to the shard for its unfinished parts, in order, from `first` on. Each comes with its
+    /// delivery, unless the log has the answer already. There are none while the shard is recovering.
+    pub fn deliveries_from(
+        &self,
+        shard: ShardId,
+        first: Sequence,
+    ) -> impl Iterator<Item = (Sequence, Option<Delivery>)> {
+        let issued = (!self.shards.rows[shard.0].is_recovering()).then(|| self.shards.issued_from(shard, first));
+        issued.into_iter().flatten().map(|(number, kind, part)| (number, self.transactions.delivery(part, kind)))
     }
 
     /// No part with a lower number is unfinished.
     pub fn floor(&self, shard: ShardId) -> Sequence {
-        if self.owes_inventory(shard) {
+        if self.shards.rows[shard.0].is_recovering() {
             return Sequence(0);
         }
-        self.shards.backlogs[shard.0].parts.lowest().unwrap_or(self.next_delivery(shard))
+        self.shards.parts(shard).first_key_value().map_or(self.next_delivery(shard), |(&lowest, _)| lowest)
     }
 
     pub fn next_delivery(&self, shard: ShardId) -> Sequence {

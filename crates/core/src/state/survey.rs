@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap},
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
     sync::Arc,
 };
 
@@ -10,7 +10,7 @@ use super::{
     Saved, ShardId, ShardSummary, State, jobs,
     transactions::{self, PartRef, Transaction},
 };
-use crate::{Decision, Epoch, Few, Key, KeyId, Kind, Name, SessionId, Status, Token, UnixMillis};
+use crate::{Decision, Epoch, Few, Key, KeyId, Kind, Name, Sequence, SessionId, Status, Token, UnixMillis};
 
 /// How many of a shard's oldest parts are tried for one that waits for it, and not for another shard.
 const PARTS_TRIED: usize = 8;
@@ -84,6 +84,22 @@ impl Transaction {
     }
 }
 
+/// The first of some run of parts that fit, if bisection meets one. It does if the last part fits.
+fn bisect(parts: &BTreeMap<Sequence, PartRef>, fits: impl Fn(PartRef) -> bool) -> Option<PartRef> {
+    let first_from = |number| parts.range(Sequence(number)..).next().map(|(_, &part)| part);
+    let mut low = parts.first_key_value()?.0.0;
+    let mut high = parts.last_key_value()?.0.0;
+    while low < high {
+        let middle = low.midpoint(high);
+        if fits(first_from(middle)?) {
+            high = middle;
+        } else {
+            low = middle + 1;
+        }
+    }
+    first_from(low)
+}
+
 impl State {
     /// Those saved by a given time that one shard, or any, has not applied. The oldest come first.
     ///
@@ -96,7 +112,7 @@ impl State {
     ) -> impl Iterator<Item = OpenTransaction> {
         let rows = &self.transactions.rows;
         let chosen = self.shard_ids().filter(|&id| shard.is_none_or(|name| self.shards.name(id) == name));
-        let mut lists: Vec<_> = chosen.map(|id| self.shards.parts(id).items()).collect();
+        let mut lists: Vec<_> = chosen.map(|id| self.shards.parts(id).values().copied()).collect();
         let entry = move |part: PartRef, list: usize| Reverse((rows[part.slot].serial, part.slot, list));
         let mut heads: BinaryHeap<_> =
             lists.iter_mut().enumerate().filter_map(|(list, parts)| Some(entry(parts.next()?, list))).collect();
@@ -155,8 +171,8 @@ impl State {
         let review = |(id, summary): (ShardId, ShardSummary)| {
             let parts = self.shards.parts(id);
             // Behind thousands that wait for a dead shard, those of a second dead one are a run at the end.
-            let further_on = || parts.bisect(|at| owed_since(at).is_some()).and_then(owed_since);
-            let oldest = || parts.items().take(PARTS_TRIED).find_map(owed_since).or_else(further_on);
+            let further_on = || bisect(parts, |at| owed_since(at).is_some()).and_then(owed_since);
+            let oldest = || parts.values().copied().take(PARTS_TRIED).find_map(owed_since).or_else(further_on);
             let owes_since = (summary.parts > 0).then(oldest).flatten();
             let heard = self.shards.rows[id.0].heard;
             ShardReview {

@@ -2,10 +2,7 @@
 
 mod doubts;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,14 +11,17 @@ pub(super) use doubts::Finding;
 pub use doubts::{Doubt, Evidence};
 
 use super::{
-    Delivery, Effect, KeyCheck, Notice, Open, ROW_BYTES, Saved, ShardId, State, Step, Verdict,
-    jobs::Pinning,
+    Delivery, DeliveryKind, Effect, KeyCheck, Open, ROW_BYTES, Saved, ShardId, State, Step, Verdict,
+    budget::Budget,
+    jobs::{Pinning, submission_bytes},
+    key_bytes,
     keys::NotFree,
     table::{Slot, Table},
 };
 use crate::{
-    AbortCause, Code, Completion, Decision, Epoch, Few, Fingerprint, HashMap, HashSet, JobSpec, Key, KeyId, Keyed,
-    LogTime, Milestone, Names, Refusal, Sequence, Status, Trace, TransactionSpec, TransactionStatus, UnixMillis, Vote,
+    AbortCause, ClientKeyedMap, ClientKeyedSet, Code, Completion, Decision, Epoch, Few, Fingerprint, JobSpec, Key,
+    KeyId, Keyed, LogTime, Milestone, Names, Refusal, Sequence, Status, Trace, TransactionSpec, TransactionStatus,
+    UnixMillis, Vote,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub(super) struct Transaction {
     /// When it was decided or, until then, begun.
     epoch: Epoch,
     pub(super) saved: Saved,
+    /// The most memory that it has held, which counts as backlog.
     bytes: usize,
     pub(super) parts: Few<Part>,
     job_keys: Vec<Key>,
@@ -67,6 +68,8 @@ pub(super) struct Part {
     vote: Option<Vote>,
     decision: Option<Sequence>,
     applied: bool,
+    /// After a restore, its numbers mean nothing until it has been looked up in its shard's inventory.
+    awaits_inventory: bool,
 }
 
 impl Part {
@@ -85,15 +88,29 @@ pub(super) struct PartRef {
 #[derive(Debug, Default)]
 pub(super) struct Transactions {
     pub(super) rows: Table<Transaction>,
-    pub(super) by_key: HashMap<KeyId, Slot>,
+    pub(super) by_key: ClientKeyedMap<KeyId, Slot>,
     /// Those that are voting.
     deadlines: BTreeSet<(LogTime, u64, Slot)>,
-    doubts: BTreeMap<Key, Vec<Slot>>,
-    reserved_job_keys: HashSet<KeyId>,
+    pub(super) doubts: doubts::Doubts,
+    reserved_job_keys: ClientKeyedSet<KeyId>,
     bytes: usize,
 }
 
 impl Transaction {
+    /// What its votes have made certain.
+    fn decision_by_votes(&self) -> Option<Decision> {
+        let mut votes = self.parts.iter().map(|part| part.vote.as_ref().map(|vote| vote.yes));
+        if votes.clone().any(|vote| vote == Some(false)) {
+            return Some(Decision::Abort(AbortCause::Refused));
+        }
+        votes.all(|vote| vote == Some(true)).then_some(Decision::Commit)
+    }
+
+    /// How many steps it takes to decide it.
+    fn steps(&self) -> usize {
+        self.parts.len() + self.job_keys.len()
+    }
+
     fn decision(&self) -> Option<Decision> {
         match self.phase {
             Phase::Voting(_) | Phase::InDoubt(_) => None,
@@ -117,33 +134,29 @@ impl Transactions {
         self.deadlines.first().map(|&(deadline, ..)| deadline)
     }
 
-    pub(super) fn prepare(&self, at: PartRef) -> Option<Delivery> {
-        let Transaction { key, parts, trace, .. } = &self.rows[at.slot];
-        let part = Some(&parts[usize::from(at.position)]).filter(|part| part.vote.is_none())?;
-        let step = part.payload.clone().map_or(Step::Skip, Step::Prepare);
-        Some(Delivery {
-            number: part.prepare,
-            part: part.prepare,
-            transaction: key.clone(),
-            step,
-            trace: trace.clone(),
-        })
-    }
-
-    pub(super) fn decision(&self, at: PartRef) -> Option<Delivery> {
+    /// A prepare is delivered only until the shard has voted.
+    pub(super) fn delivery(&self, at: PartRef, kind: DeliveryKind) -> Option<Delivery> {
         let transaction = &self.rows[at.slot];
         let part = &transaction.parts[usize::from(at.position)];
-        let step = if transaction.decision()? == Decision::Commit { Step::Commit } else { Step::Abort };
-        let (number, trace) = (part.decision?, transaction.trace.clone());
+        let (number, step) = match (kind, transaction.decision()) {
+            (DeliveryKind::Prepare, _) if part.vote.is_some() => return None,
+            (DeliveryKind::Prepare, _) => (part.prepare, part.payload.clone().map_or(Step::Skip, Step::Prepare)),
+            (DeliveryKind::Decision, Some(Decision::Commit)) => (part.decision?, Step::Commit),
+            (DeliveryKind::Decision, Some(Decision::Abort(_))) => (part.decision?, Step::Abort),
+            (DeliveryKind::Decision, None) => unreachable!("only a decided part has a decision to deliver"),
+        };
+        let trace = transaction.trace.clone();
         Some(Delivery { number, part: part.prepare, transaction: transaction.key.clone(), step, trace })
     }
 
-    pub(super) fn renumber_prepare(&mut self, at: PartRef, number: Sequence) {
-        self.rows[at.slot].parts[usize::from(at.position)].prepare = number;
-    }
-
-    pub(super) fn renumber_decision(&mut self, at: PartRef, number: Sequence) {
-        self.rows[at.slot].parts[usize::from(at.position)].decision = Some(number);
+    fn set_deadline(&mut self, slot: Slot, deadline: LogTime) {
+        let transaction = &mut self.rows[slot];
+        let Phase::Voting(voting) = &mut transaction.phase else {
+            unreachable!("only a transaction that is voting has a deadline");
+        };
+        self.deadlines.remove(&(voting.deadline, transaction.serial, slot));
+        self.deadlines.insert((deadline, transaction.serial, slot));
+        voting.deadline = deadline;
     }
 }
 
@@ -197,9 +210,11 @@ impl State {
 
     fn start_voting(&mut self, submission: Keyed<TransactionSpec>, shards: Few<ShardId>) {
         let Keyed { key, id, fingerprint, spec, trace } = submission;
-        let payloads = spec.parts.iter().map(|part| &part.payload).chain(spec.jobs.iter().map(|job| &job.spec.payload));
-        let bytes =
-            payloads.chain(spec.completes.iter().map(|it| &it.result)).map(|payload| payload.len() + ROW_BYTES).sum();
+        let payloads = spec.parts.iter().map(|part| &part.payload).chain(spec.completes.iter().map(|it| &it.result));
+        let payload_bytes: usize = payloads.map(|payload| payload.len() + ROW_BYTES).sum();
+        // A job's key is held twice: with the job, and in the list that outlasts the decision.
+        let job_bytes: usize = spec.jobs.iter().map(|job| submission_bytes(job) + key_bytes(&job.key)).sum();
+        let bytes = key_bytes(&key) + payload_bytes + job_bytes;
         let parts = spec.parts.into_iter().zip(shards).map(|(part, shard)| Part {
             shard,
             prepare: self.shards.next_number(shard),
@@ -207,6 +222,7 @@ impl State {
             vote: None,
             decision: None,
             applied: false,
+            awaits_inventory: false,
         });
         let parts: Few<_> = parts.collect();
         let transaction = Transaction {
@@ -228,7 +244,7 @@ impl State {
             trace,
         };
         for part in &transaction.parts {
-            self.out.effects.push(Effect::Deliver(part.shard, Notice::Prepare(part.prepare)));
+            self.out.effects.push(Effect::Deliver(part.shard, DeliveryKind::Prepare));
         }
         let slot = self.transactions.rows.insert(transaction);
         self.index_transaction(slot);
@@ -243,11 +259,14 @@ impl State {
             deadlines.insert((voting.deadline, transaction.serial, slot));
             reserved_job_keys.extend(voting.jobs.iter().map(|job| job.id));
         } else if let Phase::InDoubt(jobs) = &transaction.phase {
-            doubts.entry(transaction.key.clone()).or_default().push(slot);
+            doubts.add(transaction, slot);
             reserved_job_keys.extend(jobs.iter().map(|job| job.id));
         }
         for (position, part) in (0..).zip(&transaction.parts).filter(|(_, part)| !part.applied) {
             self.shards.add_part(part.shard, part.prepare, PartRef { slot, position });
+            if let Some(number) = part.decision.filter(|_| !part.awaits_inventory) {
+                self.shards.add_decision(part.shard, number, PartRef { slot, position });
+            }
             if part.is_owed() {
                 self.shards.charge(part.shard, transaction.bytes);
             }
@@ -274,32 +293,57 @@ impl State {
         if part.payload.take().is_none() {
             return;
         }
-        let yes = part.vote.insert(vote).yes;
+        let detail_bytes = vote.detail.len();
+        part.vote = Some(vote);
         self.shards.discharge(part.shard, transaction.bytes);
-        if !yes {
-            self.decide(at.slot, Decision::Abort(AbortCause::Refused));
-        } else if transaction.parts.iter().all(|part| part.vote.is_some()) {
-            self.decide(at.slot, Decision::Commit);
+        if detail_bytes > 0 {
+            self.add_bytes(at.slot, detail_bytes);
+        }
+
+        let transaction = &self.transactions.rows[at.slot];
+        let Some(decision) = transaction.decision_by_votes() else { return };
+        // A vote is a few bytes, and its decision may touch 128 rows, so an entry full of votes must not decide them all.
+        if self.decision_budget.has_room() {
+            self.decision_budget.spend(transaction.steps());
+            self.decide(at.slot, decision);
+        } else {
+            self.transactions.set_deadline(at.slot, LogTime(0));
         }
     }
 
-    fn decide(&mut self, slot: Slot, decision: Decision) {
-        let (epoch, decided) = (self.epoch(), Phase::Decided(decision, self.wall()));
+    /// Counts more memory against the transaction, and so against each shard that keeps it waiting.
+    fn add_bytes(&mut self, slot: Slot, bytes: usize) {
+        let transaction = &mut self.transactions.rows[slot];
+        for part in transaction.parts.iter().filter(|part| part.is_owed()) {
+            self.shards.discharge(part.shard, transaction.bytes);
+            self.shards.charge(part.shard, transaction.bytes + bytes);
+        }
+        transaction.bytes += bytes;
+        self.transactions.bytes += bytes;
+    }
+
+    /// Records a decision, and issues it to each part that is still held. Returns the phase that this ends.
+    fn record_decision(&mut self, slot: Slot, decision: Decision) -> Phase {
         self.head.annals.tally.count_decision(decision);
         let transaction = &mut self.transactions.rows[slot];
-        let Phase::Voting(voting) = std::mem::replace(&mut transaction.phase, decided) else {
-            unreachable!("a transaction is decided once");
-        };
-        transaction.epoch = epoch;
-        self.transactions.deadlines.remove(&(voting.deadline, transaction.serial, slot));
-        for part in &mut transaction.parts {
+        transaction.epoch = self.head.applied.epoch;
+        for (position, part) in (0..).zip(&mut transaction.parts).filter(|(_, part)| !part.applied) {
             if !part.is_owed() {
                 self.shards.charge(part.shard, transaction.bytes);
             }
-            (part.decision, part.payload) = (Some(self.shards.next_number(part.shard)), None);
-            self.out.effects.push(Effect::Deliver(part.shard, Notice::Decision(part.prepare)));
+            part.decision = Some(self.shards.issue_decision(part.shard, PartRef { slot, position }));
+            part.payload = None;
+            self.out.effects.push(Effect::Deliver(part.shard, DeliveryKind::Decision));
         }
         self.out.effects.push(Effect::Underway(transaction.id));
+        std::mem::replace(&mut transaction.phase, Phase::Decided(decision, self.head.wall))
+    }
+
+    fn decide(&mut self, slot: Slot, decision: Decision) {
+        let Phase::Voting(voting) = self.record_decision(slot, decision) else {
+            unreachable!("a transaction is decided once");
+        };
+        self.transactions.deadlines.remove(&(voting.deadline, self.transactions.rows[slot].serial, slot));
 
         let commit = decision == Decision::Commit;
         for mut job in voting.jobs {
@@ -314,12 +358,34 @@ impl State {
         }
     }
 
+    /// Gives a delivery that still needs an answer the shard's next number.
+    pub(super) fn renumber(&mut self, at: PartRef, kind: DeliveryKind) {
+        let part = &mut self.transactions.rows[at.slot].parts[usize::from(at.position)];
+        match (kind, part.decision) {
+            (DeliveryKind::Decision, Some(earlier)) => {
+                self.shards.remove_decision(part.shard, earlier);
+                part.decision = Some(self.shards.issue_decision(part.shard, at));
+            }
+            (DeliveryKind::Prepare, _) if part.payload.is_some() => {
+                self.shards.remove_part(part.shard, part.prepare);
+                part.prepare = self.shards.next_number(part.shard);
+                self.shards.add_part(part.shard, part.prepare, at);
+            }
+            _ => {}
+        }
+    }
+
     pub(super) fn take_acknowledgement(&mut self, at: PartRef) {
+        let part = &self.transactions.rows[at.slot].parts[usize::from(at.position)];
+        if let Some(number) = part.decision {
+            self.shards.remove_decision(part.shard, number);
+            self.finish_decided_part(at);
+        }
+    }
+
+    fn finish_decided_part(&mut self, at: PartRef) {
         let transaction = &mut self.transactions.rows[at.slot];
         let part = &mut transaction.parts[usize::from(at.position)];
-        if part.decision.is_none() {
-            return;
-        }
         part.applied = true;
         self.shards.discharge(part.shard, transaction.bytes);
         self.shards.remove_part(part.shard, part.prepare);
@@ -337,18 +403,23 @@ impl State {
         }
     }
 
-    pub(super) fn abort_overdue_transactions(&mut self) {
-        while let Some(&(deadline, serial, slot)) = self.transactions.deadlines.first()
+    /// Decides those whose deadlines have passed, and those whose last votes found no budget left.
+    pub(super) fn decide_due_transactions(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some(&(deadline, _, slot)) = self.transactions.deadlines.first()
             && deadline <= self.time()
         {
-            let Phase::Voting(voting) = &mut self.transactions.rows[slot].phase else {
+            let transaction = &self.transactions.rows[slot];
+            let Phase::Voting(voting) = &transaction.phase else {
                 unreachable!("only a transaction that is voting has a deadline");
             };
+            budget.spend(transaction.steps());
+
             let restarted = self.head.deadlines_restarted + voting.timeout;
-            if restarted > deadline {
-                voting.deadline = restarted;
-                self.transactions.deadlines.pop_first();
-                self.transactions.deadlines.insert((restarted, serial, slot));
+            if let Some(decision) = transaction.decision_by_votes() {
+                self.decide(slot, decision);
+            } else if restarted > deadline {
+                self.transactions.set_deadline(slot, restarted);
             } else {
                 self.decide(slot, Decision::Abort(AbortCause::TimedOut));
             }
@@ -384,6 +455,6 @@ impl State {
     }
 
     pub fn transaction_bytes(&self) -> usize {
-        self.transactions.bytes
+        self.transactions.bytes + self.shards.listed_parts * ROW_BYTES
     }
 }

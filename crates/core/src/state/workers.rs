@@ -1,21 +1,23 @@
-//! Worker sessions, and which of them has room for a job.
+//! Worker sessions, and the attempts that each is running.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Bound,
     sync::Arc,
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 
 use super::{
     Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReport, WorkerReview,
-    numbered::Numbered,
+    budget::Budget,
+    pools::{PoolId, Pools, Rank},
     session::{Holder, Ruling, judge},
     table::Slot,
 };
-use crate::{HashMap, Name, Names, Sequence, SessionId, Token};
+use crate::{ClientKeyedMap, HashMap, Name, Names, Sequence, SessionId, Token};
 
+/// The most jobs that go to one worker before the next worker is considered. They travel in one packet.
 const MOST_IN_A_ROW: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,94 +25,91 @@ pub(super) struct Worker {
     name: Name,
     holder: Holder,
     queues: Arc<[Name]>,
-    /// Zero while it is shutting down or has no stream.
+    /// Zero while it is shutting down or has no stream, and once its session has ended.
     slots: u32,
+    /// How long it may be silent. This never changes, because the worker times its heartbeats by what it was told,
+    /// and word of a shorter lease might not reach it in time.
+    lease: Duration,
     /// The number of its latest dispatch.
     issued: Sequence,
     latest_token: Token,
+    life: Life,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Life {
+    Open,
+    /// The session has ended, and its attempts from this dispatch on have yet to be ended as lost.
+    Ended {
+        next_to_release: Sequence,
+    },
+}
+
+/// A worker's row, with its indexes.
 #[derive(Debug)]
-struct Seat {
+struct WorkerEntry {
     worker: Worker,
     pool: PoolId,
-    running: Numbered<Slot>,
+    running: BTreeMap<Sequence, Slot>,
 }
-
-/// A hash of a pool's queues, which puts pools in the same order on every replica.
-pub(super) type PoolId = u128;
-
-/// Workers that serve the same queues. Thousands of workers usually make a handful of pools.
-#[derive(Debug)]
-struct Pool {
-    queues: Arc<[Name]>,
-    members: usize,
-    with_room: BTreeSet<Rank>,
-}
-
-/// The least busy first, and among equals the one that has gone longest without a job.
-type Rank = (usize, Token, SessionId);
 
 #[derive(Debug, Default)]
 pub(super) struct Workers {
-    seats: HashMap<SessionId, Seat>,
-    by_name: HashMap<Name, SessionId>,
-    pools: BTreeMap<PoolId, Pool>,
+    by_session: HashMap<SessionId, WorkerEntry>,
+    /// The open sessions.
+    by_name: ClientKeyedMap<Name, SessionId>,
+    ended: BTreeSet<SessionId>,
+    pub(super) pools: Pools,
 }
 
-impl Seat {
+impl WorkerEntry {
     fn rank(&self) -> Option<Rank> {
         let Worker { slots, latest_token, holder, .. } = self.worker;
-        (self.running.len() < slots as usize).then_some((self.running.len(), latest_token, holder.session))
+        let running = self.running.len();
+        (running < slots as usize).then_some(Rank { running, latest_token, session: holder.session })
     }
 }
 
 impl Workers {
     pub(super) fn rows(&self) -> Vec<Worker> {
-        let mut rows: Vec<_> = self.seats.values().map(|seat| seat.worker.clone()).collect();
+        let mut rows: Vec<_> = self.by_session.values().map(|entry| entry.worker.clone()).collect();
         rows.sort_by_key(|worker| worker.holder.session);
         rows
     }
 
-    pub(super) fn add(&mut self, mut worker: Worker) {
-        let encoded = postcard::to_stdvec(&worker.queues).expect("names always encode");
-        let id = u128::from_le_bytes(*blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let new_pool = || Pool { queues: worker.queues.clone(), members: 0, with_room: BTreeSet::new() };
-        let pool = self.pools.entry(id).or_insert_with(new_pool);
-        worker.queues = pool.queues.clone();
-        let seat = Seat { worker, pool: id, running: Numbered::default() };
-        pool.members += 1;
-        pool.with_room.extend(seat.rank());
-        self.by_name.insert(seat.worker.name.clone(), seat.worker.holder.session);
-        self.seats.insert(seat.worker.holder.session, seat);
+    pub(super) fn add(&mut self, worker: Worker) {
+        let session = worker.holder.session;
+        match worker.life {
+            Life::Open => _ = self.by_name.insert(worker.name.clone(), session),
+            Life::Ended { .. } => _ = self.ended.insert(session),
+        }
+
+        let (pool, queues) = self.pools.join(&worker.queues);
+        let entry = WorkerEntry { worker: Worker { queues, ..worker }, pool, running: BTreeMap::new() };
+        self.pools.rerank(pool, None, entry.rank());
+        self.by_session.insert(session, entry);
     }
 
-    fn remove(&mut self, session: SessionId) -> Option<Seat> {
-        self.change(session, |seat| seat.worker.slots = 0);
-        let seat = self.seats.remove(&session)?;
-        self.by_name.remove(&seat.worker.name);
-        let pool = self.pools.get_mut(&seat.pool).expect("a worker's pool exists");
-        pool.members -= 1;
-        if pool.members == 0 {
-            self.pools.remove(&seat.pool);
-        }
-        Some(seat)
+    /// The session's entry, unless the session has ended.
+    fn open(&self, session: SessionId) -> Option<&WorkerEntry> {
+        self.by_session.get(&session).filter(|entry| entry.worker.life == Life::Open)
     }
 
-    /// Changes a seat, if its session has not ended, and keeps its pool's ranking true.
-    fn change<T>(&mut self, session: SessionId, change: impl FnOnce(&mut Seat) -> T) -> Option<T> {
-        let seat = self.seats.get_mut(&session)?;
-        let with_room = &mut self.pools.get_mut(&seat.pool).expect("a worker's pool exists").with_room;
-        if let Some(rank) = seat.rank() {
-            with_room.remove(&rank);
-        }
-        let result = change(seat);
-        with_room.extend(seat.rank());
+    fn all_open(&self) -> impl Iterator<Item = &WorkerEntry> {
+        self.by_session.values().filter(|entry| entry.worker.life == Life::Open)
+    }
+
+    /// Changes an entry, if it is still there, and keeps its pool's ranking true.
+    fn change<T>(&mut self, session: SessionId, change: impl FnOnce(&mut WorkerEntry) -> T) -> Option<T> {
+        let entry = self.by_session.get_mut(&session)?;
+        let before = entry.rank();
+        let result = change(entry);
+        self.pools.rerank(entry.pool, before, entry.rank());
         Some(result)
     }
 
     pub(super) fn next_dispatch(&mut self, session: SessionId, token: Token) -> Sequence {
-        let issue = |Seat { worker, .. }: &mut Seat| {
+        let issue = |WorkerEntry { worker, .. }: &mut WorkerEntry| {
             worker.latest_token = token;
             worker.issued = worker.issued.next();
             worker.issued
@@ -119,47 +118,60 @@ impl Workers {
     }
 
     pub(super) fn occupy(&mut self, session: SessionId, dispatch: Sequence, job: Slot) {
-        self.change(session, |seat| seat.running.insert(dispatch, job));
+        self.change(session, |entry| entry.running.insert(dispatch, job));
     }
 
     pub(super) fn vacate(&mut self, session: SessionId, dispatch: Sequence) {
-        self.change(session, |seat| seat.running.remove(dispatch));
+        self.change(session, |entry| entry.running.remove(&dispatch));
     }
 
     pub(super) fn holder(&self, session: SessionId) -> Option<Holder> {
-        self.seats.get(&session).map(|seat| seat.worker.holder)
+        self.open(session).map(|entry| entry.worker.holder)
     }
 
     pub(super) fn is_among(&self, session: SessionId, names: &Names) -> bool {
-        self.seats.get(&session).is_some_and(|seat| names.include(&seat.worker.name))
+        self.open(session).is_some_and(|entry| names.include(&entry.worker.name))
     }
 
-    pub(super) fn next_pool_with_room(&self, previous: Option<PoolId>) -> Option<(PoolId, Arc<[Name]>)> {
-        let mut later = self.pools.range((previous.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        later.find(|(_, pool)| !pool.with_room.is_empty()).map(|(&id, pool)| (id, pool.queues.clone()))
-    }
-
-    /// The least busy worker, and how many jobs it may be given in a row. Those travel in one packet.
+    /// The pool's least busy worker, and how many jobs it may be given in a row.
     pub(super) fn least_busy(&self, pool: PoolId) -> Option<(SessionId, usize)> {
-        let &(running, _, session) = self.pools[&pool].with_room.first()?;
-        let room = self.seats[&session].worker.slots as usize - running;
+        let Rank { running, session, .. } = self.pools.least_busy(pool)?;
+        let room = self.by_session[&session].worker.slots as usize - running;
         // So no worker gets more than half as much again as the least busy has.
         Some((session, (running / 2).clamp(1, MOST_IN_A_ROW).min(room)))
     }
 
-    pub(super) fn count_by_queue(&self) -> impl Iterator<Item = (&Name, usize)> {
-        self.pools.values().flat_map(|pool| pool.queues.iter().map(|queue| (queue, pool.members)))
+    pub(super) fn has_ended_sessions(&self) -> bool {
+        !self.ended.is_empty()
+    }
+
+    /// Takes one step with an ended session: returns its next attempt or, if it has no more, forgets the session.
+    fn release_next(&mut self, session: SessionId, budget: &mut Budget) -> Option<Slot> {
+        let entry = self.by_session.get_mut(&session).expect("an ended session has an entry");
+        let Life::Ended { next_to_release } = &mut entry.worker.life else { unreachable!("it is listed as ended") };
+        if let Some((&dispatch, &job)) = entry.running.range(*next_to_release..).next() {
+            *next_to_release = dispatch.next();
+            budget.spend(1);
+            return Some(job);
+        }
+
+        budget.spend(self.pools.leave(entry.pool));
+        self.by_session.remove(&session);
+        self.ended.remove(&session);
+        None
     }
 }
 
 impl State {
     pub(super) fn open_worker(&mut self, OpenWorker { claim, queues, slots }: OpenWorker) -> Verdict {
-        let current = self.workers.by_name.get(&claim.name).and_then(|&session| self.workers.holder(session));
+        let current = self.worker_session(&claim.name).and_then(|session| self.workers.holder(session));
         let holder = match judge(current, &claim) {
             Err(verdict) => return verdict,
             Ok(Ruling::Resume(holder)) => {
-                self.workers
-                    .change(holder.session, |Seat { worker, .. }| (worker.holder, worker.slots) = (holder, slots));
+                self.workers.change(holder.session, |entry| {
+                    entry.worker.holder = holder;
+                    entry.worker.slots = slots;
+                });
                 self.note_moved(holder);
                 holder
             }
@@ -168,14 +180,15 @@ impl State {
                     self.end_worker(earlier.session, Dismissal::Replaced);
                 }
                 let holder = self.start_session(&claim);
-                let (issued, latest_token) = Default::default();
                 self.workers.add(Worker {
                     name: claim.name,
                     holder,
                     queues: queues.into(),
                     slots,
-                    issued,
-                    latest_token,
+                    lease: self.head.settings.worker_lease,
+                    issued: Sequence(0),
+                    latest_token: Token(0),
+                    life: Life::Open,
                 });
                 holder
             }
@@ -185,14 +198,14 @@ impl State {
 
     pub(super) fn detach_worker(&mut self, session: SessionId, serial: u64) {
         if self.workers.holder(session).is_some_and(|holder| holder.serial == serial) {
-            self.workers.change(session, |seat| seat.worker.slots = 0);
+            self.workers.change(session, |entry| entry.worker.slots = 0);
         }
     }
 
     pub(super) fn take_worker_report(&mut self, session: SessionId, report: WorkerReport) {
         for (dispatch, ending) in report.endings {
             // Only the current attempt is here to be found, so a late or repeated ending changes nothing.
-            if let Some(job) = self.workers.seats.get(&session).and_then(|seat| seat.running.get(dispatch)) {
+            if let Some(&job) = self.workers.open(session).and_then(|entry| entry.running.get(&dispatch)) {
                 self.end_attempt(job, ending);
             }
         }
@@ -201,23 +214,37 @@ impl State {
         }
     }
 
+    /// Ends the session at once. Its attempts, of which there may be thousands, are ended as due work.
     pub(super) fn end_worker(&mut self, session: SessionId, why: Dismissal) {
-        let Some(seat) = self.workers.remove(session) else { return };
+        let Some(name) = self.worker_name(session).cloned() else { return };
+        self.workers.change(session, |entry| {
+            entry.worker.slots = 0;
+            entry.worker.life = Life::Ended { next_to_release: Sequence(0) };
+        });
+        self.workers.by_name.remove(&name);
+        self.workers.ended.insert(session);
         self.out.effects.push(Effect::Dismiss(session, why));
-        for job in seat.running.items() {
-            self.end_attempt(job, Ending::WorkerLost);
+    }
+
+    pub(super) fn release_ended_workers(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some(&session) = self.workers.ended.first()
+        {
+            if let Some(job) = self.workers.release_next(session, budget) {
+                self.end_attempt(job, Ending::WorkerLost);
+            }
         }
     }
 
     /// A dispatch that the latest entry has made. Those come last in an entry, so it still stands.
     pub fn dispatch(&self, session: SessionId, number: Sequence) -> Dispatch {
-        self.jobs.rows[self.workers.seats[&session].running.get(number).expect("it stands")].dispatch()
+        self.jobs.rows[self.workers.by_session[&session].running[&number]].dispatch()
     }
 
     /// The number of an open session's latest dispatch, and those of its dispatches that still stand, in order.
     pub fn dispatches(&self, session: SessionId) -> (Sequence, Vec<Dispatch>) {
-        let seat = &self.workers.seats[&session];
-        (seat.worker.issued, seat.running.items().map(|job| self.jobs.rows[job].dispatch()).collect())
+        let entry = &self.workers.by_session[&session];
+        (entry.worker.issued, entry.running.values().map(|&job| self.jobs.rows[job].dispatch()).collect())
     }
 
     pub(crate) fn worker_session(&self, name: &str) -> Option<SessionId> {
@@ -225,11 +252,16 @@ impl State {
     }
 
     pub fn worker_name(&self, session: SessionId) -> Option<&Name> {
-        self.workers.seats.get(&session).map(|seat| &seat.worker.name)
+        self.workers.open(session).map(|entry| &entry.worker.name)
+    }
+
+    /// How long an open session may be silent.
+    pub fn worker_lease(&self, session: SessionId) -> Option<Duration> {
+        self.workers.open(session).map(|entry| entry.worker.lease)
     }
 
     pub fn review_workers(&self) -> Vec<WorkerReview> {
-        let review = |Seat { worker, running, .. }: &Seat| WorkerReview {
+        let review = |WorkerEntry { worker, running, .. }: &WorkerEntry| WorkerReview {
             name: worker.name.clone(),
             session: worker.holder.session,
             queues: worker.queues.clone(),
@@ -237,10 +269,15 @@ impl State {
             running: running.len(),
             started: worker.issued.0,
         };
-        self.workers.seats.values().map(review).collect()
+        self.workers.all_open().map(review).collect()
     }
 
-    pub fn worker_sessions(&self) -> impl ExactSizeIterator<Item = SessionId> {
-        self.workers.seats.keys().copied()
+    /// The open sessions, in no particular order.
+    pub fn worker_sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.workers.all_open().map(|entry| entry.worker.holder.session)
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.workers.by_name.len()
     }
 }

@@ -287,7 +287,7 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
         undelivered_decisions: state.undelivered_decisions() as u64,
         open_jobs: state.open_jobs() as u64,
         shards: state.shards().len() as u64,
-        workers: state.worker_sessions().len() as u64,
+        workers: state.worker_count() as u64,
         streams: status.streams as u64,
     }
 }

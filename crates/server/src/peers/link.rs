@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Raised whenever the encoding of anything that replicas exchange changes.
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 const FRAME_BYTES: usize = 32 << 20;
 /// A full network can take most of this over a round trip, and that is no time to be without a link.
 const CONNECT_WITHIN: Duration = Duration::from_millis(900);

@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gavel_core::{
-    BootId, Decision, Epoch, KeyId, Keyed, Kind, LogTime, PartSpec, Position, Record, ReplicaId, Status,
-    TransactionSpec, UnixMillis,
+    BootId, ClusterSettings, Decision, Epoch, KeyId, Keyed, Kind, LogTime, PartSpec, Position, Record, ReplicaId,
+    Sequence, Status, TransactionSpec, UnixMillis,
     consensus::{Entry, Member},
     front::{Reply, Request},
     state::{
-        Applied, Batch, Command, Delivery, Directive, Effect, Grant, Image, KeyCheck, Order, Parcel, Participant,
-        RestorePlan, ShardId, State, Verdict,
+        Applied, Batch, Command, Directive, Effect, Grant, Image, KeyCheck, Order, Parcel, Participant, RestorePlan,
+        ShardId, State, Verdict,
     },
 };
 use gavel_sdk::participant::Event;
@@ -62,8 +62,7 @@ impl Cluster {
         let batch = Batch {
             time: self.time,
             wall: self.wall,
-            horizon: UnixMillis(0),
-            directives: vec![Directive::KeepRecentKeys(8)],
+            directives: vec![Directive::Configure(ClusterSettings { recent_keys: 8, ..Default::default() })],
             parcels: vec![Parcel { origin: FRONT, number: 0, operations: 0, commands }],
         };
         let mut applied = self.apply(self.state.epoch(), batch.encode().into());
@@ -76,9 +75,7 @@ impl Cluster {
     fn take_effect(&self, effect: &Effect, node: &mut Node) {
         let Some(grant) = node.grant else { return };
         match *effect {
-            Effect::Deliver(shard, notice) if shard == shard_id(grant) => {
-                self.deliver(node, shard, Vec::from_iter(self.state.delivery(shard, notice)));
-            }
+            Effect::Deliver(shard, _) if shard == shard_id(grant) => self.deliver(node, shard),
             Effect::Dismiss(session, ref why) if session == grant.session => {
                 node.grant = None;
                 send(node, Reply::Dismissed(why.clone()));
@@ -87,7 +84,10 @@ impl Cluster {
         }
     }
 
-    fn deliver(&self, node: &mut Node, shard: ShardId, items: Vec<Delivery>) {
+    fn deliver(&self, node: &mut Node, shard: ShardId) {
+        let items = self.state.deliveries_from(shard, node.next_delivery).filter_map(|(_, delivery)| delivery);
+        let items: Vec<_> = items.collect();
+        node.next_delivery = items.last().map_or(node.next_delivery, |last| last.number.next());
         send(node, Reply::Deliveries { epoch: self.state.epoch(), floor: self.state.floor(shard), items });
     }
 
@@ -109,10 +109,11 @@ impl Cluster {
 
     fn attach(&mut self, node: &mut Node, grant: Grant) {
         let (shard, session, epoch) = (shard_id(grant), grant.session, self.state.epoch());
-        let (position, wants_inventory) = (self.state.shard_position(shard), self.state.owes_inventory(shard));
+        let (position, wants_inventory) = (self.state.shard_position(shard), self.state.wants_inventory(shard));
         node.grant = Some(grant);
         send(node, Reply::Opened { epoch, session, position, running: vec![], lease: Duration::ZERO, wants_inventory });
-        self.deliver(node, shard, self.state.unanswered(shard));
+        node.next_delivery = Sequence(0);
+        self.deliver(node, shard);
     }
 
     pub fn wait(&mut self, millis: u64, nodes: &mut [Node]) {

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::VecDeque, io, rc::Rc};
 
 use fastrand::Rng;
-use gavel_core::state::Grant;
+use gavel_core::{Sequence, state::Grant};
 use gavel_proto::{Deliveries, Vote, delivery::Step, inventory::Held, reply, request};
 use gavel_sdk::{
     Bytes,
@@ -55,6 +55,8 @@ pub fn name(at: usize) -> String {
 pub struct Node {
     /// Set while a front has it attached.
     pub grant: Option<Grant>,
+    /// The first delivery that it has not been sent since it attached.
+    pub next_delivery: Sequence,
     pub inbox: VecDeque<Event>,
     pub outbox: VecDeque<request::Body>,
     disk: Disk,
@@ -70,7 +72,16 @@ impl Node {
 
     fn start(name: &str, disk: Disk, incarnation: u64) -> Self {
         let (ledger, clerk) = (Ledger::open(name, Tally, disk.clone()).unwrap(), Clerk::new(name, incarnation));
-        Self { grant: None, inbox: [Event::Connected].into(), outbox: [].into(), disk, ledger, clerk, incarnation }
+        Self {
+            grant: None,
+            next_delivery: Sequence(0),
+            inbox: [Event::Connected].into(),
+            outbox: [].into(),
+            disk,
+            ledger,
+            clerk,
+            incarnation,
+        }
     }
 
     pub fn crash(&mut self) {

@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use gavel_core::{
+    ClusterSettings,
     consensus::{Entry, HardState, Header, RaftBody, RaftMessage, Standing, Write},
     state::{Batch, Claim, Command, Directive, Intent, KeyCheck, OpenShard, OpenWorker, Parcel, State},
     *,
@@ -39,8 +40,11 @@ pub fn snapshot(index: u64) -> Snapshot {
 }
 
 pub fn batch(parcels: Vec<Parcel>) -> Batch {
-    let directives = vec![Directive::KeepRecentKeys(8), Directive::Admit(ReplicaId(1), BootId(1))];
-    Batch { time: LogTime(1000), wall: UnixMillis(2000), horizon: UnixMillis(1000), directives, parcels }
+    let directives = vec![
+        Directive::Configure(ClusterSettings { recent_keys: 8, ..Default::default() }),
+        Directive::Admit(ReplicaId(1), BootId(1)),
+    ];
+    Batch { time: LogTime(1000), wall: UnixMillis(2000), directives, parcels }
 }
 
 pub fn parcel() -> Parcel {

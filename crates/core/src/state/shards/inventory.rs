@@ -9,54 +9,134 @@ use crate::{
     state::{Dismissal, Effect, Held, Inventory, ShardId, State, transactions::Finding},
 };
 
-/// An inventory so far.
+/// A shard's inventory, from the restore until all of it has been taken into the state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Listing {
-    pub(super) held: BTreeMap<Sequence, Held>,
-    /// An operator has accepted that its disk is older than the backup.
-    pub(super) has_lost_data: bool,
+    /// The listed parts that have not been dealt with yet.
+    held: BTreeMap<Sequence, Held>,
+    /// An operator has accepted that the shard's disk is older than the backup.
+    has_lost_data: bool,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Stage {
+    /// Some of the list has yet to arrive.
+    #[default]
+    Collecting,
+    /// The backup's parts, from `next` on, are being looked up in the list. The shard has seen nothing above `highest`.
+    Comparing { next: Sequence, highest: Sequence },
+    /// What remains in the list began after the backup.
+    Adopting,
+}
+
+impl super::Shards {
+    pub(super) fn is_collecting_inventory(&self, shard: ShardId) -> bool {
+        self.rows[shard.0].inventory.as_ref().is_some_and(|listing| listing.stage == Stage::Collecting)
+    }
+
+    /// Changes a listing, if there is one, and keeps the count of listed parts true.
+    fn change_listing<T>(&mut self, shard: ShardId, change: impl FnOnce(&mut Listing) -> T) -> Option<T> {
+        let listing = self.rows[shard.0].inventory.as_mut()?;
+        self.listed_parts -= listing.len();
+        let result = change(listing);
+        self.listed_parts += listing.len();
+        Some(result)
+    }
+
+    /// A new process has taken the name, and what its predecessor has listed so far may be true of another disk.
+    pub(super) fn restart_inventory(&mut self, shard: ShardId, has_lost_data: bool) {
+        if self.is_collecting_inventory(shard) {
+            self.change_listing(shard, |listing| {
+                listing.held.clear();
+                listing.has_lost_data |= has_lost_data;
+            });
+        }
+    }
+}
+
+impl Listing {
+    pub(super) fn len(&self) -> usize {
+        self.held.len()
+    }
+
+    /// Looks up a part that the backup had open, and takes it off the list.
+    fn find(&mut self, number: Sequence, key: &str, highest: Sequence) -> Finding {
+        self.stage = Stage::Comparing { next: number.next(), highest };
+        match self.held.entry(number) {
+            Entry::Occupied(same) if same.get().key == *key => Finding::Held { voted_yes: same.remove().voted_yes },
+            Entry::Vacant(_) if number > highest => Finding::NeverAsked,
+            Entry::Vacant(_) if self.has_lost_data => Finding::MayBeForgotten,
+            // An earlier restore may have given the number to another transaction.
+            _ => Finding::Gone,
+        }
+    }
 }
 
 impl State {
     pub(in crate::state) fn take_inventory(&mut self, id: ShardId, session: SessionId, inventory: Inventory) {
+        if self.shards.holder(id).session != session || !self.shards.is_collecting_inventory(id) {
+            return;
+        }
+        let collect = |listing: &mut Listing| {
+            listing.held.extend(inventory.held.into_iter().map(|held| (held.part, held)));
+            if listing.len() < inventory.total {
+                return None;
+            }
+            let last_listed = listing.held.last_key_value().map(|(&last, _)| last);
+            let highest = inventory.highest.max(last_listed.unwrap_or_default());
+            listing.stage = Stage::Comparing { next: Sequence(0), highest };
+            Some(highest)
+        };
+        let Some(highest) = self.shards.change_listing(id, collect).flatten() else { return };
+
         let shard = &mut self.shards.rows[id.0];
-        let Some(listing) = shard.inventory.as_mut().filter(|_| shard.holder.session == session) else { return };
-        listing.held.extend(inventory.held.into_iter().map(|held| (held.part, held)));
-        let whole = shard.inventory.take_if(|listing| listing.held.len() >= inventory.total);
-        let Some(Listing { mut held, has_lost_data }) = whole else { return };
-        let highest = held.last_key_value().map_or(inventory.highest, |(&last, _)| inventory.highest.max(last));
         shard.lost_deliveries = highest.0.saturating_sub(shard.issued.0);
         // Whatever the lost cluster numbered above this is fenced, and can never be acted on.
-        (shard.issued, shard.position, shard.heard.issued_earlier) = (highest, highest, highest);
+        shard.issued = highest;
+        shard.position = highest;
+        shard.heard.issued_earlier = highest;
+        self.head.recovering_shards.push_back(id);
+    }
+
+    /// Deals with one part of a complete inventory. Returns how many steps that took, or `None` if there is no such list.
+    pub(super) fn reconcile_next(&mut self, id: ShardId) -> Option<usize> {
+        match self.shards.rows[id.0].inventory.as_ref()?.stage {
+            Stage::Collecting => None,
+            Stage::Comparing { next, highest } => {
+                let Some((&number, &part)) = self.shards.parts(id).range(next..).next() else {
+                    self.shards.change_listing(id, |listing| listing.stage = Stage::Adopting);
+                    return Some(1);
+                };
+                let key = self.key_of(part);
+                let finding = self.shards.change_listing(id, |listing| listing.find(number, &key, highest))?;
+                Some(self.weigh_part(part, finding))
+            }
+            Stage::Adopting => {
+                match self.shards.change_listing(id, |listing| listing.held.pop_first())? {
+                    Some((_, stray)) => self.adopt_stray(id, stray),
+                    None => self.finish_inventory(id),
+                }
+                Some(1)
+            }
+        }
+    }
+
+    fn finish_inventory(&mut self, id: ShardId) {
+        self.shards.rows[id.0].inventory = None;
+        self.shards.owing_inventories.remove(&id);
         // Its next claim is answered with all that it is owed, in order.
-        self.out.effects.push(Effect::Dismiss(session, Dismissal::Challenged));
-
-        let mut keys = Vec::new();
-        for (number, part) in Vec::from_iter(self.shards.backlogs[id.0].parts.numbered()) {
-            let key = self.key_of(part);
-            let finding = match held.entry(number) {
-                Entry::Occupied(same) if same.get().key == key => Finding::Held { voted_yes: same.remove().voted_yes },
-                Entry::Vacant(_) if number > highest => Finding::NeverAsked,
-                Entry::Vacant(_) if has_lost_data => Finding::MayBeForgotten,
-                // An earlier restore may have given the number to another transaction.
-                _ => Finding::Gone,
-            };
-            self.weigh_part(part, finding);
-            keys.push(key);
-        }
-        for stray in held.into_values() {
-            keys.push(stray.key.clone());
-            self.adopt_stray(id, stray);
-        }
-        self.settle_the_obvious(keys);
+        self.out.effects.push(Effect::Dismiss(self.shards.holder(id).session, Dismissal::Challenged));
     }
 
-    pub fn owes_inventory(&self, shard: ShardId) -> bool {
-        self.shards.owes_inventory(shard)
+    /// Whether the shard must be asked for its inventory.
+    pub fn wants_inventory(&self, shard: ShardId) -> bool {
+        self.shards.is_collecting_inventory(shard)
     }
 
+    /// The shards whose inventories have not arrived, or have not been gone through yet.
     pub fn shards_owing_inventories(&self) -> impl Iterator<Item = &Name> {
-        self.shards.rows.iter().filter(|shard| shard.inventory.is_some()).map(|shard| &shard.name)
+        self.shards.owing_inventories.iter().map(|&shard| self.shards.name(shard))
     }
 
     pub fn lost_deliveries(&self) -> u64 {

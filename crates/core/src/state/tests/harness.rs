@@ -13,6 +13,7 @@ pub(super) struct Log {
     pub(super) state: State,
     /// Those of the latest entry.
     pub(super) effects: Vec<Effect>,
+    pub(super) steps: usize,
     pub(super) disk: BTreeMap<KeyId, Record>,
     pub(super) wall: UnixMillis,
     /// Whether the twin is restored afresh before each entry, or carries on from the last time it was.
@@ -26,14 +27,15 @@ impl Log {
         let mut log = Self {
             state: State::default(),
             effects: Vec::new(),
+            steps: 0,
             disk: BTreeMap::new(),
             wall: START,
             keeps_restoring: true,
             twin: State::default(),
             time: LogTime(0),
         };
-        log.elect();
-        log.direct(Directive::KeepRecentKeys(100));
+        log.apply(Epoch(1), Vec::new());
+        log.configure(|_| {});
         log
     }
 
@@ -53,6 +55,7 @@ impl Log {
             assert_eq!(self.disk.insert(id, record), None, "a key finished twice");
         }
         self.effects = ours.effects;
+        self.steps = ours.steps;
         ours.verdicts.into_iter().flat_map(|(_, verdicts)| verdicts).collect()
     }
 
@@ -61,7 +64,6 @@ impl Log {
         let batch = Batch {
             time: self.time,
             wall: self.wall,
-            horizon: UnixMillis(self.wall.0.saturating_sub(RETENTION.as_millis() as u64)),
             directives,
             parcels: vec![Parcel { origin: FRONT, number: 0, operations: 0, commands }],
         };
@@ -74,6 +76,22 @@ impl Log {
 
     pub(super) fn direct(&mut self, directive: Directive) {
         self.entry(vec![directive], &[]);
+    }
+
+    /// Puts the tests' usual settings in force, with a change.
+    pub(super) fn configure(&mut self, change: impl FnOnce(&mut ClusterSettings)) {
+        let mut settings = usual_settings();
+        change(&mut settings);
+        self.direct(Directive::Configure(settings));
+    }
+
+    /// Appends entries, as a leader does, until no work is due. Returns how many that took.
+    pub(super) fn finish_due_work(&mut self) -> usize {
+        let before = self.state.applied();
+        while self.state.has_due_work() {
+            self.entry(Vec::new(), &[]);
+        }
+        (self.state.applied().0 - before.0) as usize
     }
 
     /// A new leader opens its epoch, and restarts the deadlines with its first batch.
@@ -125,8 +143,8 @@ impl Log {
         self.run(Command::Enqueue(keyed(key, spec), self.check(&[])))
     }
 
-    pub(super) fn cancel(&mut self, key: &str) {
-        self.run(Command::Cancel(KeyId::new(Kind::Job, key)));
+    pub(super) fn cancel(&mut self, key: &str) -> Verdict {
+        self.run(Command::Cancel(KeyId::new(Kind::Job, key)))
     }
 
     pub(super) fn shard(&mut self, name: &str) -> Grant {
@@ -164,7 +182,11 @@ impl Log {
     }
 
     pub(super) fn job(&self, key: &str) -> Option<JobState> {
-        if let Status::Job(status) = self.status(Kind::Job, key)? { Some(status.state) } else { None }
+        self.job_status(key).map(|status| status.state)
+    }
+
+    pub(super) fn job_status(&self, key: &str) -> Option<JobStatus> {
+        if let Status::Job(status) = self.status(Kind::Job, key)? { Some(status) } else { None }
     }
 
     /// What the latest entry dispatched.
@@ -182,16 +204,26 @@ impl Log {
 
     /// What the shard would be sent on a new stream: each delivery's number, its part's, and the step.
     pub(super) fn owed(&self, shard: Grant) -> Vec<(u64, u64, Step)> {
-        let deliveries = self.state.unanswered(shard_id(shard));
+        let deliveries = unanswered(&self.state, shard_id(shard));
         deliveries.into_iter().map(|delivery| (delivery.number.0, delivery.part.0, delivery.step)).collect()
     }
 }
 
+pub(super) fn usual_settings() -> ClusterSettings {
+    ClusterSettings { key_retention: RETENTION, recent_keys: 100, ..ClusterSettings::default() }
+}
+
+/// Every delivery to the shard that has no answer in the log, in order.
+pub(super) fn unanswered(state: &State, shard: ShardId) -> Vec<Delivery> {
+    state.deliveries_from(shard, Sequence(0)).filter_map(|(_, delivery)| delivery).collect()
+}
+
 /// The rows, and all that a front can learn from the indexes.
 fn outside_view(state: &State) -> String {
-    let shards = (0..state.shards().len()).map(ShardId).map(|shard| (state.unanswered(shard), state.floor(shard)));
+    let shards = (0..state.shards().len()).map(ShardId).map(|shard| (unanswered(state, shard), state.floor(shard)));
     let workers: BTreeMap<_, _> = state.worker_sessions().map(|session| (session, state.dispatches(session))).collect();
     let totals = (state.transaction_bytes(), state.job_bytes(), state.undelivered_decisions(), state.next_timer());
+    let totals = (totals, state.has_due_work(), Vec::from_iter(state.doubts()));
     let shards: Vec<_> = shards.zip(state.shards()).collect();
     format!("{:?}", (state.image().digest(), state.horizon(), totals, shards, workers, state.queues()))
 }

@@ -16,7 +16,7 @@ fn two_copies_in_one_entry_have_one_effect() {
 #[test]
 fn a_copy_that_was_checked_before_the_original_finished_never_runs() {
     let mut log = Log::new();
-    log.direct(Directive::KeepRecentKeys(1));
+    log.configure(|settings| settings.recent_keys = 1);
     let delayed = Command::Enqueue(keyed("job", job_in("q")), log.check(&[]));
     for (finishing, expected) in [("job", Verdict::Duplicate), ("another", Verdict::CheckAgain)] {
         log.enqueue(finishing, job_in("q"));
@@ -40,7 +40,7 @@ fn a_transaction_holds_its_jobs_keys_until_it_aborts() {
 #[test]
 fn a_retry_is_not_mistaken_for_a_reuse_of_its_own_jobs_key() {
     let mut log = Log::new();
-    log.direct(Directive::KeepRecentKeys(0));
+    log.configure(|settings| settings.recent_keys = 0);
     let shard = log.shard("a");
     log.begin("order", shipping());
     log.vote(shard, 1, true);
@@ -71,6 +71,30 @@ fn open_work_outlives_the_horizon_and_is_remembered_from_its_finish() {
     assert!(!record.has_expired(log.state.horizon()));
     log.wait(seconds(1));
     assert!(record.has_expired(log.state.horizon()));
+}
+
+#[test]
+fn a_key_that_finishes_under_a_wrong_clock_is_remembered_for_the_whole_period() {
+    let day = 86_400_000;
+    // A slow clock leaves the horizon behind, so that it hurries afterwards. A fast one makes it hurry at once.
+    for (error_before, error_after) in [(-day, -day), (-day, 0), (0, day), (day, 0), (-day, day)] {
+        let mut log = Log::new();
+        let key = key_made_at(START);
+        log.enqueue(&key, job_in("q"));
+        log.wait(RETENTION);
+        log.wall.0 = log.wall.0.strict_add_signed(error_before);
+        log.wait(RETENTION);
+        log.cancel(&key);
+        let record = log.disk[&KeyId::new(Kind::Job, &key)].clone();
+
+        log.wall.0 = log.wall.0.strict_add_signed(error_after - error_before);
+        for _ in 0..100 {
+            log.wait(RETENTION / 100);
+            assert!(!record.has_expired(log.state.horizon()), "clock errors: {error_before}, then {error_after}");
+        }
+        log.wait(200 * RETENTION);
+        assert!(record.has_expired(log.state.horizon()), "and it is forgotten in the end");
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Stories told to the state machine through one [`Log`], and properties of arbitrary logs.
 
+mod bounds;
 mod harness;
 mod jobs;
 mod keys;

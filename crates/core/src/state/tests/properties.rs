@@ -100,8 +100,10 @@ fn any_move() -> impl Strategy<Value = Move> {
 
 fn moment() -> impl Strategy<Value = Moment> {
     let after = prop_oneof![30 => (0..3u64).prop_map(seconds), 1 => Just(RETENTION)];
-    let directive =
-        prop_oneof![session().prop_map(Directive::ExpireWorker), (0..6usize).prop_map(Directive::KeepRecentKeys)];
+    let settings = (0..6usize, select(&[1, 2, 5, 4096])).prop_map(|(recent_keys, steps_per_entry)| {
+        Directive::Configure(ClusterSettings { recent_keys, steps_per_entry, ..usual_settings() })
+    });
+    let directive = prop_oneof![session().prop_map(Directive::ExpireWorker), settings];
     let rarely = || prop::bool::weighted(0.1);
     (
         after,
@@ -151,7 +153,7 @@ fn command(log: &Log, step: Move) -> Option<Command> {
         Move::Enqueue(job, age) => Command::Enqueue(job.clone(), check(log, job.id, &[], age)?),
         Move::Answer { shard, part, yes, acknowledge } => {
             let shard = ShardId(shard);
-            let Delivery { number, part, .. } = pick(log.state.unanswered(shard), part)?;
+            let Delivery { number, part, .. } = pick(unanswered(&log.state, shard), part)?;
             let votes = smallvec![(part, Vote { yes, detail: "why".into() })];
             let report =
                 ShardReport { position: number, votes, applied: acknowledge.then_some(part).into_iter().collect() };
@@ -168,6 +170,13 @@ fn command(log: &Log, step: Move) -> Option<Command> {
     })
 }
 
+fn has_job_beside_free_slot(state: &State) -> bool {
+    let queues = state.queues();
+    let has_ready_job = |queue| queues.get(queue).is_some_and(|summary: &QueueSummary| summary.ready > 0);
+    let workers = state.review_workers();
+    workers.iter().any(|worker| worker.running < worker.slots as usize && worker.queues.iter().any(has_ready_job))
+}
+
 /// What the participants have been told so far.
 #[derive(Default)]
 struct Told {
@@ -181,18 +190,22 @@ impl Told {
     fn hear(&mut self, log: &Log, commands: &[Command]) {
         for effect in &log.effects {
             match effect {
-                Effect::Deliver(shard, notice) => {
-                    let Some(Delivery { number, transaction, step, .. }) = &log.state.delivery(*shard, *notice) else {
+                Effect::Deliver(shard, kind) => {
+                    // Each such effect stands for the shard's next number.
+                    let expected = self.numbers.entry(*shard).or_default();
+                    *expected = expected.next();
+                    let issued = log.state.deliveries_from(*shard, *expected).next();
+                    let Some((_, Some(delivery))) = issued.filter(|(number, _)| number == expected) else {
                         let acknowledges = |command: &Command| {
-                            matches!((command, notice), (Command::ShardReport(by, _, report), Notice::Decision(part))
-                                if by == shard && report.applied.contains(part))
+                            matches!(command, Command::ShardReport(by, _, report)
+                                if by == shard && !report.applied.is_empty())
                         };
-                        assert!(commands.iter().any(acknowledges), "only what its shard has answered may go unsent");
-                        let skipped = self.numbers.entry(*shard).or_default();
-                        *skipped = skipped.next();
+                        let is_answered = *kind == DeliveryKind::Decision && commands.iter().any(acknowledges);
+                        assert!(is_answered, "only what its shard has answered may go unsent");
                         continue;
                     };
-                    assert_eq!(self.numbers.insert(*shard, *number).unwrap_or_default().next(), *number);
+                    let Delivery { number, transaction, step, .. } = &delivery;
+                    assert_eq!(number, expected);
                     if matches!(step, Step::Commit | Step::Abort) {
                         assert_eq!(self.decisions.entry(transaction.clone()).or_insert(step.clone()), step);
                     }
@@ -210,6 +223,8 @@ impl Told {
 
 /// Lets every deadline pass, and has healthy participants do all that they are asked.
 fn heal(log: &mut Log, told: &mut Told) {
+    log.configure(|_| {});
+    told.hear(log, &[]);
     let sessions: std::collections::BTreeSet<_> = log.state.worker_sessions().collect();
     log.entry(sessions.into_iter().map(Directive::ExpireWorker).collect(), &[]);
     told.hear(log, &[]);
@@ -217,7 +232,7 @@ fn heal(log: &mut Log, told: &mut Told) {
     told.hear(log, &[]);
     for _ in 0..4 {
         let answers = (0..SHARDS.len()).flat_map(|shard| {
-            let parts = 0..log.state.unanswered(ShardId(shard)).len() as u64;
+            let parts = 0..unanswered(&log.state, ShardId(shard)).len() as u64;
             parts.map(move |part| Move::Answer { shard, part, yes: true, acknowledge: true })
         });
         let endings = (0..running(log).len() as u64).map(|choice| Move::End(choice, success()));
@@ -246,6 +261,7 @@ proptest! {
             let commands: Vec<_> = moment.moves.into_iter().filter_map(|step| command(&log, step)).collect();
             log.entry(moment.directives, &commands);
             told.hear(&log, &commands);
+            prop_assert!(log.state.has_due_work() || !has_job_beside_free_slot(&log.state));
         }
         heal(&mut log, &mut told);
 

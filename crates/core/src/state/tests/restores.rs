@@ -3,14 +3,14 @@
 use super::*;
 use crate::consensus::Member;
 
-fn plan(log: &Log) -> RestorePlan {
+pub(super) fn plan(log: &Log) -> RestorePlan {
     let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
     let now = UnixMillis(log.wall.0 + 600_000);
     RestorePlan { now, first, others: Vec::new(), horizon: UnixMillis(0), rerun_jobs: false }
 }
 
 /// Brings back a shard that has seen `highest` deliveries, and holds these parts.
-fn report(log: &mut Log, name: &str, highest: u64, held: &[(u64, &str, bool)]) -> Grant {
+pub(super) fn report(log: &mut Log, name: &str, highest: u64, held: &[(u64, &str, bool)]) -> Grant {
     let grant = granted(log.run(open_shard(claim(name, 2, 1, Intent::StartIfFree), highest)));
     assert_eq!((log.owed(grant), log.state.floor(shard_id(grant))), (vec![], Sequence(0)), "it is sent nothing yet");
     list(log, grant, highest, held, held.len());
@@ -28,7 +28,7 @@ fn in_doubt(log: &Log) -> Vec<String> {
     log.state.doubts().map(|doubt| doubt.key.to_string()).collect()
 }
 
-fn settle(log: &mut Log, key: &str, commit: bool) -> Verdict {
+pub(super) fn settle(log: &mut Log, key: &str, commit: bool) -> Verdict {
     log.run(Command::Order(Order::Settle { key: key.into(), commit, despite_silent_shards: false }))
 }
 
@@ -143,7 +143,7 @@ fn a_list_counts_only_when_all_of_it_has_come_from_one_process() {
     list(&mut log, first, 9, &[(7, "only on the first one's disk", true)], 2);
     let a = granted(log.run(open_shard(claim("a", 3, 1, Intent::Replace(first.session)), 9)));
     list(&mut log, a, 9, &[(9, "last", true)], 2);
-    assert!(log.state.owes_inventory(shard_id(a)), "its first message was lost");
+    assert!(log.state.wants_inventory(shard_id(a)), "its first message was lost");
     list(&mut log, a, 9, &[(8, "first", true)], 2);
     assert_eq!(in_doubt(&log), ["first", "last"]);
 }

@@ -122,3 +122,14 @@ fn an_expired_session_cannot_be_resumed() {
     let resumed = log.run(open_worker(claim("w", 1, 2, Intent::Resume(worker)), &["q"], 1));
     assert_eq!(resumed, Verdict::Dismissed(Dismissal::Expired(worker)));
 }
+
+#[test]
+fn a_session_keeps_the_lease_that_it_started_with() {
+    let mut log = Log::new();
+    log.configure(|settings| settings.worker_lease = seconds(30));
+    let old = log.worker("old", &["q"], 1);
+    log.configure(|settings| settings.worker_lease = seconds(4));
+    log.run(open_worker(claim("old", 1, 2, Intent::Resume(old)), &["q"], 1));
+    let new = log.worker("new", &["q"], 1);
+    assert_eq!([old, new].map(|session| log.state.worker_lease(session)), [Some(seconds(30)), Some(seconds(4))]);
+}

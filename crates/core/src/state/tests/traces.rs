@@ -16,7 +16,7 @@ fn the_first_trace_reaches_every_step_and_every_job_without_its_own() {
         assert_eq!(log.run(Command::Begin(Keyed { trace, ..order.clone() }, log.check(&[]))), verdict);
     }
     let owed =
-        |log: &Log| Vec::from_iter(log.state.unanswered(shard_id(shard)).into_iter().map(|it| (it.step, it.trace)));
+        |log: &Log| Vec::from_iter(unanswered(&log.state, shard_id(shard)).into_iter().map(|it| (it.step, it.trace)));
     assert_eq!(owed(&log), [(prepare(), trace(1))]);
 
     log.vote(shard, 1, true);

@@ -1,0 +1,267 @@
+//! The work and the memory that one entry can cause are bounded, and what is left over is done in later entries.
+
+use super::{
+    restores::{plan, report, settle},
+    *,
+};
+
+const STEPS: usize = 8;
+const MANY: usize = 200;
+
+fn with_small_budget() -> Log {
+    let mut log = Log::new();
+    log.configure(|settings| settings.steps_per_entry = STEPS);
+    log
+}
+
+fn enqueue_many(log: &mut Log, spec: impl Fn(usize) -> JobSpec) {
+    let enqueue = |n| Command::Enqueue(keyed(&format!("job-{n}"), spec(n)), log.check(&[]));
+    log.entry(Vec::new(), &Vec::from_iter((0..MANY).map(enqueue)));
+}
+
+fn begin_many(log: &mut Log, spec: impl Fn(usize) -> TransactionSpec) {
+    let begin = |n| Command::Begin(Keyed::new(Kind::Transaction, format!("t-{n}").into(), spec(n)), log.check(&[]));
+    log.entry(Vec::new(), &Vec::from_iter((0..MANY).map(begin)));
+}
+
+fn votes(shard: Grant, parts: impl Iterator<Item = u64>, detail: &[u8]) -> Command {
+    let votes = parts.map(|part| (Sequence(part), Vote { yes: true, detail: detail.into() })).collect();
+    let report = ShardReport { position: Sequence(MANY as u64), votes, applied: Few::new() };
+    Command::ShardReport(shard_id(shard), shard.session, report)
+}
+
+/// Has `trigger` append an entry, and then finishes the due work. Requires that `count`, which is the test's own measure
+/// of that work, rises by `MANY` in all, and never by much in one entry.
+#[track_caller]
+fn expect_gradual(log: &mut Log, count: impl Fn(&Log) -> usize, trigger: impl FnOnce(&mut Log)) {
+    let mut counts = vec![count(log)];
+    trigger(log);
+    counts.push(count(log));
+    while log.state.has_due_work() {
+        log.entry(Vec::new(), &[]);
+        counts.push(count(log));
+    }
+    let rises: Vec<_> = counts.windows(2).map(|pair| pair[1] - pair[0]).collect();
+    assert!(rises.iter().all(|&rise| rise <= 2 * STEPS), "one entry did too much: {rises:?}");
+    assert_eq!(rises.iter().sum::<usize>(), MANY, "the rest must be done later");
+}
+
+fn queue(log: &Log) -> QueueSummary {
+    log.state.queues().remove("q").unwrap_or_default()
+}
+
+#[test]
+fn jobs_that_fall_due_together() {
+    let mut log = with_small_budget();
+    enqueue_many(&mut log, |_| JobSpec { delay: seconds(1), ..job_in("q") });
+    expect_gradual(&mut log, |log| queue(log).ready, |log| log.wait(seconds(1)));
+}
+
+#[test]
+fn a_worker_with_many_slots_that_joins_a_backlog_and_then_dies() {
+    let mut log = with_small_budget();
+    enqueue_many(&mut log, |_| JobSpec { retries: Retries::AtMostOnce, ..job_in("q") });
+    expect_gradual(&mut log, |log| queue(log).running, |log| _ = log.worker("w", &["q"], 10_000));
+
+    let session = log.state.worker_session("w").unwrap();
+    let lost = |log: &Log| log.state.tally().lost as usize;
+    expect_gradual(&mut log, lost, |log| log.direct(Directive::ExpireWorker(session)));
+}
+
+#[test]
+fn an_attempt_is_stale_as_soon_as_its_session_has_ended() {
+    let mut log = with_small_budget();
+    log.shard("a");
+    enqueue_many(&mut log, |_| job_in("q"));
+    let session = log.worker("w", &["q"], 10_000);
+    log.finish_due_work();
+    let last = log.state.dispatches(session).1.pop().unwrap();
+
+    log.direct(Directive::ExpireWorker(session));
+    log.end(session, last.number.0, success());
+    log.begin("late", TransactionSpec { completes: completing(&last.job, last.token), ..across(&["a"]) });
+    assert_eq!(log.job(&last.job), Some(JobState::Running), "its turn has not come");
+    assert_eq!(log.transaction("late").decision, Some(Decision::Abort(AbortCause::StaleAttempt)));
+    log.finish_due_work();
+    assert_eq!(log.job(&last.job), Some(JobState::Waiting));
+}
+
+#[test]
+fn attempts_whose_deadlines_are_restarted_and_then_pass() {
+    let mut log = with_small_budget();
+    enqueue_many(&mut log, |_| JobSpec { timeout: Some(seconds(1)), ..job_in("q") });
+    log.worker("w", &["q"], 10_000);
+    log.finish_due_work();
+
+    log.stall(seconds(5));
+    log.elect();
+    assert!(log.finish_due_work() >= MANY / STEPS - 1, "moving the deadlines takes many entries");
+    assert_eq!(queue(&log).running, MANY);
+    expect_gradual(&mut log, |log| queue(log).delayed, |log| log.wait(seconds(1)));
+}
+
+#[test]
+fn transactions_that_time_out_together() {
+    let mut log = with_small_budget();
+    log.shard("a");
+    begin_many(&mut log, |_| across(&["a"]));
+    expect_gradual(&mut log, |log| log.state.undelivered_decisions(), |log| log.wait(VOTE_TIMEOUT));
+}
+
+#[test]
+fn transactions_whose_last_votes_arrive_together_commit_however_late_their_turn_comes() {
+    let mut log = with_small_budget();
+    let shard = log.shard("a");
+    begin_many(&mut log, |_| across(&["a"]));
+    let vote_and_stall = |log: &mut Log| {
+        log.run(votes(shard, 1..=MANY as u64, b""));
+        log.stall(2 * VOTE_TIMEOUT);
+    };
+    expect_gradual(&mut log, |log| log.state.tally().committed as usize, vote_and_stall);
+}
+
+#[test]
+fn a_shard_that_writes_off_a_backlog_is_sent_nothing_until_all_of_it_is_renumbered() {
+    let mut log = with_small_budget();
+    let old = log.shard("a");
+    begin_many(&mut log, |_| across(&["a"]));
+    log.run(votes(old, 0..0, b""));
+
+    let claim = claim("a", 2, 1, Intent::Replace(old.session));
+    let open = Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: true });
+    let issued = |log: &Log| log.state.next_delivery(shard_id(old)).0 as usize;
+    expect_gradual(&mut log, issued, |log| {
+        let new = granted(log.run(open));
+        assert_eq!((log.owed(new), log.state.floor(shard_id(new))), (vec![], Sequence(0)));
+    });
+    let renumbered = (MANY as u64 + 1..=2 * MANY as u64).map(|number| (number, number, prepare()));
+    assert_eq!(log.owed(old), Vec::from_iter(renumbered));
+    assert_eq!(log.effects, [Effect::Deliver(shard_id(old), DeliveryKind::Prepare)], "its front is told when to begin");
+}
+
+#[test]
+fn an_inventory_of_many_parts_under_one_key_and_its_verdict() {
+    let mut log = with_small_budget();
+    log.shard("a");
+    log.restore(plan(&log));
+    let held = Vec::from_iter((1..=MANY as u64).map(|part| (part, "one", true)));
+    let open = |log: &Log| log.state.open_transactions();
+    expect_gradual(&mut log, open, |log| {
+        report(log, "a", MANY as u64, &held);
+        assert!(log.state.transaction_bytes() >= MANY * ROW_BYTES, "what is only listed so far counts too");
+    });
+    let committed = |log: &Log| log.state.tally().committed as usize;
+    expect_gradual(&mut log, committed, |log| assert_eq!(settle(log, "one", true), Verdict::Done));
+}
+
+#[test]
+fn an_inventory_that_lacks_all_that_the_backup_had_open() {
+    let mut log = with_small_budget();
+    log.shard("a");
+    begin_many(&mut log, |_| across(&["a"]));
+    log.restore(plan(&log));
+    expect_gradual(&mut log, |log| log.disk.len(), |log| _ = report(log, "a", 0, &[]));
+}
+
+#[test]
+fn a_second_restore_in_the_middle_of_an_inventory_or_a_verdict_loses_neither() {
+    let mut log = with_small_budget();
+    log.shard("a");
+    log.restore(plan(&log));
+    let held = Vec::from_iter((1..=MANY as u64).map(|part| (part, "one", true)));
+    report(&mut log, "a", MANY as u64, &held);
+    assert_eq!(settle(&mut log, "one", true), Verdict::Done);
+    assert!(log.state.has_due_work());
+
+    log.restore(plan(&log));
+    let shard = report(&mut log, "a", MANY as u64, &held);
+    log.finish_due_work();
+    let mut owed = Vec::from_iter(log.owed(shard).into_iter().map(|(_, part, step)| (part, step)));
+    owed.sort_by_key(|&(part, _)| part);
+    assert_eq!(owed, Vec::from_iter((1..=MANY as u64).map(|part| (part, Step::Commit))));
+}
+
+#[test]
+fn idle_pools_cost_nothing_while_a_job_waits_on_another_queue() {
+    let mut log = with_small_budget();
+    log.enqueue("unserved", job_in("elsewhere"));
+    for n in 0..50 {
+        log.worker(&format!("w-{n}"), &[&format!("private-{n}"), "q"], 1);
+    }
+    log.finish_due_work();
+    log.wait(seconds(1));
+    assert_eq!(log.steps, 0);
+    log.enqueue("served", job_in("private-7"));
+    assert_eq!(log.started(), ["served"]);
+}
+
+#[test]
+fn a_queue_that_many_pools_serve_reaches_them_all() {
+    let mut log = with_small_budget();
+    for n in 0..MANY {
+        log.worker(&format!("w-{n}"), &[&format!("private-{n}"), "q"], 1);
+    }
+    expect_gradual(&mut log, |log| queue(log).running, |log| enqueue_many(log, |_| job_in("q")));
+}
+
+#[test]
+fn errors_count_as_backlog_and_are_shortened_once_they_have_had_their_share() {
+    const ERROR_BYTES: usize = 4096;
+    let mut log = Log::new();
+    log.configure(|settings| settings.job_error_bytes = 10 * ERROR_BYTES);
+    let attempts = |n| if n == MANY - 1 { 1 } else { 2 };
+    enqueue_many(&mut log, |n| JobSpec {
+        retries: Retries::UpTo { attempts: attempts(n), backoff: seconds(1) },
+        ..job_in("q")
+    });
+    let session = log.worker("w", &["q"], 10_000);
+    let before = log.state.job_bytes();
+
+    let failure = Ending::Failed { error: "é".repeat(ERROR_BYTES / 2).into(), permanent: false };
+    let endings = (1..=MANY as u64).map(|dispatch| (Sequence(dispatch), failure.clone())).collect();
+    log.run(Command::WorkerReport(session, WorkerReport { endings, goodbye: false }));
+    let error_bytes = |n| log.job_status(&format!("job-{n}")).unwrap().error.unwrap().len();
+    assert_eq!([9, 10, MANY - 1].map(error_bytes), [ERROR_BYTES, 127, ERROR_BYTES], "a final error is kept whole");
+    let waiting_errors: usize = (0..MANY - 1).map(error_bytes).sum();
+    assert_eq!(log.state.job_bytes(), before - before / MANY + waiting_errors);
+    assert_eq!(log.state.queue_bytes("q"), log.state.job_bytes());
+}
+
+#[test]
+fn a_result_that_waits_for_a_transaction_counts_as_backlog() {
+    let mut log = Log::new();
+    log.shard("a");
+    let session = log.worker("w", &["q"], 1);
+    log.enqueue("job", job_in("q"));
+    let token = log.dispatched()[0].token;
+    log.begin("t", TransactionSpec { completes: completing("job", token), ..across(&["a"]) });
+    let before = log.state.job_bytes();
+    log.end(session, 1, Ending::Succeeded(vec![0; 60_000].into()));
+    assert_eq!(log.state.job_bytes(), before + 60_000);
+}
+
+#[test]
+fn vote_details_count_against_the_shard_that_keeps_them_waiting() {
+    let mut log = Log::new();
+    let alive = log.shard("alive");
+    log.shard("dead");
+    begin_many(&mut log, |_| across(&["alive", "dead"]));
+    let before = log.state.transaction_bytes();
+    log.run(votes(alive, 1..=MANY as u64, &[0; 4096]));
+    assert_eq!(log.state.transaction_bytes(), before + MANY * 4096);
+    let charged = ["alive", "dead"].map(|name| log.state.shard(name).unwrap().bytes);
+    assert_eq!(charged, [0, log.state.transaction_bytes()]);
+}
+
+#[test]
+fn long_keys_count_as_backlog() {
+    let bytes_with = |key: &str| {
+        let mut log = Log::new();
+        log.shard("a");
+        log.enqueue(key, job_in("q"));
+        log.begin(key, TransactionSpec { jobs: vec![keyed(&format!("{key}.job-0"), job_in("q"))], ..across(&["a"]) });
+        (log.state.job_bytes(), log.state.transaction_bytes())
+    };
+    let (short, long) = (bytes_with("k"), bytes_with(&"k".repeat(200)));
+    assert_eq!((long.0 - short.0, long.1 - short.1), (200, 200 + 2 * 206));
+}
