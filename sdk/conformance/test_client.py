@@ -3,6 +3,7 @@
 import time
 import uuid
 
+import gavel
 from gavel.v1 import exchange_pb2 as pb
 from gavel.v1 import types_pb2 as types
 from rig import Cluster, Json, Proxy, Sdk, Stream, until
@@ -36,6 +37,24 @@ def test_a_transaction_commits_once_or_aborts_with_a_reason(sdk: Sdk, cluster: C
 
     made = uuid.UUID(aborted["key"])
     assert made.version == 7 and abs((made.int >> 80) / 1000 - time.time()) < 60
+
+
+def test_a_restarted_client_may_send_other_traces_relative_times_and_formatting(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    formatted = gavel.Part("shard-0", f'{{ "item": "{name}",\n  "add": 1 }}'.encode())
+    shipment = gavel.JobSpec(name, b'{"b": "\\u00e9", "a": "<"}', delay=60)
+    assert control.transact(formatted, key=name, jobs=[shipment]).committed
+
+    def retry(number: int, **changes: object) -> Json:
+        trace = f"00-{number:032x}-{number:016x}-01"
+        job = {"queue": name, "payload": {"a": "<", "b": "é"}, "traceparent": trace, "delay_ms": number} | changes
+        order: Json = {"parts": movement(name, 1), "jobs": [job], "vote_timeout_ms": number, "wait": "applied"}
+        return sdk.client().call("transact", key=name, traceparent=trace, **order)
+
+    assert [retry(number).get("duplicate") for number in (1, 2)] == [True, True]
+    assert failure(retry(3, priority=1)) == ("key_reused", "refused")
+    assert cluster.stock("shard-0", name) == (1, 0)
 
 
 def test_every_option_reaches_the_replica_and_a_wait_ends_with_the_state_so_far(

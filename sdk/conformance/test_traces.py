@@ -54,6 +54,17 @@ def test_a_retry_may_have_another_and_every_attempt_has_the_first(sdk: Sdk, cont
     assert client.call("enqueue", **job, traceparent=trace(3))["duplicate"]
 
 
+def test_a_retry_of_a_transaction_may_give_its_job_another(sdk: Sdk, name: str) -> None:
+    client = sdk.client()
+
+    def order(traceparent: str) -> Json:
+        job = {"queue": name, "payload": {"text": ""}, "traceparent": traceparent}
+        return client.call("transact", key=name, parts=[part("shard-0", item=name, add=1)], jobs=[job])
+
+    assert [order(each).get("duplicate") for each in (trace(1), trace(2), "")] == [False, True, True]
+    assert seen(sdk.worker(), "started", f"{name}.job-0") == trace(1)
+
+
 def test_an_invalid_one_is_ignored(sdk: Sdk, name: str) -> None:
     client, worker = sdk.client(), sdk.worker()
     for invalid in "", "nonsense é", trace(0), trace(0xA).upper():

@@ -9,7 +9,7 @@ Exit codes:
   2  bad arguments or a bad request; nothing was done
   3  the transaction aborted, or the job did not end as asked
   4  no such key
-  5  the key is on record with another body, or is too old to check
+  5  the key is on record for a different request, or is too old to check; work may have been done under it
   6  the cluster cannot take this now; nothing was done, so try again
   7  the outcome is unknown; try again with the same key
   8  saved, but the wait ran out

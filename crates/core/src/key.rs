@@ -61,23 +61,12 @@ impl std::hash::Hash for KeyId {
     }
 }
 
-/// A digest of a request's body, which tells a retry from another use of the same key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 16]);
-
-impl Fingerprint {
-    pub fn of(body: &impl Serialize) -> Self {
-        let bytes = postcard::to_extend(body, Vec::with_capacity(1024)).expect("requests always encode");
-        Self(digest(blake3::Hasher::new().update(&bytes)))
-    }
-}
-
 /// The key of a transaction's job that has none of its own. It carries the time that the transaction's key does.
 pub fn derived_job_key(transaction: &str, position: usize) -> Key {
     format!("{transaction}{JOB_SUFFIX}{position}").into()
 }
 
-fn digest(hasher: &blake3::Hasher) -> [u8; 16] {
+pub(crate) fn digest(hasher: &blake3::Hasher) -> [u8; 16] {
     *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 

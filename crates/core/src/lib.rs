@@ -9,6 +9,7 @@
 
 pub mod consensus;
 mod detail;
+mod fingerprint;
 pub mod front;
 mod ids;
 mod io;
@@ -22,6 +23,7 @@ mod steward;
 mod times;
 
 pub use detail::Detail;
+pub use fingerprint::{Fingerprint, Fingerprinted};
 pub use ids::*;
 pub use io::*;
 pub use key::*;

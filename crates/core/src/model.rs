@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Detail, Epoch, Fingerprint, Index, Key, KeyId, Kind, PackedTimes, Times, Token, UnixMillis};
+use crate::{
+    Detail, Epoch, Fingerprint, Fingerprinted, Index, Key, KeyId, Kind, PackedTimes, Times, Token, UnixMillis,
+};
 
 /// The name of a shard, worker or queue.
 pub type Name = SmolStr;
@@ -71,7 +73,6 @@ pub struct Keyed<T> {
     pub id: KeyId,
     pub fingerprint: Fingerprint,
     pub spec: T,
-    /// Outside the fingerprint: a retry under another trace is the same request, and the first to be saved stands.
     pub trace: Option<Box<Trace>>,
 }
 
@@ -83,9 +84,9 @@ pub struct Trace {
     pub flags: u8,
 }
 
-impl<T: Serialize> Keyed<T> {
+impl<T: Fingerprinted> Keyed<T> {
     pub fn new(kind: Kind, key: Key, spec: T) -> Self {
-        Self { id: KeyId::new(kind, &key), fingerprint: Fingerprint::of(&spec), key, spec, trace: None }
+        Self { id: KeyId::new(kind, &key), fingerprint: spec.fingerprint(), key, spec, trace: None }
     }
 }
 
@@ -202,6 +203,15 @@ pub struct Refusal {
 impl Refusal {
     pub fn new(code: Code, detail: impl Into<String>) -> Self {
         Self { code, detail: detail.into() }
+    }
+
+    /// `what` says whose key it is: the request's own, or that of one of its jobs.
+    pub(crate) fn key_reused(what: &str, key: &str) -> Self {
+        let detail = format!(
+            "{what} {key:?} is on record for a different request, so this one was not saved. The first request stands \
+             and may have taken effect; read it before using a new key"
+        );
+        Self::new(Code::KeyReused, detail)
     }
 
     pub(crate) fn key_expired(key: &str) -> Self {

@@ -4,51 +4,16 @@
 
 mod messages;
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde_json::value::RawValue;
 
 use crate::{Code, Problem};
 
-const MAX_DEPTH: usize = 64;
-
 /// The bytes that a participant receives for a JSON payload: no white space, and keys in order.
-/// A retry that formats its body differently is then still the same request.
 pub fn payload(value: &RawValue) -> Result<Bytes, Problem> {
-    let mut text = String::new();
-    write_canonical(value, MAX_DEPTH, &mut text)
+    let text = gavel_canonical_json::canonical(value)
         .map_err(|why| Problem::new(Code::Invalid, format!("a payload is not usable JSON: {why}")))?;
     Ok(text.into())
-}
-
-fn write_canonical(value: &RawValue, depth_left: usize, out: &mut String) -> serde_json::Result<()> {
-    let too_deep = || serde::de::Error::custom(format!("it nests more than {MAX_DEPTH} levels deep"));
-    let text = value.get();
-    if text.starts_with('{') {
-        let depth_left = depth_left.checked_sub(1).ok_or_else(too_deep)?;
-        out.push('{');
-        for (n, (key, value)) in serde_json::from_str::<BTreeMap<String, &RawValue>>(text)?.iter().enumerate() {
-            out.push_str(if n > 0 { "," } else { "" });
-            out.push_str(&serde_json::to_string(key)?);
-            out.push(':');
-            write_canonical(value, depth_left, out)?;
-        }
-        out.push('}');
-    } else if text.starts_with('[') {
-        let depth_left = depth_left.checked_sub(1).ok_or_else(too_deep)?;
-        out.push('[');
-        for (n, value) in serde_json::from_str::<Vec<&RawValue>>(text)?.iter().enumerate() {
-            out.push_str(if n > 0 { "," } else { "" });
-            write_canonical(value, depth_left, out)?;
-        }
-        out.push(']');
-    } else if text.starts_with('"') {
-        out.push_str(&serde_json::to_string(&serde_json::from_str::<String>(text)?)?);
-    } else {
-        out.push_str(text);
-    }
-    Ok(())
 }
 
 #[cfg(test)]

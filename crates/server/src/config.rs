@@ -69,7 +69,7 @@ pub struct Config {
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Tuning")]
 pub struct Tuning {
-    /// How long a key that carries its time (UUIDv7 or ULID) is remembered. Any other key is remembered for good
+    /// How long a key that carries its time (a UUIDv7 or ULID, alone or followed by .job-N) is remembered. Any other is kept for good
     #[arg(long, default_value_t = Settings::default().key_retention.into(), value_parser = at_least("1s"))]
     pub key_retention: humantime::Duration,
 

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use ::gavel_server::wire;
 use bytes::Bytes;
 use gavel_core::{
-    BootId, ClusterSettings, Epoch, Index, LogTime, Position, UnixMillis,
+    BootId, ClusterSettings, Epoch, Fingerprint, Index, LogTime, Position, UnixMillis,
     consensus::Entry,
     front::{self, Action},
     state::{Batch, Command, Directive, KeyCheck, Parcel, State},
@@ -137,6 +137,14 @@ fn payload(text: &str) -> Option<Result<Bytes, Problem>> {
     serde_json::from_str::<&RawValue>(text).ok().map(json::payload)
 }
 
+fn fingerprint(payload: Bytes) -> Fingerprint {
+    let submit = SubmitJobRequest { job: Some(JobSpec::new("q", payload).key("k")), ..Default::default() };
+    match wire::request(Some(Body::SubmitJob(submit)), "cluster").map(command) {
+        Ok(Some(Command::Enqueue(job, _))) => job.fingerprint,
+        other => panic!("{other:?}"),
+    }
+}
+
 proptest! {
     #[test]
     fn any_frame_is_refused_or_applied(frames in vec(frame(), 0..40)) {
@@ -163,6 +171,12 @@ proptest! {
         let bytes = payload(&format!("{value:#}")).unwrap().unwrap();
         prop_assert_eq!(&payload(&value.to_string()).unwrap().unwrap(), &bytes);
         prop_assert_eq!(serde_json::from_slice::<Value>(&bytes).unwrap(), value);
+    }
+
+    #[test]
+    fn a_payload_has_one_fingerprint_over_grpc_and_http(value in json_value()) {
+        let text = format!("{value:#}");
+        prop_assert_eq!(fingerprint(payload(&text).unwrap().unwrap()), fingerprint(text.into()));
     }
 
     #[test]

@@ -18,8 +18,7 @@ pub struct Encoding {
 }
 
 impl Encoding {
-    /// Takes the text itself, `@FILE`, or `@-` for standard input. JSON becomes the bytes that HTTP would make of
-    /// it, so a request can be repeated through either.
+    /// Takes the text itself, `@FILE`, or `@-` for standard input. JSON becomes the bytes that HTTP would make of it.
     pub fn read(self, argument: &str) -> Result<Bytes, Problem> {
         let bytes = match argument.strip_prefix('@') {
             Some(path) => read_file(path)?,

@@ -10,6 +10,10 @@ use uuid::{NoContext, Timestamp, Uuid};
 
 use crate::harness::*;
 
+const GUARANTEES: &str = include_str!("../../../../docs/guarantees.md");
+/// What `key_reused` must say, since a caller who only changed the key would have the work done twice.
+const READ_FIRST: [&str; 2] = ["may have taken effect", "read it before using a new key"];
+
 #[tokio::test]
 async fn copies_that_race_through_every_replica_have_one_effect() {
     let cluster = Cluster::start("--replicas 3 --shards 2 --workers 0").await;
@@ -31,7 +35,7 @@ async fn a_key_with_another_body_is_refused_whether_open_or_finished() {
     let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
     let (client, http) = (cluster.client(), cluster.http("replica-1"));
     cluster.commit(movement("k", &[(0, 1)])).await;
-    http.put("/v1/transactions/k", movement_json(&[(0, 2)])).await.is_problem(422, "key_reused", &["key"]);
+    http.put("/v1/transactions/k", movement_json(&[(0, 2)])).await.is_problem(422, "key_reused", &READ_FIRST);
     assert_eq!(cluster.stock(0).await, (1, 0));
 
     // Jobs have keys of their own.
@@ -59,6 +63,57 @@ async fn the_same_request_is_the_same_through_http_the_cli_and_the_sdk() {
 
     http.put("/v1/jobs/j", json!({"queue": "default", "payload": [1]})).await.with_status(200);
     assert_eq!(cluster.cli("job submit j --json --payload [1]").await.exits(0).json()["duplicate"], true);
+}
+
+#[tokio::test]
+async fn a_retry_may_change_its_traces_and_relative_times_and_the_first_stands() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 1").await;
+    let http = cluster.http("replica-1");
+    let first = movement("t", &[(0, 1)]).job(JobSpec::new("default", "1").traceparent(traceparent(1)));
+    cluster.commit(first).await;
+    let untraced = movement("t", &[(0, 1)]).job(JobSpec::new("default", "1"));
+    assert!(cluster.client().transact(untraced).await.unwrap().duplicate);
+
+    let mut retry = movement_json(&[(0, 1)]);
+    retry["vote_timeout_ms"] = json!(1234);
+    retry["jobs"] = json!([{"queue": "default", "payload": 1, "delay_ms": 3_600_000}]);
+    assert_eq!(http.put("/v1/transactions/t", &retry).await.with_status(200)["duplicate"], true);
+    assert_eq!(http.get("/v1/jobs/t.job-0?wait=finished").await.with_status(200)["state"], "succeeded");
+    assert_eq!(cluster.stock(0).await, (1, 0));
+
+    let delayed = |delay_ms: u64| json!({"queue": "default", "payload": 1, "delay_ms": delay_ms});
+    http.put("/v1/jobs/j", delayed(3_600_000)).await.with_status(200);
+    let repeat = http.put("/v1/jobs/j?wait=started&wait_ms=300", delayed(0)).await;
+    assert_eq!((&repeat.json["duplicate"], &repeat.json["state"]), (&json!(true), &json!("waiting")));
+}
+
+#[tokio::test]
+async fn a_json_payload_may_be_formatted_again_but_no_digit_may_change() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 1").await;
+    let (client, http) = (cluster.client(), cluster.http("replica-1"));
+    let by_grpc = |payload: &'static str| client.enqueue(JobSpec::new("default", payload).key("j"));
+    let over_http = |payload| format!(r#"{{"queue": "default", "payload": {payload}}}"#);
+
+    let first = r#"{ "b": "\u00e9", "a": 9007199254740993 }"#;
+    by_grpc(first).await.unwrap();
+    assert!(by_grpc(r#"{"a":9007199254740993,"b":"é"}"#).await.unwrap().duplicate);
+    assert_eq!(http.put("/v1/jobs/j", over_http(first)).await.with_status(200)["duplicate"], true);
+    // The worker answers with the payload that it was given.
+    assert_eq!(client.wait_for_job("j", JobWait::Finished).await.unwrap().result, first);
+
+    let same_as_a_float = r#"{"a":9007199254740992,"b":"é"}"#;
+    assert_eq!(by_grpc(same_as_a_float).await.unwrap_err().code(), Code::KeyReused);
+    http.put("/v1/jobs/j", over_http(same_as_a_float)).await.is_problem(422, "key_reused", &READ_FIRST);
+}
+
+#[tokio::test]
+async fn a_transaction_whose_job_is_on_record_is_told_to_read_that_job() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
+    let http = cluster.http("replica-1");
+    let mut order = movement_json(&[(0, 1)]);
+    order["jobs"] = json!([{"key": "ship", "queue": "default", "payload": 1}]);
+    http.put("/v1/transactions/first", &order).await.with_status(200);
+    http.put("/v1/transactions/second", &order).await.is_problem(422, "key_reused", &READ_FIRST);
 }
 
 #[tokio::test]
@@ -112,4 +167,23 @@ async fn an_unknown_key_from_before_the_retention_period_is_not_run() {
     cluster.cli(&format!("job submit {}", hours_old(48))).await.complains(5, &["key_expired"]);
     let ulid_from_2016 = "01ARZ3NDEKTSV4RRFFQ69G5FAV";
     cluster.cli(&format!("job submit {ulid_from_2016}")).await.complains(5, &["key_expired"]);
+}
+
+/// Every example in the document's table is years old, so one that carries its time is refused.
+#[tokio::test]
+async fn the_guarantees_say_which_keys_expire() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let examples = |verdict: &str| {
+        let rows = GUARANTEES.lines().filter(|line| line.ends_with(&format!("| {verdict} |")));
+        let cells = rows.map(|row| row.split('|').nth(2).unwrap());
+        Vec::from_iter(cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)))
+    };
+    let (expiring, kept) = (examples("for the retention period"), examples("for good"));
+    assert!(expiring.iter().any(|key| key.contains(".job-")) && !kept.is_empty(), "{expiring:?} {kept:?}");
+    for key in expiring {
+        cluster.cli(&format!("job submit {key}")).await.complains(5, &["key_expired"]);
+    }
+    for key in kept {
+        cluster.cli(&format!("job submit {key}")).await.exits(0);
+    }
 }

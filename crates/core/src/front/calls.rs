@@ -285,10 +285,7 @@ impl Front {
     fn answer_with(&mut self, ticket: Ticket, on_record: Fingerprint, status: Status) {
         let Pending { from, call, took_effect, .. } = self.calls.remove(ticket);
         let reply = match call.action.fingerprint() {
-            Some(own) if own != on_record => Reply::Refused(Refusal::new(
-                Code::KeyReused,
-                format!("key {:?} is on record with another body; send that body again, or use a new key", call.key),
-            )),
+            Some(own) if own != on_record => Reply::Refused(Refusal::key_reused("key", &call.key)),
             own => Reply::Status { key: call.key, status, duplicate: own.is_some() && !took_effect },
         };
         self.streams.end_call(from, reply);

@@ -190,10 +190,7 @@ impl State {
             let is_repeat = submission.spec.jobs[..position].iter().any(|earlier| earlier.id == job.id);
             let known = if is_repeat || check.taken_job == Some(position) { Err(NotFree::OnRecord) } else { Ok(()) };
             known.and_then(|()| self.check_free(job.id, check.through)).map_err(|why| match why {
-                NotFree::OnRecord => Verdict::Refused(Refusal::new(
-                    Code::KeyReused,
-                    format!("job key {:?} belongs to another job; give this transaction's job a new key", job.key),
-                )),
+                NotFree::OnRecord => Verdict::Refused(Refusal::key_reused("job key", &job.key)),
                 why => why.verdict(job),
             })?;
         }

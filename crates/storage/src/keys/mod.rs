@@ -265,7 +265,7 @@ mod tests {
             Record {
                 expires,
                 finished_at: Index(1),
-                fingerprint: Fingerprint::of(&key),
+                fingerprint: Fingerprint::NONE,
                 status: Status::Job(status),
                 times: Default::default(),
             },

@@ -35,7 +35,7 @@ const (
 	Code_CODE_OVERLOADED        Code = 4
 	// The request may yet take effect. Send it again with the same key.
 	Code_CODE_OUTCOME_UNKNOWN Code = 5
-	// The key is on record with another body.
+	// The key is on record for a different request, which stands and may have taken effect. Read it before using a new key.
 	Code_CODE_KEY_REUSED Code = 6
 	// The key is too old to check. It may have run once, and was not run now.
 	Code_CODE_KEY_EXPIRED     Code = 7
@@ -563,7 +563,7 @@ type TransactionSpec struct {
 	// Enqueued if and only if the transaction commits. A job without a key is called KEY.job-N, counting from 0.
 	Jobs      []*JobSpec  `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Completes *Completion `protobuf:"bytes,4,opt,name=completes,proto3" json:"completes,omitempty"`
-	// How long the shards have to vote. 30 s if absent.
+	// How long the shards have to vote. 30 s if absent. A retry may have another; the first to be saved stands.
 	VoteTimeoutMs *uint64 `protobuf:"varint,5,opt,name=vote_timeout_ms,json=voteTimeoutMs,proto3,oneof" json:"vote_timeout_ms,omitempty"`
 	// A W3C traceparent, for its shards and its jobs. It is no part of the body that a key stands for, so a retry may
 	// have another; the first to be saved stands. One that is not valid is ignored.
@@ -650,8 +650,9 @@ type JobSpec struct {
 	Queue   string                 `protobuf:"bytes,2,opt,name=queue,proto3" json:"queue,omitempty"`
 	Payload []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Within a queue, higher starts first.
-	Priority int32  `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
-	DelayMs  uint64 `protobuf:"varint,5,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	Priority int32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	// Counted from when the job is enqueued. A retry may have another; the first to be saved stands.
+	DelayMs uint64 `protobuf:"varint,5,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// The limit on one attempt. None if absent.
 	TimeoutMs *uint64 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3,oneof" json:"timeout_ms,omitempty"`
 	// 10 if absent.

@@ -34,7 +34,7 @@ _ERRORS: dict[str, type[errors.Error]] = {
 def payload(value: object) -> bytes:
     if isinstance(value, bytes | bytearray | memoryview):
         return bytes(value)
-    # Equal values must make equal bytes, or a retry would look like another request under the same key.
+    # The same spelling as a payload that is sent over HTTP.
     return json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False).encode()
 
 

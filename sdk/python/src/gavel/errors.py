@@ -39,7 +39,7 @@ class Unavailable(Refused):
 
 
 class KeyReused(Refused):
-    """The key is on record with another body."""
+    """The key is on record for a different request, which may have taken effect. Read it before using a new key."""
 
 
 class Invalid(Refused):

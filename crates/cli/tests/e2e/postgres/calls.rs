@@ -91,6 +91,25 @@ async fn declared_conflicts_wait_even_across_a_restart_and_undeclared_ones_are_r
 }
 
 #[tokio::test]
+async fn a_dead_shard_keeps_a_row_locked_until_the_vote_timeout_unless_the_row_is_only_reserved() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let (client, bank) = (cluster.client(), Bank::create(&cluster, "bank", 0, SETTINGS).await);
+    let state = async |key| client.get_transaction(key).await.unwrap().state();
+    let adapter = bank.adapter(&cluster, "").await;
+    cluster.kill("shard-0").await;
+    let locking = movement("locking", &[(0, 1)]).part("bank", add(0, 1).to_string());
+    client.submit_transaction(locking.vote_timeout(Duration::from_secs(2)), TransactionWait::Saved).await.unwrap();
+    cluster.commit(alone("behind-the-lock", add(0, 1))).await;
+    assert_eq!(state("locking").await, TransactionState::Aborted);
+
+    drop(adapter);
+    let _adapter = bank.adapter(&cluster, "--mode reserve").await;
+    begin_undecided(&cluster, "reserving", add(0, 1)).await;
+    cluster.commit(alone("behind-the-reservation", add(0, 1))).await;
+    assert_eq!(state("reserving").await, TransactionState::Pending);
+}
+
+#[tokio::test]
 async fn a_confirm_that_fails_is_tried_until_it_is_mended() {
     let cluster = Cluster::start(SMALL_CLUSTER).await;
     let bank = Bank::create(&cluster, "bank", 0, "").await;

@@ -7,10 +7,11 @@ use super::*;
 const GUIDE: &str = include_str!("../../../../../docs/postgres.md");
 
 #[tokio::test]
-async fn the_guide_works_as_written() {
+async fn the_guide_works_as_written_after_the_readme() {
     let snippets = Vec::from_iter(GUIDE.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0));
     assert!(snippets[0].lines().count() < 20);
-    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 1").await;
+    let cluster = Cluster::start("").await;
+    crate::readme::follow_readme(&cluster).await;
     let server = Server::create(cluster.site.first_port + 60, SETTINGS).await.unwrap();
     // A reader is unlikely to be a superuser.
     let administrator = server.connect("postgres").await.unwrap();

@@ -234,7 +234,7 @@ impl State {
         let slot = self.transactions.rows.insert(Transaction {
             serial,
             id: KeyId::new(Kind::Transaction, &format!("\0{serial}")),
-            fingerprint: Fingerprint::of(&()),
+            fingerprint: Fingerprint::NONE,
             key: key.clone(),
             epoch: self.epoch(),
             saved: self.saved_now(),
