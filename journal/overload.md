@@ -36,7 +36,7 @@ Reviews of these changes reproduced four. Each now has a test.
 - **One dead replica locked out a distant client.** Its instant refusal ended each round of dials, and that cancelled the healthy ones. At a 150 ms round
   trip the client never connected. There are no rounds now: each endpoint has at most one dial, which nothing but a success cancels.
 - **The retry budget was one line,** so 200 calls stuck on a reserved key starved a call that had been refused once. A call now jumps the line after about
-  2 s, then 4, then 8. This lets a little more retrying through in a true overload.
+  2 s, then 4, then 8. This lets a little more retrying through in a true overload. [That budget has since been replaced](retry-budget.md).
 - **The budget had no cap on several threads.** It took a failed `try_lock` to mean that a call was waiting, and successes failed each other's. A second review
   measured 31,432 retries saved up against a cap of 64. Waiting calls are now counted.
 - **An idle stream kept its share of the allowance for large answers.** 268 idle clients stopped a replica from giving any.

@@ -14,7 +14,7 @@ SKEW_S = 0.25
 FINISHED = {"committed", "aborted", "succeeded", "failed", "cancelled", "lost"}
 # After any other code, a submission may have been saved.
 REFUSALS = {"unsent", "no_quorum", "recovering", "overloaded", "shard_unavailable", "invalid", "too_large"}
-REFUSALS |= {"key_reused", "key_expired", "unauthenticated", "forbidden"}
+REFUSALS |= {"conflict", "key_reused", "key_expired", "unauthenticated", "forbidden"}
 
 
 def read(folder):

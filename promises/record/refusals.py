@@ -87,7 +87,7 @@ class Refusals:
             answer = await self.client.call(
                 "submit", work.noun, key, self.replica, "http", work.body, "saved", token, amount=1
             )
-            if answer["code"] not in ("unsent", "unanswered", "no_quorum", "recovering", "overloaded"):
+            if answer["code"] not in ("unsent", "unanswered", "no_quorum", "recovering", "overloaded", "conflict"):
                 break
             await asyncio.sleep(0.5)
         self._note(promise, what, wanted, answer["code"])

@@ -123,7 +123,7 @@ def test_a_refusal_is_definite_only_if_no_try_went_unanswered(sdk: Sdk, proxy: P
         assert not remaining and answer["key"] == proxy.sent("submit_job")[-1].job.key
         return answer
 
-    passing = "no_quorum", "recovering", "shard_unavailable", "overloaded"
+    passing = "no_quorum", "recovering", "shard_unavailable", "overloaded", "conflict"
     assert failure(answer_in_turn(*passing, "invalid")) == ("invalid", "refused")
     assert failure(answer_in_turn("cut", "no_quorum", "invalid")) == ("outcome_unknown", "unknown")
     assert failure(answer_in_turn("outcome_unknown", "invalid")) == ("outcome_unknown", "unknown")

@@ -39,10 +39,10 @@ type Options struct {
 //
 // Each call is sent again, with the same key and to whichever replica is alive, until it has an answer or its context
 // ends. A context without a deadline gets 40 s. A call whose work is saved by the deadline returns the state so far.
+// All the clients in a process share one budget for retries after [Overloaded].
 // The errors that come of a call are of type [*Error].
 type Client struct {
-	link    *link.Link
-	retries *budget
+	link *link.Link
 }
 
 // NewClient starts connecting in the background. It fails only if an endpoint is not an address, or a file cannot be read.
@@ -51,7 +51,7 @@ func NewClient(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{link: l, retries: newBudget()}, nil
+	return &Client{link: l}, nil
 }
 
 // Close fails the calls in flight, and any later ones.

@@ -3,6 +3,7 @@ package gavel
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // A Code says why a call failed, spelled as in HTTP and on the command line. Test for one with [errors.Is].
@@ -23,6 +24,7 @@ const (
 	Recovering       Code = "recovering"
 	ShardUnavailable Code = "shard_unavailable"
 	Overloaded       Code = "overloaded"
+	Conflict         Code = "conflict"
 	KeyReused        Code = "key_reused"
 	Invalid          Code = "invalid"
 	TooLarge         Code = "too_large"
@@ -47,8 +49,10 @@ type Error struct {
 	// Detail says what went wrong, and what to do about it.
 	Detail string
 	// Key is the request's key, which the client may have made. Use it to try again.
-	Key   string
-	cause error
+	Key string
+	// RetryAfter is the least time that the cluster asked for before another try, or zero.
+	RetryAfter time.Duration
+	cause      error
 }
 
 func (e *Error) Error() string {
@@ -63,7 +67,8 @@ func (e *Error) Unwrap() error { return e.cause }
 // Is matches the error's code and, if that is a refusal, [ErrRefused].
 func (e *Error) Is(target error) bool {
 	switch e.Code {
-	case NoQuorum, Recovering, ShardUnavailable, Overloaded, KeyReused, Invalid, TooLarge, Unauthenticated, Forbidden:
+	case NoQuorum, Recovering, ShardUnavailable, Overloaded, Conflict,
+		KeyReused, Invalid, TooLarge, Unauthenticated, Forbidden:
 		return target == e.Code || target == ErrRefused
 	}
 	return target == e.Code

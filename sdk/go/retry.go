@@ -3,6 +3,7 @@ package gavel
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -36,27 +37,48 @@ func call[T any](ctx context.Context, c *Client, key string, answerIn func(*pb.R
 		return build(new(uint64((left - min(answerMargin, left/2)).Milliseconds())))
 	}
 
-	inDoubt, overloads := false, 0
-	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
+	inDoubt := false
+	backoff := firstBackoff
+	for {
 		reply, problem := c.link.Call(ctx, request)
 		if problem == nil {
 			if answer := answerIn(reply); answer != nil {
-				c.retries.earn()
+				processBudget.recordSuccess()
 				return answer, nil
 			}
 			return nil, &Error{Code: OutcomeUnknown, Detail: "the replica's answer was of the wrong kind", Key: key}
 		}
 		inDoubt = inDoubt || problem.Code == pb.Code_CODE_OUTCOME_UNKNOWN
-		// A try so close to the deadline would only turn a clear refusal into doubt.
-		again := problem.IsRetryable() && time.Until(deadline) > 2*backoff && link.Sleep(ctx, backoff)
-		if again && problem.Code == pb.Code_CODE_OVERLOADED {
-			overloads++
-			again = c.retries.spend(ctx, overloads)
-		}
-		if !again {
+		if !problem.IsRetryable() || !backOff(ctx, problem, &backoff) {
 			return nil, failure(ctx, key, problem, inDoubt)
 		}
 	}
+}
+
+// backOff waits until a request that met this problem may be sent again. It returns false if that would be too late.
+func backOff(ctx context.Context, problem *pb.Problem, backoff *time.Duration) bool {
+	deadline, _ := ctx.Deadline()
+	for {
+		jitter := rand.Float64()
+		pause := time.Duration(max(float64(*backoff)*(0.5+jitter), float64(retryAfter(problem))*(1+jitter/2)))
+		// A try so close to the deadline would only turn a clear refusal into doubt.
+		if time.Until(deadline) < pause+*backoff/2 {
+			return false
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return false
+		}
+		*backoff = min(*backoff*2, longestBackoff)
+		if problem.Code != pb.Code_CODE_OVERLOADED || processBudget.tryTake() {
+			return true
+		}
+	}
+}
+
+func retryAfter(problem *pb.Problem) time.Duration {
+	return time.Duration(problem.RetryAfterMs) * time.Millisecond
 }
 
 // checkSendable keeps one bad request from breaking the stream that it shares with others.
@@ -73,7 +95,7 @@ func checkSendable(request *pb.Request) *pb.Problem {
 // failure makes the error of a call whose last try met this problem.
 // If an earlier try is in doubt, a refusal settles nothing unless it holds for every copy of the request.
 func failure(ctx context.Context, key string, last *pb.Problem, inDoubt bool) *Error {
-	err := &Error{Code: Code(last.Name()), Detail: last.Detail, Key: key, cause: ctx.Err()}
+	err := &Error{Code: Code(last.Name()), Detail: last.Detail, Key: key, RetryAfter: retryAfter(last), cause: ctx.Err()}
 	switch err.Code {
 	case OutcomeUnknown, KeyReused, KeyExpired, NotFound, TooLarge:
 	default:
@@ -83,47 +105,4 @@ func failure(ctx context.Context, key string, last *pb.Problem, inDoubt bool) *E
 		}
 	}
 	return err
-}
-
-const (
-	// More than one, so that a backlog clears faster and faster once the overload is over.
-	retriesPerSuccess = 2
-	mostSaved         = 64
-	// With no successes at all, one retry goes this often, to see whether things are better.
-	probeEvery = 250 * time.Millisecond
-)
-
-// A budget keeps retries from sustaining an overload: they go only as fast as the client's other calls succeed.
-type budget struct {
-	saved chan struct{}
-	probe <-chan time.Time
-}
-
-func newBudget() *budget {
-	b := &budget{saved: make(chan struct{}, mostSaved), probe: time.Tick(probeEvery)}
-	for range mostSaved / retriesPerSuccess {
-		b.earn()
-	}
-	return b
-}
-
-func (b *budget) earn() {
-	for range retriesPerSuccess {
-		select {
-		case b.saved <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// spend waits until a call that has been refused so many times may go again. It returns false if the context ends first.
-func (b *budget) spend(ctx context.Context, refusals int) bool {
-	select {
-	case <-b.saved:
-	case <-b.probe:
-	// The line may be full of calls that are stuck for reasons of their own, so in the end a call jumps it.
-	case <-time.After(link.Jitter(time.Second << min(refusals, 5))):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -39,7 +39,9 @@ impl Exit {
             Code::Invalid | Code::TooLarge => Self::Invalid,
             Code::NotFound => Self::NotFound,
             Code::KeyReused | Code::KeyExpired => Self::KeyRefused,
-            Code::NoQuorum | Code::Recovering | Code::ShardUnavailable | Code::Overloaded => Self::Unavailable,
+            Code::NoQuorum | Code::Recovering | Code::ShardUnavailable | Code::Overloaded | Code::Conflict => {
+                Self::Unavailable
+            }
             Code::OutcomeUnknown => Self::OutcomeUnknown,
             Code::Unauthenticated | Code::Forbidden => Self::Denied,
             Code::Unspecified => Self::Failure,

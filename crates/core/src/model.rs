@@ -230,6 +230,7 @@ pub enum Code {
     Recovering,
     ShardUnavailable,
     Overloaded,
+    Conflict,
     OutcomeUnknown,
     KeyReused,
     KeyExpired,

@@ -5,13 +5,20 @@ use std::fmt;
 use crate::{Code, Problem};
 
 const METADATA_KEY: &str = "gavel-code";
+/// gRPC's own name for it, which a client with a retry policy obeys by itself.
+const RETRY_AFTER_KEY: &str = "grpc-retry-pushback-ms";
 
 impl Code {
     /// Whether the same request may succeed later.
     pub fn is_retryable(self) -> bool {
         matches!(
             self,
-            Self::NoQuorum | Self::Recovering | Self::ShardUnavailable | Self::Overloaded | Self::OutcomeUnknown
+            Self::NoQuorum
+                | Self::Recovering
+                | Self::ShardUnavailable
+                | Self::Overloaded
+                | Self::Conflict
+                | Self::OutcomeUnknown
         )
     }
 
@@ -19,6 +26,7 @@ impl Code {
         match self {
             Self::NoQuorum | Self::Recovering | Self::ShardUnavailable => tonic::Code::Unavailable,
             Self::Overloaded => tonic::Code::ResourceExhausted,
+            Self::Conflict => tonic::Code::Aborted,
             Self::OutcomeUnknown => tonic::Code::DeadlineExceeded,
             Self::KeyReused => tonic::Code::AlreadyExists,
             Self::KeyExpired => tonic::Code::FailedPrecondition,
@@ -33,7 +41,7 @@ impl Code {
 
 impl Problem {
     pub fn new(code: Code, detail: impl Into<String>) -> Self {
-        Self { code: code.into(), detail: detail.into() }
+        Self { code: code.into(), detail: detail.into(), retry_after_ms: 0 }
     }
 }
 
@@ -50,6 +58,9 @@ impl From<Problem> for tonic::Status {
         let code = problem.code();
         let mut status = Self::new(code.grpc(), problem.detail);
         status.metadata_mut().insert(METADATA_KEY, code.name().parse().expect("names are ASCII"));
+        if problem.retry_after_ms > 0 {
+            status.metadata_mut().insert(RETRY_AFTER_KEY, problem.retry_after_ms.into());
+        }
         status
     }
 }
@@ -57,8 +68,9 @@ impl From<Problem> for tonic::Status {
 impl From<tonic::Status> for Problem {
     /// A status that no replica wrote, such as a broken connection, says nothing about the request's fate.
     fn from(status: tonic::Status) -> Self {
-        let name = status.metadata().get(METADATA_KEY).and_then(|value| value.to_str().ok());
-        let code = name.and_then(|name| Code::from_str_name(&format!("CODE_{}", name.to_uppercase())));
-        Self::new(code.unwrap_or(Code::OutcomeUnknown), status.message())
+        let entry = |key| status.metadata().get(key).and_then(|value| value.to_str().ok());
+        let code = entry(METADATA_KEY).and_then(|name| Code::from_str_name(&format!("CODE_{}", name.to_uppercase())));
+        let retry_after_ms = entry(RETRY_AFTER_KEY).and_then(|millis| millis.parse().ok()).unwrap_or(0);
+        Self { retry_after_ms, ..Self::new(code.unwrap_or(Code::OutcomeUnknown), status.message()) }
     }
 }

@@ -8,7 +8,7 @@ use gavel_proto::{
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Connection, connection::Call};
+use crate::{Connection, RetryBudget, connection::Call};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
@@ -49,12 +49,18 @@ pub struct Client {
     connection: Connection,
     deadline: Duration,
     retry_for: Duration,
+    retry_budget: RetryBudget,
 }
 
 impl Client {
     /// A client whose calls take at most 40 s: long enough to hear that a transaction's shard never voted.
     pub fn new(connection: Connection) -> Self {
-        Self { connection, deadline: Duration::from_secs(40), retry_for: Duration::MAX }
+        Self {
+            connection,
+            deadline: Duration::from_secs(40),
+            retry_for: Duration::MAX,
+            retry_budget: RetryBudget::of_process(),
+        }
     }
 
     /// Bounds each call, retries and waiting included. A call whose work is saved by then returns the state so far.
@@ -66,6 +72,11 @@ impl Client {
     /// With zero, a request is sent at most once, and only if the connection is up.
     pub fn retry_for(self, retry_for: Duration) -> Self {
         Self { retry_for, ..self }
+    }
+
+    /// Uses this budget instead of the process's. It is for a program that stands in for many, or calls several clusters.
+    pub fn retry_budget(self, retry_budget: RetryBudget) -> Self {
+        Self { retry_budget, ..self }
     }
 
     pub fn connection(&self) -> &Connection {
@@ -144,14 +155,13 @@ impl Client {
         let mut give_up_at = after(sent_at, self.retry_for).min(deadline);
         let mut backoff = FIRST_BACKOFF;
         let mut has_free_move = true;
-        let mut refusals = 0;
         let mut doubt = Doubt::default();
         let problem = loop {
             let problem = match self.attempt(&request, give_up_at, deadline).await {
                 Ok(reply::Body::Problem(problem)) | Err(problem) => problem,
                 Ok(body) => match expected(body) {
                     Some(answer) => {
-                        self.connection.retries().earn();
+                        self.retry_budget.record_success();
                         return Ok(answer);
                     }
                     None => break Problem::new(Code::OutcomeUnknown, "the replica's answer was of the wrong kind"),
@@ -162,25 +172,36 @@ impl Client {
                 // That was a long and healthy wait, so the trouble has only now begun.
                 give_up_at = after(Instant::now(), self.retry_for).min(deadline);
             }
-            // The first time that a stream is lost, the wait for the next one is backoff enough.
-            let goes_at_once = !self.connection.is_up() && std::mem::take(&mut has_free_move);
-            let pause = if goes_at_once { Duration::ZERO } else { backoff.mul_f64(0.5 + fastrand::f64()) };
-            if !problem.code().is_retryable() || Instant::now() + pause >= give_up_at {
+            if !problem.code().is_retryable() || Instant::now() >= give_up_at {
                 break doubt.qualify(problem);
             }
-            if !goes_at_once {
-                sleep(pause).await;
-                backoff = (backoff * 2).min(LONGEST_BACKOFF);
-            }
-            if problem.code() == Code::Overloaded {
-                if Box::pin(timeout_at(give_up_at, self.connection.retries().spend(refusals))).await.is_err() {
-                    break doubt.qualify(problem);
-                }
-                refusals += 1;
+            // The first time that a stream is lost, the wait for the next one is backoff enough.
+            let is_throttled = problem.code() == Code::Overloaded || problem.retry_after_ms > 0;
+            if has_free_move && !is_throttled && !self.connection.is_up() {
+                has_free_move = false;
+            } else if !self.back_off(&problem, &mut backoff, give_up_at).await {
+                break doubt.qualify(problem);
             }
             sent_at = Instant::now();
         };
         Err(Error { key: key.to_owned(), problem })
+    }
+
+    /// Waits until a request that met `problem` may be sent again. Returns false if that would be too late.
+    async fn back_off(&self, problem: &Problem, backoff: &mut Duration, give_up_at: Instant) -> bool {
+        let retry_after = Duration::from_millis(problem.retry_after_ms.into());
+        loop {
+            let jitter = fastrand::f64();
+            let pause = backoff.mul_f64(0.5 + jitter).max(retry_after.mul_f64(1.0 + jitter / 2.0));
+            if Instant::now() + pause >= give_up_at {
+                return false;
+            }
+            sleep(pause).await;
+            *backoff = (*backoff * 2).min(LONGEST_BACKOFF);
+            if problem.code() != Code::Overloaded || self.retry_budget.try_take() {
+                return true;
+            }
+        }
     }
 
     async fn attempt(
@@ -269,7 +290,9 @@ mod tests {
         assert_eq!(last(&doubt, Code::NoQuorum), Code::NoQuorum);
 
         doubt.note(&Problem::new(Code::OutcomeUnknown, ""));
-        for code in [Code::NoQuorum, Code::Recovering, Code::Overloaded, Code::ShardUnavailable, Code::Invalid] {
+        for code in
+            [Code::NoQuorum, Code::Recovering, Code::Overloaded, Code::ShardUnavailable, Code::Conflict, Code::Invalid]
+        {
             assert_eq!(last(&doubt, code), Code::OutcomeUnknown);
         }
         assert_eq!(last(&doubt, Code::KeyReused), Code::KeyReused);

@@ -33,6 +33,7 @@ mod client;
 mod connection;
 mod credentials;
 pub mod participant;
+mod retry_budget;
 pub mod shard;
 pub mod worker;
 
@@ -46,3 +47,4 @@ pub use gavel_proto::{
     AbortCause, Code, Job, JobSpec, JobState, JobWait, Problem, Transaction, TransactionSpec, TransactionState,
     TransactionWait, Vote,
 };
+pub use retry_budget::RetryBudget;

@@ -7,6 +7,7 @@ import signal
 import sys
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -50,11 +51,13 @@ async def answer(client: gavel.Client | gavel.AsyncClient, call: Json) -> None:
             say(id=number, **dataclasses.asdict(outcome) | {"votes": None, "reason": outcome.reason or ""})
 
 
-async def answer_calls(client: gavel.Client | gavel.AsyncClient) -> None:
+async def answer_calls(new_client: type[gavel.Client | gavel.AsyncClient]) -> None:
+    clients = defaultdict(new_client, {0: new_client()})
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(256))
     calls = []
     while line := await asyncio.to_thread(sys.stdin.readline):
-        calls.append(asyncio.create_task(answer(client, json.loads(line))))
+        call = json.loads(line)
+        calls.append(asyncio.create_task(answer(clients[call.pop("client", 0)], call)))
 
 
 def begin(attempt: gavel.Attempt) -> Path:
@@ -127,6 +130,6 @@ def work(style: str, name: str, queue: str) -> None:
 if __name__ == "__main__":
     match sys.argv[1:]:
         case [style, "client"]:
-            asyncio.run(answer_calls(gavel.AsyncClient() if style == "asyncio" else gavel.Client()))
+            asyncio.run(answer_calls(gavel.AsyncClient if style == "asyncio" else gavel.Client))
         case [style, "worker", name, queue]:
             work(style, name, queue)

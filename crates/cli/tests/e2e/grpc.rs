@@ -1,5 +1,7 @@
 //! gRPC as a generated client in any language would use it, without the SDK.
 
+use std::time::Duration;
+
 use gavel_sdk::proto::{gavel_client::GavelClient, *};
 use tonic::transport::Channel;
 use tonic_health::pb::{HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient};
@@ -108,4 +110,33 @@ async fn reflection_describes_the_service() {
     };
     let mut answers = reflection.server_reflection_info(tokio_stream::once(long)).await.unwrap().into_inner();
     assert_eq!(answers.message().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_conflict_and_a_dead_shard_have_codes_of_their_own_on_every_route() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0 -- --backlog-mib 1").await;
+    let mut grpc = GavelClient::new(channel(&cluster, "replica-1").await);
+    let http = cluster.http("replica-1");
+    cluster.kill("shard-0").await;
+    let save =
+        |spec| SubmitTransactionRequest { transaction: Some(spec), wait: TransactionWait::Saved.into(), wait_ms: None };
+    // This is more than one shard's share of the backlog.
+    let holder = TransactionSpec::default().key("holder").part("shard-0", "x".repeat(400_000)).job(job("held"));
+    grpc.submit_transaction(save(holder)).await.unwrap();
+
+    let conflict = grpc.submit_job(SubmitJobRequest { job: Some(job("held")), ..Default::default() }).await;
+    assert_refused(conflict.unwrap_err(), tonic::Code::Aborted, "conflict");
+    http.put("/v1/jobs/held", r#"{"queue": "default", "payload": 1}"#).await.is_problem(409, "conflict", &["held"]);
+    cluster.cli("job submit held --retry-for 1s").await.complains(6, &["conflict"]);
+
+    let unavailable = grpc.submit_transaction(save(movement("next", &[(0, 1)]))).await.unwrap_err();
+    assert_eq!(unavailable.metadata().get("grpc-retry-pushback-ms").unwrap(), "500");
+    let problem = Problem::from(unavailable);
+    assert_eq!((problem.code(), problem.retry_after_ms), (Code::ShardUnavailable, 500));
+    assert_eq!(
+        http.put("/v1/transactions/next", movement_json(&[(0, 1)])).await.with_status(503)["retry_after_ms"],
+        500
+    );
+    let streamed = cluster.client().retry_for(Duration::from_secs(1)).transact(movement("next", &[(0, 1)])).await;
+    assert_eq!(streamed.unwrap_err().problem, problem);
 }

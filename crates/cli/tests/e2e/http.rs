@@ -121,7 +121,8 @@ async fn a_full_cluster_says_when_to_come_back_and_finishes_what_it_holds() {
         assert!(accepted < 30, "the backlog has no limit");
     };
     refusal.is_problem(429, "overloaded", &[]);
-    assert!(refusal.headers.contains_key("retry-after"));
+    assert_eq!(refusal.headers["retry-after"], "1");
+    assert_eq!(refusal.json["retry_after_ms"], 100);
     assert_eq!(http.put("/v1/jobs/0", &body).await.with_status(200)["duplicate"], true);
 
     let _worker = Process::start(cluster.command(["worker", "--echo"]), cluster.site.path("worker.log"));

@@ -134,7 +134,7 @@ async fn a_pending_transaction_survives_a_failover_with_its_jobs_key_reserved() 
     assert_eq!(client.get_job("ship").await.unwrap_err().code(), Code::NotFound);
     let usurper = JobSpec::new("default", "usurper").key("ship");
     let held = client.clone().retry_for(Duration::from_secs(1)).enqueue(usurper.clone()).await.unwrap_err();
-    assert_mentions(&held.to_string(), &["overloaded", "not decided yet"]);
+    assert_mentions(&held.to_string(), &["conflict", "not decided yet"]);
 
     cluster.signal("shard-1", SIGCONT);
     let outcome = client.wait_for_transaction("t", TransactionWait::Decided).await.unwrap();

@@ -85,7 +85,7 @@ impl NotFree {
             Self::Unchecked => Verdict::CheckAgain,
             Self::Expired => Verdict::Refused(Refusal::key_expired(key)),
             Self::Reserved => Verdict::Refused(Refusal::new(
-                Code::Overloaded,
+                Code::Conflict,
                 format!("job key {key:?} is held by a transaction that is not decided yet; try again shortly"),
             )),
         }

@@ -176,7 +176,7 @@ impl State {
             Some(Pinning::Taken) => {
                 let detail =
                     "another transaction that would complete this attempt is not decided yet; try again shortly";
-                return Verdict::Refused(Refusal::new(Code::Overloaded, detail));
+                return Verdict::Refused(Refusal::new(Code::Conflict, detail));
             }
         }
         Verdict::Accepted

@@ -4,7 +4,6 @@
 //! participant, and they decide what to send again.
 
 mod addresses;
-mod budget;
 mod dial;
 mod driver;
 mod endpoint;
@@ -128,10 +127,6 @@ impl Connection {
 
     pub(crate) fn is_up(&self) -> bool {
         matches!(*self.board.link.borrow(), Link::Up { .. })
-    }
-
-    pub(crate) fn retries(&self) -> &budget::RetryBudget {
-        &self.board.retries
     }
 
     /// Why it is not connected.

@@ -9,7 +9,6 @@ use tokio::{
     time::Instant,
 };
 
-use super::budget::RetryBudget;
 use crate::participant::Event;
 
 /// The most calls in flight on one connection.
@@ -31,7 +30,6 @@ pub(super) struct Switchboard {
     pub(super) changed: Notify,
     /// Tells a driver that is taking its time that somebody needs a stream now.
     pub(super) wanted: Notify,
-    pub(super) retries: RetryBudget,
 }
 
 #[derive(Default)]
@@ -64,7 +62,6 @@ impl Default for Switchboard {
             endpoints: watch::Sender::default(),
             changed: Notify::new(),
             wanted: Notify::new(),
-            retries: RetryBudget::default(),
         }
     }
 }

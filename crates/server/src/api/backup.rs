@@ -7,7 +7,7 @@ use std::{
 };
 
 use gavel_core::{
-    Key, Replica, Snapshot,
+    Key, Refusal, Replica, Snapshot,
     state::{Doubt, Evidence, Order},
 };
 use gavel_proto::{self as proto, BackupChunk, Code, Problem, list_doubts_response as listed};
@@ -52,7 +52,8 @@ impl Write for Pipe {
 impl Service {
     /// A stream that ends early is noticed by its reader, since the file then lacks its end.
     pub(super) async fn backup(self: Arc<Self>, reader: Caller, even_if_behind: bool) -> Result<Chunks> {
-        let busy = |_| Problem::new(Code::Overloaded, "this replica is giving a backup already; wait, or ask another");
+        let detail = "this replica is giving a backup already; wait, or ask another";
+        let busy = |_| wire::problem(Refusal::new(gavel_core::Code::Overloaded, detail));
         let turn = self.backups.clone().try_acquire_owned().map_err(busy)?;
         let is_complete = match self.catch_up().await {
             Err(problem) if !even_if_behind => return Err(problem),

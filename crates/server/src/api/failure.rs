@@ -13,6 +13,7 @@ impl From<Problem> for Failure {
         let status = match problem.code() {
             Code::NoQuorum | Code::Recovering | Code::ShardUnavailable => StatusCode::SERVICE_UNAVAILABLE,
             Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Code::Conflict => StatusCode::CONFLICT,
             Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
             Code::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
             Code::KeyExpired => StatusCode::GONE,
@@ -30,16 +31,20 @@ impl From<Problem> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let Self(status, problem) = self;
-        let body = serde_json::json!({
+        let mut body = serde_json::json!({
             "code": problem.code().name(),
             "detail": problem.detail,
             "status": status.as_u16(),
             "title": status.canonical_reason(),
         });
+        if problem.retry_after_ms > 0 {
+            body["retry_after_ms"] = problem.retry_after_ms.into();
+        }
         let mut response =
             (status, [(header::CONTENT_TYPE, "application/problem+json")], body.to_string()).into_response();
         if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+            let whole_seconds = problem.retry_after_ms.div_ceil(1000).max(1);
+            response.headers_mut().insert(header::RETRY_AFTER, whole_seconds.into());
         }
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

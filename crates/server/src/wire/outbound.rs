@@ -10,6 +10,11 @@ use gavel_proto::{self as proto, Problem, reply::Body, session_refused::Reason};
 
 use super::traceparent;
 
+/// How long a caller is told to wait after `overloaded`. A burst is often over by then.
+const OVERLOADED_RETRY_AFTER_MS: u32 = 100;
+/// The same after `shard_unavailable`. A shard must restart or work off its backlog, which takes longer.
+const SHARD_UNAVAILABLE_RETRY_AFTER_MS: u32 = 500;
+
 /// The replica that replies come from.
 #[derive(Clone, Debug)]
 pub struct Sender {
@@ -83,6 +88,7 @@ pub(crate) fn problem(refusal: Refusal) -> Problem {
         Code::Recovering => proto::Code::Recovering,
         Code::ShardUnavailable => proto::Code::ShardUnavailable,
         Code::Overloaded => proto::Code::Overloaded,
+        Code::Conflict => proto::Code::Conflict,
         Code::OutcomeUnknown => proto::Code::OutcomeUnknown,
         Code::KeyReused => proto::Code::KeyReused,
         Code::KeyExpired => proto::Code::KeyExpired,
@@ -90,7 +96,12 @@ pub(crate) fn problem(refusal: Refusal) -> Problem {
         Code::Invalid => proto::Code::Invalid,
         Code::Forbidden => proto::Code::Forbidden,
     };
-    Problem::new(code, refusal.detail)
+    let retry_after_ms = match refusal.code {
+        Code::Overloaded => OVERLOADED_RETRY_AFTER_MS,
+        Code::ShardUnavailable => SHARD_UNAVAILABLE_RETRY_AFTER_MS,
+        _ => 0,
+    };
+    Problem { retry_after_ms, ..Problem::new(code, refusal.detail) }
 }
 
 fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {

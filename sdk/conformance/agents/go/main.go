@@ -35,7 +35,7 @@ func main() {
 	var err error
 	switch args := os.Args[1:]; args[0] {
 	case "client":
-		answerCalls(must(gavel.NewClient(gavel.Options{})))
+		answerCalls()
 	case "worker":
 		w := &worker.Worker{Name: args[1], Slots: 16}
 		worker.Handle(w, args[2], work)
@@ -63,7 +63,7 @@ func (ms millis) duration() time.Duration { return time.Duration(ms) * time.Mill
 
 // An order is a call to make, a job to submit, or the payload of one.
 type order struct {
-	ID                               int
+	ID, Client                       int
 	Do, Key, Wait, Queue, Gate, Text string
 	Traceparent                      string
 	Payload                          any
@@ -96,12 +96,17 @@ func (o order) transaction() gavel.TransactionSpec {
 	return spec
 }
 
-func answerCalls(client *gavel.Client) {
+func answerCalls() {
+	clients := map[int]*gavel.Client{0: must(gavel.NewClient(gavel.Options{}))}
 	for input := json.NewDecoder(os.Stdin); ; {
 		var call order
 		if input.Decode(&call) != nil {
 			return
 		}
+		if clients[call.Client] == nil {
+			clients[call.Client] = must(gavel.NewClient(gavel.Options{}))
+		}
+		client := clients[call.Client]
 		go func() {
 			answer := makeCall(client, call)
 			answer["id"] = call.ID

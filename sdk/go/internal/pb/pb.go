@@ -35,7 +35,7 @@ func (p *Problem) Name() string { return Name(p.GetCode(), "CODE_") }
 func (p *Problem) IsRetryable() bool {
 	switch p.GetCode() {
 	case Code_CODE_NO_QUORUM, Code_CODE_RECOVERING, Code_CODE_SHARD_UNAVAILABLE, Code_CODE_OVERLOADED,
-		Code_CODE_OUTCOME_UNKNOWN:
+		Code_CODE_CONFLICT, Code_CODE_OUTCOME_UNKNOWN:
 		return true
 	}
 	return false

@@ -44,6 +44,9 @@ const (
 	Code_CODE_TOO_LARGE       Code = 10
 	Code_CODE_UNAUTHENTICATED Code = 11
 	Code_CODE_FORBIDDEN       Code = 12
+	// An undecided transaction holds the job's key, or the attempt that this one would complete.
+	// Nothing was done, and trying again may work.
+	Code_CODE_CONFLICT Code = 13
 )
 
 // Enum value maps for Code.
@@ -62,6 +65,7 @@ var (
 		10: "CODE_TOO_LARGE",
 		11: "CODE_UNAUTHENTICATED",
 		12: "CODE_FORBIDDEN",
+		13: "CODE_CONFLICT",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":       0,
@@ -77,6 +81,7 @@ var (
 		"CODE_TOO_LARGE":         10,
 		"CODE_UNAUTHENTICATED":   11,
 		"CODE_FORBIDDEN":         12,
+		"CODE_CONFLICT":          13,
 	}
 )
 
@@ -390,7 +395,9 @@ type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=gavel.v1.Code" json:"code,omitempty"`
 	// What went wrong, and what to do about it.
-	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The least time to wait before trying again, or 0 for no advice. Add jitter.
+	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +444,13 @@ func (x *Problem) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Problem) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 // One shard's share of a transaction.
@@ -1380,10 +1394,11 @@ var File_gavel_v1_types_proto protoreflect.FileDescriptor
 
 const file_gavel_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x14gavel/v1/types.proto\x12\bgavel.v1\"E\n" +
+	"\x14gavel/v1/types.proto\x12\bgavel.v1\"k\n" +
 	"\aProblem\x12\"\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0e.gavel.v1.CodeR\x04code\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"6\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12$\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"6\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"S\n" +
@@ -1470,7 +1485,7 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\b_wait_ms\"$\n" +
 	"\x10CancelJobRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key*\xa3\x02\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key*\xb6\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCODE_NO_QUORUM\x10\x01\x12\x13\n" +
@@ -1485,7 +1500,8 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x0eCODE_TOO_LARGE\x10\n" +
 	"\x12\x18\n" +
 	"\x14CODE_UNAUTHENTICATED\x10\v\x12\x12\n" +
-	"\x0eCODE_FORBIDDEN\x10\f*\x94\x01\n" +
+	"\x0eCODE_FORBIDDEN\x10\f\x12\x11\n" +
+	"\rCODE_CONFLICT\x10\r*\x94\x01\n" +
 	"\x10TransactionState\x12!\n" +
 	"\x1dTRANSACTION_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_PENDING\x10\x01\x12\x1f\n" +

@@ -1,12 +1,13 @@
 """Sends a request again, with the same key, until there is a definite answer."""
 
 import asyncio
+import random
+import time
 import weakref
-from collections import deque
 from typing import Literal
 
 from . import _thread, _wire
-from ._link import LARGEST_REQUEST, Link, Options, jitter
+from ._link import LARGEST_REQUEST, Link, Options
 from .errors import Error, Invalid, OutcomeUnknown
 from .v1 import exchange_pb2 as pb
 
@@ -20,7 +21,6 @@ _HOLD_FOR_EVERY_COPY = {"outcome_unknown", "key_reused", "key_expired", "not_fou
 class Caller:
     def __init__(self, options: Options) -> None:
         self._link = Link(options)
-        self._budget = Budget()
         # The link's own tasks keep it alive, so a client that is dropped unclosed would leak its connection.
         weakref.finalize(self, _thread.tidy, self._link.close).atexit = False
 
@@ -32,7 +32,8 @@ class Caller:
             raise Invalid("too_large", f"a request's payloads may total {_wire.PAYLOAD_BYTES} bytes; send less", key)
         now = asyncio.get_running_loop().time
         deadline = now() + within
-        backoff, overloads, in_doubt = _FIRST_BACKOFF, 0, False
+        backoff = _Backoff(deadline)
+        in_doubt = False
         while True:
             try:
                 reply = await self._link.call(lambda: _waiting(request, deadline - now()), deadline)
@@ -41,19 +42,33 @@ class Caller:
             else:
                 if not reply.HasField(kind):
                     raise OutcomeUnknown("outcome_unknown", "the replica's answer was of the wrong kind", key)
-                self._budget.earn()
+                _PROCESS_BUDGET.record_success()
                 return reply
             in_doubt |= isinstance(last, OutcomeUnknown)
+            if not _wire.is_retryable(last) or not await backoff.wait(last):
+                raise _failure(key, last, in_doubt)
+
+
+class _Backoff:
+    """The pauses between the tries of one call."""
+
+    def __init__(self, deadline: float) -> None:
+        self._deadline = deadline
+        self._next = _FIRST_BACKOFF
+
+    async def wait(self, error: Error) -> bool:
+        """Waits until a request that met this error may be sent again. Returns False if that would be too late."""
+        now = asyncio.get_running_loop().time
+        while True:
+            jitter = random.random()
+            pause = max(self._next * (0.5 + jitter), error.retry_after * (1 + jitter / 2))
             # A try so close to the deadline would only turn a clear refusal into doubt.
-            if not _wire.is_retryable(last) or deadline - now() < 2 * backoff:
-                raise _failure(key, last, in_doubt)
-            await asyncio.sleep(jitter(backoff))
-            backoff = min(2 * backoff, _LONGEST_BACKOFF)
-            if last.code == "overloaded":
-                overloads += 1
-                await self._budget.spend(overloads, deadline - now())
-            if now() >= deadline:
-                raise _failure(key, last, in_doubt)
+            if self._deadline - now() < pause + self._next / 2:
+                return False
+            await asyncio.sleep(pause)
+            self._next = min(2 * self._next, _LONGEST_BACKOFF)
+            if error.code != "overloaded" or _PROCESS_BUDGET.try_take():
+                return now() < self._deadline
 
 
 def _waiting(request: pb.Request, left: float) -> pb.Request:
@@ -71,55 +86,39 @@ def _failure(key: str, last: Error, in_doubt: bool) -> Error:
     if in_doubt and last.code not in _HOLD_FOR_EVERY_COPY:
         detail = f"an earlier try went unanswered, and the last got {last}; try again with the same key"
         return OutcomeUnknown("outcome_unknown", detail, key)
-    return type(last)(last.code, last.detail, key)
+    return type(last)(last.code, last.detail, key, last.retry_after)
 
 
-class Budget:
-    """Keeps retries from sustaining an overload: they go only as fast as the client's other calls succeed."""
+class _RetryBudget:
+    """Keeps retries from sustaining an overload. It needs no lock, since only the SDK's own thread uses it.
 
-    RETRIES_PER_SUCCESS = 2
-    """More than one, so that a backlog clears faster and faster once the overload is over."""
-    MOST_SAVED = 64
-    PROBE_EVERY = 0.25
-    """With no successes at all, one retry goes this often, to see whether things are better."""
+    It is a token bucket, after gRPC's retry throttling: a retry after `overloaded` takes a token, and successes put
+    tokens back.
+    """
+
+    CAPACITY = 64
+    """The most retries that can be saved up, and what the budget starts with."""
+    TOKENS_PER_SUCCESS = 2
+    """More than one, so that a backlog of waiting calls clears faster and faster once the overload is over."""
+    TOKENS_PER_SECOND = 4
+    """Added whatever happens. Without it, a process whose calls are all waiting would never have another success."""
 
     def __init__(self) -> None:
-        self._saved = self.MOST_SAVED
-        self._line: deque[asyncio.Future[None]] = deque()
-        self._is_probing = False
+        self._tokens: float = self.CAPACITY
+        self._refilled_at = time.monotonic()
 
-    def earn(self) -> None:
-        for _ in range(self.RETRIES_PER_SUCCESS):
-            if not self._let_one_go():
-                self._saved = min(self._saved + 1, self.MOST_SAVED)
+    def record_success(self) -> None:
+        self._tokens = min(self._tokens + self.TOKENS_PER_SUCCESS, self.CAPACITY)
 
-    async def spend(self, refusals: int, at_most: float) -> None:
-        """Waits until a call that has been refused so many times may go again."""
-        if self._saved:
-            self._saved -= 1
-            return
-        turn = asyncio.get_running_loop().create_future()
-        self._line.append(turn)
-        self._probe_later()
-        try:
-            # The line may be full of calls that are stuck for reasons of their own, so in the end a call jumps it.
-            await asyncio.wait([turn], timeout=min(jitter(2 ** min(refusals, 5)), at_most))
-        finally:
-            if not turn.done():
-                self._line.remove(turn)
-
-    def _let_one_go(self) -> bool:
-        if not self._line:
+    def try_take(self) -> bool:
+        """Takes a token for one retry, if there is one."""
+        now = time.monotonic()
+        self._tokens = min(self._tokens + (now - self._refilled_at) * self.TOKENS_PER_SECOND, self.CAPACITY)
+        self._refilled_at = now
+        if self._tokens < 1:
             return False
-        self._line.popleft().set_result(None)
+        self._tokens -= 1
         return True
 
-    def _probe_later(self) -> None:
-        if self._line and not self._is_probing:
-            self._is_probing = True
-            asyncio.get_running_loop().call_later(self.PROBE_EVERY, self._probe)
 
-    def _probe(self) -> None:
-        self._is_probing = False
-        self._let_one_go()
-        self._probe_later()
+_PROCESS_BUDGET = _RetryBudget()

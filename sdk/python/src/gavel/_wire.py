@@ -21,7 +21,7 @@ FRAME_BYTES = 4 << 20
 FRAME_ITEMS = 4096
 
 _ERRORS: dict[str, type[errors.Error]] = {
-    **dict.fromkeys(["no_quorum", "recovering", "shard_unavailable", "overloaded"], errors.Unavailable),
+    **dict.fromkeys(["no_quorum", "recovering", "shard_unavailable", "overloaded", "conflict"], errors.Unavailable),
     **dict.fromkeys(["invalid", "too_large"], errors.Invalid),
     **dict.fromkeys(["unauthenticated", "forbidden"], errors.Denied),
     "outcome_unknown": errors.OutcomeUnknown,
@@ -119,7 +119,7 @@ def job(message: pb.Job) -> Job:
 
 def error(problem: pb.Problem) -> errors.Error:
     code = _name(pb.Code, problem.code, "CODE_")
-    return _ERRORS.get(code, errors.Error)(code, problem.detail)
+    return _ERRORS.get(code, errors.Error)(code, problem.detail, retry_after=problem.retry_after_ms / 1000)
 
 
 def is_retryable(error: errors.Error) -> bool:

@@ -6,13 +6,15 @@ class Error(Exception):
 
     `code` is spelled as in HTTP and on the command line, and `detail` says what to do.
     `key` is that of the request, which the client may have made. Use it to try again.
+    `retry_after` is the least time that the cluster asked for before another try, or 0.
     """
 
-    def __init__(self, code: str, detail: str, key: str = "") -> None:
+    def __init__(self, code: str, detail: str, key: str = "", retry_after: float = 0) -> None:
         super().__init__(code, detail, key)
         self.code = code
         self.detail = detail
         self.key = key
+        self.retry_after = retry_after
 
     def __str__(self) -> str:
         return f"{self.code}: {self.detail}" + (f" (key {self.key!r})" if self.key else "")
@@ -35,7 +37,7 @@ class Refused(Error):
 
 
 class Unavailable(Refused):
-    """The cluster could not take the request in time. It may later."""
+    """The cluster could not take the request in time, or another transaction was in its way. It may later."""
 
 
 class KeyReused(Refused):

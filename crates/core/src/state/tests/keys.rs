@@ -31,8 +31,8 @@ fn a_transaction_holds_its_jobs_keys_until_it_aborts() {
     let mut log = Log::new();
     let shard = log.shard("a");
     log.begin("order", shipping());
-    assert_eq!(refused(log.enqueue("ship", job_in("q"))), Code::Overloaded);
-    assert_eq!(refused(log.begin("rival", shipping())), Code::Overloaded);
+    assert_eq!(refused(log.enqueue("ship", job_in("q"))), Code::Conflict);
+    assert_eq!(refused(log.begin("rival", shipping())), Code::Conflict);
     log.vote(shard, 1, false);
     assert_eq!(log.enqueue("ship", job_in("q")), Verdict::Accepted);
 }

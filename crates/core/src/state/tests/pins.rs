@@ -30,7 +30,7 @@ fn a_commit_completes_the_attempt_whatever_happened_meanwhile() {
 #[test]
 fn after_an_abort_the_attempt_carries_on_and_can_be_pinned_again() {
     let (mut log, shard, _) = pinned();
-    assert_eq!(refused(log.begin("again", settlement(1))), Code::Overloaded);
+    assert_eq!(refused(log.begin("again", settlement(1))), Code::Conflict);
     log.vote(shard, 1, false);
     assert_eq!(log.begin("again", settlement(1)), Verdict::Accepted);
     log.vote(shard, 3, true);

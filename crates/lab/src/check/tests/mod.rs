@@ -13,6 +13,7 @@ use crate::{
 };
 
 const COMMIT: Act = Act::Apply { commit: true };
+const CONFLICT: Answer = Answer::Problem(Code::Conflict as u8);
 const NOT_FOUND: Answer = Answer::Problem(Code::NotFound as u8);
 const NO_QUORUM: Answer = Answer::Problem(Code::NoQuorum as u8);
 const UNKNOWN: Answer = Answer::Problem(Code::OutcomeUnknown as u8);
@@ -127,7 +128,8 @@ fn only_committed_work_is_delivered_and_intact() {
 #[test]
 fn a_refusal_is_final_and_doubt_is_not() {
     breaks(&[RefusedMeansAbsent], |s| s.write(None, 3000, 3002, NO_QUORUM, true));
-    for (answer, on_record) in [(NO_QUORUM, false), (UNKNOWN, false), (UNKNOWN, true)] {
+    breaks(&[RefusedMeansAbsent], |s| s.write(None, 3000, 3002, CONFLICT, true));
+    for (answer, on_record) in [(NO_QUORUM, false), (CONFLICT, false), (UNKNOWN, false), (UNKNOWN, true)] {
         breaks(&[], |s| s.write(None, 3000, 3002, answer, on_record));
     }
     breaks(&[EveryCallIsAnswered, ServiceResumes], |s| s.reanswer(s.careful, Submit, UNKNOWN));

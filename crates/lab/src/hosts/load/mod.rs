@@ -13,7 +13,7 @@ use std::sync::{
 };
 
 use anyhow::{Context, Result, bail};
-use gavel_sdk::{Client, Connection, Options};
+use gavel_sdk::{Client, Connection, Options, RetryBudget};
 use rand::{RngExt, SeedableRng};
 use tokio::{sync::mpsc, task::JoinSet};
 use tokio_util::task::TaskTracker;
@@ -109,12 +109,14 @@ impl Load {
             let connection = Connection::with_options(host.options()?)?;
             let ready = tokio::time::timeout(clock::until(deadline), connection.ready()).await;
             ready.context("the clients could not all connect; check --endpoints and the limit on open files")??;
-            callers.push(Caller { client: Client::new(connection), waiting: AtomicU32::new(0) });
+            // Each stands for a process of its own.
+            let client = Client::new(connection).retry_budget(RetryBudget::default());
+            callers.push(Caller { client, waiting: AtomicU32::new(0) });
         }
         let pin = |endpoint: &String| {
             let endpoints = vec![endpoint.clone()];
             let options = Options { endpoints, fixed_endpoints: true, leader_only: false, ..host.options()? };
-            Ok(Client::new(Connection::with_options(options)?))
+            Ok(Client::new(Connection::with_options(options)?).retry_budget(RetryBudget::default()))
         };
         let pinned = host.args.endpoints.iter().map(pin).collect::<Result<_>>()?;
         let (serial, replaced) = Default::default();

@@ -1,6 +1,7 @@
 //! Lets the conformance suite drive the Rust SDK. `sdk/conformance/README.md` describes what it must do.
 
 use std::{
+    collections::HashMap,
     env, io,
     path::Path,
     sync::{Arc, Mutex},
@@ -26,15 +27,15 @@ async fn main() {
     let fixed_endpoints = env::var("GAVEL_FIXED_ENDPOINTS").is_ok_and(|value| value == "true");
     let (cluster, credentials) = (env::var("GAVEL_CLUSTER").ok(), Credentials::from_env().unwrap());
     let options = Options { cluster, fixed_endpoints, credentials, ..Options::new(endpoints.split(',')) };
-    let connection = Connection::with_options(options).unwrap();
+    let connect = || Connection::with_options(options.clone()).unwrap();
     let arguments: Vec<_> = env::args().skip(1).collect();
     let stopped = match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["client"] => return answer_calls(Client::new(connection)).await,
-        ["worker", name, queue] => work(connection, name, queue).await.err(),
+        ["client"] => return answer_calls(|| Client::new(connect())).await,
+        ["worker", name, queue] => work(connect(), name, queue).await.err(),
         ["shard", name, directory, ref flags @ ..] => {
             let ledger = Ledger::open(name, Counter, Disk::open(directory, Durability::Synced).unwrap()).unwrap();
             let ledger = if flags == ["accept-data-loss"] { ledger.accept_data_loss() } else { ledger };
-            Some(shard::serve(&connection, Arc::new(Mutex::new(ledger))).await)
+            Some(shard::serve(&connect(), Arc::new(Mutex::new(ledger))).await)
         }
         _ => panic!("unknown arguments"),
     };
@@ -80,10 +81,12 @@ fn transaction_spec(call: &Value) -> TransactionSpec {
     list(&call["parts"]).fold(spec, |spec, part| spec.part(text(&part["shard"]), part["payload"].to_string()))
 }
 
-async fn answer_calls(client: Client) {
+async fn answer_calls(new_client: impl Fn() -> Client) {
+    let mut clients = HashMap::from([(0, new_client())]);
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await.unwrap() {
         let call: Value = serde_json::from_str(&line).unwrap();
+        let client = clients.entry(call["client"].as_u64().unwrap_or(0)).or_insert_with(&new_client);
         let client = client.clone().deadline(Duration::from_millis(call["deadline_ms"].as_u64().unwrap()));
         tokio::spawn(async move {
             let mut answer = make_call(client, &call).await.unwrap_or_else(|error| {

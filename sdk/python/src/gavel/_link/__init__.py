@@ -2,7 +2,6 @@
 
 from .link import Link
 from .options import Options
-from .round import jitter
 from .stream import LARGEST_REQUEST
 
-__all__ = ["LARGEST_REQUEST", "Link", "Options", "jitter"]
+__all__ = ["LARGEST_REQUEST", "Link", "Options"]

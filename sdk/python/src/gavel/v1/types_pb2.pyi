@@ -21,6 +21,7 @@ class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     CODE_TOO_LARGE: _ClassVar[Code]
     CODE_UNAUTHENTICATED: _ClassVar[Code]
     CODE_FORBIDDEN: _ClassVar[Code]
+    CODE_CONFLICT: _ClassVar[Code]
 
 class TransactionState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -73,6 +74,7 @@ CODE_INVALID: Code
 CODE_TOO_LARGE: Code
 CODE_UNAUTHENTICATED: Code
 CODE_FORBIDDEN: Code
+CODE_CONFLICT: Code
 TRANSACTION_STATE_UNSPECIFIED: TransactionState
 TRANSACTION_STATE_PENDING: TransactionState
 TRANSACTION_STATE_COMMITTED: TransactionState
@@ -99,12 +101,14 @@ JOB_WAIT_STARTED: JobWait
 JOB_WAIT_FINISHED: JobWait
 
 class Problem(_message.Message):
-    __slots__ = ("code", "detail")
+    __slots__ = ("code", "detail", "retry_after_ms")
     CODE_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     code: Code
     detail: str
-    def __init__(self, code: _Optional[_Union[Code, str]] = ..., detail: _Optional[str] = ...) -> None: ...
+    retry_after_ms: int
+    def __init__(self, code: _Optional[_Union[Code, str]] = ..., detail: _Optional[str] = ..., retry_after_ms: _Optional[int] = ...) -> None: ...
 
 class Part(_message.Message):
     __slots__ = ("shard", "payload")

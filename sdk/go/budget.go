@@ -1,0 +1,46 @@
+package gavel
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// The most retries that can be saved up, and what the budget starts with.
+	budgetCapacity = 64
+	// More than one, so that a backlog of waiting calls clears faster and faster once the overload is over.
+	tokensPerSuccess = 2
+	// Added whatever happens. Without it, a process whose calls are all waiting would never have another success.
+	tokensPerSecond = 4
+)
+
+// processBudget is shared by every Client.
+var processBudget = retryBudget{tokens: budgetCapacity, refilledAt: time.Now()}
+
+// A retryBudget keeps retries from sustaining an overload. It is a token bucket, after gRPC's retry throttling:
+// a retry after Overloaded takes a token, and successes put tokens back.
+type retryBudget struct {
+	mu         sync.Mutex
+	tokens     float64
+	refilledAt time.Time
+}
+
+func (b *retryBudget) recordSuccess() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.tokens = min(b.tokens+tokensPerSuccess, budgetCapacity)
+}
+
+// tryTake takes a token for one retry, if there is one.
+func (b *retryBudget) tryTake() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	b.tokens = min(b.tokens+now.Sub(b.refilledAt).Seconds()*tokensPerSecond, budgetCapacity)
+	b.refilledAt = now
+	if b.tokens < 1 {
+		return false
+	}
+	b.tokens--
+	return true
+}
