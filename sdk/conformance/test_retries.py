@@ -120,3 +120,14 @@ def test_a_dead_shard_or_a_conflict_leaves_the_budget_to_others(sdk: Sdk, proxy:
     enqueue(client, f"{name}-stuck", 100)
     until("they have been retried", lambda: refuser.count() >= 300)
     assert outcomes(client, enqueue(client, name, 60, deadline_ms=10_000)) == {"key_reused"}
+
+
+def test_calls_that_wait_for_a_full_queue_leave_a_token_for_newer_ones(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    def fate(key: str, earlier: int) -> str | None:
+        return "overloaded" if "stuck" in key or not earlier else "key_reused"
+
+    refuser = Refuser(proxy, fate)
+    client = sdk.client()
+    enqueue(client, f"{name}-stuck", 200)
+    until("they have spent the budget and 3 s of its refill", lambda: refuser.count() >= 200 + BUDGET + 12)
+    assert outcomes(client, enqueue(client, name, 5, deadline_ms=2000)) == {"key_reused"}

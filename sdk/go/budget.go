@@ -12,6 +12,8 @@ const (
 	tokensPerSuccess = 2
 	// Added whatever happens. Without it, a process whose calls are all waiting would never have another success.
 	tokensPerSecond = 4
+	// What calls that have waited long must leave for newer ones. Otherwise those stuck on one full queue would take all.
+	budgetReserve = 8
 )
 
 // processBudget is shared by every Client.
@@ -32,13 +34,13 @@ func (b *retryBudget) recordSuccess() {
 }
 
 // tryTake takes a token for one retry, if there is one.
-func (b *retryBudget) tryTake() bool {
+func (b *retryBudget) tryTake(hasWaitedLong bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
 	b.tokens = min(b.tokens+now.Sub(b.refilledAt).Seconds()*tokensPerSecond, budgetCapacity)
 	b.refilledAt = now
-	if b.tokens < 1 {
+	if b.tokens < 1 || hasWaitedLong && b.tokens < budgetReserve+1 {
 		return false
 	}
 	b.tokens--

@@ -71,7 +71,7 @@ func backOff(ctx context.Context, problem *pb.Problem, backoff *time.Duration) b
 			return false
 		}
 		*backoff = min(*backoff*2, longestBackoff)
-		if problem.Code != pb.Code_CODE_OVERLOADED || processBudget.tryTake() {
+		if problem.Code != pb.Code_CODE_OVERLOADED || processBudget.tryTake(*backoff == longestBackoff) {
 			return true
 		}
 	}

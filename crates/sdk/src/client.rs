@@ -198,7 +198,7 @@ impl Client {
             }
             sleep(pause).await;
             *backoff = (*backoff * 2).min(LONGEST_BACKOFF);
-            if problem.code() != Code::Overloaded || self.retry_budget.try_take() {
+            if problem.code() != Code::Overloaded || self.retry_budget.try_take(*backoff == LONGEST_BACKOFF) {
                 return true;
             }
         }

@@ -15,6 +15,8 @@ const CAPACITY: f64 = 64.0;
 const TOKENS_PER_SUCCESS: f64 = 2.0;
 /// Added whatever happens. Without it, a process whose calls are all waiting would never have another success.
 const TOKENS_PER_SECOND: f64 = 4.0;
+/// What calls that have waited long must leave for newer ones. Otherwise those stuck on one full queue would take all.
+const RESERVE: f64 = 8.0;
 
 /// Limits how many requests that were refused as `overloaded` are sent again. Clones share one budget.
 ///
@@ -40,8 +42,9 @@ impl RetryBudget {
     }
 
     /// Takes a token for one retry, if there is one.
-    pub(crate) fn try_take(&self) -> bool {
-        self.bucket().try_take(Instant::now())
+    pub(crate) fn try_take(&self, has_waited_long: bool) -> bool {
+        let reserve = if has_waited_long { RESERVE } else { 0.0 };
+        self.bucket().try_take(reserve, Instant::now())
     }
 
     fn bucket(&self) -> MutexGuard<'_, Bucket> {
@@ -60,10 +63,10 @@ impl Bucket {
         self.tokens = (self.tokens + tokens).min(CAPACITY);
     }
 
-    fn try_take(&mut self, now: Instant) -> bool {
+    fn try_take(&mut self, reserve: f64, now: Instant) -> bool {
         self.add((now - self.refilled_at).as_secs_f64() * TOKENS_PER_SECOND);
         self.refilled_at = now;
-        if self.tokens < 1.0 {
+        if self.tokens < reserve + 1.0 {
             return false;
         }
         self.tokens -= 1.0;
@@ -78,7 +81,7 @@ mod tests {
     use super::*;
 
     fn take_all(budget: &RetryBudget, now: Instant) -> usize {
-        (0..).take_while(|_| budget.bucket().try_take(now)).count()
+        (0..).take_while(|_| budget.bucket().try_take(0.0, now)).count()
     }
 
     #[test]

@@ -67,7 +67,7 @@ class _Backoff:
                 return False
             await asyncio.sleep(pause)
             self._next = min(2 * self._next, _LONGEST_BACKOFF)
-            if error.code != "overloaded" or _PROCESS_BUDGET.try_take():
+            if error.code != "overloaded" or _PROCESS_BUDGET.try_take(has_waited_long=self._next == _LONGEST_BACKOFF):
                 return now() < self._deadline
 
 
@@ -102,6 +102,8 @@ class _RetryBudget:
     """More than one, so that a backlog of waiting calls clears faster and faster once the overload is over."""
     TOKENS_PER_SECOND = 4
     """Added whatever happens. Without it, a process whose calls are all waiting would never have another success."""
+    RESERVE = 8
+    """What calls that have waited long must leave for newer ones, or those stuck on one full queue would take all."""
 
     def __init__(self) -> None:
         self._tokens: float = self.CAPACITY
@@ -110,12 +112,13 @@ class _RetryBudget:
     def record_success(self) -> None:
         self._tokens = min(self._tokens + self.TOKENS_PER_SUCCESS, self.CAPACITY)
 
-    def try_take(self) -> bool:
+    def try_take(self, *, has_waited_long: bool) -> bool:
         """Takes a token for one retry, if there is one."""
         now = time.monotonic()
         self._tokens = min(self._tokens + (now - self._refilled_at) * self.TOKENS_PER_SECOND, self.CAPACITY)
         self._refilled_at = now
-        if self._tokens < 1:
+        reserve = self.RESERVE if has_waited_long else 0
+        if self._tokens < reserve + 1:
             return False
         self._tokens -= 1
         return True
