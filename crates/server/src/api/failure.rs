@@ -31,15 +31,13 @@ impl From<Problem> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let Self(status, problem) = self;
-        let mut body = serde_json::json!({
+        let body = serde_json::json!({
             "code": problem.code().name(),
             "detail": problem.detail,
+            "retry_after_ms": problem.retry_after_ms,
             "status": status.as_u16(),
             "title": status.canonical_reason(),
         });
-        if problem.retry_after_ms > 0 {
-            body["retry_after_ms"] = problem.retry_after_ms.into();
-        }
         let mut response =
             (status, [(header::CONTENT_TYPE, "application/problem+json")], body.to_string()).into_response();
         if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
