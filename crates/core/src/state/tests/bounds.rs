@@ -265,3 +265,27 @@ fn long_keys_count_as_backlog() {
     let (short, long) = (bytes_with("k"), bytes_with(&"k".repeat(200)));
     assert_eq!((long.0 - short.0, long.1 - short.1), (200, 200 + 2 * 206));
 }
+
+#[test]
+fn a_no_vote_whose_decision_was_still_due_aborts_its_transaction_after_a_restore() {
+    let mut log = with_small_budget();
+    let a = log.shard("a");
+    log.shard("b");
+    log.shard("c");
+    begin_many(&mut log, |_| across(&["a", "b", "c"]));
+    let no = |part| (Sequence(part), Vote { yes: false, detail: Default::default() });
+    let last = MANY as u64;
+    let refusals = ShardReport { position: Sequence(last), votes: (1..=last).map(no).collect(), applied: Few::new() };
+    log.run(Command::ShardReport(shard_id(a), a.session, refusals));
+    let key = format!("t-{}", last - 1);
+    assert_eq!(log.transaction(&key).decision, None, "its turn has not come");
+
+    // The lost cluster went on to abort it, which two of its shards have applied.
+    log.restore(plan(&log));
+    report(&mut log, "a", 2 * last, &[]);
+    report(&mut log, "b", 2 * last, &[]);
+    let c = report(&mut log, "c", last, &[(last, &key, true)]);
+    log.finish_due_work();
+    assert_eq!(refused(settle(&mut log, &key, true)), Code::Invalid);
+    assert_eq!(log.owed(c), [(last, last, Step::Skip), (last + 1, last, Step::Abort)]);
+}

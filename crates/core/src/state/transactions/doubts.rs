@@ -151,6 +151,14 @@ impl State {
     /// Changes only the rows, so the state must be rebuilt from its image next.
     pub(in crate::state) fn doubt_open_transactions(&mut self) {
         for slot in self.transactions.rows.slots_by(|transaction| transaction.serial) {
+            // A no vote leaves no doubt, although its decision was still due work when the backup was taken.
+            let transaction = &self.transactions.rows[slot];
+            if let Phase::Voting(_) = transaction.phase
+                && let Some(abort @ Decision::Abort(_)) = transaction.decision_by_votes()
+            {
+                self.record_decision(slot, abort);
+            }
+
             let transaction = &mut self.transactions.rows[slot];
             if let Phase::Voting(voting) = &mut transaction.phase {
                 transaction.phase = Phase::InDoubt(mem::take(&mut voting.jobs));
