@@ -303,8 +303,9 @@ impl State {
         if self.decision_budget.has_room() {
             self.decision_budget.spend(transaction.steps());
             self.decide(at.slot, decision);
-        } else {
-            self.transactions.set_deadline(at.slot, LogTime(0));
+        } else if let Phase::Voting(voting) = &transaction.phase {
+            // It waits behind those that fell due earlier, or a steady flow of votes would keep them from timing out.
+            self.transactions.set_deadline(at.slot, voting.deadline.min(self.time()));
         }
     }
 

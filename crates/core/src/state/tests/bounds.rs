@@ -289,3 +289,21 @@ fn a_no_vote_whose_decision_was_still_due_aborts_its_transaction_after_a_restore
     assert_eq!(refused(settle(&mut log, &key, true)), Code::Invalid);
     assert_eq!(log.owed(c), [(last, last, Step::Skip), (last + 1, last, Step::Abort)]);
 }
+
+#[test]
+fn a_transaction_times_out_while_votes_keep_arriving_faster_than_they_are_decided() {
+    let mut log = with_small_budget();
+    let busy = log.shard("busy");
+    log.shard("dead");
+    log.begin("waiting", across(&["dead"]));
+    log.stall(VOTE_TIMEOUT);
+    for round in 0..10 {
+        let begin = |n| Keyed::new(Kind::Transaction, format!("t-{round}-{n}").into(), across(&["busy"]));
+        let mut commands = Vec::from_iter((0..3 * STEPS).map(|n| Command::Begin(begin(n), log.check(&[]))));
+        let first = log.state.next_delivery(shard_id(busy)).0;
+        commands.push(votes(busy, first..first + 3 * STEPS as u64, b""));
+        log.entry(Vec::new(), &commands);
+        log.stall(seconds(1));
+    }
+    assert_eq!(log.transaction("waiting").decision, Some(Decision::Abort(AbortCause::TimedOut)));
+}
