@@ -275,7 +275,7 @@ impl State {
     }
 
     fn start_shard(&mut self, known: Option<ShardId>, open: &OpenShard) -> Result<Holder, Verdict> {
-        let may_know_more = known.map_or(self.restoration().is_some(), |id| self.shards.is_collecting_inventory(id));
+        let may_know_more = known.map_or(self.restoration().is_some(), |id| self.shards.lacks_inventory(id));
         let shard = known.map(|id| &mut self.shards.rows[id.0]);
         let (issued, acknowledged) = shard.as_ref().map(|shard| (shard.issued, shard.position)).unwrap_or_default();
         let doubt = doubt(open, if may_know_more { open.position } else { issued }, acknowledged);
@@ -290,7 +290,7 @@ impl State {
         }
         if let Some(id) = known {
             let has_lost_data = open.position < acknowledged;
-            self.shards.restart_inventory(id, has_lost_data);
+            self.restart_inventory(id, has_lost_data);
             // An inventory gives every decision a number above the shard's position anyway.
             if has_lost_data && !self.shards.owes_inventory(id) {
                 self.write_off(id, acknowledged);
@@ -328,7 +328,7 @@ impl State {
         {
             let steps = self.reconcile_next(id).or_else(|| self.renumber_next(id));
             budget.spend(steps.expect("a shard is listed only while it has work"));
-            if !self.shards.rows[id.0].is_recovering() {
+            if !self.shards.rows[id.0].is_recovering() || self.shards.is_collecting_inventory(id) {
                 self.head.recovering_shards.pop_front();
             }
         }

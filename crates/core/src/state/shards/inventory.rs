@@ -28,11 +28,22 @@ enum Stage {
     Comparing { next: Sequence, highest: Sequence },
     /// What remains in the list began after the backup.
     Adopting,
+    /// The process that sent the list was replaced before it had finished. Its successor is asked once this is empty.
+    Discarding,
 }
 
 impl super::Shards {
+    fn stage(&self, shard: ShardId) -> Option<Stage> {
+        self.rows[shard.0].inventory.as_ref().map(|listing| listing.stage)
+    }
+
     pub(super) fn is_collecting_inventory(&self, shard: ShardId) -> bool {
-        self.rows[shard.0].inventory.as_ref().is_some_and(|listing| listing.stage == Stage::Collecting)
+        self.stage(shard) == Some(Stage::Collecting)
+    }
+
+    /// Whether the shard has yet to send a complete list, and so may have seen more deliveries than the state knows of.
+    pub(super) fn lacks_inventory(&self, shard: ShardId) -> bool {
+        matches!(self.stage(shard), Some(Stage::Collecting | Stage::Discarding))
     }
 
     /// Changes a listing, if there is one, and keeps the count of listed parts true.
@@ -42,16 +53,6 @@ impl super::Shards {
         let result = change(listing);
         self.listed_parts += listing.len();
         Some(result)
-    }
-
-    /// A new process has taken the name, and what its predecessor has listed so far may be true of another disk.
-    pub(super) fn restart_inventory(&mut self, shard: ShardId, has_lost_data: bool) {
-        if self.is_collecting_inventory(shard) {
-            self.change_listing(shard, |listing| {
-                listing.held.clear();
-                listing.has_lost_data |= has_lost_data;
-            });
-        }
     }
 }
 
@@ -74,6 +75,19 @@ impl Listing {
 }
 
 impl State {
+    /// A new process has taken the name, and what its predecessor has listed so far may be true of another disk.
+    pub(super) fn restart_inventory(&mut self, id: ShardId, has_lost_data: bool) {
+        if !self.shards.lacks_inventory(id) {
+            return;
+        }
+        let listing = self.shards.rows[id.0].inventory.as_mut().expect("a shard that lacks an inventory has a listing");
+        listing.has_lost_data |= has_lost_data;
+        if listing.stage == Stage::Collecting && listing.len() > 0 {
+            listing.stage = Stage::Discarding;
+            self.head.recovering_shards.push_back(id);
+        }
+    }
+
     pub(in crate::state) fn take_inventory(&mut self, id: ShardId, session: SessionId, inventory: Inventory) {
         if self.shards.holder(id).session != session || !self.shards.is_collecting_inventory(id) {
             return;
@@ -99,9 +113,9 @@ impl State {
         self.head.recovering_shards.push_back(id);
     }
 
-    /// Deals with one part of a complete inventory. Returns how many steps that took, or `None` if there is no such list.
+    /// Deals with one part of a complete or abandoned list. Returns how many steps that took, or `None` if there is none.
     pub(super) fn reconcile_next(&mut self, id: ShardId) -> Option<usize> {
-        match self.shards.rows[id.0].inventory.as_ref()?.stage {
+        match self.shards.stage(id)? {
             Stage::Collecting => None,
             Stage::Comparing { next, highest } => {
                 let Some((&number, &part)) = self.shards.parts(id).range(next..).next() else {
@@ -119,13 +133,24 @@ impl State {
                 }
                 Some(1)
             }
+            Stage::Discarding => {
+                if self.shards.change_listing(id, |listing| listing.held.pop_first())?.is_none() {
+                    self.shards.change_listing(id, |listing| listing.stage = Stage::Collecting);
+                    self.challenge(id);
+                }
+                Some(1)
+            }
         }
     }
 
     fn finish_inventory(&mut self, id: ShardId) {
         self.shards.rows[id.0].inventory = None;
         self.shards.owing_inventories.remove(&id);
-        // Its next claim is answered with all that it is owed, in order.
+        self.challenge(id);
+    }
+
+    /// Makes the shard claim again. The answer to a claim asks for its inventory, or brings all that it is owed.
+    fn challenge(&mut self, id: ShardId) {
         self.out.effects.push(Effect::Dismiss(self.shards.holder(id).session, Dismissal::Challenged));
     }
 

@@ -1,7 +1,7 @@
 //! The work and the memory that one entry can cause are bounded, and what is left over is done in later entries.
 
 use super::{
-    restores::{plan, report, settle},
+    restores::{list, plan, report, settle},
     *,
 };
 
@@ -306,4 +306,23 @@ fn a_transaction_times_out_while_votes_keep_arriving_faster_than_they_are_decide
         log.stall(seconds(1));
     }
     assert_eq!(log.transaction("waiting").decision, Some(Decision::Abort(AbortCause::TimedOut)));
+}
+
+#[test]
+fn the_unfinished_list_of_a_process_that_is_replaced() {
+    let mut log = with_small_budget();
+    log.restore(plan(&log));
+    let first = log.shard("a");
+    let held = Vec::from_iter((1..=MANY as u64).map(|part| (part, "only on the first one's disk", true)));
+    list(&mut log, first, MANY as u64, &held, MANY + 1);
+
+    let discarded = |log: &Log| MANY - log.state.transaction_bytes() / ROW_BYTES;
+    let mut second = first;
+    expect_gradual(&mut log, discarded, |log| {
+        second = granted(log.run(open_shard(claim("a", 2, 1, Intent::Replace(first.session)), 9)));
+        assert!(!log.state.wants_inventory(shard_id(second)), "there is nowhere to put a list yet");
+    });
+    assert_eq!(log.effects, [Effect::Dismiss(second.session, Dismissal::Challenged)], "it is asked at its next claim");
+    list(&mut log, second, 9, &[(9, "held", true)], 1);
+    assert_eq!(Vec::from_iter(log.state.doubts().map(|doubt| doubt.key)), ["held"]);
 }
