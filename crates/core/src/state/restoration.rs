@@ -4,8 +4,9 @@
 //! may have decided is decided again: its open transactions are in doubt, its open jobs are lost, and every number that
 //! it may have issued is skipped. Each shard says what it still holds before it is sent anything.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
+use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use super::{Image, State, Wish};
@@ -40,7 +41,8 @@ pub struct Restoration {
     pub lost_jobs: u64,
     newcomers: Vec<ReplicaId>,
     /// Whether each doubt that has been settled commits. One that only shards knew of is here from the start.
-    pub(super) verdicts: BTreeMap<KeyId, Option<bool>>,
+    /// The map is persistent, or the first change after each snapshot would copy all of it.
+    pub(super) verdicts: RedBlackTreeMapSync<KeyId, Option<bool>>,
 }
 
 impl Image {
@@ -84,7 +86,7 @@ impl State {
         self.head.restoration.as_deref()
     }
 
-    pub(super) fn verdicts_mut(&mut self) -> &mut BTreeMap<KeyId, Option<bool>> {
+    pub(super) fn verdicts_mut(&mut self) -> &mut RedBlackTreeMapSync<KeyId, Option<bool>> {
         &mut Arc::make_mut(self.head.restoration.as_mut().expect("only a restored cluster has doubts")).verdicts
     }
 

@@ -1,7 +1,6 @@
 //! What a shard holds after a restore. Its word replaces the backup's, and its numbers go on from the last that it saw.
 
-use std::collections::{BTreeMap, btree_map::Entry};
-
+use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,8 +11,8 @@ use crate::{
 /// A shard's inventory, from the restore until all of it has been taken into the state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Listing {
-    /// The listed parts that have not been dealt with yet.
-    held: BTreeMap<Sequence, Held>,
+    /// The listed parts that have not been dealt with yet. A snapshot shares the map, which may hold a million.
+    held: RedBlackTreeMapSync<Sequence, Held>,
     /// An operator has accepted that the shard's disk is older than the backup.
     has_lost_data: bool,
     stage: Stage,
@@ -58,16 +57,26 @@ impl super::Shards {
 
 impl Listing {
     pub(super) fn len(&self) -> usize {
-        self.held.len()
+        self.held.size()
+    }
+
+    fn pop_first(&mut self) -> Option<Held> {
+        let first = self.held.first()?.1.clone();
+        self.held.remove_mut(&first.part);
+        Some(first)
     }
 
     /// Looks up a part that the backup had open, and takes it off the list.
     fn find(&mut self, number: Sequence, key: &str, highest: Sequence) -> Finding {
         self.stage = Stage::Comparing { next: number.next(), highest };
-        match self.held.entry(number) {
-            Entry::Occupied(same) if same.get().key == *key => Finding::Held { voted_yes: same.remove().voted_yes },
-            Entry::Vacant(_) if number > highest => Finding::NeverAsked,
-            Entry::Vacant(_) if self.has_lost_data => Finding::MayBeForgotten,
+        match self.held.get(&number) {
+            Some(same) if same.key == *key => {
+                let voted_yes = same.voted_yes;
+                self.held.remove_mut(&number);
+                Finding::Held { voted_yes }
+            }
+            None if number > highest => Finding::NeverAsked,
+            None if self.has_lost_data => Finding::MayBeForgotten,
             // An earlier restore may have given the number to another transaction.
             _ => Finding::Gone,
         }
@@ -93,11 +102,13 @@ impl State {
             return;
         }
         let collect = |listing: &mut Listing| {
-            listing.held.extend(inventory.held.into_iter().map(|held| (held.part, held)));
+            for held in inventory.held {
+                listing.held.insert_mut(held.part, held);
+            }
             if listing.len() < inventory.total {
                 return None;
             }
-            let last_listed = listing.held.last_key_value().map(|(&last, _)| last);
+            let last_listed = listing.held.last().map(|(&last, _)| last);
             let highest = inventory.highest.max(last_listed.unwrap_or_default());
             listing.stage = Stage::Comparing { next: Sequence(0), highest };
             Some(highest)
@@ -127,14 +138,14 @@ impl State {
                 Some(self.weigh_part(part, finding))
             }
             Stage::Adopting => {
-                match self.shards.change_listing(id, |listing| listing.held.pop_first())? {
-                    Some((_, stray)) => self.adopt_stray(id, stray),
+                match self.shards.change_listing(id, Listing::pop_first)? {
+                    Some(stray) => self.adopt_stray(id, stray),
                     None => self.finish_inventory(id),
                 }
                 Some(1)
             }
             Stage::Discarding => {
-                if self.shards.change_listing(id, |listing| listing.held.pop_first())?.is_none() {
+                if self.shards.change_listing(id, Listing::pop_first)?.is_none() {
                     self.shards.change_listing(id, |listing| listing.stage = Stage::Collecting);
                     self.challenge(id);
                 }

@@ -326,3 +326,20 @@ fn the_unfinished_list_of_a_process_that_is_replaced() {
     list(&mut log, second, 9, &[(9, "held", true)], 1);
     assert_eq!(Vec::from_iter(log.state.doubts().map(|doubt| doubt.key)), ["held"]);
 }
+
+#[test]
+fn a_snapshot_copies_neither_an_inventory_nor_the_verdicts() {
+    const PARTS: u64 = 20_000;
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    let shard = log.shard("a");
+    let keys = Vec::from_iter((1..=PARTS).map(|part| format!("t-{part}")));
+    let held = Vec::from_iter((1..).zip(&keys).map(|(part, key)| (part, key.as_str(), true)));
+    log.configure(|settings| settings.steps_per_entry = PARTS as usize / 2);
+    list(&mut log, shard, PARTS, &held, held.len());
+
+    let mut image = None;
+    let taking = allocation_counter::measure(|| image = Some(log.state.image())).bytes_total;
+    let settling = allocation_counter::measure(|| log.state.settle(&"t-1".into(), true, true).unwrap()).bytes_total;
+    assert!(taking < 2 * PARTS && settling < 2 * PARTS, "{taking} bytes for the image, {settling} for one verdict");
+}

@@ -228,7 +228,8 @@ impl State {
     /// Takes in a part of a transaction that began after the backup. Each gets a row of its own, under no client's key,
     /// since another shard may report the same transaction at any later time.
     pub(in crate::state) fn adopt_stray(&mut self, shard: ShardId, Held { part, key, voted_yes }: Held) {
-        self.verdicts_mut().entry(KeyId::new(Kind::Transaction, &key)).or_default();
+        let verdict = self.verdict_on(&key);
+        self.verdicts_mut().insert_mut(KeyId::new(Kind::Transaction, &key), verdict);
         let serial = self.next_operation();
         let part = Part {
             shard,
@@ -280,7 +281,7 @@ impl State {
     }
 
     fn record_verdict(&mut self, key: &Key, commit: bool) {
-        self.verdicts_mut().insert(KeyId::new(Kind::Transaction, key), Some(commit));
+        self.verdicts_mut().insert_mut(KeyId::new(Kind::Transaction, key), Some(commit));
         let Doubts { open, settled } = &mut self.transactions.doubts;
         let (key, doubt) = open.remove_entry(key).expect("it is in doubt");
         settled.insert(key, doubt.rows);
