@@ -22,6 +22,11 @@ pub(super) struct Log {
     time: LogTime,
 }
 
+pub(super) struct Backup {
+    image: Image,
+    disk: BTreeMap<KeyId, Record>,
+}
+
 impl Log {
     pub(super) fn new() -> Self {
         let mut log = Self {
@@ -102,8 +107,17 @@ impl Log {
 
     /// The cluster is lost, and a new one starts from what it holds now.
     pub(super) fn restore(&mut self, plan: RestorePlan) {
+        self.restore_from(self.backup(), plan);
+    }
+
+    pub(super) fn backup(&self) -> Backup {
+        Backup { image: self.state.image(), disk: self.disk.clone() }
+    }
+
+    pub(super) fn restore_from(&mut self, backup: Backup, plan: RestorePlan) {
         self.wall = plan.now;
-        let (Snapshot { term, image }, lost) = self.state.image().restore_from_backup(plan);
+        let (Snapshot { term, image }, lost) = backup.image.restore_from_backup(plan);
+        self.disk = backup.disk;
         self.disk.extend(lost);
         self.state = State::restore(image);
         self.time = self.state.time();
@@ -171,7 +185,7 @@ impl Log {
         self.run(Command::WorkerReport(worker, report));
     }
 
-    fn status(&self, kind: Kind, key: &str) -> Option<Status> {
+    pub(super) fn status(&self, kind: Kind, key: &str) -> Option<Status> {
         let id = KeyId::new(kind, key);
         self.state.status(id).or_else(|| self.disk.get(&id).map(|record| record.status.clone()))
     }

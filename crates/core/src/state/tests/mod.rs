@@ -6,6 +6,7 @@ mod jobs;
 mod keys;
 mod pins;
 mod properties;
+mod recoveries;
 mod restores;
 mod sessions;
 mod survey;

@@ -243,26 +243,31 @@ fn heal(log: &mut Log, told: &mut Told) {
     }
 }
 
+fn play(moments: Vec<Moment>) -> (Log, Told) {
+    let (mut log, mut told) = (Log::new(), Told::default());
+    for shard in SHARDS {
+        log.shard(shard);
+    }
+    for moment in moments {
+        log.stall(moment.after);
+        log.wall = moment.clock_jumps_to.map_or(log.wall, UnixMillis);
+        log.keeps_restoring = moment.restore;
+        if moment.election {
+            log.elect();
+            told.hear(&log, &[]);
+        }
+        let commands: Vec<_> = moment.moves.into_iter().filter_map(|step| command(&log, step)).collect();
+        log.entry(moment.directives, &commands);
+        told.hear(&log, &commands);
+        assert!(log.state.has_due_work() || !has_job_beside_free_slot(&log.state));
+    }
+    (log, told)
+}
+
 proptest! {
     #[test]
     fn any_log_tells_one_story_and_leaves_nothing_stuck(moments in vec(moment(), 0..60)) {
-        let (mut log, mut told) = (Log::new(), Told::default());
-        for shard in SHARDS {
-            log.shard(shard);
-        }
-        for moment in moments {
-            log.stall(moment.after);
-            log.wall = moment.clock_jumps_to.map_or(log.wall, UnixMillis);
-            log.keeps_restoring = moment.restore;
-            if moment.election {
-                log.elect();
-                told.hear(&log, &[]);
-            }
-            let commands: Vec<_> = moment.moves.into_iter().filter_map(|step| command(&log, step)).collect();
-            log.entry(moment.directives, &commands);
-            told.hear(&log, &commands);
-            prop_assert!(log.state.has_due_work() || !has_job_beside_free_slot(&log.state));
-        }
+        let (mut log, mut told) = play(moments);
         heal(&mut log, &mut told);
 
         let state = &log.state;
@@ -270,6 +275,44 @@ proptest! {
         prop_assert_eq!((state.open_jobs(), state.job_bytes(), state.next_timer()), (0, 0, None));
         prop_assert!(state.shards().all(|shard| (shard.parts, shard.bytes) == (0, 0)));
         prop_assert_eq!(log.disk.len() as u64, state.operations(), "all that was accepted has one record");
+        for (key, step) in told.decisions {
+            prop_assert_eq!(log.transaction(&key).decision == Some(Decision::Commit), step == Step::Commit);
+        }
+    }
+
+    /// The backup may catch any kind of due work half done.
+    #[test]
+    fn any_log_can_be_restored_and_starts_no_job_that_may_have_run_its_last_attempt(
+        moments in vec(moment(), 0..40),
+        rerun_jobs: bool,
+        commit: bool,
+    ) {
+        let (mut log, mut told) = play(moments);
+        let mut last_attempts = running(&log);
+        last_attempts.retain(|(_, dispatch)| {
+            let job = &log.state.jobs.rows[log.state.jobs.by_key[&KeyId::new(Kind::Job, &dispatch.job)]];
+            !matches!(job.submission.spec.retries, Retries::UpTo { attempts, .. } if dispatch.attempt < attempts)
+        });
+        log.keeps_restoring = true;
+        log.restore(RestorePlan { rerun_jobs, ..restores::plan(&log) });
+        for (id, name) in SHARDS.into_iter().enumerate() {
+            let highest = log.state.next_delivery(ShardId(id)).0;
+            restores::report(&mut log, name, highest, &[]);
+        }
+        log.finish_due_work();
+        for doubt in Vec::from_iter(log.state.doubts()) {
+            prop_assert_eq!(restores::settle(&mut log, &doubt.key, commit), Verdict::Done);
+        }
+        log.finish_due_work();
+        heal(&mut log, &mut told);
+
+        let state = &log.state;
+        prop_assert_eq!((state.open_transactions(), state.transaction_bytes()), (0, 0));
+        prop_assert_eq!((state.open_jobs(), state.job_bytes(), state.next_timer()), (0, 0, None));
+        prop_assert_eq!(log.disk.len() as u64, state.operations(), "all that was accepted has one record");
+        for (_, dispatch) in last_attempts {
+            prop_assert!(matches!(log.job(&dispatch.job), Some(JobState::Lost(_))));
+        }
         for (key, step) in told.decisions {
             prop_assert_eq!(log.transaction(&key).decision == Some(Decision::Commit), step == Step::Commit);
         }
