@@ -12,6 +12,7 @@ mod sessions;
 mod survey;
 mod traces;
 mod transactions;
+mod worst_entries;
 
 use std::time::Duration;
 
