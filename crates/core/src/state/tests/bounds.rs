@@ -343,3 +343,16 @@ fn a_snapshot_copies_neither_an_inventory_nor_the_verdicts() {
     let settling = allocation_counter::measure(|| log.state.settle(&"t-1".into(), true, true).unwrap()).bytes_total;
     assert!(taking < 2 * PARTS && settling < 2 * PARTS, "{taking} bytes for the image, {settling} for one verdict");
 }
+
+#[test]
+fn a_shard_may_be_ahead_of_the_backup_while_an_earlier_list_is_discarded() {
+    let mut log = with_small_budget();
+    log.restore(plan(&log));
+    let first = log.shard("a");
+    let held = Vec::from_iter((1..=MANY as u64).map(|part| (part, "one", true)));
+    list(&mut log, first, MANY as u64, &held, MANY + 1);
+    let second = granted(log.run(open_shard(claim("a", 2, 1, Intent::Replace(first.session)), 9)));
+    granted(log.run(open_shard(claim("a", 3, 1, Intent::Replace(second.session)), 9)));
+    log.finish_due_work();
+    assert!(log.state.wants_inventory(shard_id(first)));
+}

@@ -43,14 +43,14 @@ fn event() -> impl Strategy<Value = Event> {
     prop_oneof![
         6 => (1..6usize, vec(shard(), 1..4)).prop_map(|(count, shards)| Event::Begin(count, shards)),
         10 => (shard(), most()).prop_map(|(shard, most)| Event::Serve(shard, most)),
-        2 => (shard(), most()).prop_map(|(shard, most)| Event::ServeUnheard(shard, most)),
+        5 => (shard(), most()).prop_map(|(shard, most)| Event::ServeUnheard(shard, most)),
         8 => (shard(), most()).prop_map(|(shard, most)| Event::List(shard, most)),
-        2 => shard().prop_map(Event::Restart),
+        4 => shard().prop_map(Event::Restart),
         1 => shard().prop_map(Event::CopyDisk),
-        1 => shard().prop_map(Event::LoseData),
+        2 => shard().prop_map(Event::LoseData),
         2 => Just(Event::Idle),
         1 => Just(Event::TimeOut),
-        1 => Just(Event::Backup),
+        2 => Just(Event::Backup),
         1 => Just(Event::Restore),
         2 => Just(Event::Settle),
     ]
@@ -75,7 +75,7 @@ struct Stream {
 
 struct Shard {
     disk: Disk,
-    copy: Option<Disk>,
+    copy: Disk,
     has_lost_data: bool,
     incarnation: u64,
     serial: u64,
@@ -106,7 +106,7 @@ impl Cluster {
         log.configure(|settings| settings.steps_per_entry = steps_per_entry);
         let shards = SHARDS.map(|name| Shard {
             disk: Disk::default(),
-            copy: None,
+            copy: Disk::default(),
             has_lost_data: false,
             incarnation: 1,
             serial: 1,
@@ -284,7 +284,7 @@ impl Cluster {
         for shard in &mut self.shards {
             shard.stream = None;
             // Numbers are issued again after a restore, so a disk from before one is beyond any promise.
-            shard.copy = None;
+            shard.copy = shard.disk.clone();
         }
         self.after_entry();
         (0..SHARDS.len()).for_each(|at| self.restart(at));
@@ -317,13 +317,11 @@ impl Cluster {
             }
             Event::List(at, most) => self.list(at, most),
             Event::Restart(at) => self.restart(at),
-            Event::CopyDisk(at) => self.shards[at].copy = Some(self.shards[at].disk.clone()),
+            Event::CopyDisk(at) => self.shards[at].copy = self.shards[at].disk.clone(),
             Event::LoseData(at) => {
-                if let Some(copy) = self.shards[at].copy.clone() {
-                    self.shards[at].disk = copy;
-                    self.shards[at].has_lost_data = true;
-                    self.restart(at);
-                }
+                self.shards[at].disk = self.shards[at].copy.clone();
+                self.shards[at].has_lost_data = true;
+                self.restart(at);
             }
             Event::Idle => self.wait(seconds(1)),
             Event::TimeOut => self.wait(VOTE_TIMEOUT),
@@ -367,6 +365,8 @@ impl Cluster {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
     #[test]
     fn disasters_in_the_middle_of_due_work_contradict_nothing_and_leave_nothing_stuck(
         steps_per_entry in select(&[1, 2, 5]),
