@@ -48,6 +48,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one replica
     Server(Box<nodes::server::Args>),
+    /// Run a gateway, which holds the connections of clients, shards and workers for the replicas
+    Gateway(Box<gavel_server::GatewayConfig>),
     /// Run a shard that counts stock, or make a PostgreSQL database a shard
     Shard(Box<nodes::shard::Command>),
     /// Run a program for each job
@@ -83,6 +85,7 @@ impl Command {
         match self {
             Self::Dev(args) => dev::run(args).await?,
             Self::Server(args) => nodes::server::run(*args).await?,
+            Self::Gateway(config) => nodes::gateway::run(*config).await?,
             Self::Shard(command) => command.run().await?,
             Self::Worker(args) => nodes::worker::run(args).await?,
             Self::Txn(command) => return command.run().await,
@@ -125,9 +128,9 @@ fn parse() -> Result<Cli, clap::Error> {
 fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
     process::abort_on_panic();
     process::die_with_parent_if_asked()?;
-    logging::start(log_format, matches!(command, Command::Server(_)))?;
+    logging::start(log_format, matches!(command, Command::Server(_) | Command::Gateway(_)))?;
     let mut runtime = match command {
-        Command::Server(_) => runtime::Builder::new_multi_thread(),
+        Command::Server(_) | Command::Gateway(_) => runtime::Builder::new_multi_thread(),
         Command::Shard(ref shard) if shard.is_concurrent() => runtime::Builder::new_multi_thread(),
         _ => runtime::Builder::new_current_thread(),
     };

@@ -20,8 +20,6 @@ const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(200);
 const CHECK_EVERY: Duration = Duration::from_millis(25);
 /// After this long without a commit, silence is no fault of a shard's or a worker's.
 const STALL: Duration = Duration::from_millis(750);
-/// While a front is under strain, a lease lasts this many times as long, so that an overload costs only time.
-const LENIENCY: u32 = 4;
 
 pub(crate) struct Sequencer {
     epoch: Epoch,
@@ -34,7 +32,6 @@ pub(crate) struct Sequencer {
     directives: Vec<Directive>,
     last_entry: LogTime,
     last_check: LogTime,
-    strained_at: Option<LogTime>,
     /// The run of each replica that was last proposed for admission.
     admitting: HashMap<ReplicaId, BootId>,
     /// When each worker was last heard from, or `None` once its expiry has been proposed.
@@ -58,7 +55,6 @@ impl Sequencer {
             ],
             last_entry: origin.0,
             last_check: LogTime(0),
-            strained_at: None,
             admitting: HashMap::default(),
             leases: HashMap::default(),
         }
@@ -72,10 +68,6 @@ impl Sequencer {
         // Followers reset their origin only when the time moves. One that kept an earlier origin would, on
         // becoming leader, jump ahead of this epoch's clock and cut its delays short.
         self.origin.0 + now.monotonic.saturating_sub(self.origin.1).max(Duration::from_micros(1))
-    }
-
-    pub(crate) fn note_strain(&mut self, now: Now) {
-        self.strained_at = Some(self.time(now));
     }
 
     /// Takes each parcel once, and in order. Returns the number from which the front must send again, if any.
@@ -170,8 +162,6 @@ impl Sequencer {
         let mut renewed = HashMap::with_capacity_and_hasher(self.leases.len(), Default::default());
         for session in state.worker_sessions() {
             let lease = state.worker_lease(session).expect("the session is open");
-            let is_strained = self.strained_at.is_some_and(|at| time.since(at) < lease / 2);
-            let lease = if is_strained { lease * LENIENCY } else { lease };
             let mut heard = self.leases.get(&session).copied().unwrap_or(Some(time));
             let has_room = self.directives.len() < state.settings().steps_per_entry;
             if has_room && heard.take_if(|heard| time.since(*heard) > lease).is_some() {

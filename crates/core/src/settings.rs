@@ -35,8 +35,9 @@ pub struct Settings {
     pub backlog_bytes: usize,
     /// The most requests that this replica works on at once.
     pub max_calls: usize,
-    /// The most streams that may wait here while no replica serves. Operators must still be able to connect.
-    pub most_waiting: usize,
+    /// How much of their calls all gateways together may have on its way to the log through this replica. It must
+    /// cover what arrives during one commit; whatever is beyond that only waits here, where it cannot be shed.
+    pub window_bytes: usize,
 }
 
 /// The settings that applying an entry depends on. They are the leader's, from its first batch on.
@@ -80,7 +81,7 @@ impl Default for Settings {
             shard_backlog: 50_000,
             backlog_bytes: 512 << 20,
             max_calls: 100_000,
-            most_waiting: 100_000,
+            window_bytes: 4 << 20,
         }
     }
 }

@@ -20,6 +20,8 @@ pub const WORKER_SLOTS: u32 = 10_000;
 pub const INVENTORY_PARTS: usize = 1 << 20;
 /// One gRPC message or HTTP body.
 pub const FRAME_BYTES: usize = 4 << 20;
+/// One request in a frame. A gateway must be able to add it to a frame of its own that is nearly full.
+pub const ITEM_BYTES: usize = 3 << 20;
 /// The most requests in one frame.
 pub const FRAME_ITEMS: usize = 4096;
 /// The most entries in all the lists of one request on a stream, numbers aside. More are refused without being decoded.
@@ -31,5 +33,7 @@ pub const LISTED_NUMBERS: usize = 1 << 16;
 /// A sender stops adding items to a frame once it is this big.
 pub const FRAME_TARGET_BYTES: usize = 256 << 10;
 
+/// How long a request waits if it does not say.
+pub const DEFAULT_WAIT_MS: u64 = 30_000;
 /// A transaction that has been open for this long counts as stuck.
 pub const STUCK_AFTER_MS: u64 = 5000;

@@ -68,7 +68,7 @@ async fn streams_that_know_only_some_replicas_are_not_passed_to_and_fro_for_ever
 async fn streams_that_are_given_one_replica_spread_over_the_others() {
     let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
     let connections = Vec::from_iter((0..30).map(|_| Connection::open([cluster.http("replica-1").0]).unwrap()));
-    let has_some = |name: &str| connections.iter().any(|connection| connection.replica().is_some_and(|at| at == name));
+    let has_some = |name: &str| connections.iter().any(|connection| connection.gateway().is_some_and(|at| at == name));
     until("each replica has some", async || ["replica-1", "replica-2", "replica-3"].into_iter().all(has_some)).await;
 }
 

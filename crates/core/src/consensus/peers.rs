@@ -10,8 +10,6 @@ const LONGEST_HICCUP: Duration = Duration::from_secs(1);
 const LONGEST_ALLOWANCE: Duration = Duration::from_millis(1100);
 /// The allowance wears off at one part in this many of the time that passes.
 const WEAR: u32 = 25;
-/// How long the backlog of an election may clog a crowded network.
-const SETTLING: Duration = Duration::from_secs(3);
 const FORGET_STRANGER_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
@@ -25,8 +23,6 @@ pub(super) struct Peer {
     newest: Option<Duration>,
     /// How long a silence it is allowed, if that is more than the failure timeout.
     allowance: Duration,
-    /// Until then it is allowed the longest hiccup.
-    excused_until: Duration,
     /// The latest that was addressed to this run of ours.
     pub(super) pulse: Option<Pulse>,
     pulse_written_at: Duration,
@@ -126,41 +122,10 @@ impl Consensus {
         self.peers.keys().copied()
     }
 
-    /// While the network is full, as just after an election, a silence is far more often a queue than a failure.
-    pub(crate) fn excuse_the_living(&mut self) {
-        for id in self.peers().filter(|&id| self.hears(id)).collect::<Vec<_>>() {
-            self.peers.get_mut(&id).expect("it was heard").excused_until = self.now + SETTLING;
-        }
-    }
-
     pub(super) fn hears(&self, id: ReplicaId) -> bool {
-        let Some(&Peer { heard_at, has_hung_up, allowance, excused_until, .. }) = self.peers.get(&id) else {
-            return false;
-        };
-        let allowance = match allowance {
-            _ if has_hung_up => Duration::ZERO,
-            _ if self.now < excused_until => allowance.max(LONGEST_HICCUP),
-            _ => allowance,
-        };
+        let Some(&Peer { heard_at, has_hung_up, allowance, .. }) = self.peers.get(&id) else { return false };
+        let allowance = if has_hung_up { Duration::ZERO } else { allowance };
         heard_at.is_some_and(|at| self.now < at + self.timers.failure_timeout.max(allowance))
-    }
-
-    pub(crate) fn has_heard_within(&self, id: ReplicaId, span: Duration) -> bool {
-        self.peers.get(&id).and_then(|peer| peer.heard_at).is_some_and(|at| self.now < at + span)
-    }
-
-    /// A new run that cannot hear this replica is heard, but its pulses are dropped, so the last run's gossip remains.
-    pub(crate) fn has_news_within(&self, id: ReplicaId, span: Duration) -> bool {
-        self.pulse_of(id).is_some() && self.has_heard_within(id, span)
-    }
-
-    pub(crate) fn has_heard_majority_within(&self, span: Duration) -> bool {
-        self.roster().has_majority(|voter| voter == self.id || self.has_heard_within(voter, span))
-    }
-
-    /// Whether too few are left for a quorum, without those whose connections have closed.
-    pub(crate) fn has_majority_hung_up(&self) -> bool {
-        !self.roster().has_majority(|voter| self.peers.get(&voter).is_none_or(|peer| !peer.has_hung_up))
     }
 
     /// Whether messages have lately got through in both directions.

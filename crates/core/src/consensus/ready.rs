@@ -28,10 +28,6 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn has_committed(&self) -> bool {
-        !self.committed.is_empty()
-    }
-
     /// The next entry to apply. It is committed, and durable on this replica.
     pub(crate) fn next_committed(&mut self) -> Option<Entry> {
         self.applied_at = self.now;

@@ -154,7 +154,7 @@ impl Host {
         Ok(Options {
             credentials: self.keyring.credentials(self.role)?,
             leader_only: cluster.connect_to == ConnectTo::Leader,
-            patience: cluster.patience_ms.map_or(defaults.patience, Duration::from_millis),
+            keepalive_timeout: cluster.patience_ms.map_or(defaults.keepalive_timeout, Duration::from_millis),
             local_address: self.args.local_address,
             ..defaults
         })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use gavel_core::{
     Code, Input, Refusal, StreamId,
-    front::{Reply, Terms},
+    handler::{Frame, Reply},
 };
 use tokio::sync::{Semaphore, mpsc};
 
@@ -58,8 +58,8 @@ impl Dispatcher {
     }
 
     /// Withholds the large answers that there is no room for.
-    pub(super) fn send(&mut self, stream: StreamId, terms: Terms, items: Vec<(u64, Reply)>) {
-        let mut replies = Replies { items: items.into(), terms, shares: Vec::new() };
+    pub(super) fn send(&mut self, stream: StreamId, Frame { status, directory, items }: Frame) {
+        let mut replies = Replies { items: items.into(), status, directory, shares: Vec::new() };
         for (_, reply) in &mut replies.items {
             let Reply::Status { status, .. } = reply else { continue };
             if let bytes @ LARGE_ANSWER_BYTES.. = status.bytes() {

@@ -13,7 +13,7 @@ use std::{
 
 use gavel_core::{
     Milestone,
-    front::{Action, Request},
+    handler::{Action, Request},
 };
 use gavel_proto::{Code, Problem};
 

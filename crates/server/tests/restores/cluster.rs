@@ -6,7 +6,7 @@ use gavel_core::{
     BootId, ClusterSettings, Decision, Epoch, KeyId, Keyed, Kind, LogTime, PartSpec, Position, Record, ReplicaId,
     Sequence, Status, TransactionSpec, UnixMillis,
     consensus::{Entry, Member},
-    front::{Reply, Request},
+    handler::{Reply, Request},
     state::{
         Applied, Batch, Command, Directive, Effect, Grant, Image, KeyCheck, Order, Parcel, Participant, RestorePlan,
         ShardId, State, Verdict,
@@ -88,7 +88,10 @@ impl Cluster {
         let items = self.state.deliveries_from(shard, node.next_delivery).filter_map(|(_, delivery)| delivery);
         let items: Vec<_> = items.collect();
         node.next_delivery = items.last().map_or(node.next_delivery, |last| last.number.next());
-        send(node, Reply::Deliveries { epoch: self.state.epoch(), floor: self.state.floor(shard), items });
+        send(
+            node,
+            Reply::Deliveries { epoch: self.state.epoch(), floor: self.state.floor(shard), items, has_more: false },
+        );
     }
 
     /// Takes the next message of one shard's.

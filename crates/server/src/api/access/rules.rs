@@ -21,6 +21,8 @@ pub(super) enum Need {
     BeShard,
     /// This includes completing an attempt with a transaction.
     BeWorker,
+    /// Relay requests, each of which is judged by its own sender's token.
+    BeGateway,
 }
 
 impl Need {
@@ -35,6 +37,7 @@ impl Need {
             Self::Operate => &[Admin],
             Self::BeShard => &[Shard],
             Self::BeWorker => &[Worker],
+            Self::BeGateway => &[Gateway],
         }
     }
 }
@@ -70,6 +73,7 @@ const HTTP: &[(&str, &str, Need)] = &[
 const STREAMING: &[(&str, Need)] = &[
     // Each item on it is judged too.
     ("/gavel.v1.Gavel/Exchange", Need::AnyToken),
+    ("/gavel.v1.Gavel/Link", Need::BeGateway),
     ("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", Need::AnyToken),
     ("/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo", Need::AnyToken),
 ];

@@ -1,13 +1,13 @@
-//! A stream's `Requests`, whose items are decoded one at a time.
+//! A stream's `Requests` or a link's `LinkRequests`, whose items are decoded a batch at a time.
 
-use bytes::{Buf, Bytes};
-use gavel_proto::{Code, Problem, Request, limits, request::Body};
-use prost::Message;
+use bytes::Bytes;
+use gavel_proto::{Code, Problem, limits};
+use prost::{Message, Name};
 use tonic::Status;
 
 use super::{Incoming, garbled, lists};
 
-/// The number of `Requests.items`.
+/// The number of the field `items`.
 const ITEMS_FIELD: u32 = 1;
 /// A stream that does not read its refusals holds no more than this many.
 const BATCH_ITEMS: usize = 256;
@@ -19,8 +19,8 @@ pub(crate) struct Frame {
     items: usize,
 }
 
-/// A request's id, and its body or why that was not decoded.
-type Item = (u64, Result<Option<Body>, Problem>);
+/// A request, or its id and why it was not decoded.
+type Item<T> = Result<T, (u64, Problem)>;
 
 /// A `Request`, less its body.
 #[derive(Message)]
@@ -72,15 +72,15 @@ impl Frame {
     }
 
     /// An item that lists too much is refused alone, because a stream may have many users.
-    pub(crate) fn decode_next(&mut self) -> Result<Option<Item>, Status> {
-        let mut after = &self.rest[..];
-        let Some(item) = take_item(&mut after)? else { return Ok(None) };
-        let decoded = match lists::check::<Request>(item, limits::ITEM_ENTRIES).map_err(garbled)? {
-            None => Request::decode(self.rest.slice_ref(item)).map(|Request { id, body }| (id, Ok(body))),
-            Some(problem) => Envelope::decode(item).map(|Envelope { id }| (id, Err(problem))),
-        };
-        self.rest.advance(self.rest.len() - after.len());
-        self.items -= 1;
-        decoded.map(Some).map_err(garbled)
+    pub(crate) fn decode<T: Message + Name + Default>(self) -> Result<Vec<Item<T>>, Status> {
+        let mut items = Vec::with_capacity(self.items);
+        let mut rest = &self.rest[..];
+        while let Some(item) = take_item(&mut rest)? {
+            items.push(match lists::check::<T>(item, limits::ITEM_ENTRIES).map_err(garbled)? {
+                None => Ok(T::decode(self.rest.slice_ref(item)).map_err(garbled)?),
+                Some(problem) => Err((Envelope::decode(item).map_err(garbled)?.id, problem)),
+            });
+        }
+        Ok(items)
     }
 }

@@ -1,0 +1,143 @@
+//! What a gateway tells its streams of itself: whether it serves, where else they could go, and when they should.
+
+use std::{collections::VecDeque, time::Duration};
+
+use gavel_proto::{Addresses, Code, GoAway, Hello, PROTOCOL_VERSION, Problem, Unavailable, Welcome, reply::Body};
+
+use crate::{
+    Gateway, Life, StreamId,
+    streams::{Greeting, Told},
+    tuning::{DRAIN_WITHIN, MOVE_AFTER, MOVE_SPACING, RETRY_AFTER},
+};
+
+/// Sends streams away a few at a time, so that the other gateways see no storm of connections.
+pub(crate) struct Drain {
+    reason: &'static str,
+    untold: VecDeque<StreamId>,
+    spacing: Duration,
+    next_at: Duration,
+}
+
+impl Gateway {
+    pub(crate) fn greet(&mut self, from: StreamId, id: u64, hello: Hello) {
+        if let Err(why) = self.check_hello(&hello) {
+            self.refusals.push(why.clone());
+            self.streams.send(from, id, Body::Problem(why.clone()));
+            return self.streams.end(from, why);
+        }
+        let Some(stream) = self.streams.live(from) else { return };
+        stream.greeting = Some(Greeting { leader_only: hello.leader_only, told: Told::Unavailable });
+        let is_new = self.streams.greeted.insert(from);
+        self.tell_state(from, id, self.unavailable_to(hello.leader_only));
+        if let Some(drain) = self.drain.as_mut().filter(|_| is_new) {
+            drain.untold.push_back(from);
+        }
+    }
+
+    fn check_hello(&self, Hello { protocol_version, cluster, .. }: &Hello) -> Result<(), Problem> {
+        let own = &self.settings.cluster;
+        let detail = if *protocol_version != PROTOCOL_VERSION {
+            format!("this gateway speaks protocol {PROTOCOL_VERSION}, not {protocol_version}; upgrade the older side")
+        } else if !cluster.is_empty() && cluster != own {
+            format!("this is cluster {own:?}, not \"{cluster:.200}\"; check the endpoints, and any data directory")
+        } else {
+            return Ok(());
+        };
+        Err(Problem::new(Code::Invalid, detail))
+    }
+
+    fn unavailable_to(&self, leader_only: bool) -> Option<Problem> {
+        let not_leader = || Problem::new(Code::NoQuorum, "this is not the leader, which the stream asked for");
+        self.unavailable().or_else(|| (leader_only && self.home_follows()).then(not_leader))
+    }
+
+    fn home_follows(&self) -> bool {
+        self.home_status().is_some_and(|status| status.follows)
+    }
+
+    fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
+        let Some(greeting) = self.streams.live(to).and_then(|stream| stream.greeting.as_mut()) else { return };
+        greeting.told = if unavailable.is_some() { Told::Unavailable } else { Told::Welcome };
+        let notice = match unavailable {
+            None => Body::Welcome(Welcome {
+                cluster: self.settings.cluster.clone(),
+                gateway: self.settings.name.clone(),
+                addresses: self.addresses.clone(),
+            }),
+            Some(problem) => {
+                let spread = RETRY_AFTER + 2 * MOVE_SPACING * self.streams.greeted.len() as u32;
+                let problem = Problem { retry_after_ms: spread.as_millis() as u32, ..problem };
+                Body::Unavailable(Unavailable { problem: Some(problem) })
+            }
+        };
+        self.streams.send(to, id, notice);
+    }
+
+    /// Tells each stream of any change in whether it is served. With a new home, participants must also claim again.
+    pub(crate) fn announce_state(&mut self, has_new_home: bool) {
+        let state = (self.unavailable().is_none(), self.home_follows());
+        if std::mem::replace(&mut self.announced, state) == state && !has_new_home {
+            return;
+        }
+        for id in self.streams.greeted.clone() {
+            let Some(stream) = self.streams.live(id) else { continue };
+            let must_claim = has_new_home && stream.has_participants;
+            let &Greeting { leader_only, told } = stream.greeting.as_ref().expect("it has said hello");
+            let unavailable = self.unavailable_to(leader_only);
+            let is_news = match unavailable {
+                None => told == Told::Unavailable || must_claim,
+                Some(_) => told == Told::Welcome,
+            };
+            if is_news {
+                self.tell_state(id, 0, unavailable);
+            }
+        }
+    }
+
+    /// Streams learn only of gateways like this one, so that those that were pointed away from the replicas stay away.
+    pub(crate) fn announce_addresses(&mut self) {
+        let Some(directory) = self.home_link().map(|link| &link.directory) else { return };
+        let listed = if self.settings.is_embedded { &directory.replicas } else { &directory.gateways };
+        if *listed == self.addresses {
+            return;
+        }
+        self.addresses = listed.clone();
+        for id in self.streams.greeted.clone() {
+            self.streams.send(id, 0, Body::Addresses(Addresses { addresses: self.addresses.clone() }));
+        }
+    }
+
+    fn reason_to_drain(&mut self) -> Option<&'static str> {
+        let home = self.home_status();
+        let is_replica_leaving = self.settings.is_embedded && home.is_some_and(|status| status.is_leaving);
+        let is_outlier = home.is_some_and(|status| status.is_outlier);
+        self.outlier_since = is_outlier.then(|| self.outlier_since.unwrap_or(self.now));
+
+        if self.life != Life::Running || is_replica_leaving {
+            Some("it is stopping")
+        } else if self.outlier_since.is_some_and(|since| self.now > since + MOVE_AFTER) {
+            Some("it is much slower than the others")
+        } else {
+            None
+        }
+    }
+
+    pub(crate) fn drain_if_needed(&mut self) {
+        let Some(reason) = self.reason_to_drain() else {
+            self.drain = None;
+            return;
+        };
+        let drain = self.drain.get_or_insert_with(|| {
+            let streams = self.streams.greeted.len() as u32;
+            tracing::info!(streams, reason, "asking streams to move to other gateways");
+            let spacing = MOVE_SPACING.min(DRAIN_WITHIN / 2 / streams.max(1));
+            Drain { reason, untold: self.streams.greeted.iter().copied().collect(), spacing, next_at: self.now }
+        });
+        while drain.next_at <= self.now
+            && let Some(stream) = drain.untold.pop_front()
+        {
+            drain.next_at += drain.spacing;
+            self.streams.send(stream, 0, Body::GoAway(GoAway { reason: drain.reason.into() }));
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Routes messages between a connection's users and whichever stream is current.
+
+use std::sync::{Mutex, MutexGuard};
+
+use foldhash::HashMap;
+use gavel_proto::{Code, Problem, Reply, Request, reply, request};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+
+use super::planner::Need;
+use crate::participant::Event;
+
+/// The most calls in flight on one connection.
+pub(super) const MAX_CALLS: usize = 1 << 17;
+const MAX_UNREAD_EVENTS: usize = 1 << 16;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Service {
+    Up { gateway: String },
+    Down(Problem),
+}
+
+pub(super) struct Multiplexer {
+    users: Mutex<Users>,
+    pub(super) service: watch::Sender<Service>,
+    /// See [`Connection::endpoints`](super::Connection::endpoints).
+    pub(super) endpoints: watch::Sender<Vec<String>>,
+    /// Wakes the driver, because the need has grown or the stream has been given up.
+    pub(super) changed: Notify,
+}
+
+#[derive(Default)]
+struct Users {
+    stream: Option<mpsc::Sender<Request>>,
+    last_id: u64,
+    calls: HashMap<u64, oneshot::Sender<reply::Body>>,
+    /// How many callers are waiting for a gateway that serves.
+    held_calls: usize,
+    participants: HashMap<u64, mpsc::Sender<Event>>,
+    /// The driver wants to hear of the next call.
+    wakes_on_call: bool,
+}
+
+/// Counts as a held call until it is dropped.
+pub(super) struct Held<'a>(&'a Multiplexer);
+
+impl Default for Multiplexer {
+    fn default() -> Self {
+        let connecting = Problem::new(Code::NoQuorum, "no gateway has answered yet; check the endpoints");
+        Self {
+            users: Mutex::default(),
+            service: watch::Sender::new(Service::Down(connecting)),
+            endpoints: watch::Sender::default(),
+            changed: Notify::new(),
+        }
+    }
+}
+
+impl Multiplexer {
+    fn users(&self) -> MutexGuard<'_, Users> {
+        self.users.lock().expect("nothing panics under this lock")
+    }
+
+    pub(super) fn place_call(&self, body: request::Body) -> Result<(u64, oneshot::Receiver<reply::Body>), Problem> {
+        let users = &mut *self.users();
+        let Some(stream) = users.stream.as_ref().filter(|stream| !stream.is_closed()) else {
+            return Err(Problem::new(Code::NoQuorum, "the connection is moving to another gateway; try again"));
+        };
+        let id = users.last_id + 1;
+        if users.calls.len() >= MAX_CALLS || stream.try_send(Request { id, body: Some(body) }).is_err() {
+            return Err(Problem::new(Code::Overloaded, "this connection has too many calls in flight; send fewer"));
+        }
+        let (reply, answer) = oneshot::channel();
+        users.last_id = id;
+        users.calls.insert(id, reply);
+        if std::mem::take(&mut users.wakes_on_call) {
+            self.changed.notify_one();
+        }
+        Ok((id, answer))
+    }
+
+    pub(super) fn hold_call(&self) -> Held<'_> {
+        self.users().held_calls += 1;
+        self.changed.notify_one();
+        Held(self)
+    }
+
+    pub(super) fn add_participant(&self) -> (u64, mpsc::Receiver<Event>) {
+        let users = &mut *self.users();
+        let (sender, events) = mpsc::channel(MAX_UNREAD_EVENTS);
+        let first = match &*self.service.borrow() {
+            Service::Up { .. } => Some(Event::Connected),
+            Service::Down(problem) => (!problem.code().is_retryable()).then(|| Event::Refused(problem.clone())),
+        };
+        if let Some(event) = first {
+            sender.try_send(event).expect("the channel is new");
+        }
+        users.last_id += 1;
+        users.participants.insert(users.last_id, sender);
+        self.changed.notify_one();
+        (users.last_id, events)
+    }
+
+    pub(super) fn forget(&self, id: u64) {
+        let mut users = self.users();
+        users.calls.remove(&id);
+        users.participants.remove(&id);
+    }
+
+    /// A participant's message is either sent or followed by a `Welcome`, never silently dropped.
+    pub(super) fn send(&self, id: u64, body: Option<request::Body>) {
+        let failed = self.users().stream.as_ref().is_some_and(|to| to.try_send(Request { id, body }).is_err());
+        if failed {
+            self.give_up_stream();
+        }
+    }
+
+    pub(super) fn ping(&self) {
+        self.send(0, None);
+    }
+
+    pub(super) fn give_up_stream(&self) {
+        self.users().stream = None;
+        self.changed.notify_one();
+    }
+
+    pub(super) fn is_given_up(&self) -> bool {
+        self.users().stream.is_none()
+    }
+
+    pub(super) fn has_participants(&self) -> bool {
+        !self.users().participants.is_empty()
+    }
+
+    pub(super) fn need(&self) -> Need {
+        self.users().need()
+    }
+
+    /// Fails the calls in flight. Without a stream, `problem` says why there is none.
+    pub(super) fn replace_stream(&self, stream: Option<mpsc::Sender<Request>>, problem: Option<Problem>) {
+        let mut users = self.users();
+        // Callers wake when their calls are dropped, and must find the service down.
+        if let Some(problem) = problem {
+            self.service.send_replace(Service::Down(problem));
+        }
+        users.stream = stream;
+        users.calls.clear();
+    }
+
+    /// Tells the users why calls cannot be sent, if they cannot. Only a `Welcome` brings the service up.
+    pub(super) fn publish(&self, problem: Option<Problem>, wakes_on_call: bool, known_need: Need) {
+        let mut users = self.users();
+        users.wakes_on_call = wakes_on_call;
+        if users.need() != known_need {
+            self.changed.notify_one();
+        }
+
+        let Some(problem) = problem else { return };
+        if !problem.code().is_retryable() {
+            for events in users.participants.values() {
+                // If it has no room now, it is told after the next attempt.
+                let _ = events.try_send(Event::Refused(problem.clone()));
+            }
+        }
+        let down = Service::Down(problem);
+        self.service.send_if_modified(|service| std::mem::replace(service, down.clone()) != down);
+    }
+
+    /// Hands over a frame from the current stream.
+    pub(super) fn route(&self, replies: Vec<Reply>) {
+        let users = &mut *self.users();
+        for Reply { id, body } in replies {
+            match body {
+                Some(reply::Body::Welcome(welcome)) => {
+                    if users.participants.values().any(|events| events.try_send(Event::Connected).is_err()) {
+                        users.stream = None;
+                    }
+                    self.service.send_replace(Service::Up { gateway: welcome.gateway });
+                }
+                Some(body) => match users.calls.remove(&id) {
+                    // The caller may have stopped waiting.
+                    Some(caller) => _ = caller.send(body),
+                    None => users.tell(id, Event::Message(body)),
+                },
+                None => {}
+            }
+        }
+    }
+
+    /// Hands over work from a stream that was given up. It is for the participant's fence to judge.
+    pub(super) fn route_late(&self, replies: Vec<Reply>) {
+        let users = self.users();
+        for Reply { id, body } in replies {
+            if let Some((events, event)) = users.participants.get(&id).zip(body.and_then(Event::late)) {
+                // The current stream brings all the same work, so nothing is lost if there is no room.
+                let _ = events.try_send(event);
+            }
+        }
+    }
+}
+
+impl Users {
+    fn need(&self) -> Need {
+        if !self.participants.is_empty() {
+            Need::Deliveries
+        } else if self.calls.len() + self.held_calls > 0 {
+            Need::Answers
+        } else {
+            Need::Nothing
+        }
+    }
+
+    fn tell(&mut self, participant: u64, event: Event) {
+        if self.participants.get(&participant).is_some_and(|events| events.try_send(event).is_err()) {
+            self.stream = None;
+        }
+    }
+}
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        self.0.users().held_calls -= 1;
+    }
+}
