@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::{Index, Input, Replica, Settings, consensus::Standing, front::Request};
+use gavel_core::{Index, Input, Replica, Settings, consensus::Standing, handler::Request};
 use gavel_proto::reply;
 use gavel_storage::{log::Limits, snapshot};
 

@@ -8,7 +8,6 @@ use std::{
 use gavel_core::{
     Index, Input, KeyId, LookUp, Need, Now, Output, Record, Replica, ReplicaId, Snapshot, StreamId, WriteNumber,
     consensus::{Entry, Write},
-    front,
 };
 use gavel_proto::{Reply, Request, reply};
 use gavel_server::wire;
@@ -80,7 +79,6 @@ pub(crate) struct Process {
     saved: Index,
     /// Each stream's party, and when its last message arrives.
     pub(super) streams: BTreeMap<StreamId, (usize, Duration)>,
-    crowd: Vec<StreamId>,
     tick_at: Duration,
     inbox: Queue<Input>,
     pub(super) writes: Queue<(WriteNumber, Write)>,
@@ -99,7 +97,6 @@ impl Process {
             saved: replica.state().applied(),
             replica,
             streams: BTreeMap::new(),
-            crowd: Vec::new(),
             tick_at: Duration::ZERO,
             inbox: Queue::default(),
             writes: Queue::default(),
@@ -215,7 +212,6 @@ impl Process {
         for input in self.inbox.take_due(Duration::MAX) {
             self.replica.handle(input);
         }
-        self.keep_crowd(env);
         // What the inputs alone have skipped came from a snapshot.
         self.checked = self.replica.state().applied();
         let mut outputs = Vec::new();
@@ -239,19 +235,6 @@ impl Process {
         outputs.into_iter().for_each(|output| self.perform(output, env));
     }
 
-    /// The crowd leaves when the front stops serving, and is back as soon as it starts.
-    fn keep_crowd(&mut self, env: &mut Env) {
-        if !self.crowd.is_empty() && self.replica.refusal().is_some() {
-            self.crowd.drain(..).for_each(|stream| self.replica.handle(Input::StreamClosed(stream)));
-        }
-        while self.crowd.len() < env.profile.crowd && self.replica.refusal().is_none() {
-            let hello = front::Request::Hello { leader_only: false, movable: false, district: Default::default() };
-            let stream = env.new_stream();
-            self.replica.handle(Input::Requests(stream, vec![(0, hello)]));
-            self.crowd.push(stream);
-        }
-    }
-
     fn perform(&mut self, output: Output, env: &mut Env) {
         let disk = env.profile.disk;
         match output {
@@ -259,12 +242,9 @@ impl Process {
                 envelopes.into_iter().for_each(|envelope| env.send_to_peer(self.machine, group::machine(to), envelope))
             }
             Output::Adopt(_) | Output::Introduce(_) => {}
-            Output::Reply(stream, terms, replies) => {
-                // Without a crowd the parties keep to their own patience, and so move more often.
-                let patience = if self.crowd.is_empty() { Duration::ZERO } else { terms.patience.duration() };
-                if !terms.pace.is_zero() && !self.crowd.is_empty() {
-                    env.referee.count("frames paced");
-                }
+            Output::Reply(stream, frame) => {
+                let patience = Duration::ZERO;
+                let replies = frame.items;
                 let sender = wire::Sender { cluster: CLUSTER.into(), replica: String::new() };
                 let replies: Vec<(u64, reply::Body)> =
                     replies.into_iter().map(|(id, reply)| (id, sender.reply(reply))).collect();

@@ -88,8 +88,7 @@ impl Link {
             patience: PATIENCE,
         };
         if !is_ready {
-            let movable = !std::mem::take(&mut self.means_to_stay);
-            let hello = Hello { protocol_version: PROTOCOL_VERSION, movable, ..Hello::default() };
+            let hello = Hello { protocol_version: PROTOCOL_VERSION, ..Hello::default() };
             self.post(&mut stream, Some(vec![Request { id: 0, body: Some(request::Body::Hello(hello)) }]), env);
         }
         self.stream = Some(stream);
@@ -222,15 +221,7 @@ impl Party {
                     self.link.stream.as_mut().expect("it is current").is_ready = true;
                     heard.push(Heard::Connected);
                 }
-                // It waits only for as long as its patience, so it still gets round all the replicas.
-                (reply::Body::Leave(leave), role) if !leave.stalled.is_empty() => {
-                    let stream = self.link.stream.as_mut().expect("it is current");
-                    (stream.is_ready, stream.patience) = (false, PATIENCE);
-                    if let Role::Client(client) = role {
-                        client.wait_on_stream();
-                    }
-                }
-                (reply::Body::Leave(_), _) => must_leave = true,
+                (reply::Body::GoAway(_), _) => must_leave = true,
                 (answer, Role::Client(client)) => client.take_answer(id, answer, env),
                 (message, _) => heard.push(Heard::Message(message)),
             }
