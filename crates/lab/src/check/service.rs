@@ -13,7 +13,7 @@ use super::{
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
     history::Injected,
-    workload::{Action, ConnectTo, Kind},
+    workload::{Action, ConnectTo, Kind, Node, Workload},
 };
 
 const RESUME_WITHIN: Micros = 5 * SECOND;
@@ -100,10 +100,24 @@ fn unconfirmed_periods(faults: &[Injected], tally: &Tally) -> Vec<(Set, Range<Mi
     periods
 }
 
+/// Callers that were given only gateways have no other way to the replicas.
+fn every_gateway_is_out(workload: &Workload, in_force: &[&Injected]) -> bool {
+    let only_slows = |action| matches!(action, Action::Lossy | Action::SlowCpu | Action::SlowLink);
+    let is_out = |index| {
+        let gateway = Node { kind: Kind::Gateway, index };
+        in_force.iter().any(|fault| fault.hits(gateway) && !only_slows(fault.action))
+    };
+    let gateways = workload.processes(Kind::Gateway);
+    gateways > 0 && (0..gateways).all(is_out)
+}
+
 fn is_service_owed(court: &Court, now: Micros, in_force: &[&Injected], unconfirmed: Set) -> bool {
     let workload = &court.script.workload;
     // Transactions alone can all be held up by their shards, through no fault of the replicas'.
     if workload.jobs.rate == 0.0 && in_force.iter().any(|fault| fault.hits_a(Kind::Shard)) {
+        return false;
+    }
+    if every_gateway_is_out(workload, in_force) {
         return false;
     }
     let scene = Scene::new(&court.group, now, in_force.iter().copied());

@@ -73,6 +73,10 @@ pub enum Record {
     },
     /// The process has ended in good order, so the file is whole.
     Closed,
+    /// A connection has begun to open a stream, if only to see whether another gateway serves.
+    StreamAttempted,
+    /// A connection has changed to a new stream.
+    StreamAdopted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

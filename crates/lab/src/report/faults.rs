@@ -48,6 +48,8 @@ pub struct FaultReport {
     pub stale_messages_afterwards: usize,
     pub orphans_on_disk: u64,
     pub clients_waiting: usize,
+    pub reconnects: usize,
+    pub connection_attempts: usize,
     pub led_afterwards: bool,
     pub serving_after: Option<u32>,
 }
@@ -95,6 +97,8 @@ impl FaultReport {
             stale_messages_afterwards: survey.stale_messages.iter().filter(|&&at| at >= fault.lifting).count(),
             orphans_on_disk: tally.orphans.get(&number).copied().unwrap_or_default(),
             clients_waiting: survey.interruptions.iter().filter(is_during).count(),
+            reconnects: figures.count_within(&survey.streams_adopted, &watched),
+            connection_attempts: figures.count_within(&survey.streams_attempted, &watched),
             led_afterwards: leaders
                 .any(|it| fault.hits(Node::replica(it.replica)) && it.epoch > epoch_then.unwrap_or_default().into()),
             serving_after: serving_after(figures, fault),

@@ -34,6 +34,8 @@ pub struct Report {
     #[serde(flatten)]
     counts: Counts,
     leader_changes: usize,
+    reconnects: usize,
+    connection_attempts: usize,
     fenced: usize,
     fenced_items: u64,
     fenced_at_shards: u64,
@@ -45,7 +47,8 @@ pub struct Report {
     jobs: Jobs,
     faults: Vec<FaultReport>,
     epochs: Vec<Epoch>,
-    replicas: Vec<Replica>,
+    replicas: Vec<Server>,
+    gateways: Vec<Server>,
     lab_cpu_s: BTreeMap<Kind, f64>,
     machines: Vec<Machine>,
     workload: Workload,
@@ -85,8 +88,9 @@ struct Epoch {
     leader: Option<String>,
 }
 
+/// A replica or a gateway.
 #[derive(Serialize)]
-struct Replica {
+struct Server {
     name: String,
     cpu_s: f64,
     peak_rss_mib: f64,
@@ -121,6 +125,8 @@ impl Report {
             expectations: Vec::new(),
             counts: tally.counts,
             leader_changes: epochs.iter().skip(1).filter(|epoch| epoch.at_s > -workload.warmup_s).count(),
+            reconnects: figures.count_within(&survey.streams_adopted, measured),
+            connection_attempts: figures.count_within(&survey.streams_attempted, measured),
             fenced: survey.stale_messages.len(),
             fenced_items: survey.stale_items,
             fenced_at_shards: survey.fenced_at_shards,
@@ -133,6 +139,7 @@ impl Report {
             faults: faults.map(|(number, fault)| FaultReport::new(&figures, number, fault)).collect(),
             epochs,
             replicas,
+            gateways: (0..workload.processes(Kind::Gateway)).map(|gateway| figures.gateway(gateway)).collect(),
             lab_cpu_s: observations.lab_cpu_s.iter().map(|(&kind, &cpu_s)| (kind, hundredths(cpu_s))).collect(),
             machines: observations.machines.clone(),
             workload: workload.clone(),
@@ -231,13 +238,34 @@ impl<'a> Figures<'a> {
         self.survey.epochs.iter().map(describe).collect()
     }
 
-    fn replica(&self, replica: u32) -> Replica {
+    fn count_within(&self, moments: &[Micros], span: &Range<u32>) -> usize {
+        let since_start = moments.iter().filter(|&&at| at >= self.survey.began);
+        since_start.filter(|&&at| span.contains(&self.ms(at))).count()
+    }
+
+    fn gateway(&self, gateway: u32) -> Server {
+        let samples = || self.observations.gateway_samples.iter().filter(|sample| sample.gateway == gateway);
+        let cpu_s_at = |ms: u32| {
+            let nearest =
+                samples().min_by_key(|sample| (self.survey.began + Micros::from(ms) * MILLISECOND).abs_diff(sample.at));
+            nearest.map_or(0.0, |sample| sample.cpu_s)
+        };
+        Server {
+            name: Kind::Gateway.name(gateway),
+            cpu_s: hundredths(cpu_s_at(self.measured.end) - cpu_s_at(self.measured.start)),
+            peak_rss_mib: samples().map(|sample| sample.peak_rss_mib).fold(0.0, f64::max),
+            disk_mib: 0.0,
+            truncated_operations: 0,
+        }
+    }
+
+    fn replica(&self, replica: u32) -> Server {
         let samples: Vec<_> = self.observations.samples.iter().filter(|sample| sample.replica == replica).collect();
         let cpu_s_at = |ms: u32| {
             let nearest = samples.iter().min_by_key(|sample| self.ms(sample.at).abs_diff(ms));
             nearest.map_or(0.0, |sample| sample.cpu_s)
         };
-        Replica {
+        Server {
             name: Kind::Replica.name(replica),
             cpu_s: hundredths(cpu_s_at(self.measured.end) - cpu_s_at(self.measured.start)),
             peak_rss_mib: samples.last().map_or(0.0, |sample| sample.peak_rss_mib),

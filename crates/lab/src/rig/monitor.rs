@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::Result;
-use gavel_sdk::{Admin, Credentials, proto::Status};
+use gavel_sdk::{Admin, Connection, Credentials, Options, proto::Status};
 use gavel_trust::token;
 use tokio::{
     runtime::{Builder, Runtime},
@@ -99,6 +99,14 @@ impl Monitor {
     pub fn leader_named(&self, replica: u32, since: Micros) -> Option<String> {
         let named = self.replicas[replica as usize].lock().named.clone();
         named.filter(|&(_, asked_at)| asked_at > since).map(|(leader, _)| leader)
+    }
+
+    /// Whether the gateway welcomes a stream, for which it must have found a replica that serves.
+    pub fn serves(&self, gateway: &str) -> bool {
+        let options =
+            Options { fixed_endpoints: true, credentials: self.credentials.clone(), ..Options::new([gateway]) };
+        let welcomed = async { Connection::with_options(options)?.ready().await };
+        matches!(self.runtime.block_on(async { tokio::time::timeout(ANSWER_WITHIN, welcomed).await }), Ok(Ok(())))
     }
 
     pub fn samples(&self) -> Vec<Sample> {

@@ -72,8 +72,9 @@ impl Workload {
         Some(match self.fault[fault].target.as_str() {
             "leader" => Target::Leader,
             "follower" => Target::Follower,
-            // Every gateway is part of a replica, and a leader's holds the fewest connections.
-            "gateway" => Target::Follower,
+            // Every gateway is then part of a replica, and a leader's holds the fewest connections.
+            "gateway" if self.processes(Kind::Gateway) == 0 => Target::Follower,
+            "gateway" => Target::Any(Kind::Gateway),
             "replica" => Target::Any(Kind::Replica),
             "shard" => Target::Any(Kind::Shard),
             "worker" => Target::Any(Kind::Worker),
@@ -104,7 +105,7 @@ impl Workload {
     }
 
     pub fn needs_firewall(&self) -> bool {
-        let kinds = [Kind::Replica, Kind::Shard, Kind::Worker];
+        let kinds = [Kind::Replica, Kind::Gateway, Kind::Shard, Kind::Worker];
         self.cluster.replica_packets_per_s.is_some()
             || kinds.into_iter().any(|kind| self.has_fault(kind, Action::needs_firewall))
     }
@@ -179,12 +180,13 @@ pub enum Kind {
     Shard,
     Worker,
     Client,
+    Gateway,
 }
 
 impl Kind {
-    /// Replicas are named from 1, and everything else from 0.
+    /// Replicas and gateways are named from 1, and everything else from 0.
     pub fn name(self, number: u32) -> String {
-        format!("{self}-{}", number + u32::from(self == Self::Replica))
+        format!("{self}-{}", number + u32::from(matches!(self, Self::Replica | Self::Gateway)))
     }
 }
 
@@ -219,7 +221,7 @@ impl Node {
 impl fmt::Display for Node {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.kind {
-            Kind::Replica => f.write_str(&self.kind.name(self.index)),
+            Kind::Replica | Kind::Gateway => f.write_str(&self.kind.name(self.index)),
             kind => write!(f, "{kind}s-{}", self.index),
         }
     }

@@ -6,6 +6,8 @@ use super::{Action, KeyStyle, Kind, SLOW_CPU_PERIOD_MS, Workload};
 
 /// An operation's number has ten bits for the process that made it.
 const MOST_LOAD_PROCESSES: u32 = 1024;
+/// Each has an address in one block.
+const MOST_GATEWAYS: u32 = 250;
 
 pub(super) fn validate(workload: &Workload) -> Result<()> {
     let Workload { cluster, transactions, jobs, keys, .. } = workload;
@@ -48,6 +50,7 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
     ensure!(workload.duration_s.is_finite() && workload.duration_s > 0.0, "duration_s must be above 0");
     ensure!((1..=9).contains(&cluster.replicas), "cluster.replicas must be from 1 to 9");
     ensure!(workload.processes(Kind::Replica) <= 16, "with their replacements, there can be 16 replicas at most");
+    ensure!(workload.processes(Kind::Gateway) <= MOST_GATEWAYS, "cluster.gateways must be {MOST_GATEWAYS} at most");
     ensure!(workload.rate() > 0.0, "there is no traffic; set transactions.rate or jobs.rate");
     let most = cluster.clients.min(MOST_LOAD_PROCESSES);
     ensure!((1..=most).contains(&workload.processes(Kind::Client)), "cluster.load_processes must be from 1 to {most}");
@@ -85,6 +88,9 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     let applies = match kind {
         _ if fault.action.is_order() => kind == Kind::Replica,
         Kind::Replica | Kind::Client => true,
+        Kind::Gateway => {
+            matches!(fault.action, Kill | Pause | Stop | Isolate | Split | Deafen | Strand | Lossy | SlowCpu | SlowLink)
+        }
         Kind::Shard => !matches!(fault.action, Strand | CutLink | Hold | LossyPeers | SlowLink),
         Kind::Worker => !matches!(
             fault.action,

@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
 
 use super::{
-    Endpoint, Options, Tap,
+    Endpoint, Options, StreamEvent, Tap,
     multiplexer::{MAX_CALLS, Multiplexer},
     planner::{Action, Planner},
 };
@@ -111,11 +111,18 @@ impl Driver {
         if !self.planner.take_greeting(&frame) {
             return;
         }
+        self.report(StreamEvent::Adopted);
         if let Some(old) = self.replies.replace(replies).filter(|_| was_silent) {
             self.keep_reading(old);
         }
         self.multiplexer.replace_stream(Some(requests), self.planner.problem());
         self.take_frame(frame);
+    }
+
+    fn report(&self, event: StreamEvent) {
+        if let Some(tap) = &self.options.stream_tap {
+            tap(event);
+        }
     }
 
     fn lose_stream(&mut self, why: Problem) {
@@ -130,6 +137,7 @@ impl Driver {
             Action::Ping => self.multiplexer.ping(),
             Action::CancelAttempt => self.attempt = None,
             Action::Connect(address) => {
+                self.report(StreamEvent::Attempted);
                 let hello = Hello {
                     protocol_version: PROTOCOL_VERSION,
                     cluster: self.options.cluster.clone().unwrap_or_default(),

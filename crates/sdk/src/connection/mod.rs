@@ -24,6 +24,17 @@ use crate::{Credentials, participant::Event};
 /// Sees every reply as it arrives, before anything judges it. For tracing and for tests.
 pub type Tap = Arc<dyn Fn(&Reply) + Send + Sync>;
 
+/// Sees each step in finding a gateway. For metrics and for tests.
+pub type StreamTap = Arc<dyn Fn(StreamEvent) + Send + Sync>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamEvent {
+    /// It has begun to open a stream, which it may discard if that gateway is no better than its present one.
+    Attempted,
+    /// A new stream has become the one that it uses.
+    Adopted,
+}
+
 /// How to reach a cluster.
 #[derive(Clone)]
 pub struct Options {
@@ -41,6 +52,7 @@ pub struct Options {
     /// The address to connect from.
     pub local_address: Option<IpAddr>,
     pub tap: Option<Tap>,
+    pub stream_tap: Option<StreamTap>,
 }
 
 impl Options {
@@ -54,6 +66,7 @@ impl Options {
             keepalive_timeout: Duration::from_millis(250),
             local_address: None,
             tap: None,
+            stream_tap: None,
         }
     }
 
