@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use gavel_proto::{Code, Problem, limits, reply, request::Body};
+use bytes::Bytes;
+use gavel_proto::{Code, EncodedRequest, Problem, RequestKind, reply};
 
 use crate::StreamId;
 
@@ -13,7 +14,8 @@ pub(crate) struct Call {
     pub(crate) stream: StreamId,
     /// The id that the client gave it.
     pub(crate) id: u64,
-    body: Body,
+    pub(crate) request: Bytes,
+    is_read: bool,
     pub(crate) bytes: usize,
     arrived_at: Duration,
     /// A copy has reached a replica, and was not definitely refused. This never clears: the copy may yet commit.
@@ -23,29 +25,27 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    pub(crate) fn new(stream: StreamId, id: u64, body: Body, now: Duration) -> Self {
-        let bytes = body.encoded_len() + OVERHEAD_BYTES;
-        Self { stream, id, body, bytes, arrived_at: now, is_in_doubt: false, state_so_far: None }
+    pub(crate) fn new(stream: StreamId, EncodedRequest { id, kind, bytes }: EncodedRequest, now: Duration) -> Self {
+        Self {
+            stream,
+            id,
+            // A copy, or a small call in a long wait would keep the whole of its frame in memory.
+            request: Bytes::copy_from_slice(&bytes),
+            bytes: bytes.len() + OVERHEAD_BYTES,
+            is_read: kind == RequestKind::Read,
+            arrived_at: now,
+            is_in_doubt: false,
+            state_so_far: None,
+        }
     }
 
-    /// The request to forward. A copy that is sent late or again waits only for the time that the caller has left.
-    pub(crate) fn request(&self, now: Duration) -> Body {
-        let mut body = self.body.clone();
-        let waited_ms = (now - self.arrived_at).as_millis() as u64;
-        let wait_ms = match &mut body {
-            Body::SubmitTransaction(request) => &mut request.wait_ms,
-            Body::GetTransaction(request) => &mut request.wait_ms,
-            Body::SubmitJob(request) => &mut request.wait_ms,
-            Body::GetJob(request) => &mut request.wait_ms,
-            _ => return body,
-        };
-        *wait_ms = Some(wait_ms.unwrap_or(limits::DEFAULT_WAIT_MS).saturating_sub(waited_ms));
-        body
+    pub(crate) fn waited(&self, now: Duration) -> Duration {
+        now - self.arrived_at
     }
 
     /// Notes that a copy's fate is unknown. A read has no effect to be in doubt about.
     pub(crate) fn doubt(&mut self) {
-        self.is_in_doubt = !matches!(self.body, Body::GetTransaction(_) | Body::GetJob(_));
+        self.is_in_doubt = !self.is_read;
     }
 
     /// What the caller may be told of a problem. A refusal speaks for one copy only, so it must not hide an earlier one.

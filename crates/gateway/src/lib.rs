@@ -25,8 +25,8 @@ pub mod tuning;
 use std::{collections::BTreeMap, sync::Arc, task::Poll, time::Duration};
 
 use gavel_proto::{
-    Code, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkRequests, LinkStatus, Problem, Replies, Request, limits,
-    link_request, reply, request,
+    Code, EncodedRequest, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkRequests, LinkStatus, Problem, Replies,
+    RequestKind, limits, link_request, reply,
 };
 
 use call::Call;
@@ -213,23 +213,20 @@ impl Gateway {
         self.streams.wake(stream);
     }
 
-    pub fn take_request(&mut self, stream: StreamId, Request { id, body }: Request) {
+    pub fn take_request(&mut self, stream: StreamId, request: impl Into<EncodedRequest>) {
+        let request = request.into();
         if self.streams.live(stream).is_none() {
             return;
         }
-        let Some(body) = body else {
-            let detail = "this request is empty, or newer than this gateway; upgrade the cluster";
-            return self.reject(stream, id, Problem::new(Code::Invalid, detail));
-        };
-        let bytes = body.encoded_len();
+        let bytes = request.bytes.len();
         if bytes > limits::ITEM_BYTES {
             let detail = format!("a request may be {} bytes at most, and is {bytes}; send less", limits::ITEM_BYTES);
-            return self.reject(stream, id, Problem::new(Code::TooLarge, detail));
+            return self.reject(stream, request.id, Problem::new(Code::TooLarge, detail));
         }
-        match body {
-            request::Body::Hello(hello) => self.greet(stream, id, hello),
-            body if body.is_participants() => self.take_participant_message(stream, id, body),
-            body => self.take_call(Call::new(stream, id, body, self.now)),
+        match request.kind {
+            RequestKind::Hello(hello) => self.greet(stream, request.id, *hello),
+            RequestKind::ParticipantMessage => self.take_participant_message(stream, request.id, request.bytes),
+            RequestKind::Read | RequestKind::Write => self.take_call(Call::new(stream, request, self.now)),
         }
     }
 
@@ -238,8 +235,7 @@ impl Gateway {
         self.streams.is_backlogged(stream)
     }
 
-    /// Answers a request that the host would not decode.
-    pub fn reject(&mut self, stream: StreamId, id: u64, why: Problem) {
+    fn reject(&mut self, stream: StreamId, id: u64, why: Problem) {
         self.refusals.push(why.clone());
         self.streams.send(stream, id, reply::Body::Problem(why));
     }

@@ -140,25 +140,26 @@ impl Link {
         {
             let bytes = item.body.encoded_len();
             self.urgent_bytes -= bytes;
-            self.add(&mut frame, item, bytes);
+            self.add(&mut frame, item, bytes, Duration::ZERO);
         }
         frame
     }
 
-    pub(crate) fn add_call(&mut self, frame: &mut Frame, call: Outgoing, bytes: usize) {
+    pub(crate) fn add_call(&mut self, frame: &mut Frame, call: Outgoing, bytes: usize, waited: Duration) {
         self.unsaved.push_back((call.id, bytes));
         self.unsaved_bytes += bytes;
         self.calls += 1;
-        self.add(frame, call, bytes);
+        self.add(frame, call, bytes, waited);
     }
 
-    fn add(&mut self, frame: &mut Frame, Outgoing { id, body, token }: Outgoing, bytes: usize) {
+    fn add(&mut self, frame: &mut Frame, Outgoing { id, body, token }: Outgoing, bytes: usize, waited: Duration) {
         let token = token.filter(|token| self.last_token.as_ref() != Some(token));
         if token.is_some() {
             self.last_token.clone_from(&token);
         }
+        let waited_ms = waited.as_millis().try_into().unwrap_or(u32::MAX);
         frame.bytes += bytes + token.as_ref().map_or(0, |token| token.len());
-        frame.items.push(LinkRequest { id, token: token.map(|token| token.to_string()), body: Some(body) });
+        frame.items.push(LinkRequest { id, token: token.map(|token| token.to_string()), body: Some(body), waited_ms });
     }
 
     /// `newest_index` is the furthest that any replica is known to have applied.
@@ -169,7 +170,7 @@ impl Link {
         newest_index: u64,
         now: Duration,
     ) -> LinkRequests {
-        frame.items.push(LinkRequest { id, token: None, body: Some(Body::Ping(ping)) });
+        frame.items.push(LinkRequest { id, body: Some(Body::Ping(ping)), ..LinkRequest::default() });
         self.unacknowledged.push_back((id, now));
         if self.unmet.len() < PINGS_TRACKED {
             self.unmet.push_back(Ping { id, sent_at: now, needs_index: newest_index });

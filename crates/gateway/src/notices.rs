@@ -21,8 +21,7 @@ pub(crate) struct Drain {
 impl Gateway {
     pub(crate) fn greet(&mut self, from: StreamId, id: u64, hello: Hello) {
         if let Err(why) = self.check_hello(&hello) {
-            self.refusals.push(why.clone());
-            self.streams.send(from, id, Body::Problem(why.clone()));
+            self.reject(from, id, why.clone());
             return self.streams.end(from, why);
         }
         let Some(stream) = self.streams.live(from) else { return };

@@ -8,10 +8,11 @@
 
 use std::{mem, sync::Arc};
 
+use bytes::Bytes;
 use gavel_proto::{
-    Code, LinkReply, Problem, Reply, Request,
+    Code, LinkReply, Problem, Reply,
     link_request::{self, More, Release},
-    reply, request,
+    reply,
 };
 
 use crate::{
@@ -38,10 +39,6 @@ pub(crate) struct Forwarded {
 pub(crate) struct Participant {
     stream: StreamId,
     id: u64,
-}
-
-fn relayed(body: request::Body) -> link_request::Body {
-    link_request::Body::Request(Request { id: 0, body: Some(body) })
 }
 
 impl Gateway {
@@ -96,14 +93,14 @@ impl Gateway {
             };
             let id = self.ids.next();
             stream.forwarded.insert(id);
-            let item = Outgoing { id, body: relayed(call.request(self.now)), token: stream.token.clone() };
-            link.add_call(frame, item, call.bytes);
+            let body = link_request::Body::Request(call.request.clone());
+            link.add_call(frame, Outgoing { id, body, token: stream.token.clone() }, call.bytes, call.waited(self.now));
             self.forwarded.insert(id, Forwarded { link: home, call });
         }
     }
 
     /// Without a home the message is dropped, and the `Welcome` that comes with the next makes good for it.
-    pub(crate) fn take_participant_message(&mut self, from: StreamId, own_id: u64, body: request::Body) {
+    pub(crate) fn take_participant_message(&mut self, from: StreamId, own_id: u64, message: Bytes) {
         let Some(stream) = self.streams.live(from) else { return };
         stream.has_participants = true;
         let Some(link) = self.home.link.and_then(|home| self.links.get_mut(&home)) else { return };
@@ -120,7 +117,7 @@ impl Gateway {
             self.participants.insert(id, Participant { stream: from, id: own_id });
             id
         });
-        link.push_urgent(Outgoing { id, body: relayed(body), token });
+        link.push_urgent(Outgoing { id, body: link_request::Body::Request(message), token });
     }
 
     pub(crate) fn take_reply(&mut self, from: LinkId, LinkReply { reply, is_interrupted, has_more }: LinkReply) {

@@ -127,11 +127,3 @@ impl Vote {
         Self { yes: false, detail: reason.into().into() }
     }
 }
-
-impl crate::request::Body {
-    /// Whether it comes from a shard or a worker, which keeps one id for all its messages.
-    pub fn is_participants(&self) -> bool {
-        use crate::request::Body::*;
-        matches!(self, OpenShard(_) | ShardReport(_) | Inventory(_) | OpenWorker(_) | WorkerReport(_))
-    }
-}

@@ -5,10 +5,12 @@
 mod builders;
 pub mod json;
 pub mod limits;
+mod outline;
 mod problem;
 mod words;
 
 pub use generated::*;
+pub use outline::{EncodedRequest, RequestKind};
 
 #[allow(clippy::large_enum_variant)]
 mod generated {

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Address, Assignments, Handler, Reply, Waiter};
+use super::{Address, Assignments, Handler, Reply, Waiter, outbox::FULL_PARCEL_STEPS};
 use crate::{
     ClientKeyedMap, HashMap, HashSet, Sequence, SessionId,
     state::{
@@ -25,6 +25,8 @@ const ITEM_OVERHEAD_BYTES: usize = 300;
 /// One flush reads about this much from the state for all shards together. A shard that attaches may be owed a million
 /// deliveries, and building them all at once would silence the replica.
 const DELIVERY_BYTES_PER_FLUSH: usize = 16 * MESSAGE_BYTES;
+/// Likewise for workers that attach, each of which may be running 10,000 jobs.
+const ATTACHED_DISPATCHES_PER_FLUSH: usize = 4096;
 /// Participants are busy if they are sent more messages than this between two sweeps. Only then is a decision held.
 const BUSY_MESSAGES: usize = 50;
 const SWEEP_EVERY: Duration = DECISION_DELAY.checked_div(2).expect("two is not zero");
@@ -65,6 +67,8 @@ pub(super) struct Participants {
     by_shard: HashMap<ShardId, SessionId>,
     /// The session that each worker has asked to resume. It shows life while its claim is still in the log.
     resuming: ClientKeyedMap<Address, SessionId>,
+    /// Claims that the log has granted, and that have yet to be attached.
+    granted: VecDeque<(Address, Grant)>,
     due: VecDeque<SessionId>,
     sweep_at: Duration,
     tidy_at: Duration,
@@ -199,7 +203,14 @@ impl Handler {
 
     /// A report from a shard that is not attached is dropped: attaching repeats every question without an answer.
     pub(super) fn take_shard_report(&mut self, from: Address, report: ShardReport) {
-        if let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from) {
+        let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from) else {
+            return;
+        };
+        // A report may acknowledge 65,536 parts, which is too much for one entry.
+        let ShardReport { position, mut votes, applied } = report;
+        let first_chunk = applied.is_empty().then_some(&[][..]);
+        for chunk in first_chunk.into_iter().chain(applied.chunks(FULL_PARCEL_STEPS)) {
+            let report = ShardReport { position, votes: mem::take(&mut votes), applied: chunk.into() };
             self.outbox.push(&Outgoing::ShardReport(shard, session, report), Waiter::Nobody);
         }
     }
@@ -221,21 +232,30 @@ impl Handler {
         }
     }
 
-    pub(super) fn take_claim_verdict(&mut self, from: Address, verdict: Verdict, state: &State) {
-        let grant = match verdict {
-            Verdict::Opened(grant) => grant,
-            Verdict::Dismissed(why) => return self.links.send(from, Reply::Dismissed(why)),
-            _ => return,
-        };
-        match state.check_grant(grant) {
-            Ok(()) if self.links.has_participant(from) => self.attach(from, grant, state),
-            Ok(()) => self.report_detached(grant),
-            Err(Some(why)) => self.links.send(from, Reply::Dismissed(why)),
-            Err(None) => {}
+    pub(super) fn take_claim_verdict(&mut self, from: Address, verdict: Verdict) {
+        match verdict {
+            Verdict::Opened(grant) => self.participants.granted.push_back((from, grant)),
+            Verdict::Dismissed(why) => self.links.send(from, Reply::Dismissed(why)),
+            _ => {}
         }
     }
 
-    fn attach(&mut self, address: Address, grant: Grant, state: &State) {
+    fn attach_granted(&mut self, state: &State) {
+        let mut dispatches = 0;
+        while dispatches < ATTACHED_DISPATCHES_PER_FLUSH
+            && let Some((from, grant)) = self.participants.granted.pop_front()
+        {
+            match state.check_grant(grant) {
+                Ok(()) if self.links.has_participant(from) => dispatches += self.attach(from, grant, state),
+                Ok(()) => self.report_detached(grant),
+                Err(Some(why)) => self.links.send(from, Reply::Dismissed(why)),
+                Err(None) => {}
+            }
+        }
+    }
+
+    /// Returns how many dispatches it has read from the state.
+    fn attach(&mut self, address: Address, grant: Grant, state: &State) -> usize {
         let Grant { session, participant, .. } = grant;
         self.hang_up(address);
         let mut floors = None;
@@ -252,6 +272,7 @@ impl Handler {
                 (issued, !dispatches.is_empty(), dispatches)
             }
         };
+        let read = dispatches.len();
         let running = dispatches.iter().map(|dispatch| dispatch.number).collect();
         let lease = state.worker_lease(session).unwrap_or_default();
         let wants_inventory = matches!(participant, Participant::Shard(shard) if state.wants_inventory(shard));
@@ -279,6 +300,7 @@ impl Handler {
         if has_work {
             self.participants.wake(session);
         }
+        read
     }
 
     /// Detaches whoever is at `address`.
@@ -332,6 +354,7 @@ impl Handler {
     }
 
     pub(super) fn flush_participants(&mut self, state: &State) {
+        self.attach_granted(state);
         let participants = &mut self.participants;
         if self.now >= participants.sweep_at {
             participants.sweep_at = self.now + SWEEP_EVERY;

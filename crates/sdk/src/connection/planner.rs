@@ -41,6 +41,7 @@ pub enum Action {
 }
 
 struct Stream {
+    gateway: String,
     opened_at: Duration,
     unavailable: Option<Problem>,
     /// When the gateway asked it to go.
@@ -150,6 +151,7 @@ impl Planner {
             let listed = match body {
                 reply::Body::Welcome(welcome) => {
                     stream.unavailable = None;
+                    stream.gateway.clone_from(&welcome.gateway);
                     &welcome.addresses
                 }
                 reply::Body::Addresses(listed) => &listed.addresses,
@@ -186,7 +188,7 @@ impl Planner {
         let address = address.clone();
         self.attempt_timeout = (3 * (self.now - *started_at)).clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
         match frame.items.first().and_then(|reply| reply.body.as_ref()) {
-            Some(reply::Body::Welcome(_)) => {}
+            Some(reply::Body::Welcome(welcome)) if !self.is_leaving(&welcome.gateway) => {}
             Some(reply::Body::Unavailable(_)) if self.stream.is_none() || self.is_silent() => {}
             Some(reply::Body::Problem(why)) if !why.code().is_retryable() => {
                 self.fail_attempt(why.clone());
@@ -203,6 +205,7 @@ impl Planner {
         self.smoothed_round_trip = Duration::ZERO;
         self.search = None;
         self.stream = Some(Stream {
+            gateway: String::new(),
             opened_at: self.now,
             unavailable: None,
             told_to_go_at: None,
@@ -211,6 +214,12 @@ impl Planner {
             ping_sent_at: None,
         });
         true
+    }
+
+    /// Whether this is the gateway that has asked the stream to go.
+    fn is_leaving(&self, gateway: &str) -> bool {
+        let is_same = |stream: &Stream| stream.told_to_go_at.is_some() && stream.gateway == gateway;
+        self.stream.as_ref().is_some_and(is_same) && !self.is_silent()
     }
 
     /// The attempt got no greeting. A problem that is not retryable is that gateway's last word.
@@ -250,12 +259,12 @@ impl Planner {
             true => Step::IdleUntil(self.now + 2 * LONGEST_BACKOFF.mul_f64(self.random.f64())),
             false => Step::WaitUntil(self.now + backoff.mul_f64(self.random.f64())),
         };
-        Search { untried: self.others(), backoff, step }
+        Search { untried: self.round(), backoff, step }
     }
 
-    fn others(&self) -> VecDeque<String> {
-        let round = self.endpoints.round(&self.address).into_iter();
-        round.filter(|address| self.stream.is_none() || *address != self.address).collect()
+    fn round(&self) -> VecDeque<String> {
+        // Its own address is included, since that may be a balancer's.
+        self.endpoints.round(&self.address).into()
     }
 
     fn ping_timeout(&self) -> Duration {
@@ -292,7 +301,7 @@ impl Planner {
             let is_newcomer = told_at < stream.opened_at + LONGEST_BACKOFF;
             return Some(if is_newcomer { LONGEST_BACKOFF } else { Duration::ZERO });
         }
-        (stream.unavailable.is_some() && self.need != Need::Nothing).then(|| self.backoff_range().0)
+        stream.unavailable.is_some().then(|| self.backoff_range().0)
     }
 
     /// The next thing to do. Call it until there is none.
@@ -327,7 +336,7 @@ impl Planner {
     fn start_attempt(&mut self) -> Option<Action> {
         let mut search = self.search.take()?;
         if search.untried.is_empty() {
-            search.untried = self.others();
+            search.untried = self.round();
             self.attempt_timeout = (2 * self.attempt_timeout).min(LONGEST_ATTEMPT);
         }
         let address = search.untried.pop_front();

@@ -3,16 +3,20 @@
 use std::{
     pin::Pin,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use gavel_gateway::{StreamId, TICK};
-use gavel_proto::{Code, Problem, Replies, Request};
-use tokio::time::sleep;
+use gavel_proto::{Code, EncodedRequest, Problem, Replies};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
 
 use super::{access::Caller, decode::Frame};
 use crate::gateway::{GatewayHandle, Stream};
+
+/// How long a stream may go on sending requests while it leaves its replies unread.
+const READ_WITHIN: Duration = Duration::from_secs(5);
 
 pub(super) fn open(gateway: GatewayHandle, caller: Caller, requests: Streaming<Frame>) -> Frames {
     let stream = gateway.open_stream(caller.token());
@@ -44,25 +48,29 @@ async fn read(gateway: &GatewayHandle, stream: StreamId, mut requests: Streaming
             gateway.with(|gateway| gateway.take_ping(stream));
         }
         while frame.items() > 0 {
-            let items = frame.take_batch()?.decode::<Request>()?;
-            let mut is_backlogged = gateway.with(|gateway| {
-                for item in items {
-                    match item {
-                        Ok(request) => gateway.take_request(stream, request),
-                        Err((id, problem)) => gateway.reject(stream, id, problem),
-                    }
-                }
+            let requests = frame.take_batch()?.read_items(EncodedRequest::read)?;
+            let is_backlogged = gateway.with(|gateway| {
+                requests.into_iter().for_each(|request| gateway.take_request(stream, request));
                 gateway.is_backlogged(stream)
             });
-            // Backpressure: a sender that does not read its replies is not read either.
-            while is_backlogged {
-                sleep(TICK).await;
-                is_backlogged = gateway.with(|gateway| gateway.is_backlogged(stream));
+            if is_backlogged {
+                wait_until_read(gateway, stream).await?;
             }
             tokio::task::consume_budget().await;
         }
     }
     Ok(())
+}
+
+/// Backpressure: a sender that does not read its replies is not read either.
+async fn wait_until_read(gateway: &GatewayHandle, stream: StreamId) -> Result<(), Problem> {
+    let wait = async {
+        while gateway.with(|gateway| gateway.is_backlogged(stream)) {
+            sleep(TICK).await;
+        }
+    };
+    let detail = "this stream does not read its replies; try again with the same keys";
+    timeout(READ_WITHIN, wait).await.map_err(|_| Problem::new(Code::OutcomeUnknown, detail))
 }
 
 pub(super) struct Frames {

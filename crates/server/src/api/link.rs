@@ -8,10 +8,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use gavel_core::handler::{GatewayId, Request};
 use gavel_proto::{
-    self as proto, Code, LinkReplies, LinkReply, LinkRequest, Problem, limits, link_request::Body, reply, request,
+    self as proto, Code, EncodedRequest, LinkReplies, LinkReply, LinkRequest, Problem, RequestKind, limits,
+    link_request::Body, reply,
 };
 use prost::Message;
 use tokio::{
@@ -24,7 +26,7 @@ use tonic::{Status, Streaming};
 
 use super::{
     access::{Caller, Policy},
-    decode::Frame,
+    decode::{self, Frame},
     service::Service,
     stopwatches::Stopwatches,
 };
@@ -146,9 +148,7 @@ impl Reader {
         while frame.items() > 0 {
             let batch = frame.take_batch()?;
             let bytes = batch.bytes();
-            // A gateway refuses what lists too much itself. Skipping one here might skip a change of token.
-            let items: Result<_, _> = batch.decode::<LinkRequest>()?.into_iter().collect();
-            self.take(items.map_err(|(_, problem)| problem)?, bytes).await?;
+            self.take(batch.read_items(LinkRequest::decode)?, bytes).await?;
         }
         Ok(())
     }
@@ -156,12 +156,17 @@ impl Reader {
     /// An error ends the link.
     async fn take(&mut self, items: Vec<LinkRequest>, bytes: usize) -> Result<(), Status> {
         let mut batch = Batch { accepted: Vec::with_capacity(items.len()), refused: Vec::new() };
-        for LinkRequest { id, token, body } in items {
+        for LinkRequest { id, token, body, waited_ms } in items {
             if let Some(token) = token {
                 self.caller = self.policy.identify_token(Some(&token));
             }
             match self.check(id, body)? {
-                Ok(request) => batch.accepted.push((id, request)),
+                Ok(mut request) => {
+                    if let Request::Call(call) = &mut request {
+                        call.wait = call.wait.saturating_sub(Duration::from_millis(waited_ms.into()));
+                    }
+                    batch.accepted.push((id, request));
+                }
                 Err(problem) => batch.refused.push((id, problem)),
             }
         }
@@ -186,13 +191,15 @@ impl Reader {
                 self.stopwatches.cancel(id);
                 Ok(Request::Release)
             }
-            Some(Body::Request(proto::Request { body, .. })) => self.check_relayed(id, body),
-            None => self.check_relayed(id, None),
+            Some(Body::Request(request)) => self.check_relayed(id, request),
+            None => Err(Problem::new(Code::Invalid, "this item is newer than this replica; upgrade the cluster")),
         })
     }
 
-    fn check_relayed(&mut self, id: u64, body: Option<request::Body>) -> Result<Request, Problem> {
-        let is_participants = body.as_ref().is_some_and(request::Body::is_participants);
+    fn check_relayed(&mut self, id: u64, request: Bytes) -> Result<Request, Problem> {
+        // Before the rest is decoded, so that a participant's token is noted even if its first message is bad.
+        let outline = EncodedRequest::read(request.clone());
+        let is_participants = outline.is_ok_and(|outline| outline.kind == RequestKind::ParticipantMessage);
         if is_participants && !self.participants.contains_key(&id) {
             if self.participants.len() >= MOST_PARTICIPANTS {
                 return Err(Problem::new(Code::TooLarge, "this link has too many participants; add gateways"));
@@ -202,7 +209,7 @@ impl Reader {
         let caller = if is_participants { &self.participants[&id] } else { &self.caller };
         let caller = caller.as_ref().map_err(Problem::clone)?;
         caller.why_lapsed().map_or(Ok(()), Err)?;
-        caller.request(body, &self.service.sender.cluster)
+        caller.request(decode::relayed(request)?, &self.service.sender.cluster)
     }
 
     async fn release_lapsed(&mut self) -> Result<(), Status> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use gavel_proto::{Code, Problem, limits};
-use prost::{Message, Name};
+use prost::DecodeError;
 use tonic::Status;
 
 use super::{Incoming, garbled, lists};
@@ -17,16 +17,6 @@ const BATCH_ITEMS: usize = 256;
 pub(crate) struct Frame {
     rest: Bytes,
     items: usize,
-}
-
-/// A request, or its id and why it was not decoded.
-type Item<T> = Result<T, (u64, Problem)>;
-
-/// A `Request`, less its body.
-#[derive(Message)]
-struct Envelope {
-    #[prost(uint64, tag = 1)]
-    id: u64,
 }
 
 impl Incoming for Frame {
@@ -71,15 +61,12 @@ impl Frame {
         Ok(Self { rest: self.rest.split_to(self.rest.len() - after.len()), items: BATCH_ITEMS })
     }
 
-    /// An item that lists too much is refused alone, because a stream may have many users.
-    pub(crate) fn decode<T: Message + Name + Default>(self) -> Result<Vec<Item<T>>, Status> {
+    /// Reads each item with `read`, which must not build more than the item's own size warrants.
+    pub(crate) fn read_items<T>(self, read: impl Fn(Bytes) -> Result<T, DecodeError>) -> Result<Vec<T>, Status> {
         let mut items = Vec::with_capacity(self.items);
         let mut rest = &self.rest[..];
         while let Some(item) = take_item(&mut rest)? {
-            items.push(match lists::check::<T>(item, limits::ITEM_ENTRIES).map_err(garbled)? {
-                None => Ok(T::decode(self.rest.slice_ref(item)).map_err(garbled)?),
-                Some(problem) => Err((Envelope::decode(item).map_err(garbled)?.id, problem)),
-            });
+            items.push(read(self.rest.slice_ref(item)).map_err(garbled)?);
         }
         Ok(items)
     }
