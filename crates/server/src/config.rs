@@ -9,6 +9,7 @@ use gavel_core::{
     consensus::{Member, Roster},
 };
 use gavel_storage::log::Limits;
+use gavel_trust::Holder;
 
 use crate::{
     group::{self, Group},
@@ -177,7 +178,7 @@ impl Config {
             !std::path::absolute(self.witness())?.starts_with(std::path::absolute(&self.data)?),
             "--witness is inside --data, where it would be restored along with it; put it elsewhere, such as /dev/shm"
         );
-        Ok(Group::new(self.cluster.clone(), own, listed, self.security.watch(&self.name)?))
+        Ok(Group::new(self.cluster.clone(), own, listed, self.security.watch(Holder::Replica, &self.name)?))
     }
 
     pub(crate) fn settings(&self, group: &Group) -> Settings {

@@ -37,7 +37,7 @@ use gavel_storage::{DataDirectory, Error, Opened, Owner};
 pub use config::{Config, Peer, Tuning, check_name};
 use group::Group;
 pub use restore::{Contents, Restore, verify_backup};
-pub use standalone::{GatewayConfig, run_gateway};
+pub use standalone::{GatewayConfig, check_gateway, run_gateway};
 pub use trust::Security;
 
 /// An id that no other cluster has, so that its data and its participants cannot be mistaken for another's.

@@ -2,10 +2,11 @@
 
 use std::{net::SocketAddr, path::PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum, value_parser};
 use gavel_gateway::{HomePolicy, Settings};
 use gavel_sdk::Credentials;
+use gavel_trust::Holder;
 
 use crate::{
     api,
@@ -44,8 +45,8 @@ pub struct GatewayConfig {
     #[arg(long, value_enum, default_value_t = Home::Follower)]
     pub home: Home,
 
-    /// A file with a token for the role `gateway`, which it shows to the replicas of a secured cluster
-    #[arg(long, env = "GAVEL_TOKEN_FILE", value_name = "FILE", requires = "certs")]
+    /// A file from `gavel token create --role gateway`, with this gateway's name. Replicas demand it along with --certs
+    #[arg(long, env = "GAVEL_TOKEN_FILE", value_name = "FILE", hide_env_values = true)]
     pub token_file: Option<PathBuf>,
 
     #[command(flatten)]
@@ -77,15 +78,28 @@ impl GatewayConfig {
     }
 
     fn credentials(&self) -> anyhow::Result<Credentials> {
-        let ca_file = self.security.certs.as_ref().map(|folder| folder.join(gavel_trust::CA_FILE));
-        Ok(Credentials::from_files(ca_file.as_deref(), self.token_file.as_deref())?)
+        let Some(certs) = &self.security.certs else {
+            ensure!(self.token_file.is_none(), "a token is never sent without TLS; give --certs too");
+            return Ok(Credentials::default());
+        };
+        let token_file = self.token_file.as_ref();
+        let token_file = token_file.context("--certs needs --token-file, from `gavel token create --role gateway`")?;
+        Ok(Credentials::trusting(certs.join(gavel_trust::CA_FILE))?.token_file(token_file)?)
     }
+}
+
+/// Finds whatever [`run_gateway`] would refuse, as far as that is possible without its port and the replicas.
+pub fn check_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
+    config.security.check_exposure(config.listen)?;
+    config.security.watch(Holder::Gateway, &config.name)?;
+    config.credentials()?;
+    config.settings().map(drop)
 }
 
 /// Runs a gateway until `shutdown` completes and its streams have moved to the others.
 pub async fn run_gateway(config: GatewayConfig, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
     config.security.check_exposure(config.listen)?;
-    let trust = config.security.watch(&config.name)?;
+    let trust = config.security.watch(Holder::Gateway, &config.name)?;
     let socket = api::bind(config.listen)?;
     let gateway = GatewayHandle::start(config.settings()?);
     // Links come from the address that is listened on, so that a firewall sees one address for a gateway.

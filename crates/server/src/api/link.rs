@@ -49,7 +49,8 @@ type Rejections = mpsc::Sender<Result<LinkReplies, Status>>;
 struct Reader {
     service: Arc<Service>,
     policy: Policy,
-    is_embedded: bool,
+    /// Whose token opened the link. Absent for the replica's own gateway.
+    gateway: Option<Caller>,
     is_greeted: bool,
     stream: Stream,
     rejections: Rejections,
@@ -67,7 +68,7 @@ struct Batch {
     refused: Vec<(u64, Problem)>,
 }
 
-fn connect(service: Arc<Service>, policy: Policy, is_embedded: bool) -> (Reader, Frames) {
+fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (Reader, Frames) {
     let (stream, replies) = service.core.open_stream();
     let (rejections, rejected) = mpsc::channel(UNREAD_REJECTIONS);
     let stopwatches = Arc::new(Stopwatches::default());
@@ -75,7 +76,7 @@ fn connect(service: Arc<Service>, policy: Policy, is_embedded: bool) -> (Reader,
         service: service.clone(),
         caller: policy.identify_token(None),
         policy,
-        is_embedded,
+        gateway,
         is_greeted: false,
         stream,
         rejections,
@@ -87,7 +88,7 @@ fn connect(service: Arc<Service>, policy: Policy, is_embedded: bool) -> (Reader,
 
 /// Serves a gateway in another process.
 pub(super) fn open(service: Arc<Service>, policy: Policy, gateway: Caller, requests: Streaming<Frame>) -> Frames {
-    let (mut reader, mut frames) = connect(service, policy, false);
+    let (mut reader, mut frames) = connect(service, policy, Some(gateway.clone()));
     let task = tokio::spawn(async move {
         let outcome = tokio::select! {
             biased;
@@ -105,7 +106,7 @@ pub(super) fn open(service: Arc<Service>, policy: Policy, gateway: Caller, reque
 /// Serves this replica's own gateway, whose frames are never encoded. Never returns.
 pub(super) async fn serve_embedded(service: Arc<Service>, policy: Policy, gateway: GatewayHandle) {
     loop {
-        let (mut reader, mut replies) = connect(service.clone(), policy.clone(), true);
+        let (mut reader, mut replies) = connect(service.clone(), policy.clone(), None);
         let link = gateway.open_link();
         let mut requests = link.frames();
         // A task of its own, so that the two directions can use two cores.
@@ -181,8 +182,11 @@ impl Reader {
         }
         Ok(match body {
             Some(Body::Hello(hello)) => {
+                if let Some(gateway) = &self.gateway {
+                    gateway.check_name(&hello.name)?;
+                }
                 let gateway = wire::link_hello(hello, &self.service.sender.cluster)?;
-                Ok(Request::Hello(GatewayId { is_embedded: self.is_embedded, ..gateway }))
+                Ok(Request::Hello(GatewayId { is_embedded: self.gateway.is_none(), ..gateway }))
             }
             Some(Body::Ping(ping)) => Ok(wire::link_ping(ping)),
             Some(Body::More(_)) => Ok(Request::More),

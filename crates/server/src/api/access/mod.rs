@@ -76,11 +76,8 @@ impl Caller {
         let Some((pass, item)) = self.0.as_ref().zip(body.as_ref()) else { return wire::request(body, cluster) };
         let (need, claimed) = rules::for_item(item);
         self.allow(need)?;
-        if let Some(name) = claimed.filter(|name| !pass.names.include(name)) {
-            let (role, own) = (pass.claims.role, &pass.claims.name);
-            let detail =
-                format!("this token is for the {role} {own:?}, not {name:.200}; use that name, or another token");
-            return Err(Problem::new(Code::Forbidden, detail));
+        if let Some(name) = claimed {
+            self.check_name(name)?;
         }
         let mut request = wire::request(body, cluster)?;
         if let (Need::BeWorker, handler::Request::Call(call)) = (need, &mut request) {
@@ -88,6 +85,14 @@ impl Caller {
             call.on_behalf_of = Some(pass.names.clone());
         }
         Ok(request)
+    }
+
+    /// Checks that its token is for the shard, worker or gateway that it claims to be.
+    pub(super) fn check_name(&self, name: &str) -> Result<(), Problem> {
+        let Some(pass) = self.0.as_ref().filter(|pass| !pass.names.include(name)) else { return Ok(()) };
+        let (role, own) = (pass.claims.role, &pass.claims.name);
+        let detail = format!("this token is for the {role} {own:?}, not {name:.200}; use that name, or another token");
+        Err(Problem::new(Code::Forbidden, detail))
     }
 
     fn allow(&self, need: Need) -> Result<(), Problem> {
