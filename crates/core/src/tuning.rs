@@ -8,7 +8,7 @@ use std::time::Duration;
 pub(crate) const HOLD: Duration = Duration::from_millis(1200);
 
 /// A replica whose state is older than the leader's by this much is catching up, and takes no requests.
-/// Metric: `gavel_apply_lag_seconds`.
+/// Metric: `gavel_lag_seconds`.
 pub(crate) const CATCHING_UP_LAG: Duration = Duration::from_millis(500);
 
 /// How long a stopping replica waits for its gateways and streams to move. Its last calls get as long again.

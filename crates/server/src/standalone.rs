@@ -38,7 +38,7 @@ pub struct GatewayConfig {
     pub advertise: Option<String>,
 
     /// The most connections that it takes
-    #[arg(long, default_value_t = 16_384, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 16_384, value_parser = value_parser!(u32).range(1..))]
     pub max_connections: u32,
 
     /// Which replicas it would rather send its work to

@@ -1,10 +1,21 @@
 //! `gavel gateway`: one gateway.
 
-use gavel_server::GatewayConfig;
+use crate::{process::StopSignals, settings::FileArgs};
 
-use crate::process::StopSignals;
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    pub file: FileArgs,
 
-pub async fn run(config: GatewayConfig) -> anyhow::Result<()> {
+    #[command(flatten)]
+    config: gavel_server::GatewayConfig,
+}
+
+pub async fn run(Args { file, config }: Args) -> anyhow::Result<()> {
+    if file.check {
+        return gavel_server::check_gateway(&config).map(|()| file.print_sources());
+    }
     let mut signals = StopSignals::catch()?;
     gavel_server::run_gateway(config, async move { signals.next().await }).await
 }

@@ -24,6 +24,8 @@ pub struct LinkedGateway {
     pub id: GatewayId,
     pub report: GatewayReport,
     pub is_outlier: bool,
+    /// It has stopped pinging, though its link is open.
+    pub is_silent: bool,
 }
 
 struct Gateway {
@@ -90,7 +92,7 @@ impl Links {
     }
 
     pub(super) fn greet(&mut self, stream: StreamId, id: GatewayId, now: Duration) {
-        let linked = LinkedGateway { id, report: GatewayReport::default(), is_outlier: false };
+        let linked = LinkedGateway { id, report: GatewayReport::default(), is_outlier: false, is_silent: false };
         let gateway =
             Gateway { linked, ping: 0, heard_at: now, next_frame_at: now, has_directory: false, interruption: None };
         self.open.entry(stream).or_default().gateway.get_or_insert(gateway);
@@ -201,6 +203,7 @@ impl Links {
         for (&stream, link) in &mut self.open {
             if let Some(gateway) = &mut link.gateway {
                 gateway.linked.is_outlier = outlier.is_some_and(|(_, slowest)| slowest == stream);
+                gateway.linked.is_silent = now >= gateway.heard_at + HOLD;
             }
         }
     }

@@ -75,6 +75,11 @@ impl Options {
         Ok(self.endpoint(address)?.connect_lazily(timeout))
     }
 
+    /// The HTTP/2 connection under such a client, with TLS and without the token, for a proxy that sends its callers'.
+    pub fn channel(&self, address: &str, timeout: Duration) -> Result<tonic::transport::Channel, Problem> {
+        Ok(self.endpoint(address)?.channel(timeout))
+    }
+
     fn endpoint(&self, address: &str) -> Result<Endpoint, Problem> {
         Endpoint::new(address, self.local_address, &self.credentials)
     }

@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeMap,
     pin::pin,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -21,7 +21,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::{Notify, Semaphore, watch},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, watch},
     task::AbortHandle,
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -29,7 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use super::access::{Visit, Visitor};
-use crate::trust::Trust;
+use crate::{meters::METERS, trust::Trust};
 
 const RESERVED_FILES: u64 = 512;
 /// More than arrive at one replica when another fails.
@@ -53,6 +53,24 @@ struct Arrival {
     at: Instant,
 }
 
+/// Room for one connection, which the metrics count until it is dropped.
+struct CountedPermit {
+    _permit: OwnedSemaphorePermit,
+}
+
+impl CountedPermit {
+    fn new(permit: OwnedSemaphorePermit) -> Self {
+        METERS.connections.fetch_add(1, Relaxed);
+        Self { _permit: permit }
+    }
+}
+
+impl Drop for CountedPermit {
+    fn drop(&mut self) {
+        METERS.connections.fetch_sub(1, Relaxed);
+    }
+}
+
 struct Acceptor {
     routes: Router,
     trust: Option<Trust>,
@@ -65,6 +83,7 @@ struct Acceptor {
 /// Never returns. With every place taken by known callers, it closes newcomers at once, so they try elsewhere.
 pub(super) async fn serve(listener: &TcpListener, most: usize, routes: Router, trust: Option<Trust>) {
     let most = most.min(most_connections());
+    METERS.connection_limit.store(most as u64, Relaxed);
     let places = Arc::new(Semaphore::new(most));
     let strangers_calls = Arc::new(Semaphore::new(STRANGERS_CALLS));
     let acceptor = Arc::new(Acceptor { routes, trust, http: http(), strangers: Mutex::default(), strangers_calls });
@@ -86,15 +105,17 @@ pub(super) async fn serve(listener: &TcpListener, most: usize, routes: Router, t
                 "turning connections away; add gateways, or raise --max-connections and the limit on open files"
             );
         }
-        if let Some(place) = place {
-            let (mut strangers, acceptor) = (acceptor.strangers(), acceptor.clone());
-            let visit = async move {
-                acceptor.receive(socket, Arrival { number, at: Instant::now() }).await;
-                acceptor.strangers().remove(&number);
-                drop(place);
-            };
-            strangers.insert(number, tokio::spawn(visit).abort_handle());
-        }
+        let Some(place) = place.map(CountedPermit::new) else {
+            METERS.connections_refused.fetch_add(1, Relaxed);
+            continue;
+        };
+        let (mut strangers, acceptor) = (acceptor.strangers(), acceptor.clone());
+        let visit = async move {
+            acceptor.receive(socket, Arrival { number, at: Instant::now() }).await;
+            acceptor.strangers().remove(&number);
+            drop(place);
+        };
+        strangers.insert(number, tokio::spawn(visit).abort_handle());
     }
 }
 

@@ -12,6 +12,7 @@ use super::{
     decode::Frame,
     exchange, link,
     monitor::Monitor,
+    proxy::Proxy,
     service::{self, Service},
 };
 use crate::gateway::GatewayHandle;
@@ -30,8 +31,14 @@ fn caller<T>(request: &Request<T>) -> Caller {
 
 pub(super) struct Grpc {
     pub(super) gateway: GatewayHandle,
-    /// Absent in a gateway that runs by itself.
-    pub(super) replica: Option<ReplicaApi>,
+    pub(super) process: Process,
+}
+
+/// The kind of process that the service runs in.
+pub(super) enum Process {
+    Replica(ReplicaApi),
+    /// The calls that it proxies are routed before they get here.
+    Gateway(Arc<Proxy>),
 }
 
 pub(super) struct ReplicaApi {
@@ -42,8 +49,12 @@ pub(super) struct ReplicaApi {
 
 impl Grpc {
     fn replica(&self) -> service::Result<&ReplicaApi> {
-        let detail = "this is a gateway, and that call is for a replica; give a replica's address as the endpoint";
-        self.replica.as_ref().ok_or_else(|| Problem::new(Code::Invalid, detail))
+        let detail = "this is a gateway, and only a replica takes that call; ask a replica, at an address that \
+                      `gavel cluster status` lists";
+        match &self.process {
+            Process::Replica(replica) => Ok(replica),
+            Process::Gateway(_) => Err(Problem::new(Code::Invalid, detail)),
+        }
     }
 }
 
@@ -118,8 +129,11 @@ impl gavel_server::Gavel for Grpc {
         answer(self.replica()?.service.revoke_token(&request.get_ref().id).await.map(|()| RevokeTokenResponse {}))
     }
 
-    async fn get_status(&self, _: Request<GetStatusRequest>) -> Answer<Status> {
-        answer(self.replica()?.service.status().await)
+    async fn get_status(&self, request: Request<GetStatusRequest>) -> Answer<Status> {
+        answer(match &self.process {
+            Process::Replica(replica) => replica.monitor.status().await,
+            Process::Gateway(proxy) => proxy.status(&caller(&request)).await,
+        })
     }
 
     async fn list_queues(&self, _: Request<ListQueuesRequest>) -> Answer<ListQueuesResponse> {

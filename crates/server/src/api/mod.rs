@@ -1,7 +1,8 @@
 //! The public API: gRPC and HTTP/JSON on one port.
 //!
 //! Streams and calls about a key go to the process's gateway, and from there over a `link` to a replica, which may be
-//! in the same process. Everything else is for a replica's [`Service`], or for the [`Monitor`] that watches it.
+//! in the same process. Everything else is for a replica's [`Service`], or for the [`Monitor`] that watches it,
+//! and a gateway that runs by itself reaches those through its [`Proxy`].
 
 mod acceptor;
 mod access;
@@ -16,6 +17,7 @@ mod http;
 mod link;
 mod members;
 mod monitor;
+mod proxy;
 mod service;
 mod stopwatches;
 
@@ -40,10 +42,11 @@ use crate::{
 };
 use access::{Passes, Policy};
 use grpc::{
-    Grpc, ReplicaApi,
+    Grpc, Process, ReplicaApi,
     gavel_server::{GavelServer, SERVICE_NAME},
 };
-use monitor::Monitor;
+use monitor::{Monitor, metrics::GatewayMetrics};
+use proxy::Proxy;
 use service::Service;
 
 /// How long a process that has finished stays up, so that its last answers get out.
@@ -90,11 +93,11 @@ pub(crate) async fn serve(
         home_policy: Default::default(),
     });
     let service = Arc::new(Service::new(core, keys, group));
-    let monitor = Arc::new(Monitor::new(service.clone(), address, config.data.clone()));
+    let monitor = Arc::new(Monitor::new(service.clone(), gateway.clone(), address, config.data.clone()));
     tokio::spawn(link::serve_embedded(service.clone(), policy.clone(), gateway.clone()));
 
     let replica = ReplicaApi { service: service.clone(), monitor: monitor.clone(), policy: policy.clone() };
-    let grpc = Grpc { gateway, replica: Some(replica) };
+    let grpc = Grpc { gateway, process: Process::Replica(replica) };
     let (routes, health) = routes(grpc, http::replica_routes(service.clone(), monitor.clone()), policy)?;
     let listener = socket.listen(ACCEPT_BACKLOG).with_context(|| cannot_listen(config.listen))?;
     let most_connections = config.tuning.max_connections as usize;
@@ -114,8 +117,11 @@ pub(crate) async fn serve_gateway(
     config: &GatewayConfig,
 ) -> anyhow::Result<()> {
     let policy = policy(&config.security, &config.cluster, trust.clone(), dialer.revoked.subscribe());
-    let grpc = Grpc { gateway: gateway.clone(), replica: None };
-    let (routes, health) = routes(grpc, http::probe_routes(gateway.clone()), policy)?;
+    let proxy = Proxy { cluster: config.cluster.clone(), name: config.name.clone(), gateway: gateway.clone(), dialer };
+    let proxy = Arc::new(proxy);
+    let metrics = GatewayMetrics::new(config, gateway.clone(), trust.clone());
+    let grpc = Grpc { gateway: gateway.clone(), process: Process::Gateway(proxy.clone()) };
+    let (routes, health) = routes(grpc, http::standalone_routes(proxy, metrics), policy)?;
     let listener = socket.listen(ACCEPT_BACKLOG).with_context(|| cannot_listen(config.listen))?;
     let is_ready = async || gateway.with(|gateway| gateway.unready()).is_none();
     tokio::select! {

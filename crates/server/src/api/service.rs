@@ -13,7 +13,7 @@ use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
 use tokio::sync::Semaphore;
 
-use super::access::Caller;
+use super::{access::Caller, monitor::gateways};
 use crate::{group::Group, handle::Handle, wire};
 
 const DEFAULT_PAGE: u32 = 100;
@@ -263,6 +263,8 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
         shards: state.shards().len() as u64,
         workers: state.worker_count() as u64,
         streams: status.streams as u64,
+        gateways: gateways::linked(replica, &group.own.name),
+        gateway: String::new(),
     }
 }
 

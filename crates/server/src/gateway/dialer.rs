@@ -12,6 +12,7 @@ use gavel_gateway::{LinkId, tuning::LINK_TIMEOUT};
 use gavel_proto::{Code, Directory, Problem, limits};
 use gavel_sdk::{Credentials, Options};
 use tokio::{sync::watch, time::sleep};
+use tonic::transport::Channel;
 
 use super::{GatewayHandle, Link};
 
@@ -19,6 +20,8 @@ use super::{GatewayHandle, Link};
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 /// The same for one that has refused the link, or that another link reaches under another address.
 const AFTER_REFUSAL: Duration = Duration::from_secs(2);
+/// The longest that a live replica may take over a proxied request.
+const PROXIED_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Dialer {
     gateway: GatewayHandle,
@@ -34,8 +37,17 @@ struct Addresses {
     listed: Vec<String>,
     /// Those that have a task.
     dialed: BTreeSet<String>,
-    /// The link that is up to each replica, and its address, by the replica's name.
-    linked: BTreeMap<String, (LinkId, String)>,
+    /// The link that is up to each replica, by the replica's name.
+    linked: BTreeMap<String, Linked>,
+}
+
+/// A replica that a link reaches.
+#[derive(Clone)]
+pub(crate) struct Linked {
+    pub(crate) link: LinkId,
+    /// A second connection, made when first used, so that a long listing never delays the link. It is dropped with the
+    /// link, which is what notices a dead connection.
+    pub(crate) channel: Channel,
 }
 
 impl Dialer {
@@ -57,6 +69,12 @@ impl Dialer {
 
     fn addresses(&self) -> MutexGuard<'_, Addresses> {
         self.addresses.lock().expect("nothing panics under this lock")
+    }
+
+    /// The replica of [`gavel_gateway::Gateway::best_link`].
+    pub(crate) fn best_replica(&self) -> Option<Linked> {
+        let best = self.gateway.with(|gateway| gateway.best_link())?;
+        self.addresses().linked.values().find(|linked| linked.link == best).cloned()
     }
 
     fn dial_new(self: &Arc<Self>, addresses: &[String]) {
@@ -90,7 +108,7 @@ impl Dialer {
     /// Notes the end of a link. Returns whether its address is no longer wanted.
     fn forget(&self, link: LinkId, address: &String) -> bool {
         let mut addresses = self.addresses();
-        addresses.linked.retain(|_, (linked, _)| *linked != link);
+        addresses.linked.retain(|_, linked| linked.link != link);
         let is_wanted = self.options.endpoints.contains(address) || addresses.listed.contains(address);
         !is_wanted && addresses.dialed.remove(address)
     }
@@ -118,8 +136,9 @@ impl Dialer {
     fn take_directory(self: &Arc<Self>, link: LinkId, address: &str, directory: &Directory) -> Result<(), Problem> {
         {
             let mut addresses = self.addresses();
-            let (first, _) = addresses.linked.entry(directory.replica.clone()).or_insert((link, address.into()));
-            if *first != link {
+            let channel = self.options.channel(address, PROXIED_REQUEST_TIMEOUT)?;
+            let first = addresses.linked.entry(directory.replica.clone()).or_insert(Linked { link, channel });
+            if first.link != link {
                 return Err(Problem::new(Code::Conflict, "another address leads to the same replica"));
             }
             addresses.listed.clone_from(&directory.replicas);

@@ -22,12 +22,13 @@ use gavel_trust::token::Role;
 pub(super) use passes::Passes;
 use passes::{Pass, unauthenticated};
 use rules::Need;
+pub(super) use rules::{is_proxied_write, proxied_routes};
 
 pub(super) use visit::{Visit, Visitor};
 
 use super::{
     drain::drain,
-    failure::{Failure, no_such_method, no_such_path},
+    failure::{is_grpc, no_such_method, no_such_path, refuse},
 };
 use crate::{meters::METERS, wire};
 
@@ -134,8 +135,7 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
     }
     let path = request.uri().path();
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
-    let is_grpc =
-        request.headers().get(header::CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"));
+    let is_grpc = is_grpc(request.headers());
     let Some(need) = rules::for_http(request.method().as_str(), route).or_else(|| rules::for_grpc(path)) else {
         return match (request.method(), request.uri()) {
             _ if is_grpc => tonic::Status::unimplemented("there is no such call").into_http::<Body>(),
@@ -167,7 +167,7 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
             problem
         }
     };
-    if is_grpc { tonic::Status::from(problem).into_http::<Body>() } else { Failure::from(problem).into_response() }
+    refuse(problem, is_grpc)
 }
 
 fn bearer(headers: &HeaderMap) -> Option<&str> {

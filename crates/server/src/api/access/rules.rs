@@ -109,6 +109,22 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/TrustDisk", Need::Operate),
 ];
 
+/// Whether a gateway that runs by itself passes this request, as it is, to a replica.
+fn is_proxied(path: &str, need: Need) -> bool {
+    (need == Need::View && path != "/metrics") || is_proxied_write(path)
+}
+
+/// These must be safe to repeat, since a gateway sends them again if a replica fails.
+pub(crate) fn is_proxied_write(path: &str) -> bool {
+    ["/v1/jobs/{key}/retry", "/gavel.v1.Gavel/RetryJob"].contains(&path)
+}
+
+/// The method and the route of each request that is proxied.
+pub(crate) fn proxied_routes() -> impl Iterator<Item = (&'static str, &'static str)> {
+    let rules = HTTP.iter().copied().chain(GRPC.iter().map(|&(path, need)| ("POST", path, need)));
+    rules.filter(|&(_, path, need)| is_proxied(path, need)).map(|(method, path, _)| (method, path))
+}
+
 pub(super) fn for_http(method: &str, route: &str) -> Option<Need> {
     let method = if method == "HEAD" { "GET" } else { method };
     HTTP.iter().find(|rule| (rule.0, rule.1) == (method, route)).map(|rule| rule.2)

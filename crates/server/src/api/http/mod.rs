@@ -23,7 +23,15 @@ use serde::{Deserialize, Serialize};
 use super::failure::Failure;
 use extract::{JsonBody, Key, Params, Traceparent};
 
-use super::{access::Caller, monitor::Monitor, service::Service};
+use super::{
+    access::Caller,
+    monitor::{
+        Monitor,
+        metrics::{self, GatewayMetrics},
+    },
+    proxy::Proxy,
+    service::Service,
+};
 use crate::gateway::GatewayHandle;
 
 type Api = State<Arc<Service>>;
@@ -48,18 +56,27 @@ pub(super) fn replica_routes(service: Arc<Service>, monitor: Arc<Monitor>) -> Ro
     Router::new()
         .route("/v1/jobs", get(list_jobs))
         .route("/v1/jobs/{key}/retry", post(retry_job))
-        .route("/v1/status", get(async |State(api): Api| ok(api.status().await?)))
         .merge(monitor::router().with_state(monitor))
         .with_state(service)
 }
 
-/// The probes of a gateway that runs by itself.
-pub(super) fn probe_routes(gateway: GatewayHandle) -> Router {
-    let readiness = async |State(gateway): Relay| match gateway.with(|gateway| gateway.unready()) {
+/// What a gateway that runs by itself serves in place of [`replica_routes`].
+pub(super) fn standalone_routes(proxy: Arc<Proxy>, metrics: GatewayMetrics) -> Router {
+    let status = async |State(proxy): State<Arc<Proxy>>, Extension(caller): Who| ok(proxy.status(&caller).await?);
+    let scrape = async |State(metrics): State<Arc<GatewayMetrics>>| {
+        ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics.render().await)
+    };
+    let readiness = async |State(proxy): State<Arc<Proxy>>| match proxy.gateway.with(|gateway| gateway.unready()) {
         None => Ok("ok\n"),
         Some(why) => Err(Failure::from(why)),
     };
-    Router::new().route("/healthz", get("ok\n")).route("/readyz", get(readiness)).with_state(gateway)
+    Router::new()
+        .route("/v1/status", get(status))
+        .route("/metrics", get(scrape).with_state(Arc::new(metrics)))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(readiness))
+        .with_state(proxy.clone())
+        .merge(proxy.routes())
 }
 
 fn ok(body: impl Serialize) -> Answer {
