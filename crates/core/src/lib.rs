@@ -29,7 +29,7 @@ pub use ids::*;
 pub use io::*;
 pub use key::*;
 pub use model::*;
-pub use replica::{Bulletin, Load, Replica, ReplicaStatus, Role};
+pub use replica::{Bulletin, Load, PeerTiming, Replica, ReplicaStatus, Role};
 pub use settings::{ClusterSettings, Settings};
 pub use times::{PackedTimes, Times};
 

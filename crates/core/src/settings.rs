@@ -13,7 +13,7 @@ pub struct Settings {
     pub name: Name,
     /// Where clients reach this replica, for the others to send them here.
     pub address: Name,
-    /// How long a replica may be silent before the others act without it.
+    /// How long a leader may be silent before the others replace it, at least. It grows while heartbeats come late.
     pub failure_timeout: Duration,
     /// How long a worker may be silent before its jobs are taken away.
     pub worker_lease: Duration,
@@ -70,7 +70,7 @@ impl Default for Settings {
         Self {
             name: Name::default(),
             address: Name::default(),
-            failure_timeout: Duration::from_millis(200),
+            failure_timeout: Duration::from_millis(80),
             worker_lease: Duration::from_secs(4),
             key_retention: Duration::from_secs(24 * 3600),
             recent_keys: 100_000,

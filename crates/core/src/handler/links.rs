@@ -12,7 +12,7 @@ use std::{
 use super::{Address, Directory, Frame, GatewayId, GatewayReport, LinkStatus, Reply};
 use crate::{
     Index, Output, Refusal, StreamId, Ticket,
-    tuning::{FRAME_SPACING, HOLD, OUTLIER_MARGIN},
+    tuning::{FRAME_SPACING, HOLD, SLOW_MARGIN},
 };
 
 /// Every gateway may have this much on its way, so that busy ones cannot shut a quiet one out.
@@ -198,7 +198,7 @@ impl Links {
         delays.sort_unstable();
         let slowest = delays.pop();
         let median = delays.get(delays.len() / 2).map(|&(delay, _)| delay);
-        let outlier = slowest.filter(|&(delay, _)| median.is_some_and(|median| delay > 2 * median + OUTLIER_MARGIN));
+        let outlier = slowest.filter(|&(delay, _)| median.is_some_and(|median| delay > 2 * median + SLOW_MARGIN));
 
         for (&stream, link) in &mut self.open {
             if let Some(gateway) = &mut link.gateway {

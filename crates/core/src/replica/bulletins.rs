@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{Replica, reports::in_touch};
-use crate::{Message, SessionId, handler::LinkedGateway};
+use crate::{Message, Name, SessionId, handler::LinkedGateway};
 
 /// The latest that a peer's host has said. It means nothing to the core.
 #[derive(Clone, Debug)]
@@ -32,7 +32,23 @@ pub struct Load {
     pub lag: Option<Duration>,
 }
 
+/// What the failure detector has measured of one peer.
+#[derive(Clone, Debug)]
+pub struct PeerTiming {
+    pub name: Name,
+    /// The average of its heartbeats' round trip plus its own writes.
+    pub delay: Duration,
+    pub failure_timeout: Duration,
+}
+
 impl Replica {
+    pub fn peer_timings(&self) -> Vec<PeerTiming> {
+        let timings = self.consensus.peer_timings().filter_map(|(id, delay, failure_timeout)| {
+            Some(PeerTiming { name: self.roster().member(id)?.name.clone(), delay, failure_timeout })
+        });
+        timings.collect()
+    }
+
     pub(super) fn announce(&mut self, contents: &Bytes) {
         let peers: Vec<_> = self.consensus.peers().collect();
         self.bulletins.retain(|from, _| peers.contains(from));

@@ -11,7 +11,7 @@ use crate::{
     consensus::{Member, Standing},
     handler::stopping,
     state::Batch,
-    tuning::{CATCHING_UP_LAG, HOLD, LEAVE_WITHIN},
+    tuning::{CATCHING_UP_LAG, ELECTION_TIMEOUT, HOLD, LEAVE_WITHIN},
 };
 
 #[derive(Default)]
@@ -116,7 +116,7 @@ impl Replica {
         let since = self.health.cut_off_since.unwrap_or(self.uptime);
         self.health.cut_off_since = self.consensus.is_cut_off_from_leader().then_some(since);
         // In an ordinary failover the others give up on the leader a moment after we do, and apply nothing meanwhile.
-        let moment = self.settings.failure_timeout / 2;
+        let moment = ELECTION_TIMEOUT;
         self.health.cut_off_since.is_some() && self.uptime >= since + moment && self.trails_by(moment)
     }
 

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 
-pub use bulletins::{Bulletin, Load};
+pub use bulletins::{Bulletin, Load, PeerTiming};
 pub use health::{ReplicaStatus, Role};
 
 use crate::{
@@ -20,10 +20,11 @@ use crate::{
     handler::{Handler, Leadership},
     sequencer::Sequencer,
     state::{Applied, Batch, State},
+    tuning::HEARTBEAT_EVERY,
 };
 
 /// A longer gap between two steps means that this process was not running, which says nothing about anybody else.
-const LONGEST_STEP: Duration = Duration::from_millis(50);
+const LONGEST_STEP: Duration = HEARTBEAT_EVERY;
 /// One step applies about this much, so that catching up does not silence the replica.
 const APPLY_BYTES_PER_STEP: usize = 256 << 10;
 /// A step of work counts as this much log. An entry that is nearly empty can cause thousands.
