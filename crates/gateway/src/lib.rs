@@ -26,7 +26,7 @@ use std::{collections::BTreeMap, sync::Arc, task::Poll, time::Duration};
 
 use gavel_proto::{
     Code, EncodedRequest, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkRequests, LinkStatus, Problem, Replies,
-    RequestKind, limits, link_request, reply,
+    RequestKind, link_request, reply,
 };
 
 use call::Call;
@@ -217,11 +217,6 @@ impl Gateway {
         let request = request.into();
         if self.streams.live(stream).is_none() {
             return;
-        }
-        let bytes = request.bytes.len();
-        if bytes > limits::ITEM_BYTES {
-            let detail = format!("a request may be {} bytes at most, and is {bytes}; send less", limits::ITEM_BYTES);
-            return self.reject(stream, request.id, Problem::new(Code::TooLarge, detail));
         }
         match request.kind {
             RequestKind::Hello(hello) => self.greet(stream, request.id, *hello),

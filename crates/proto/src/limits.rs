@@ -20,8 +20,8 @@ pub const WORKER_SLOTS: u32 = 10_000;
 pub const INVENTORY_PARTS: usize = 1 << 20;
 /// One gRPC message or HTTP body.
 pub const FRAME_BYTES: usize = 4 << 20;
-/// One request in a frame. A gateway must be able to add it to a frame of its own that is nearly full.
-pub const ITEM_BYTES: usize = 3 << 20;
+/// One frame from a gateway, which may add the largest request to a frame that is nearly full.
+pub const LINK_FRAME_BYTES: usize = FRAME_BYTES + 2 * FRAME_TARGET_BYTES;
 /// The most requests in one frame.
 pub const FRAME_ITEMS: usize = 4096;
 /// The most entries in all the lists of one request on a stream, numbers aside. More are refused without being decoded.

@@ -42,6 +42,8 @@ pub enum Action {
 
 struct Stream {
     gateway: String,
+    /// The gateway lists the address that led to it among others. Otherwise that may be a balancer's, and worth trying again.
+    has_own_address: bool,
     opened_at: Duration,
     unavailable: Option<Problem>,
     /// When the gateway asked it to go.
@@ -165,6 +167,8 @@ impl Planner {
                 }
                 _ => continue,
             };
+            stream.has_own_address =
+                listed.contains(&self.address) && listed.iter().any(|other| *other != self.address);
             if self.learns_addresses {
                 self.endpoints.learn(listed, &mut self.random);
             }
@@ -206,6 +210,7 @@ impl Planner {
         self.search = None;
         self.stream = Some(Stream {
             gateway: String::new(),
+            has_own_address: false,
             opened_at: self.now,
             unavailable: None,
             told_to_go_at: None,
@@ -263,8 +268,9 @@ impl Planner {
     }
 
     fn round(&self) -> VecDeque<String> {
-        // Its own address is included, since that may be a balancer's.
-        self.endpoints.round(&self.address).into()
+        let has_own_address = self.stream.as_ref().is_some_and(|stream| stream.has_own_address);
+        let round = self.endpoints.round(&self.address).into_iter();
+        round.filter(|address| !has_own_address || *address != self.address).collect()
     }
 
     fn ping_timeout(&self) -> Duration {

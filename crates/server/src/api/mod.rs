@@ -152,13 +152,18 @@ fn routes(grpc: Grpc, own_routes: Router, policy: Policy) -> anyhow::Result<(Rou
             .register_encoded_file_descriptor_set(gavel_proto::DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let grpc = Routes::new(GavelServer::new(grpc).max_decoding_message_size(limits::FRAME_BYTES))
+    let service = GavelServer::new(grpc);
+    let link = service.clone().max_decoding_message_size(limits::LINK_FRAME_BYTES);
+    let grpc = Routes::new(service.max_decoding_message_size(limits::FRAME_BYTES))
         .add_service(health.max_decoding_message_size(HEALTH_CHECK_BYTES))
         .add_service(reflection().build_v1()?.max_decoding_message_size(REFLECTION_REQUEST_BYTES))
         .add_service(reflection().build_v1alpha()?.max_decoding_message_size(REFLECTION_REQUEST_BYTES));
     let guard = middleware::from_fn_with_state(policy, access::guard);
     // Without the last step, each request would build its route anew.
-    Ok((grpc.into_axum_router().merge(http).layer(guard).with_state(()), reporter))
+    Ok((
+        grpc.into_axum_router().route_service("/gavel.v1.Gavel/Link", link).merge(http).layer(guard).with_state(()),
+        reporter,
+    ))
 }
 
 async fn report_health(reporter: HealthReporter, is_ready: impl AsyncFn() -> bool) {

@@ -140,7 +140,7 @@ pub(crate) fn job(key: &str, status: JobStatus) -> proto::Job {
         result: result.unwrap_or_default(),
         error: status.error.unwrap_or_default().into(),
         retry_of: status.retry_of.map(|key| key.into_string()).unwrap_or_default(),
-        spec: spec.map(|spec| job_spec(*spec)),
+        spec: spec.map(|spec| Box::new(job_spec(*spec))),
     }
 }
 
