@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use crate::{
     clock::ms,
-    fault::{Fault, Kind, Loss},
+    env::Event,
+    fault::{Fault, Kind, Loss, Slowness},
     group::Change,
     world::World,
 };
@@ -15,7 +16,32 @@ type Script = Vec<(Duration, Fault)>;
 const NOW: Duration = Duration::ZERO;
 
 impl World {
-    pub(crate) fn draw_faults(&mut self, kind: Kind) -> Script {
+    /// Runs for `span`, while the profile's faults strike at their usual rate.
+    pub(crate) fn run_with_faults(&mut self, span: Duration) {
+        let end = self.env.now + span;
+        while self.env.now < end {
+            if self.env.now >= self.next_fault_at {
+                self.schedule_any_fault();
+                self.next_fault_at = self.env.now + self.env.up_to(self.env.profile.fault_every * 2);
+            }
+            self.run(self.next_fault_at.min(end) - self.env.now);
+        }
+    }
+
+    pub(crate) fn run_with_faults_for_up_to(&mut self, longest: Duration) {
+        let span = self.env.up_to(longest);
+        self.run_with_faults(span);
+    }
+
+    fn schedule_any_fault(&mut self) {
+        let Some(&kind) = self.env.random.choice(&self.env.profile.faults) else { return };
+        for (after, fault) in self.draw_faults(kind) {
+            self.env.schedule(self.env.now + after, Event::Fault(fault));
+        }
+        self.env.referee.count("faults");
+    }
+
+    fn draw_faults(&mut self, kind: Kind) -> Script {
         let leader = self.leader();
         let env = &mut self.env;
         let (replicas, shards) = (env.profile.machines(), env.profile.shards);
@@ -48,6 +74,11 @@ impl World {
                 let error = env.random.i64(-1000..1000) * [10, 100_000_000][env.random.usize(..2)];
                 vec![(NOW, Fault::SetClockError(target, error)), (a_while, Fault::SetClockError(target, 0))]
             }
+            Kind::SlowClock => {
+                let behind = [2_000, 10_000, 2 * 86_400_000][env.random.usize(..3)];
+                let slow_for = ms(500) + env.up_to(ms(2500));
+                vec![(NOW, Fault::SetClockError(target, -behind)), (slow_for, Fault::SetClockError(target, 0))]
+            }
             Kind::Partition => {
                 let side = (0..replicas).filter(|&machine| machine == target || env.chance(0.3)).collect();
                 vec![(NOW, Fault::Partition(side)), (a_while, Fault::Heal)]
@@ -70,6 +101,11 @@ impl World {
                 ];
                 Vec::from_iter(env.random.choice(choices).map(|fault| (NOW, fault)))
             }
+            // For longer than the shortest lease.
+            Kind::SilentWorker => {
+                let worker = shards + env.random.usize(..env.profile.workers);
+                vec![(NOW, Fault::PauseParty(worker, ms(1000) + env.up_to(ms(1000))))]
+            }
             Kind::Repeat => {
                 let restart = env.random.bool().then_some((NOW, Fault::CrashParty(party, NOW)));
                 restart
@@ -78,8 +114,57 @@ impl World {
                     .collect()
             }
             Kind::ShardDisk => vec![(NOW, Fault::GiveShardOldDisk(party % shards))],
+            Kind::SlowNode => self.draw_slowness(target, a_while),
+            Kind::Gateway => self.draw_gateway_fault(a_while),
+            Kind::Link => self.draw_link_fault(a_while),
             Kind::Regroup => self.draw_change(target).into_iter().map(|fault| (NOW, fault)).collect(),
         }
+    }
+
+    fn draw_slowness(&mut self, replica: usize, a_while: Duration) -> Script {
+        let env = &mut self.env;
+        let node = if env.random.bool() { replica } else { env.random.usize(..env.profile.nodes()) };
+        let slowness = match env.random.u8(..4) {
+            0 => Slowness::Processor,
+            1 => Slowness::Disk(env.up_to(ms(100))),
+            2 => Slowness::Link(env.up_to(ms(60))),
+            _ => Slowness::Packets(env.random.u32(100..1000)),
+        };
+        vec![(NOW, Fault::SlowDown(node, slowness)), (2 * a_while, Fault::SpeedUp(node))]
+    }
+
+    fn draw_gateway(&mut self) -> usize {
+        self.env.random.usize(self.env.profile.machines()..self.env.profile.nodes())
+    }
+
+    fn draw_gateway_fault(&mut self, a_while: Duration) -> Script {
+        let gateway = self.draw_gateway();
+        match self.env.random.u8(..5) {
+            0 => vec![(NOW, Fault::Crash(gateway, Loss::Nothing)), (a_while, Fault::Start(gateway))],
+            1 => vec![(NOW, Fault::Crash(gateway, Loss::Power)), (a_while, Fault::Start(gateway))],
+            2 => vec![(NOW, Fault::Stop(gateway))],
+            3 => vec![(NOW, Fault::Pause(gateway, a_while))],
+            _ => vec![(NOW, Fault::Strand(gateway, a_while))],
+        }
+    }
+
+    /// Strikes a gateway's link to its home, and sometimes several or all of the others.
+    fn draw_link_fault(&mut self, a_while: Duration) -> Script {
+        let gateway = self.draw_gateway();
+        let home = self.home_of(gateway);
+        let env = &mut self.env;
+        let share = [0.0, 0.5, 1.0][env.random.usize(..3)];
+        let kind = env.random.u8(..5);
+        let strike = |machine| match kind {
+            0 => vec![Fault::BreakLink(gateway, machine)],
+            1 => vec![Fault::HangLink(gateway, machine, a_while)],
+            2 => vec![Fault::Cut(gateway, machine)],
+            3 => vec![Fault::Cut(machine, gateway)],
+            _ => vec![Fault::Cut(gateway, machine), Fault::Cut(machine, gateway)],
+        };
+        let struck = (0..env.profile.machines()).filter(|&machine| Some(machine) == home || env.chance(share));
+        let heal = (kind >= 2).then_some((a_while, Fault::Heal));
+        struck.flat_map(strike).map(|fault| (NOW, fault)).chain(heal).collect()
     }
 
     fn draw_amnesia(&mut self, target: usize, at: Duration, down_for: Duration) -> Script {

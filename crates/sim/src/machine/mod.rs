@@ -1,12 +1,13 @@
 //! One replica's machine: its disk, its clock, and its process if that is running.
 
+mod links;
 mod process;
 mod storage;
 
 use std::time::Duration;
 
 use gavel_core::{
-    BootId, Now, Replica, Settings, UnixMillis,
+    BootId, KeyId, Now, Record, Replica, Settings, Snapshot, UnixMillis,
     consensus::{Identity, Standing},
 };
 use gavel_storage::{Error, Result, recover, snapshot};
@@ -15,11 +16,12 @@ pub(crate) use process::Process;
 pub(crate) use storage::Storage;
 
 use crate::{
-    clock::{WALL_AT_START, ms},
+    clock::{ms, true_wall},
     disk::{Fuse, SimWitness},
     env::{Env, Event},
     fault::{Fault, Loss},
     group,
+    network::address,
 };
 
 pub(crate) struct Machine {
@@ -65,6 +67,21 @@ impl Machine {
         }
     }
 
+    /// The first replica of a restored cluster, as `gavel cluster restore` leaves its disk.
+    pub(crate) fn restored(index: usize, snapshot: &Snapshot, records: Vec<(KeyId, Record)>) -> Self {
+        let mut machine = Self::new(index, true);
+        // The disk is formatted only once it holds the backup, so no older copy of it is formatted.
+        machine.backup = Storage::empty(&machine.fuse);
+        machine.storage.store(records);
+        machine.storage.save(snapshot).expect("no fuse is set");
+        machine
+    }
+
+    /// Its replica, if that is running and has stored the record of every key that it has finished.
+    pub(crate) fn replica_with_keys_stored(&self) -> Option<&Replica> {
+        self.process.as_ref().filter(|process| !process.has_unstored_keys()).map(|process| &process.replica)
+    }
+
     pub(crate) fn replica(&self) -> Option<&Replica> {
         self.process.as_ref().map(|process| &process.replica)
     }
@@ -82,7 +99,7 @@ impl Machine {
     }
 
     fn now(&self, env: &Env) -> Now {
-        let wall = (WALL_AT_START + env.now.as_millis() as u64).saturating_add_signed(self.wall_error_ms);
+        let wall = true_wall(env.now).0.saturating_add_signed(self.wall_error_ms);
         Now { monotonic: env.now, wall: UnixMillis(wall) }
     }
 
@@ -100,7 +117,7 @@ impl Machine {
         }
         match outcome {
             Err(error) => self.fail(&error, env),
-            Ok(()) if process.replica.has_stopped() => self.come_back_soon(Loss::Nothing, env),
+            Ok(()) if process.has_stopped(env.now) => self.come_back_soon(Loss::Nothing, env),
             Ok(()) => {}
         }
     }
@@ -126,10 +143,13 @@ impl Machine {
         let entries = recovered.contents.entries.clone();
         // Recovery syncs whatever it finds.
         entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));
-        let settings = Settings { address: format!("front-{}", self.index).into(), ..env.profile.settings.clone() };
+        let address = address(self.index).into();
+        let settings = Settings { address, ..env.profile.draw_replica_settings(&mut env.random) };
+        tracing::info!(replica = self.index, ?settings);
+        env.referee.note_settings(self.index, &settings);
         let replica = Replica::new(&identity, settings, recovered.contents, snapshot, self.now(env));
         env.referee.log.inspect(self.index, &replica, true);
-        self.process = Some(Process::new(self.index, replica, recovered.log, entries));
+        self.process = Some(Process::new(self.index, replica, recovered.log, entries, env));
         (self.paused_until, self.is_stopping) = (Duration::ZERO, false);
         env.runs[self.index] += 1;
         Ok(())
@@ -155,9 +175,8 @@ impl Machine {
     }
 
     pub(crate) fn crash(&mut self, loss: Loss, env: &mut Env) {
-        // The kernel closes a dead process's sockets, unless it has gone too.
-        if let Some(process) = self.process.take().filter(|_| loss != Loss::Power) {
-            self.close_sockets(process, env);
+        if let Some(process) = self.process.take() {
+            process.close_sockets(loss, env);
         }
         self.storage.lose_buffered_keys(&mut env.random);
         match loss {
@@ -178,19 +197,10 @@ impl Machine {
         self.may_be_damaged = true;
     }
 
-    fn close_sockets(&self, process: Process, env: &mut Env) {
-        for (stream, (party, mut clear_at)) in process.streams {
-            env.send_on_stream(
-                self.index,
-                &mut clear_at,
-                Event::Down { party, stream, replies: None, patience: Duration::ZERO },
-            );
-        }
-        for to in (0..env.profile.machines()).filter(|&to| to != self.index) {
-            if !env.cut.contains(&(self.index, to)) {
-                let at = env.now + env.latency(env.profile.network);
-                env.schedule(at, Event::PeerLost { to, lost: self.index });
-            }
+    /// It lasts until the process ends.
+    pub(crate) fn set_disk_delay(&mut self, delay: Duration) {
+        if let Some(process) = &mut self.process {
+            process.disk_delay = delay;
         }
     }
 

@@ -1,4 +1,4 @@
-//! One run of a replica: the core, and a queue in place of each of the server's threads.
+//! One run of a replica: the core, its embedded gateway, and a queue in place of each of the server's threads.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -6,26 +6,33 @@ use std::{
 };
 
 use gavel_core::{
-    Index, Input, KeyId, LookUp, Need, Now, Output, Record, Replica, ReplicaId, Snapshot, StreamId, WriteNumber,
+    Envelope, Index, Input, KeyId, LookUp, Message, Need, Now, Output, Record, Relay, Replica, ReplicaId, Snapshot,
+    WriteNumber,
     consensus::{Entry, Write},
+    handler::Request,
+    state::State,
 };
-use gavel_proto::{Reply, Request, reply};
-use gavel_server::wire;
 use gavel_storage::{
     Result,
     log::{self, Log},
 };
 
-use super::storage::Storage;
+use super::{links::Links, storage::Storage};
 use crate::{
     clock::ms,
     disk::{SimDisk, SimWitness},
     env::{Env, Event},
+    fault::Loss,
+    gateway::GatewayProcess,
     group,
+    network::{ConnectionId, Payload},
 };
 
-const CLUSTER: &str = "sim";
 const TICK: Duration = ms(10);
+/// The same while a frame for a gateway is waiting for its time.
+const FINE_TICK: Duration = Duration::from_micros(200);
+/// How long the process outlives its core, so that the gateway can pass on the last answers.
+const LAST_ANSWERS: Duration = ms(2);
 /// How long the server waits for a transfer that has fallen silent.
 const TRANSFER_STALL: Duration = ms(10_000);
 
@@ -77,9 +84,17 @@ pub(crate) struct Process {
     entries: BTreeMap<Index, Entry>,
     checked: Index,
     saved: Index,
-    /// Each stream's party, and when its last message arrives.
-    pub(super) streams: BTreeMap<StreamId, (usize, Duration)>,
+    pub(crate) gateway: GatewayProcess,
+    links: Links,
+    /// When the process ends, once its core has stopped.
+    exit_at: Option<Duration>,
+    /// How much longer than usual each disk operation takes.
+    pub(super) disk_delay: Duration,
     tick_at: Duration,
+    /// When the core's thread has paid for the rows of its last step. The other threads carry on meanwhile.
+    busy_until: Duration,
+    /// That step's outputs, each with the time at which the step reaches it.
+    outputs: VecDeque<(Duration, Output)>,
     inbox: Queue<Input>,
     pub(super) writes: Queue<(WriteNumber, Write)>,
     chores: Queue<Output>,
@@ -88,7 +103,13 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub(super) fn new(machine: usize, replica: Replica, log: Log<SimDisk, SimWitness>, entries: Vec<Entry>) -> Self {
+    pub(super) fn new(
+        machine: usize,
+        replica: Replica,
+        log: Log<SimDisk, SimWitness>,
+        entries: Vec<Entry>,
+        env: &mut Env,
+    ) -> Self {
         Self {
             machine,
             log,
@@ -96,8 +117,13 @@ impl Process {
             checked: replica.state().applied(),
             saved: replica.state().applied(),
             replica,
-            streams: BTreeMap::new(),
+            gateway: GatewayProcess::new(machine, env),
+            links: Links::new(machine),
+            exit_at: None,
+            disk_delay: Duration::ZERO,
             tick_at: Duration::ZERO,
+            busy_until: Duration::ZERO,
+            outputs: VecDeque::new(),
             inbox: Queue::default(),
             writes: Queue::default(),
             chores: Queue::default(),
@@ -107,29 +133,48 @@ impl Process {
     }
 
     pub(super) fn wake_at(&self) -> Duration {
-        let queues = [self.inbox.due(), self.writes.due(), self.chores.due(), self.keys.due(), self.saves.due()];
-        queues.into_iter().fold(self.tick_at, Duration::min)
+        let next_output = self.outputs.front().map_or(Duration::MAX, |&(at, _)| at);
+        let queues = [next_output, self.writes.due(), self.chores.due(), self.keys.due(), self.saves.due()];
+        queues.into_iter().fold(self.step_at().min(self.gateway.wake_at()), Duration::min)
+    }
+
+    fn step_at(&self) -> Duration {
+        self.exit_at.unwrap_or(self.inbox.due().min(self.tick_at).max(self.busy_until))
+    }
+
+    pub(super) fn has_stopped(&self, now: Duration) -> bool {
+        self.exit_at.is_some_and(|at| now >= at)
+    }
+
+    pub(super) fn has_unstored_keys(&self) -> bool {
+        self.outputs.iter().any(|(_, output)| matches!(output, Output::StoreKeys(_)))
+            || self.keys.tasks.iter().any(|task| matches!(task, KeyTask::Store(_)))
     }
 
     pub(crate) fn post(&mut self, input: Input, env: &mut Env) {
         self.inbox.push(input, Duration::from_micros(100), env);
     }
 
-    pub(crate) fn take_requests(
-        &mut self,
-        party: usize,
-        stream: StreamId,
-        requests: Option<Vec<Request>>,
-        env: &mut Env,
-    ) {
-        let Some(requests) = requests else {
-            self.streams.remove(&stream);
-            return self.post(Input::StreamClosed(stream), env);
-        };
-        self.streams.entry(stream).or_insert((party, Duration::ZERO));
-        let checked =
-            requests.into_iter().map(|Request { id, body }| (id, wire::request(body, CLUSTER).expect("it is valid")));
-        self.post(Input::Requests(stream, checked.collect()), env);
+    /// Takes what has arrived on a gateway's link.
+    pub(crate) fn receive(&mut self, connection: ConnectionId, payload: Payload, env: &mut Env) {
+        if let Some(input) = self.links.receive(connection, payload, env) {
+            self.post(input, env);
+        }
+    }
+
+    /// The kernel closes a dead process's sockets, unless it has gone too.
+    pub(super) fn close_sockets(self, loss: Loss, env: &mut Env) {
+        self.gateway.close_sockets(loss, env);
+        if loss == Loss::Power {
+            return;
+        }
+        self.links.close(env);
+        for to in (0..env.profile.machines()).filter(|&to| to != self.machine) {
+            if !env.cut.contains(&(self.machine, to)) {
+                let at = env.now + env.latency(env.profile.network);
+                env.schedule(at, Event::PeerLost { to, lost: self.machine });
+            }
+        }
     }
 
     pub(crate) fn take_fetched(&mut self, from: ReplicaId, snapshot: Snapshot, env: &mut Env) {
@@ -144,8 +189,16 @@ impl Process {
         self.write_log(env)?;
         self.do_chores(storage, env)?;
         self.keep_keys(storage, env)?;
-        if self.inbox.due().min(self.tick_at) <= env.now {
+        self.perform_due_outputs(env);
+        if self.exit_at.is_none() && self.step_at() <= env.now {
             self.step(now, env);
+            self.perform_due_outputs(env);
+            if self.replica.has_stopped() {
+                self.exit_at = Some(self.busy_until + LAST_ANSWERS);
+            }
+        }
+        if self.gateway.wake_at() <= env.now {
+            self.gateway.wake(env);
         }
         Ok(())
     }
@@ -208,56 +261,80 @@ impl Process {
     }
 
     fn step(&mut self, now: Now, env: &mut Env) {
+        let row_price = env.profile.row_price;
+        let accesses_before = State::row_accesses();
+        let time_reached = || now.monotonic + row_price * (State::row_accesses() - accesses_before) as u32;
+
         self.replica.advance(now);
         for input in self.inbox.take_due(Duration::MAX) {
+            self.note_heartbeats(&input, env);
             self.replica.handle(input);
         }
         // What the inputs alone have skipped came from a snapshot.
         self.checked = self.replica.state().applied();
-        let mut outputs = Vec::new();
-        self.replica.drain(&mut |output| outputs.push(output));
-        self.tick_at = if self.replica.has_more() { env.now } else { env.now + TICK };
+        self.replica.drain(&mut |output| self.outputs.push_back((time_reached(), output)));
+        self.busy_until = time_reached();
+        self.tick_at = match (self.replica.has_more(), self.replica.holds_frames()) {
+            (true, _) => env.now,
+            (false, true) => env.now + FINE_TICK,
+            (false, false) => env.now + TICK,
+        };
 
-        for output in &outputs {
+        for (_, output) in &self.outputs {
             if let Output::Write(_, write) = output {
-                self.entries.extend(write.entries.iter().map(|entry| (entry.position.index, entry.clone())));
+                for entry in &write.entries {
+                    env.referee.retention.note_appended(entry.position, now);
+                    self.entries.insert(entry.position.index, entry.clone());
+                }
             }
         }
         let applied = self.replica.state().applied();
         while let Some(entry) = self.entries.first_entry().filter(|entry| *entry.key() <= applied) {
             let entry = entry.remove();
             if entry.position.index > self.checked {
-                env.referee.log.note_applied(&entry, env.now);
+                env.referee.note_applied(&entry, env.now);
             }
         }
         let compare_state = applied > self.checked && env.chance(0.1);
         env.referee.log.inspect(self.machine, &self.replica, compare_state);
-        outputs.into_iter().for_each(|output| self.perform(output, env));
+        if let Some(epoch) = self.replica.leads() {
+            env.referee.note_leader(self.machine, epoch, self.replica.state(), env.now);
+        }
+        if self.replica.refusal().is_some() {
+            self.links.sessions.clear();
+        }
+    }
+
+    /// Tells the referee of the workers' heartbeats that reach a leader, directly or through another replica.
+    fn note_heartbeats(&self, input: &Input, env: &mut Env) {
+        let Some(epoch) = self.replica.leads() else { return };
+        match input {
+            Input::Peer(Envelope { message: Message::ToLeader(to, Relay::Alive(sessions)), .. }) if *to == epoch => {
+                sessions.iter().for_each(|&session| env.referee.leases.note_heartbeat(epoch, session, env.now));
+            }
+            Input::Requests(stream, requests) => {
+                for (id, _) in requests.iter().filter(|(_, request)| matches!(request, Request::WorkerReport(_))) {
+                    if let Some(&session) = self.links.sessions.get(&(*stream, *id)) {
+                        env.referee.leases.note_heartbeat(epoch, session, env.now);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn perform_due_outputs(&mut self, env: &mut Env) {
+        while let Some((_, output)) = self.outputs.pop_front_if(|(at, _)| *at <= env.now) {
+            self.perform(output, env);
+        }
     }
 
     fn perform(&mut self, output: Output, env: &mut Env) {
-        let disk = env.profile.disk;
+        let disk = env.profile.disk + self.disk_delay;
         match output {
-            Output::Send(to, envelopes) => {
-                envelopes.into_iter().for_each(|envelope| env.send_to_peer(self.machine, group::machine(to), envelope))
-            }
+            Output::Send(to, envelopes) => env.send_to_peer(self.machine, group::machine(to), envelopes),
             Output::Adopt(_) | Output::Introduce(_) => {}
-            Output::Reply(stream, frame) => {
-                let patience = Duration::ZERO;
-                let replies = frame.items;
-                let sender = wire::Sender { cluster: CLUSTER.into(), replica: String::new() };
-                let replies: Vec<(u64, reply::Body)> =
-                    replies.into_iter().map(|(id, reply)| (id, sender.reply(reply))).collect();
-                replies.iter().for_each(|(_, reply)| env.referee.log.check_committed(reply));
-                if let Some((party, clear_at)) = self.streams.get_mut(&stream) {
-                    let replies = Some(replies.into_iter().map(|(id, body)| Reply { id, body: Some(body) }).collect());
-                    env.send_on_stream(
-                        self.machine,
-                        clear_at,
-                        Event::Down { party: *party, stream, replies, patience },
-                    );
-                }
-            }
+            Output::Reply(stream, frame) => self.links.send(stream, frame, env),
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
             Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk + env.profile.chore, env),
             Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records), disk, env),
