@@ -237,6 +237,13 @@ impl World {
         let replicas =
             self.machines.iter().map(|machine| machine.replica().map(|replica| (replica.status(), replica.refusal())));
         let (transactions, jobs) = (model.open_transactions(), model.open_jobs());
-        format!("{transactions} transactions and {jobs} jobs are open; replicas: {:?}", replicas.collect::<Vec<_>>())
+        let waiting = Vec::from_iter((0..self.parties.len()).filter(|&party| !self.parties[party].is_done()));
+        let streams = Vec::from_iter(self.parties.iter().map(|party| party.gateway()));
+        let homes = Vec::from_iter((0..self.env.profile.nodes()).map(|node| self.home_of(node)));
+        format!(
+            "{transactions} transactions and {jobs} jobs are open; clients {waiting:?} are waiting; the parties' \
+             gateways: {streams:?}; the gateways' homes: {homes:?}; replicas: {:?}",
+            replicas.collect::<Vec<_>>()
+        )
     }
 }

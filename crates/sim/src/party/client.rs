@@ -74,6 +74,7 @@ impl Client {
 
     pub(super) fn take_answer(&mut self, id: u64, answer: reply::Body, env: &mut Env) {
         let (sent, persists) = self.in_flight.remove(&id).expect("each request must be answered once");
+        tracing::debug!(key = sent.order.key(), ?answer);
         env.referee.note_answer(&sent, &answer, env.now);
         if self.is_scripted {
             self.answers.push(Answer { key: sent.order.key().into(), body: answer, took: env.now - sent.at });

@@ -21,6 +21,11 @@ fn is_work(body: &reply::Body) -> bool {
     matches!(body, reply::Body::Deliveries(_) | reply::Body::Assignments(_) | reply::Body::SessionOpened(_))
 }
 
+fn is_participants(body: &request::Body) -> bool {
+    use request::Body::{Inventory, OpenShard, OpenWorker, ShardReport, WorkerReport};
+    matches!(body, OpenShard(_) | ShardReport(_) | Inventory(_) | OpenWorker(_) | WorkerReport(_))
+}
+
 impl RelayReferee {
     pub(crate) fn work_in(frame: &LinkReplies) -> Vec<reply::Body> {
         let bodies = frame.items.iter().flat_map(|item| &item.reply).flat_map(|reply| &reply.body);
@@ -36,7 +41,7 @@ impl RelayReferee {
     }
 
     pub(crate) fn note_request(&mut self, request: &Request) {
-        self.from_participants.extend(request.body.iter().filter(|body| body.is_participants()).cloned());
+        self.from_participants.extend(request.body.iter().filter(|body| is_participants(body)).cloned());
     }
 
     /// Checks a frame as it leaves for a stream.
@@ -56,7 +61,7 @@ impl RelayReferee {
         for item in &frame.items {
             if let Some(link_request::Body::Request(encoded)) = &item.body
                 && let Some(body) = &Request::decode(encoded.clone()).expect("it is a request").body
-                && body.is_participants()
+                && is_participants(body)
             {
                 let Some(skipped) = self.from_participants.iter().position(|said| said == body) else {
                     panic!("a gateway must never speak for a participant, and has said {body:?}");
