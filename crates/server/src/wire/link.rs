@@ -20,6 +20,7 @@ const ADDRESS_BYTES: usize = 260;
 /// `cluster` is this replica's.
 pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem> {
     let (lowest, highest) = (hello.lowest_version, hello.highest_version);
+    // With one version there is no choice to remember. A second needs the link to keep the one that is chosen here.
     if !(lowest..=highest).contains(LINK_VERSIONS.end()) {
         let detail = format!(
             "this replica speaks link versions {LINK_VERSIONS:?}, and the gateway {lowest}..={highest}; upgrade the \

@@ -148,6 +148,10 @@ impl Scrape {
         if let Some(lag) = self.glance.load.lag {
             page.gauge("gavel_lag_seconds", "How much older its state is than the newest of its peers'.", lag.as_secs_f64())?;
         }
+        let delays = self.glance.peers.iter().map(|peer| (peer.name.as_str(), peer.delay.as_secs_f64()));
+        page.gauges("gavel_peer_delay_seconds", "A peer's round trip plus its writes, on average.", "peer", delays)?;
+        let timeouts = self.glance.peers.iter().map(|peer| (peer.name.as_str(), peer.failure_timeout.as_secs_f64()));
+        page.gauges("gavel_peer_failure_timeout_seconds", "How long a peer may be silent as leader.", "peer", timeouts)?;
         page.gauge("gavel_log_last_index", "The last entry in the log.", status.last_index)?;
         page.gauge("gavel_log_commit_index", "The last entry known to be committed.", status.commit_index)?;
         page.gauge("gavel_log_applied_index", "The last entry applied.", status.applied_index)?;

@@ -68,6 +68,7 @@ struct Glance {
     tally: Tally,
     backlog_bytes: [usize; 2],
     attached: Vec<SessionId>,
+    peers: Vec<gavel_core::PeerTiming>,
     bulletins: Vec<gavel_core::Bulletin>,
 }
 
@@ -100,6 +101,7 @@ impl Monitor {
             tally: replica.state().tally(),
             backlog_bytes: [replica.state().transaction_bytes(), replica.state().job_bytes()],
             attached: replica.attached(),
+            peers: replica.peer_timings(),
             bulletins: replica.bulletins(),
         };
         self.glance.take(&self.service.core, (), look).await
