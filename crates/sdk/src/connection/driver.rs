@@ -1,39 +1,27 @@
 //! The task behind a connection: it opens and reads streams, as the [`Planner`] directs.
 
-use std::{
-    error::Error,
-    future::pending,
-    pin::{Pin, pin},
-    sync::Arc,
-    task::{Context, Poll, ready},
-    time::Duration,
-};
+use std::{future::pending, pin::Pin, sync::Arc, time::Duration};
 
-use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, Request, Requests, limits, reply, request};
-use prost::Message;
-use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep_until, timeout},
-};
+use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, reply};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use tonic::{Status, Streaming};
+use tonic::Streaming;
 
 use super::{
-    Endpoint, Options, StreamEvent, Tap,
-    multiplexer::{MAX_CALLS, Multiplexer},
-    planner::{Action, Planner},
+    Options, StreamEvent, Tap,
+    multiplexer::{Multiplexer, moving},
+    planner::{Action, Need, Planner},
+    stream::{Greeted, connect},
 };
 
 /// How long a stream that was left for its silence is still read.
 const LINGER: Duration = Duration::from_secs(30);
 
-/// A stream, with its first frame.
-type Greeted = (mpsc::Sender<Request>, Streaming<Replies>, Replies);
 type Attempt = Pin<Box<dyn Future<Output = Result<Greeted, Problem>> + Send>>;
 
 pub(super) struct Driver {
     options: Options,
-    multiplexer: Arc<Multiplexer>,
+    pub(super) multiplexer: Arc<Multiplexer>,
     planner: Planner,
     replies: Option<Streaming<Replies>>,
     attempt: Option<Attempt>,
@@ -41,20 +29,20 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub(super) fn new(options: Options, multiplexer: Arc<Multiplexer>) -> Result<Self, Problem> {
+    pub(super) fn new(options: Options) -> Result<Self, Problem> {
         let parse = |address: &String| Ok(options.endpoint(address)?.address().to_owned());
         let given = options.endpoints.iter().map(parse).collect::<Result<Vec<_>, Problem>>()?;
         if given.is_empty() {
             return Err(Problem::new(Code::Invalid, "no endpoints were given; name at least one gateway or replica"));
         }
         let planner = Planner::new(given, !options.fixed_endpoints, options.keepalive_timeout, fastrand::u64(..));
-        multiplexer.endpoints.send_replace(planner.addresses());
+        let multiplexer = Arc::new(Multiplexer::new(&planner));
         Ok(Self { options, multiplexer, planner, replies: None, attempt: None, lingering: None })
     }
 
     pub(super) async fn run(mut self) {
         let started = Instant::now();
-        let mut timer = pin!(sleep_until(started));
+        let mut timer = std::pin::pin!(sleep_until(started));
         loop {
             let event = tokio::select! {
                 biased;
@@ -90,7 +78,7 @@ impl Driver {
             Event::Timer => {}
         }
         if self.replies.is_some() && self.multiplexer.is_given_up() {
-            self.lose_stream(Problem::new(Code::NoQuorum, "the connection is moving to another gateway; try again"));
+            self.lose_stream(moving());
         }
     }
 
@@ -120,9 +108,7 @@ impl Driver {
     }
 
     fn report(&self, event: StreamEvent) {
-        if let Some(tap) = &self.options.stream_tap {
-            tap(event);
-        }
+        self.options.stream_tap.iter().for_each(|tap| tap(event));
     }
 
     fn lose_stream(&mut self, why: Problem) {
@@ -134,7 +120,7 @@ impl Driver {
 
     fn perform(&mut self, action: Action) {
         match action {
-            Action::Ping => self.multiplexer.ping(),
+            Action::Ping => self.multiplexer.send(0, None),
             Action::CancelAttempt => self.attempt = None,
             Action::Connect(address) => {
                 self.report(StreamEvent::Attempted);
@@ -155,10 +141,11 @@ impl Driver {
     /// A silent gateway may only have been paused, and what it sends is committed work. If its replica has been
     /// deposed meanwhile, the participant's fence rejects that, and counts it.
     fn keep_reading(&mut self, mut replies: Streaming<Replies>) {
-        if !self.multiplexer.has_participants() {
+        if self.multiplexer.need() != Need::Deliveries {
             return;
         }
-        let (multiplexer, tap) = (self.multiplexer.clone(), self.options.tap.clone());
+        let multiplexer = self.multiplexer.clone();
+        let tap = self.options.tap.clone();
         let read = async move {
             while let Ok(Some(frame)) = replies.message().await {
                 observe(&tap, &frame);
@@ -177,9 +164,7 @@ enum Event {
 }
 
 fn observe(tap: &Option<Tap>, frame: &Replies) {
-    if let Some(tap) = tap {
-        frame.items.iter().for_each(|reply| tap(reply));
-    }
+    tap.iter().for_each(|tap| frame.items.iter().for_each(&**tap));
 }
 
 async fn next_frame(replies: &mut Option<Streaming<Replies>>) -> Result<Replies, Problem> {
@@ -192,61 +177,4 @@ async fn outcome(attempt: &mut Option<Attempt>) -> Result<Greeted, Problem> {
     let outcome = running.await;
     *attempt = None;
     outcome
-}
-
-async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -> Result<Greeted, Problem> {
-    let endpoint = endpoint?;
-    let unreachable = |error: &dyn Error| {
-        let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
-        let detail = format!("cannot reach {}: {root_cause}; check that it is running", endpoint.address());
-        Problem::new(Code::NoQuorum, detail)
-    };
-    let refused = |status: Status| match status.code() {
-        tonic::Code::Unauthenticated => Problem::new(Code::Unauthenticated, status.message()),
-        _ => unreachable(&status),
-    };
-
-    let client = endpoint.connect().await.map_err(|error| unreachable(&error))?;
-    let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
-    requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
-    let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
-    let mut replies = client.exchange(Frames { queued, owes_ping: false }).await.map_err(refused)?.into_inner();
-    let first = replies.message().await.map_err(refused)?;
-    Ok((requests, replies, first.ok_or_else(|| refused(Status::unavailable("it closed the stream")))?))
-}
-
-/// Sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it.
-/// A request with no body stands for a ping, which is a frame of its own.
-struct Frames {
-    queued: mpsc::Receiver<Request>,
-    owes_ping: bool,
-}
-
-impl tokio_stream::Stream for Frames {
-    type Item = Requests;
-
-    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Requests>> {
-        if std::mem::take(&mut self.owes_ping) {
-            return Poll::Ready(Some(Requests::default()));
-        }
-        let mut next = ready!(self.queued.poll_recv(cx));
-        if next.is_none() {
-            return Poll::Ready(None);
-        }
-
-        let mut items = Vec::new();
-        let mut bytes = 0;
-        while let Some(request) = next.take() {
-            if request.body.is_none() {
-                self.owes_ping = !items.is_empty();
-                break;
-            }
-            bytes += request.encoded_len();
-            items.push(request);
-            if bytes < limits::FRAME_TARGET_BYTES && items.len() < limits::FRAME_ITEMS {
-                next = self.queued.try_recv().ok();
-            }
-        }
-        Poll::Ready(Some(Requests { items }))
-    }
 }

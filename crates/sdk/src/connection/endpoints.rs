@@ -1,67 +1,84 @@
-//! The gateways that a connection knows of, and how its last attempt at each ended.
+//! The gateways that a connection knows of, and the order in which to try them.
 
 use gavel_proto::{Code, Problem};
 
-#[derive(Clone, PartialEq)]
-pub(super) enum Outcome {
-    /// It has not been tried, or it answered.
-    Reachable,
-    NoAnswer,
-    /// It will never serve this connection.
-    Refused(Problem),
-}
-
+#[derive(Default)]
 struct Known {
     address: String,
     is_given: bool,
-    outcome: Outcome,
+    is_listed: bool,
+    /// How many attempts in a row have got no greeting.
+    failures: u32,
+    /// Its last word, if that was that it will never serve this connection.
+    refusal: Option<Problem>,
 }
 
-pub(super) struct Endpoints(Vec<Known>);
+pub(super) struct Endpoints {
+    /// The next to be tried is first.
+    known: Vec<Known>,
+    /// A learned address has just failed. They may all be out of reach from here, and must not hold up the given ones.
+    prefers_given: bool,
+}
 
 impl Endpoints {
     pub(super) fn new(mut given: Vec<String>, random: &mut fastrand::Rng) -> Self {
         random.shuffle(&mut given);
-        Self(given.into_iter().map(|address| Known { address, is_given: true, outcome: Outcome::Reachable }).collect())
+        let known = given.into_iter().map(|address| Known { address, is_given: true, ..Known::default() });
+        Self { known: known.collect(), prefers_given: false }
+    }
+
+    pub(super) fn addresses(&self) -> impl ExactSizeIterator<Item = &String> {
+        self.known.iter().map(|known| &known.address)
     }
 
     pub(super) fn learn(&mut self, listed: &[String], random: &mut fastrand::Rng) {
-        self.0.retain(|known| known.is_given || listed.contains(&known.address));
+        self.known.retain(|known| known.is_given || listed.contains(&known.address));
         for address in listed {
-            if self.0.iter().all(|known| known.address != *address) {
-                let learned = Known { address: address.clone(), is_given: false, outcome: Outcome::Reachable };
-                self.0.insert(random.usize(..=self.0.len()), learned);
+            if !self.addresses().any(|known| known == address) {
+                let learned = Known { address: address.clone(), ..Known::default() };
+                self.known.insert(random.usize(..=self.known.len()), learned);
             }
         }
+        self.known.iter_mut().for_each(|known| known.is_listed = listed.contains(&known.address));
     }
 
-    pub(super) fn note(&mut self, address: &str, outcome: Outcome) {
-        if let Some(known) = self.0.iter_mut().find(|known| known.address == address) {
-            known.outcome = outcome;
-        }
+    /// Puts those that are not listed after the rest, then those that failed, and the one that is being left last.
+    pub(super) fn start_round(&mut self, leaving: &str) {
+        self.known.sort_by_key(|known| (known.address == leaving, known.failures > 0, !known.is_listed));
+        self.prefers_given = false;
     }
 
-    /// Every address, from the one after `last` round to that one, but with those that did not answer at the end.
-    pub(super) fn round(&self, last: &str) -> Vec<String> {
-        let start = self.0.iter().position(|known| known.address == last).map_or(0, |place| place + 1);
-        let mut round: Vec<_> = self.0[start..].iter().chain(&self.0[..start]).collect();
-        round.sort_by_key(|known| known.outcome != Outcome::Reachable || known.address == last);
-        round.into_iter().map(|known| known.address.clone()).collect()
+    /// Moves the next address to the end of the round. Returns it, and how often it has failed.
+    pub(super) fn take_next(&mut self) -> (String, u32) {
+        let place = self.known.iter().position(|known| known.is_given || !self.prefers_given).unwrap_or(0);
+        self.known[place..].rotate_left(1);
+        let next = self.known.last().expect("a given address is never dropped");
+        (next.address.clone(), next.failures)
+    }
+
+    /// Records how an attempt ended: with a greeting, or else with this problem.
+    pub(super) fn note(&mut self, address: &str, failure: Option<&Problem>) {
+        let Some(known) = self.known.iter_mut().find(|known| known.address == address) else { return };
+        known.failures = if failure.is_some() { known.failures + 1 } else { 0 };
+        known.refusal = failure.filter(|problem| !problem.code().is_retryable()).cloned();
+        self.prefers_given = failure.is_some() && !known.is_given;
+    }
+
+    /// Once a gateway has taken the stream, the others may have changed their minds too, as with a new token.
+    pub(super) fn forget_refusals(&mut self) {
+        self.known.iter_mut().for_each(|known| known.refusal = None);
     }
 
     /// Why to stop trying: every gateway has refused for good, or most have refused the token.
     /// A learned address that gives no answer may only be out of reach from here, and is not counted.
     pub(super) fn final_refusal(&self) -> Option<Problem> {
-        let counted = self.0.iter().filter(|known| known.is_given || known.outcome != Outcome::NoAnswer);
-        let outcomes: Vec<_> = counted.map(|known| &known.outcome).collect();
-        let refusals = outcomes.iter().filter_map(|outcome| match outcome {
-            Outcome::Refused(problem) => Some(problem),
-            Outcome::Reachable | Outcome::NoAnswer => None,
-        });
-        let mut of_token = refusals.clone().filter(|problem| problem.code() == Code::Unauthenticated);
-        if 2 * of_token.clone().count() > outcomes.len() {
-            return of_token.next().cloned();
+        let is_counted = |known: &&Known| known.is_given || known.failures == 0 || known.refusal.is_some();
+        let counted = self.known.iter().filter(is_counted).count();
+        let refusals: Vec<_> = self.known.iter().flat_map(|known| &known.refusal).collect();
+        let of_token: Vec<_> = refusals.iter().filter(|problem| problem.code() == Code::Unauthenticated).collect();
+        if 2 * of_token.len() > counted {
+            return Some(Problem::clone(of_token[0]));
         }
-        refusals.clone().next().filter(|_| refusals.count() == outcomes.len()).cloned()
+        (refusals.len() == counted).then(|| refusals[0].clone())
     }
 }

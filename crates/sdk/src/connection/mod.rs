@@ -8,16 +8,17 @@ mod endpoint;
 mod endpoints;
 mod multiplexer;
 pub mod planner;
+mod stream;
 
 use std::{fmt, net::IpAddr, sync::Arc, time::Duration};
 
-use gavel_proto::{Code, Problem, Reply, reply, request};
+use gavel_proto::{Problem, Reply, reply, request};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use endpoint::Endpoint;
 pub use endpoint::Grpc;
-use multiplexer::{Multiplexer, Service};
+use multiplexer::{Multiplexer, moving};
 
 use crate::{Credentials, participant::Event};
 
@@ -100,17 +101,14 @@ impl Connection {
 
     /// Like [`Connection::open`]. Fails only if an endpoint is not an address.
     pub fn with_options(options: Options) -> Result<Self, Problem> {
-        let multiplexer = Arc::new(Multiplexer::default());
-        let driver = driver::Driver::new(options, multiplexer.clone())?;
+        let driver = driver::Driver::new(options)?;
+        let multiplexer = driver.multiplexer.clone();
         Ok(Self { multiplexer, _driver: Arc::new(AbortOnDropHandle::new(tokio::spawn(driver.run()))) })
     }
 
     /// The name of the gateway that is serving it, if any. One that is embedded in a replica has that replica's.
     pub fn gateway(&self) -> Option<String> {
-        match &*self.multiplexer.service.borrow() {
-            Service::Up { gateway } => Some(gateway.clone()),
-            Service::Down(_) => None,
-        }
+        self.multiplexer.service.borrow().clone().ok()
     }
 
     /// Where it now expects to find the cluster: what to give to a process that this one starts.
@@ -125,37 +123,25 @@ impl Connection {
 
     /// Waits until a gateway has welcomed it. Fails only if every endpoint refuses it for good, or most refuse its token.
     pub async fn ready(&self) -> Result<(), Problem> {
-        if self.is_up() {
-            return Ok(());
-        }
-        let _held = self.multiplexer.hold_call();
         let mut service = self.multiplexer.service.subscribe();
-        let settled = service.wait_for(|service| match service {
-            Service::Up { .. } => true,
-            Service::Down(problem) => !problem.code().is_retryable(),
-        });
-        match &*settled.await.expect("the multiplexer outlives its handles") {
-            Service::Up { .. } => Ok(()),
-            Service::Down(problem) => Err(problem.clone()),
-        }
+        self.multiplexer.changed.notify_one();
+        let settled = service.wait_for(|service| !service.as_ref().is_err_and(|why| why.code().is_retryable()));
+        settled.await.expect("the multiplexer outlives its handles").clone().map(drop)
     }
 
     pub(crate) fn is_up(&self) -> bool {
-        matches!(*self.multiplexer.service.borrow(), Service::Up { .. })
+        self.multiplexer.service.borrow().is_ok()
     }
 
     /// Why it is not connected.
     pub(crate) fn trouble(&self) -> Problem {
-        match &*self.multiplexer.service.borrow() {
-            Service::Down(problem) => problem.clone(),
-            Service::Up { .. } => Problem::new(Code::NoQuorum, "no gateway was reached in time; try again"),
-        }
+        self.multiplexer.service.borrow().clone().err().unwrap_or_else(moving)
     }
 
     /// Sends one request. An error here means that it was not sent.
     pub(crate) fn call(&self, body: request::Body) -> Result<Call<'_>, Problem> {
         let (id, answer) = self.multiplexer.place_call(body)?;
-        Ok(Call { multiplexer: &self.multiplexer, id, answer, answered: false })
+        Ok(Call { multiplexer: &self.multiplexer, id, answer })
     }
 
     /// Registers a shard or a worker.
@@ -176,21 +162,18 @@ pub(crate) struct Call<'a> {
     multiplexer: &'a Multiplexer,
     id: u64,
     answer: oneshot::Receiver<reply::Body>,
-    answered: bool,
 }
 
 impl Call<'_> {
     /// The reply, or `None` if the stream was lost first.
     pub(crate) async fn answer(mut self) -> Option<reply::Body> {
-        let answer = (&mut self.answer).await.ok();
-        self.answered = true;
-        answer
+        (&mut self.answer).await.ok()
     }
 }
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
-        if !self.answered {
+        if !self.answer.is_terminated() {
             self.multiplexer.forget(self.id);
         }
     }

@@ -6,22 +6,17 @@ use foldhash::HashMap;
 use gavel_proto::{Code, Problem, Reply, Request, reply, request};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use super::planner::Need;
+use super::planner::{Need, Planner};
 use crate::participant::Event;
 
 /// The most calls in flight on one connection.
 pub(super) const MAX_CALLS: usize = 1 << 17;
 const MAX_UNREAD_EVENTS: usize = 1 << 16;
 
-#[derive(Clone, Debug, PartialEq)]
-pub(super) enum Service {
-    Up { gateway: String },
-    Down(Problem),
-}
-
 pub(super) struct Multiplexer {
     users: Mutex<Users>,
-    pub(super) service: watch::Sender<Service>,
+    /// The name of the gateway that is serving, or why none is. Each subscriber is a call that is waiting for one.
+    pub(super) service: watch::Sender<Result<String, Problem>>,
     /// See [`Connection::endpoints`](super::Connection::endpoints).
     pub(super) endpoints: watch::Sender<Vec<String>>,
     /// Wakes the driver, because the need has grown or the stream has been given up.
@@ -33,38 +28,30 @@ struct Users {
     stream: Option<mpsc::Sender<Request>>,
     last_id: u64,
     calls: HashMap<u64, oneshot::Sender<reply::Body>>,
-    /// How many callers are waiting for a gateway that serves.
-    held_calls: usize,
     participants: HashMap<u64, mpsc::Sender<Event>>,
     /// The driver wants to hear of the next call.
     wakes_on_call: bool,
 }
 
-/// Counts as a held call until it is dropped.
-pub(super) struct Held<'a>(&'a Multiplexer);
-
-impl Default for Multiplexer {
-    fn default() -> Self {
-        let connecting = Problem::new(Code::NoQuorum, "no gateway has answered yet; check the endpoints");
-        Self {
-            users: Mutex::default(),
-            service: watch::Sender::new(Service::Down(connecting)),
-            endpoints: watch::Sender::default(),
-            changed: Notify::new(),
-        }
-    }
+/// The problem of a call that comes just as its stream is lost.
+pub(super) fn moving() -> Problem {
+    Problem::new(Code::NoQuorum, "the connection is moving to another gateway; try again")
 }
 
 impl Multiplexer {
+    pub(super) fn new(planner: &Planner) -> Self {
+        let service = watch::Sender::new(Err(planner.problem().unwrap_or_else(moving)));
+        let endpoints = watch::Sender::new(planner.addresses());
+        Self { users: Mutex::default(), service, endpoints, changed: Notify::new() }
+    }
+
     fn users(&self) -> MutexGuard<'_, Users> {
         self.users.lock().expect("nothing panics under this lock")
     }
 
     pub(super) fn place_call(&self, body: request::Body) -> Result<(u64, oneshot::Receiver<reply::Body>), Problem> {
         let users = &mut *self.users();
-        let Some(stream) = users.stream.as_ref().filter(|stream| !stream.is_closed()) else {
-            return Err(Problem::new(Code::NoQuorum, "the connection is moving to another gateway; try again"));
-        };
+        let stream = users.stream.as_ref().filter(|stream| !stream.is_closed()).ok_or_else(moving)?;
         let id = users.last_id + 1;
         if users.calls.len() >= MAX_CALLS || stream.try_send(Request { id, body: Some(body) }).is_err() {
             return Err(Problem::new(Code::Overloaded, "this connection has too many calls in flight; send fewer"));
@@ -78,21 +65,11 @@ impl Multiplexer {
         Ok((id, answer))
     }
 
-    pub(super) fn hold_call(&self) -> Held<'_> {
-        self.users().held_calls += 1;
-        self.changed.notify_one();
-        Held(self)
-    }
-
     pub(super) fn add_participant(&self) -> (u64, mpsc::Receiver<Event>) {
         let users = &mut *self.users();
         let (sender, events) = mpsc::channel(MAX_UNREAD_EVENTS);
-        let first = match &*self.service.borrow() {
-            Service::Up { .. } => Some(Event::Connected),
-            Service::Down(problem) => (!problem.code().is_retryable()).then(|| Event::Refused(problem.clone())),
-        };
-        if let Some(event) = first {
-            sender.try_send(event).expect("the channel is new");
+        if self.service.borrow().is_ok() {
+            sender.try_send(Event::Connected).expect("the channel is new");
         }
         users.last_id += 1;
         users.participants.insert(users.last_id, sender);
@@ -114,10 +91,6 @@ impl Multiplexer {
         }
     }
 
-    pub(super) fn ping(&self) {
-        self.send(0, None);
-    }
-
     pub(super) fn give_up_stream(&self) {
         self.users().stream = None;
         self.changed.notify_one();
@@ -127,12 +100,17 @@ impl Multiplexer {
         self.users().stream.is_none()
     }
 
-    pub(super) fn has_participants(&self) -> bool {
-        !self.users().participants.is_empty()
+    pub(super) fn need(&self) -> Need {
+        self.need_of(&self.users())
     }
 
-    pub(super) fn need(&self) -> Need {
-        self.users().need()
+    fn need_of(&self, users: &Users) -> Need {
+        let has_calls = !users.calls.is_empty() || self.service.receiver_count() > 0;
+        match (users.participants.is_empty(), has_calls) {
+            (false, _) => Need::Deliveries,
+            (true, true) => Need::Answers,
+            (true, false) => Need::Nothing,
+        }
     }
 
     /// Fails the calls in flight. Without a stream, `problem` says why there is none.
@@ -140,7 +118,7 @@ impl Multiplexer {
         let mut users = self.users();
         // Callers wake when their calls are dropped, and must find the service down.
         if let Some(problem) = problem {
-            self.service.send_replace(Service::Down(problem));
+            self.service.send_replace(Err(problem));
         }
         users.stream = stream;
         users.calls.clear();
@@ -150,7 +128,7 @@ impl Multiplexer {
     pub(super) fn publish(&self, problem: Option<Problem>, wakes_on_call: bool, known_need: Need) {
         let mut users = self.users();
         users.wakes_on_call = wakes_on_call;
-        if users.need() != known_need {
+        if self.need_of(&users) != known_need {
             self.changed.notify_one();
         }
 
@@ -161,8 +139,7 @@ impl Multiplexer {
                 let _ = events.try_send(Event::Refused(problem.clone()));
             }
         }
-        let down = Service::Down(problem);
-        self.service.send_if_modified(|service| std::mem::replace(service, down.clone()) != down);
+        self.service.send_if_modified(|service| std::mem::replace(service, Err(problem.clone())) != Err(problem));
     }
 
     /// Hands over a frame from the current stream.
@@ -174,13 +151,16 @@ impl Multiplexer {
                     if users.participants.values().any(|events| events.try_send(Event::Connected).is_err()) {
                         users.stream = None;
                     }
-                    self.service.send_replace(Service::Up { gateway: welcome.gateway });
+                    self.service.send_replace(Ok(welcome.gateway));
                 }
-                Some(body) => match users.calls.remove(&id) {
-                    // The caller may have stopped waiting.
-                    Some(caller) => _ = caller.send(body),
-                    None => users.tell(id, Event::Message(body)),
-                },
+                Some(body) => {
+                    if let Some(caller) = users.calls.remove(&id) {
+                        // The caller may have stopped waiting.
+                        let _ = caller.send(body);
+                    } else if users.participants.get(&id).is_some_and(|to| to.try_send(Event::Message(body)).is_err()) {
+                        users.stream = None;
+                    }
+                }
                 None => {}
             }
         }
@@ -195,29 +175,5 @@ impl Multiplexer {
                 let _ = events.try_send(event);
             }
         }
-    }
-}
-
-impl Users {
-    fn need(&self) -> Need {
-        if !self.participants.is_empty() {
-            Need::Deliveries
-        } else if self.calls.len() + self.held_calls > 0 {
-            Need::Answers
-        } else {
-            Need::Nothing
-        }
-    }
-
-    fn tell(&mut self, participant: u64, event: Event) {
-        if self.participants.get(&participant).is_some_and(|events| events.try_send(event).is_err()) {
-            self.stream = None;
-        }
-    }
-}
-
-impl Drop for Held<'_> {
-    fn drop(&mut self) {
-        self.0.users().held_calls -= 1;
     }
 }
