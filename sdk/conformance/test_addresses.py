@@ -28,7 +28,9 @@ class Members:
         return self._proxy.stream_that_read(client.call("get_job", key=gavel.new_key())["key"])
 
     def until_welcomed_at(self, endpoint: str) -> Stream:
-        return until("it has moved", lambda: [s for s in self._proxy.streams if s.endpoint == endpoint and s.replies])[0]
+        return until("it has moved", lambda: [s for s in self._proxy.streams if s.endpoint == endpoint and s.replies])[
+            0
+        ]
 
     def after_go_away(self, client: Agent) -> Stream:
         """The stream that answers once the present one has been told to go."""

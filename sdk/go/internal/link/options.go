@@ -12,19 +12,19 @@ import (
 )
 
 const (
-	devEndpoints    = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405"
+	devEndpoints            = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405"
 	defaultKeepaliveTimeout = 250 * time.Millisecond
 )
 
 // Options has the fields of gavel.Options, which describes them and converts to it.
 type Options struct {
-	Endpoints      []string
-	FixedEndpoints bool
-	Cluster        string
-	CAFile         string
-	TokenFile      string
-	KeepaliveTimeout       time.Duration
-	Logger         *slog.Logger
+	Endpoints        []string
+	FixedEndpoints   bool
+	Cluster          string
+	CAFile           string
+	TokenFile        string
+	KeepaliveTimeout time.Duration
+	Logger           *slog.Logger
 }
 
 // complete fills in the defaults and checks the endpoints.

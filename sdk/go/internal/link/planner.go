@@ -189,7 +189,9 @@ func (p *planner) backoffLimit() time.Duration {
 	return doubled(firstBackoff, p.attempts-len(p.endpoints.known), longestBackoff)
 }
 
-func (p *planner) longestTimeout() time.Duration { return max(longestTimeout, p.options.KeepaliveTimeout) }
+func (p *planner) longestTimeout() time.Duration {
+	return max(longestTimeout, p.options.KeepaliveTimeout)
+}
 
 func (p *planner) pingAt() time.Duration {
 	if p.stream == nil || p.stream.pingSentAt != never {

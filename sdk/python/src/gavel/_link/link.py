@@ -122,7 +122,8 @@ class Link:
         if len(self._calls) >= _MAX_CALLS or not stream.send(request):
             raise Unavailable("overloaded", "this client has too many calls in flight; send fewer")
         loop = asyncio.get_running_loop()
-        answer = self._calls[request.id] = loop.create_future()
+        answer: asyncio.Future[pb.Reply | None] = loop.create_future()
+        self._calls[request.id] = answer
         await asyncio.wait([answer], timeout=deadline - loop.time())
         if not answer.done():
             raise OutcomeUnknown("outcome_unknown", "the deadline passed with no answer; try again with the same key")
