@@ -1,9 +1,9 @@
 """Real gateway processes, which are paused and restarted, and whose replicas fail behind them."""
 
 import statistics
+import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -125,14 +125,23 @@ def test_a_rolling_restart_reaches_no_caller_as_an_error(
     long_wait = client.send("get_job", key=held, wait="finished", deadline_ms=300_000)
 
     order = {"parts": [{"shard": name, "payload": {"add": 1}}], "jobs": [{"queue": name, "payload": {"text": ""}}]}
-    calls = []
-    with ThreadPoolExecutor(1) as operator:
-        for endpoint in gateways.endpoints:
-            restart = operator.submit(gateways.restart, endpoint)
-            while not restart.done():
-                calls.append(client.send("transact", wait="decided", deadline_ms=10_000, **order))
-                time.sleep(0.01)
-            restart.result()
+    calls: list[int] = []
+    is_over = threading.Event()
+
+    def keep_ordering() -> None:
+        while not is_over.wait(0.01):
+            calls.append(client.send("transact", wait="decided", deadline_ms=10_000, **order))
+
+    # The restarts stay on this thread, because a gateway ends with the thread that started it.
+    orders = threading.Thread(target=keep_ordering)
+    orders.start()
+    try:
+        for endpoint in 2 * gateways.endpoints:
+            time.sleep(0.2)
+            gateways.restart(endpoint)
+    finally:
+        is_over.set()
+        orders.join()
 
     (tmp_path / "gate").touch()
     assert client.answer(long_wait).get("state") == "succeeded"

@@ -16,15 +16,16 @@ struct Known {
 pub(super) struct Endpoints {
     /// The next to be tried is first.
     known: Vec<Known>,
+    learns: bool,
     /// A learned address has just failed. They may all be out of reach from here, and must not hold up the given ones.
     prefers_given: bool,
 }
 
 impl Endpoints {
-    pub(super) fn new(mut given: Vec<String>, random: &mut fastrand::Rng) -> Self {
+    pub(super) fn new(mut given: Vec<String>, learns: bool, random: &mut fastrand::Rng) -> Self {
         random.shuffle(&mut given);
         let known = given.into_iter().map(|address| Known { address, is_given: true, ..Known::default() });
-        Self { known: known.collect(), prefers_given: false }
+        Self { known: known.collect(), learns, prefers_given: false }
     }
 
     pub(super) fn addresses(&self) -> impl ExactSizeIterator<Item = &String> {
@@ -33,8 +34,8 @@ impl Endpoints {
 
     pub(super) fn learn(&mut self, listed: &[String], random: &mut fastrand::Rng) {
         self.known.retain(|known| known.is_given || listed.contains(&known.address));
-        for address in listed {
-            if !self.addresses().any(|known| known == address) {
+        for address in listed.iter().filter(|_| self.learns) {
+            if self.known.iter().all(|known| known.address != *address) {
                 let learned = Known { address: address.clone(), ..Known::default() };
                 self.known.insert(random.usize(..=self.known.len()), learned);
             }
@@ -49,8 +50,11 @@ impl Endpoints {
     }
 
     /// Moves the next address to the end of the round. Returns it, and how often it has failed.
-    pub(super) fn take_next(&mut self) -> (String, u32) {
-        let place = self.known.iter().position(|known| known.is_given || !self.prefers_given).unwrap_or(0);
+    /// The current stream's address is passed over if it is listed, since it is then no balancer's.
+    pub(super) fn take_next(&mut self, current: Option<&String>) -> (String, u32) {
+        let is_own = |known: &Known| known.is_listed && Some(&known.address) == current;
+        let rank = |known: &Known| (is_own(known), self.prefers_given && !known.is_given);
+        let place = (0..self.known.len()).min_by_key(|&place| rank(&self.known[place])).unwrap_or(0);
         self.known[place..].rotate_left(1);
         let next = self.known.last().expect("a given address is never dropped");
         (next.address.clone(), next.failures)

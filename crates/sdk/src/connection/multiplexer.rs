@@ -118,7 +118,7 @@ impl Multiplexer {
         let mut users = self.users();
         // Callers wake when their calls are dropped, and must find the service down.
         if let Some(problem) = problem {
-            self.service.send_replace(Err(problem));
+            _ = self.service.send_replace(Err(problem));
         }
         users.stream = stream;
         users.calls.clear();
@@ -151,7 +151,7 @@ impl Multiplexer {
                     if users.participants.values().any(|events| events.try_send(Event::Connected).is_err()) {
                         users.stream = None;
                     }
-                    self.service.send_replace(Ok(welcome.gateway));
+                    _ = self.service.send_replace(Ok(welcome.gateway));
                 }
                 Some(body) => {
                     if let Some(caller) = users.calls.remove(&id) {

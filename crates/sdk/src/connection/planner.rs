@@ -69,7 +69,6 @@ enum Search {
 
 pub struct Planner {
     endpoints: Endpoints,
-    learns_addresses: bool,
     keepalive_timeout: Duration,
     random: fastrand::Rng,
     now: Duration,
@@ -92,8 +91,7 @@ impl Planner {
     pub fn new(endpoints: Vec<String>, learns_addresses: bool, keepalive_timeout: Duration, seed: u64) -> Self {
         let mut random = fastrand::Rng::with_seed(seed);
         Self {
-            endpoints: Endpoints::new(endpoints, &mut random),
-            learns_addresses,
+            endpoints: Endpoints::new(endpoints, learns_addresses, &mut random),
             keepalive_timeout,
             random,
             now: Duration::ZERO,
@@ -140,22 +138,18 @@ impl Planner {
         let is_long_wait = frame.items.is_empty() && self.need == Need::Answers;
         stream.empty_frames = if is_long_wait { stream.empty_frames + 1 } else { 0 };
 
-        let mut listed = None;
         for body in frame.items.iter().filter(|reply| reply.id == 0).flat_map(|reply| &reply.body) {
             match body {
                 Body::Welcome(welcome) => {
                     stream.gateway.clone_from(&welcome.gateway);
                     stream.unavailable = None;
-                    listed = Some(&welcome.addresses);
+                    self.endpoints.learn(&welcome.addresses, &mut self.random);
                 }
-                Body::Addresses(notice) => listed = Some(&notice.addresses),
+                Body::Addresses(notice) => self.endpoints.learn(&notice.addresses, &mut self.random),
                 Body::Unavailable(notice) => stream.unavailable = Some(notice.problem.clone().unwrap_or_default()),
                 Body::GoAway(_) => stream.is_told_to_go = true,
                 _ => {}
             }
-        }
-        if let Some(listed) = listed.filter(|_| self.learns_addresses) {
-            self.endpoints.learn(listed, &mut self.random);
         }
     }
 
@@ -254,7 +248,8 @@ impl Planner {
     }
 
     fn wants_another_gateway(&self) -> bool {
-        self.is_silent() || self.stream.as_ref().is_none_or(|stream| stream.is_told_to_go || stream.unavailable.is_some())
+        self.is_silent()
+            || self.stream.as_ref().is_none_or(|stream| stream.is_told_to_go || stream.unavailable.is_some())
     }
 
     /// The next thing to do. Call it until there is none.
@@ -288,7 +283,7 @@ impl Planner {
             self.fail_attempt(no_answer(address));
             return Action::CancelAttempt;
         }
-        let (address, failures) = self.endpoints.take_next();
+        let (address, failures) = self.endpoints.take_next(self.stream.as_ref().map(|_| &self.address));
         let shortest = (3 * self.greeting_time).clamp(self.keepalive_timeout, self.longest_timeout());
         let timeout = doubled(shortest, failures, LONGEST_TIMEOUT);
         self.attempts += 1;

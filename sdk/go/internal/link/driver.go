@@ -7,6 +7,9 @@ import (
 	"gavel/internal/pb"
 )
 
+// How many attempts at one address must fail before a participant with no stream logs a warning.
+const warnAfterFailures = 3
+
 // A driver is the goroutine behind a link. It opens and reads streams, as the planner directs.
 type driver struct {
 	*Link
@@ -52,7 +55,7 @@ func (d *driver) perform(ctx context.Context, action action) {
 	case doPing:
 		d.current.sendOrClose(nil)
 	case doConnect:
-		if d.events != nil && d.current == nil && d.attempts == len(d.endpoints.known)+1 {
+		if d.events != nil && d.current == nil && d.search.target.failures == warnAfterFailures {
 			d.options.Logger.Warn("gavel: still looking for a gateway", "why", d.lastFailure)
 		}
 		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster}

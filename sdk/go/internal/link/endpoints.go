@@ -9,7 +9,8 @@ import (
 
 // endpoints are the gateways that a link knows of, and the order in which to try them.
 type endpoints struct {
-	known []*endpoint // the next to be tried is first
+	known  []*endpoint // the next to be tried is first
+	learns bool
 	// A learned address has just failed. They may all be out of reach from here, and must not hold up the given ones.
 	prefersGiven bool
 }
@@ -22,7 +23,8 @@ type endpoint struct {
 	refusal  *pb.Problem // its last word, if that was that it will never serve this link
 }
 
-func newEndpoints(given []string) (e endpoints) {
+func newEndpoints(given []string, learns bool) endpoints {
+	e := endpoints{learns: learns}
 	for _, place := range rand.Perm(len(given)) {
 		e.known = append(e.known, &endpoint{address: given[place], isGiven: true})
 	}
@@ -42,7 +44,7 @@ func (e *endpoints) learn(listed []string) {
 	})
 	for _, address := range listed {
 		isKnown := slices.ContainsFunc(e.known, func(known *endpoint) bool { return known.address == address })
-		if !isKnown && isAddress(address) {
+		if e.learns && !isKnown && isAddress(address) {
 			e.known = slices.Insert(e.known, rand.N(len(e.known)+1), &endpoint{address: address})
 		}
 	}
@@ -69,8 +71,13 @@ func (e *endpoints) startRound(leaving string) {
 }
 
 // takeNext moves the next endpoint to the end of the round, and returns it.
-func (e *endpoints) takeNext() *endpoint {
-	place := slices.IndexFunc(e.known, func(known *endpoint) bool { return known.isGiven || !e.prefersGiven })
+// The current stream's address is passed over if it is listed, since it is then no balancer's.
+func (e *endpoints) takeNext(current string) *endpoint {
+	isOther := func(known *endpoint) bool { return !known.isListed || known.address != current }
+	place := slices.IndexFunc(e.known, func(known *endpoint) bool { return isOther(known) && (known.isGiven || !e.prefersGiven) })
+	if place < 0 {
+		place = max(slices.IndexFunc(e.known, isOther), 0)
+	}
 	next := e.known[place]
 	e.known = append(slices.Delete(e.known, place, place+1), next)
 	return next

@@ -65,7 +65,8 @@ func open(options Options, events chan *pb.Reply) (*Link, error) {
 		calls:   map[uint64]chan *pb.Reply{},
 	}
 	l.onward.Store(&options)
-	plan := planner{endpoints: newEndpoints(options.Endpoints), options: options, lastFailure: l.trouble.Detail}
+	known := newEndpoints(options.Endpoints, !options.FixedEndpoints)
+	plan := planner{endpoints: known, options: options, lastFailure: l.trouble.Detail}
 	go func() {
 		defer close(l.done)
 		(&driver{Link: l, planner: plan, creds: creds}).run(ctx)

@@ -115,20 +115,14 @@ func (p *planner) hear(frame *pb.Replies) {
 		case *pb.Reply_Welcome:
 			s.gateway = body.Welcome.Gateway
 			s.unavailable = nil
-			p.learn(body.Welcome.Addresses)
+			p.endpoints.learn(body.Welcome.Addresses)
 		case *pb.Reply_Addresses:
-			p.learn(body.Addresses.Addresses)
+			p.endpoints.learn(body.Addresses.Addresses)
 		case *pb.Reply_Unavailable:
 			s.unavailable = cmp.Or(body.Unavailable.Problem, &pb.Problem{Code: pb.Code_CODE_NO_QUORUM})
 		case *pb.Reply_GoAway:
 			s.isToldToGo = true
 		}
-	}
-}
-
-func (p *planner) learn(listed []string) {
-	if !p.options.FixedEndpoints {
-		p.endpoints.learn(listed)
 	}
 }
 
@@ -270,7 +264,11 @@ func (p *planner) goOnSearching() action {
 		p.failAttempt(unreachable(p.search.target.address, "it does not answer"))
 		return doCancelAttempt
 	}
-	target := p.endpoints.takeNext()
+	current := ""
+	if p.stream != nil {
+		current = p.address
+	}
+	target := p.endpoints.takeNext(current)
 	shortest := min(max(3*p.greetingTime, p.options.KeepaliveTimeout), p.longestTimeout())
 	p.attempts++
 	p.search = &search{since: p.now, target: target, timeout: doubled(shortest, target.failures, longestTimeout)}

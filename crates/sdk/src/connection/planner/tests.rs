@@ -315,6 +315,18 @@ fn a_given_address_that_is_no_longer_listed_is_tried_after_those_that_are() {
     }
 }
 
+#[test]
+fn its_own_address_is_probed_only_if_it_may_be_a_balancers() {
+    for (listed, probes_own) in [(&["a", "b"][..], false), (&[], true)] {
+        let (mut rig, own) = Rig::connected(&["a", "b"], Need::Nothing, 0);
+        rig.planner.hear(&welcome(&own, listed));
+        rig.planner.hear(&unavailable(100));
+        rig.next_attempt();
+        assert!(!rig.greet(&unavailable(100)));
+        assert_eq!(rig.next_attempt().1 == own, probes_own);
+    }
+}
+
 fn refuse(rig: &mut Rig, code: Code) -> Code {
     rig.next_attempt();
     assert!(!rig.greet(&frame(Body::Problem(Problem::new(code, "refused")))));

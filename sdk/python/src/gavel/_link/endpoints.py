@@ -28,7 +28,8 @@ class Endpoint:
 
 
 class Endpoints:
-    def __init__(self, given: list[str]) -> None:
+    def __init__(self, given: list[str], learns: bool) -> None:
+        self._learns = learns
         self._known = [Endpoint(address, is_given=True) for address in RANDOM.sample(given, len(given))]
         """The next to be tried is first."""
         self._prefers_given = False
@@ -39,8 +40,9 @@ class Endpoints:
 
     def learn(self, listed: Sequence[str]) -> None:
         self._known = [known for known in self._known if known.is_given or known.address in listed]
-        for address in set(filter(is_address, listed)).difference(self.addresses()):
-            self._known.insert(RANDOM.randint(0, len(self._known)), Endpoint(address, is_given=False))
+        if self._learns:
+            for address in set(filter(is_address, listed)).difference(self.addresses()):
+                self._known.insert(RANDOM.randint(0, len(self._known)), Endpoint(address, is_given=False))
         for known in self._known:
             known.is_listed = known.address in listed
 
@@ -49,9 +51,16 @@ class Endpoints:
         self._known.sort(key=lambda known: (known.address == leaving, known.failures > 0, not known.is_listed))
         self._prefers_given = False
 
-    def take_next(self) -> Endpoint:
-        """Moves the next endpoint to the end of the round, and returns it."""
-        endpoint = next(known for known in self._known if known.is_given or not self._prefers_given)
+    def take_next(self, current: str | None) -> Endpoint:
+        """Moves the next endpoint to the end of the round, and returns it.
+
+        The current stream's address is passed over if it is listed, since it is then no balancer's.
+        """
+
+        def rank(known: Endpoint) -> tuple[bool, bool]:
+            return known.is_listed and known.address == current, self._prefers_given and not known.is_given
+
+        endpoint = min(self._known, key=rank)
         self._known.remove(endpoint)
         self._known.append(endpoint)
         return endpoint

@@ -19,6 +19,8 @@ from .stream import Stream
 
 _PARTICIPANT_ID = 1
 _MAX_CALLS = 1 << 17
+_WARN_AFTER_FAILURES = 3
+"""How many attempts at one address must fail before a participant with no stream logs a warning."""
 
 _log = logging.getLogger("gavel")
 
@@ -146,8 +148,7 @@ class Link:
             case Action.GIVE_UP:
                 self._replace_stream(None)
             case Endpoint(address):
-                has_gone_round = self._planner.attempts == len(self._planner.endpoints.addresses()) + 1
-                if has_gone_round and self._participant and not self._stream:
+                if self._participant and not self._stream and action.failures == _WARN_AFTER_FAILURES:
                     _log.warning("still looking for a gateway: %s", self._planner.problem())
                 hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self.onward.cluster)
                 self._attempt = Stream(address, self.onward.credentials, hello, self._on_news)

@@ -84,10 +84,9 @@ def _doubled(first: float, times: int, most: float) -> float:
 
 class Planner:
     def __init__(self, options: Options) -> None:
-        self.endpoints = Endpoints(options.endpoints)
-        self.attempts = 0
+        self.endpoints = Endpoints(options.endpoints, learns=not options.fixed_endpoints)
+        self._attempts = 0
         """How many have been made since the backoff was reset."""
-        self._learns_addresses = not options.fixed_endpoints
         self._keepalive_timeout = options.keepalive_timeout
         self._longest_timeout = max(_LONGEST_TIMEOUT, options.keepalive_timeout)
         self._now = 0.0
@@ -130,21 +129,18 @@ class Planner:
         is_long_wait = not frame.items and self._need is Need.ANSWERS
         stream.empty_frames = stream.empty_frames + 1 if is_long_wait else 0
 
-        listed = None
         for notice in (reply for reply in frame.items if reply.id == 0):
             match notice.WhichOneof("body"):
                 case "welcome":
                     stream.gateway = notice.welcome.gateway
                     stream.unavailable = None
-                    listed = notice.welcome.addresses
+                    self.endpoints.learn(notice.welcome.addresses)
                 case "addresses":
-                    listed = notice.addresses.addresses
+                    self.endpoints.learn(notice.addresses.addresses)
                 case "unavailable":
                     stream.unavailable = _wire.error(notice.unavailable.problem)
                 case "go_away":
                     stream.is_told_to_go = True
-        if listed is not None and self._learns_addresses:
-            self.endpoints.learn(listed)
 
     def lose_stream(self, why: Error) -> None:
         self._stream = None
@@ -196,7 +192,7 @@ class Planner:
             return Action.CANCEL_ATTEMPT if had_attempt else None
         if self._search is None:
             if self._now >= self._opened_at + _STABLE_AFTER:
-                self.attempts = 0
+                self._attempts = 0
             self.endpoints.start_round(self._address)
             self._back_off()
         return self._take_step() if self._now >= self._next_step_at() else None
@@ -220,9 +216,9 @@ class Planner:
         if isinstance(self._search, _Attempt):
             self.fail_attempt(unreachable(self._search.target.address))
             return Action.CANCEL_ATTEMPT
-        target = self.endpoints.take_next()
+        target = self.endpoints.take_next(self._address if self._stream else None)
         shortest = min(max(3 * self._greeting_time, self._keepalive_timeout), self._longest_timeout)
-        self.attempts += 1
+        self._attempts += 1
         self._search = _Attempt(self._now, target, _doubled(shortest, target.failures, _LONGEST_TIMEOUT))
         return target
 
@@ -234,10 +230,10 @@ class Planner:
         if stream and stream.unavailable and not stream.is_told_to_go and not self._is_silent():
             # All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
             spread = max(stream.unavailable.retry_after, _FIRST_BACKOFF)
-            return _doubled(spread, self.attempts, 8 * spread)
+            return _doubled(spread, self._attempts, 8 * spread)
         if stream is None and self._need is Need.NOTHING and self._address:
             return _IDLE_BACKOFF
-        after_one_round = self.attempts - len(self.endpoints.addresses())
+        after_one_round = self._attempts - len(self.endpoints.addresses())
         return 0 if after_one_round < 0 else _doubled(_FIRST_BACKOFF, after_one_round, _LONGEST_BACKOFF)
 
     def _next_step_at(self) -> float:
