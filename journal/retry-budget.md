@@ -34,3 +34,9 @@ The conformance suite's proxy did the refusing, on a busy machine. There were th
 
 **What is left.** The reserve does not help a process that keeps sending new calls to a full queue faster than its budget refills. A code of its own for a full queue, as a dead shard has, would.
 The overload runs in [performance.md](../docs/performance.md) have not been repeated. With 20,000 client processes, the refill alone allows 80,000 retries a second, so the cluster must still refuse cheaply.
+
+## A failed run of `retry-storm`
+
+Its first run after this change, at a fiftieth of its size and with compilers beside it, broke no promise but had a gap of 103 ms between commits, where 99 is allowed. The cause was not found.
+To see whether the change was to blame, the commits before and after it were then run side by side, three times, under a load average of 60 to 70.
+The gaps were 52, 44 and 71 ms before, and 52, 33 and 44 after. That shows no slowing, and does not explain the 103.
