@@ -123,9 +123,9 @@ pub struct Envelope {
 pub enum Message {
     Pulse(Pulse, PeerReport),
     Raft(RaftMessage),
-    /// From a front to the leader of an epoch, and good for no other.
+    /// From a handler to the leader of an epoch, and good for no other.
     ToLeader(Epoch, Relay),
-    /// From the leader of an epoch to a front: your parcels from this number on have not arrived.
+    /// From the leader of an epoch to a handler: your parcels from this number on have not arrived.
     Resend(Epoch, u64),
     /// Your removal from the group is committed.
     Removed,
@@ -145,7 +145,7 @@ pub struct PeerReport {
     pub is_serving: bool,
 }
 
-/// In each, `oldest` is the number of the oldest parcel that the front still cares about.
+/// In each, `oldest` is the number of the oldest parcel that the handler still cares about.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Relay {
     Parcel {

@@ -1,4 +1,4 @@
-//! The leader's own work: put the fronts' parcels in order, stamp them with the time, and watch the workers' leases.
+//! The leader's own work: put the handlers' parcels in order, stamp them with the time, and watch the workers' leases.
 //!
 //! It opens no parcel and counts no vote, and nothing here needs to outlive the epoch.
 
@@ -17,7 +17,7 @@ const ENTRIES_IN_FLIGHT: u64 = 2;
 const FULL_ENTRY_BYTES: usize = 128 << 10;
 /// No more parcels join an entry whose commands change this many rows, however few bytes they are.
 const MOST_ENTRY_STEPS: u32 = 8192;
-/// An entry is appended at least this often. Fronts take it as proof that the cluster still commits.
+/// An entry is appended at least this often. Handlers take it as proof that the cluster still commits.
 const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(200);
 const CHECK_EVERY: Duration = Duration::from_millis(25);
 /// After this long without a commit, silence is no fault of a shard's or a worker's.
@@ -29,7 +29,7 @@ pub(crate) struct Sequencer {
     origin: (LogTime, Duration),
     parcels: VecDeque<Parcel>,
     parcel_bytes: usize,
-    /// For each front, the number of the parcel that it should send next.
+    /// For each handler, the number of the parcel that it should send next.
     expected: HashMap<BootId, u64>,
     directives: Vec<Directive>,
     last_entry: LogTime,
@@ -72,13 +72,13 @@ impl Sequencer {
         self.origin.0 + now.monotonic.saturating_sub(self.origin.1).max(Duration::from_micros(1))
     }
 
-    /// Takes each parcel once, and in order. Returns the number from which the front must send again, if any.
+    /// Takes each parcel once, and in order. Returns the number from which the handler must send again, if any.
     ///
-    /// Each front limits what it has outstanding, which bounds the queue here.
-    pub(crate) fn take(&mut self, front: BootId, relay: Relay, now: Now) -> Option<u64> {
+    /// Each handler limits what it has outstanding, which bounds the queue here.
+    pub(crate) fn take(&mut self, handler: BootId, relay: Relay, now: Now) -> Option<u64> {
         match relay {
             Relay::Parcel { oldest, parcel } => {
-                let expected = self.expected(front, oldest);
+                let expected = self.expected(handler, oldest);
                 if parcel.number == *expected {
                     *expected += 1;
                     self.parcel_bytes += parcel.commands.len();
@@ -86,7 +86,7 @@ impl Sequencer {
                 }
                 None
             }
-            Relay::Sent { oldest, next } => Some(*self.expected(front, oldest)).filter(|&expected| expected < next),
+            Relay::Sent { oldest, next } => Some(*self.expected(handler, oldest)).filter(|&expected| expected < next),
             Relay::Alive(sessions) => {
                 let time = self.time(now);
                 for session in sessions {
@@ -99,8 +99,8 @@ impl Sequencer {
         }
     }
 
-    fn expected(&mut self, front: BootId, oldest: u64) -> &mut u64 {
-        let expected = self.expected.entry(front).or_default();
+    fn expected(&mut self, handler: BootId, oldest: u64) -> &mut u64 {
+        let expected = self.expected.entry(handler).or_default();
         *expected = oldest.max(*expected);
         expected
     }

@@ -96,7 +96,7 @@ fn frame() -> impl Strategy<Value = Vec<u8>> {
     })
 }
 
-/// What a front with an empty disk would send to the log, if anything.
+/// What a handler with an empty disk would send to the log, if anything.
 fn command(request: handler::Request) -> Option<Command> {
     let check = KeyCheck { through: Index(0), taken_job: None };
     match request {

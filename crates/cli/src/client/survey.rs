@@ -54,13 +54,13 @@ pub async fn survey_patiently(endpoints: &Endpoints, timeout: Duration) -> Resul
 }
 
 async fn survey_within(
-    patience: Duration,
+    timeout: Duration,
     endpoints: &Endpoints,
     enough: fn(&Sighting) -> bool,
 ) -> Result<Vec<Sighting>, Problem> {
     let mut asking = JoinSet::new();
     for address in endpoints.addresses.iter().cloned() {
-        let admin = endpoints.admin(&address, patience)?;
+        let admin = endpoints.admin(&address, timeout)?;
         asking.spawn(async move {
             let answer = admin.status().await;
             let denial = answer.as_ref().err().filter(|problem| problem.code() == Code::Unauthenticated).cloned();

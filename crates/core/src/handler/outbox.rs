@@ -1,6 +1,6 @@
-//! Carries a front's commands to the leader, and keeps them until it sees them applied.
+//! Carries a handler's commands to the leader, and keeps them until it sees them applied.
 //!
-//! A parcel is addressed to one epoch, whose leader takes it at most once. When the front applies the opening of a
+//! A parcel is addressed to one epoch, whose leader takes it at most once. When the handler applies the opening of a
 //! later epoch, a parcel that it has not yet seen applied never will be, so it can be sent again without any doubt.
 
 use std::{collections::VecDeque, time::Duration};
@@ -133,7 +133,7 @@ impl Outbox {
         let Some(Sealed { parcel, waiters }) = self.sealed.pop_front_if(|sealed| sealed.parcel.number <= number) else {
             return Vec::new();
         };
-        assert_eq!(parcel.number, number, "a front's parcels are applied in order");
+        assert_eq!(parcel.number, number, "a handler's parcels are applied in order");
         self.sealed_bytes -= parcel.commands.len();
         self.sent = self.sent.saturating_sub(1);
         self.remind_at = self.now + REMIND_AFTER;

@@ -1,4 +1,4 @@
-//! The shards and workers attached to this front: their reports go to the log, and committed work goes to them.
+//! The shards and workers attached to this handler: their reports go to the log, and committed work goes to them.
 //!
 //! Attaching goes through the log, so it starts from everything committed until then. From there on, each message
 //! is stamped with the epoch of the state that it came from.

@@ -1,4 +1,4 @@
-//! One replica: consensus, the state, the front and, while it leads, the sequencer.
+//! One replica: consensus, the state, the handler and, while it leads, the sequencer.
 
 mod bulletins;
 mod group;
@@ -202,7 +202,7 @@ impl Replica {
         self.consensus.leader().filter(|_| self.state.epoch() == self.consensus.term())
     }
 
-    /// Moves the front's commands towards the log, and the log towards the disk and the other replicas.
+    /// Moves the handler's commands towards the log, and the log towards the disk and the other replicas.
     fn sequence(&mut self, out: &mut impl FnMut(Output)) {
         let (leader, epoch) = (self.settled_leader(), self.state.epoch());
         if leader != Some(self.id) {

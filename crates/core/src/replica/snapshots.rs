@@ -128,7 +128,7 @@ impl Replica {
             return;
         }
         tracing::info!(index = image.position().index.0, "continuing from a fetched snapshot");
-        // The entries that are skipped hold verdicts and deliveries that the front will never see.
+        // The entries that are skipped hold verdicts and deliveries that the handler will never see.
         self.close_handler(Refusal::new(Code::Recovering, "this replica is catching up; try another"));
         self.snapshots.saved = image.position().index;
         self.state = State::restore(image);
