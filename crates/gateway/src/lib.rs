@@ -33,7 +33,7 @@ use call::Call;
 pub use home::HomePolicy;
 use link::{Link, Outgoing};
 pub use stats::{Counters, LinkStats, Stats};
-use tuning::{DELAY_SMOOTHING, DRAIN_WITHIN, PING_EVERY, RETRY_AFTER};
+use tuning::{DELAY_SMOOTHING, DRAIN_WITHIN, FAILOVER_DELAY, PING_EVERY, RETRY_AFTER};
 
 /// How often the host calls [`Gateway::tick`].
 pub const TICK: Duration = Duration::from_millis(5);
@@ -120,8 +120,8 @@ pub struct Gateway {
     links: BTreeMap<LinkId, Link>,
     home: home::Home,
 
-    /// What streams were last told: whether there is a home, whether it follows another replica, and the addresses.
-    announced: (bool, bool),
+    /// What streams were last told: whether there is a home, follows another replica, or is silent, and the addresses.
+    announced: (bool, bool, bool),
     addresses: Vec<String>,
     outlier_since: Option<Duration>,
     drain: Option<notices::Drain>,
@@ -160,7 +160,7 @@ impl Gateway {
             call_bytes: 0,
             participants: BTreeMap::new(),
             links: BTreeMap::new(),
-            announced: (false, false),
+            announced: (false, false, false),
             addresses: Vec::new(),
             outlier_since: None,
             drain: None,
@@ -191,11 +191,20 @@ impl Gateway {
         }
 
         while let Some(call) = self.queue.shed(self.now) {
-            self.refuse(call, retry_later(Code::Overloaded, "work is arriving faster than it can be saved"));
+            self.refuse(call, self.why_shedding());
         }
         self.drain_if_needed();
         self.go_on_stopping();
         self.release_ended_streams();
+    }
+
+    /// Calls also queue for a home that has fallen silent, and their callers must not be told to send less.
+    fn why_shedding(&self) -> Problem {
+        if self.is_home_silent() {
+            unreachable()
+        } else {
+            retry_later(Code::Overloaded, "work is arriving faster than it can be saved")
+        }
     }
 
     /// `token` is what the caller authenticated with, if the cluster is secured.
@@ -354,6 +363,10 @@ impl Gateway {
 
     fn home_link(&self) -> Option<&Link> {
         self.links.get(&self.home.link?)
+    }
+
+    fn is_home_silent(&self) -> bool {
+        self.home_link().is_some_and(|link| link.silence(self.now) > FAILOVER_DELAY)
     }
 
     fn home_status(&self) -> Option<&LinkStatus> {

@@ -44,7 +44,7 @@ pub(crate) struct Link {
     unacknowledged: VecDeque<(u64, Duration)>,
     unmet: VecDeque<Ping>,
     next_ping_at: Duration,
-    /// How long the last ping to be met took, and the shortest that any has.
+    /// How long the oldest of the pings that were met last took, and the shortest that any has.
     last_delay: Duration,
     least_delay: Option<Duration>,
     pub(crate) average_delay: MovingAverage,
@@ -78,7 +78,12 @@ impl Link {
     }
 
     pub(crate) fn has_timed_out(&self, now: Duration) -> bool {
-        self.unacknowledged.front().is_some_and(|&(_, sent_at)| now > sent_at + LINK_TIMEOUT)
+        self.silence(now) > LINK_TIMEOUT
+    }
+
+    /// How long its oldest frame has gone unacknowledged.
+    pub(crate) fn silence(&self, now: Duration) -> Duration {
+        self.unacknowledged.front().map_or(Duration::ZERO, |&(_, sent_at)| now - sent_at)
     }
 
     /// How late the replica is now. One figure covers its network, its processor, its disk and its link to the leader.
@@ -95,10 +100,13 @@ impl Link {
         while self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping).is_some() {}
 
         let is_met = |ping: &mut Ping| ping.id <= status.ping && ping.needs_index <= status.applied_index;
+        let mut longest = None;
         while let Some(ping) = self.unmet.pop_front_if(is_met) {
-            self.last_delay = now - ping.sent_at;
-            self.least_delay = Some(self.least_delay.map_or(self.last_delay, |least| least.min(self.last_delay)));
+            let delay = now - ping.sent_at;
+            longest.get_or_insert(delay);
+            self.least_delay = Some(self.least_delay.map_or(delay, |least| least.min(delay)));
         }
+        self.last_delay = longest.unwrap_or(self.last_delay);
 
         while let Some((_, bytes)) = self.unsaved.pop_front_if(|(id, _)| *id <= status.saved_through) {
             self.unsaved_bytes -= bytes;

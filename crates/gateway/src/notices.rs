@@ -27,7 +27,9 @@ impl Gateway {
         let Some(stream) = self.streams.live(from) else { return };
         stream.greeting = Some(Greeting { leader_only: hello.leader_only, told: Told::Unavailable });
         let is_new = self.streams.greeted.insert(from);
-        self.tell_state(from, id, self.unavailable_to(hello.leader_only));
+        // In an outage, streams would otherwise all move to whichever gateway is the last to give its links up.
+        let silence = self.is_home_silent().then(crate::unreachable);
+        self.tell_state(from, id, self.unavailable_to(hello.leader_only).or(silence));
         if let Some(drain) = self.drain.as_mut().filter(|_| is_new) {
             drain.untold.push_back(from);
         }
@@ -55,7 +57,9 @@ impl Gateway {
     }
 
     fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
-        let Some(greeting) = self.streams.live(to).and_then(|stream| stream.greeting.as_mut()) else { return };
+        let Some(stream) = self.streams.live(to) else { return };
+        let has_participants = stream.has_participants;
+        let Some(greeting) = stream.greeting.as_mut() else { return };
         greeting.told = if unavailable.is_some() { Told::Unavailable } else { Told::Welcome };
         let notice = match unavailable {
             None => Body::Welcome(Welcome {
@@ -64,7 +68,9 @@ impl Gateway {
                 addresses: self.addresses.clone(),
             }),
             Some(problem) => {
-                let spread = RETRY_AFTER + 2 * MOVE_SPACING * self.streams.greeted.len() as u32;
+                // Shards and workers go first, since transactions and leases wait for them.
+                let rivals = if has_participants { self.streams.with_participants } else { self.streams.greeted.len() };
+                let spread = RETRY_AFTER + 2 * MOVE_SPACING * rivals as u32;
                 let problem = Problem { retry_after_ms: spread.as_millis() as u32, ..problem };
                 Body::Unavailable(Unavailable { problem: Some(problem) })
             }
@@ -74,7 +80,8 @@ impl Gateway {
 
     /// Tells each stream of any change in whether it is served. With a new home, participants must also claim again.
     pub(crate) fn announce_state(&mut self, has_new_home: bool) {
-        let state = (self.unavailable().is_none(), self.home_follows());
+        let is_home_silent = self.is_home_silent();
+        let state = (self.unavailable().is_none(), self.home_follows(), is_home_silent);
         if std::mem::replace(&mut self.announced, state) == state && !has_new_home {
             return;
         }
@@ -84,7 +91,8 @@ impl Gateway {
             let &Greeting { leader_only, told } = stream.greeting.as_ref().expect("it has said hello");
             let unavailable = self.unavailable_to(leader_only);
             let is_news = match unavailable {
-                None => told == Told::Unavailable || must_claim,
+                None if told == Told::Unavailable => !is_home_silent,
+                None => must_claim,
                 Some(_) => told == Told::Welcome,
             };
             if is_news {

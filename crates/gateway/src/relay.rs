@@ -101,8 +101,8 @@ impl Gateway {
 
     /// Without a home the message is dropped, and the `Welcome` that comes with the next makes good for it.
     pub(crate) fn take_participant_message(&mut self, from: StreamId, own_id: u64, message: Bytes) {
+        self.streams.note_participant(from);
         let Some(stream) = self.streams.live(from) else { return };
-        stream.has_participants = true;
         let Some(link) = self.home.link.and_then(|home| self.links.get_mut(&home)) else { return };
         let known = stream.participants.get(&own_id).copied();
         if link.urgent_bytes > URGENT_BYTES || (known.is_none() && self.participants.len() >= MOST_PARTICIPANTS) {

@@ -65,6 +65,8 @@ pub(crate) struct Streams {
     pub(crate) ready: Vec<StreamId>,
     /// Those that have ended since the gateway last released what they held.
     pub(crate) ended: Vec<StreamId>,
+    /// How many have had a participant.
+    pub(crate) with_participants: usize,
     shared_bytes: usize,
 }
 
@@ -81,7 +83,16 @@ impl Streams {
 
     pub(crate) fn remove(&mut self, id: StreamId) {
         self.greeted.remove(&id);
-        self.shared_bytes -= self.open.remove(&id).map_or(0, |stream| beyond_own(stream.unread_bytes));
+        if let Some(stream) = self.open.remove(&id) {
+            self.shared_bytes -= beyond_own(stream.unread_bytes);
+            self.with_participants -= usize::from(stream.has_participants);
+        }
+    }
+
+    pub(crate) fn note_participant(&mut self, id: StreamId) {
+        if self.live(id).is_some_and(|stream| !std::mem::replace(&mut stream.has_participants, true)) {
+            self.with_participants += 1;
+        }
     }
 
     /// The stream, unless it has ended.

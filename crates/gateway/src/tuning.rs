@@ -14,7 +14,8 @@ pub const FRAMES_IN_FLIGHT: usize = 2;
 pub const DELAY_SMOOTHING: Duration = Duration::from_millis(250);
 
 /// How far a replica may be behind another, or late with an acknowledgement, before its work is sent elsewhere at once.
-/// Lower values move sessions at every hiccup; higher values are how long a paused replica is felt.
+/// Lower values move sessions at every hiccup; higher values are how long a paused replica is felt. It doubles while
+/// failovers follow each other, up to [`LINK_TIMEOUT`].
 /// Metric: `gavel_gateway_home_changes_total{why="failed"}`.
 pub const FAILOVER_DELAY: Duration = Duration::from_millis(100);
 

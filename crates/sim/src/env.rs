@@ -58,9 +58,13 @@ pub(crate) struct Env {
     pub(crate) held_until: Vec<Duration>,
     /// For each node, which run of its process new connections reach.
     pub(crate) runs: Vec<u64>,
+    /// The nodes that have lost power, and have not been started since.
+    pub(crate) powered_off: BTreeSet<usize>,
     pub(crate) connections: Vec<Connection>,
     pub(crate) interfaces: Vec<Interface>,
     link_clear_at: BTreeMap<(usize, usize), Duration>,
+    /// When the last message between replicas that was given a long delay arrives.
+    held_up_until: Duration,
     streams: u64,
 }
 
@@ -78,9 +82,11 @@ impl Env {
             echoing: None,
             held_until: vec![Duration::ZERO; profile.nodes()],
             runs: vec![0; profile.nodes()],
+            powered_off: BTreeSet::new(),
             connections: Vec::new(),
             interfaces: vec![interface; profile.nodes()],
             link_clear_at: BTreeMap::new(),
+            held_up_until: Duration::ZERO,
             streams: 0,
             profile,
         }
@@ -139,6 +145,7 @@ impl Env {
     pub(crate) fn drop_peer_messages(&mut self) {
         self.agenda.retain(|_, event| !matches!(event, Event::Peer { .. }));
         self.link_clear_at.clear();
+        self.held_up_until = Duration::ZERO;
     }
 
     /// The messages share one packet.
@@ -165,17 +172,21 @@ impl Env {
                 self.schedule(self.now + late, Event::Peer { to, envelope: envelope.clone() });
             }
         }
-        let mut at = self.now + delay + self.latency(self.profile.network);
+        let latency = self.latency(self.profile.network);
+        let mut at = self.now + delay + latency;
         if !self.profile.reorders {
             let clear_at = self.link_clear_at.entry((from, to)).or_default();
             at = at.max(*clear_at);
             *clear_at = at;
+            if latency > self.profile.network * 2 {
+                self.held_up_until = self.held_up_until.max(at);
+            }
         }
         self.schedule(at, Event::Peer { to, envelope });
     }
 
     /// Whether a link between replicas is still held up behind a message that was given a long delay.
     pub(crate) fn is_a_link_held_up(&self) -> bool {
-        self.link_clear_at.values().any(|&at| at > self.now + self.profile.network * 2)
+        self.held_up_until > self.now
     }
 }

@@ -56,6 +56,7 @@ pub(crate) struct GatewayProcess {
 
 impl GatewayProcess {
     pub(crate) fn new(node: usize, env: &mut Env) -> Self {
+        env.powered_off.remove(&node);
         let is_embedded = node < env.profile.machines();
         let settings = Settings {
             cluster: CLUSTER.into(),
@@ -285,6 +286,7 @@ impl GatewayProcess {
             }
         }
         if loss == Loss::Power {
+            env.powered_off.insert(self.node);
             return;
         }
         let unaccepted = self.inbox.into_iter().map(|(connection, _)| connection);

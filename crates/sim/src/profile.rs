@@ -1,6 +1,6 @@
 //! What kind of run a seed makes. Each has its own mix, since a steady blend of everything hides most bugs.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use gavel_core::Settings;
 use gavel_gateway::HomePolicy;
@@ -226,6 +226,11 @@ impl Profile {
 
     pub(crate) fn nodes(&self) -> usize {
         self.machines() + self.gateways
+    }
+
+    /// All the replicas' machines, or all the standalone gateways.
+    pub(crate) fn nodes_like(&self, node: usize) -> Range<usize> {
+        if node < self.machines() { 0..self.machines() } else { self.machines()..self.nodes() }
     }
 
     /// How many replicas may be lost.

@@ -193,8 +193,7 @@ impl World {
         let connection = self.env.connection(id);
         let (caller, node, run) = (connection.caller, connection.node, connection.run);
         if self.gateway(node).is_none() || self.env.runs[node] != run {
-            // The machine may be off, and then nothing resets the connection.
-            if self.env.random.bool() {
+            if !self.env.powered_off.contains(&node) {
                 self.env.send(id, Direction::ToCaller, Payload::Close);
             }
         } else if let Caller::Party(_) = caller {

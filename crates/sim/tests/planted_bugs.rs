@@ -94,7 +94,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "reading without confirming leadership",
-        file: "core/src/front/calls.rs",
+        file: "core/src/handler/calls.rs",
         sound: "Action::Read => self.forward(",
         broken: "Action::Read if PLANTED => self.take_call_verdict(ticket, Verdict::Done, state),
             Action::Read => self.forward(",
@@ -102,7 +102,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "refusing what may yet commit",
-        file: "core/src/front/outbox.rs",
+        file: "core/src/handler/outbox.rs",
         sound: "sealed.parcel.number < self.in_doubt_below",
         broken: "!PLANTED && sealed.parcel.number < self.in_doubt_below",
         caught_by: "seeds",

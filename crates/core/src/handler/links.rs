@@ -187,22 +187,21 @@ impl Links {
         self.tell_all(|gateway| gateway.has_directory = false);
     }
 
-    /// Marks the slowest gateway if it is far slower than the rest. Only one is ever marked, so that a cause which
-    /// they share cannot pile every stream onto a few.
+    /// Marks a gateway that is far slower than most. Only one is ever marked, so that a cause which they share cannot
+    /// pile every stream onto a few. It is the first by name and not the slowest, so that every replica marks the same
+    /// one, and goes on doing so.
     pub(super) fn find_outlier(&mut self, now: Duration) {
         let is_comparable = |gateway: &Gateway| !gateway.linked.id.is_embedded && now < gateway.heard_at + HOLD;
-        let delay_of = |(&stream, link): (&StreamId, &Link)| {
-            Some((link.gateway.as_ref().filter(|gateway| is_comparable(gateway))?.linked.report.delay, stream))
-        };
-        let mut delays: Vec<_> = self.open.iter().filter_map(delay_of).collect();
+        let comparable = || self.states().filter(|gateway| is_comparable(gateway)).map(|gateway| &gateway.linked);
+        let mut delays: Vec<_> = comparable().map(|gateway| gateway.report.delay).collect();
         delays.sort_unstable();
-        let slowest = delays.pop();
-        let median = delays.get(delays.len() / 2).map(|&(delay, _)| delay);
-        let outlier = slowest.filter(|&(delay, _)| median.is_some_and(|median| delay > 2 * median + SLOW_MARGIN));
+        let median = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let slow = comparable().filter(|gateway| gateway.report.delay > 2 * median + SLOW_MARGIN);
+        let outlier = slow.map(|gateway| gateway.id.name.clone()).min();
 
-        for (&stream, link) in &mut self.open {
+        for link in self.open.values_mut() {
             if let Some(gateway) = &mut link.gateway {
-                gateway.linked.is_outlier = outlier.is_some_and(|(_, slowest)| slowest == stream);
+                gateway.linked.is_outlier = is_comparable(gateway) && outlier.as_ref() == Some(&gateway.linked.id.name);
                 gateway.linked.is_silent = now >= gateway.heard_at + HOLD;
             }
         }

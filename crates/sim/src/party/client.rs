@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_proto::{Request, limits, reply};
+use gavel_proto::{Code, Request, limits, reply};
 
 use super::{Link, ideas};
 use crate::{clock::ms, env::Env, referee::Sent, work::Order};
@@ -31,6 +31,8 @@ pub(crate) struct Client {
     unsent: Vec<(Order, bool)>,
     in_flight: BTreeMap<u64, (Sent, bool)>,
     last_id: u64,
+    /// It sends nothing before this, having been told of an overload.
+    retry_at: Duration,
     pub(crate) answers: Vec<Answer>,
 }
 
@@ -78,7 +80,13 @@ impl Client {
         env.referee.note_answer(&sent, &answer, env.now);
         if self.is_scripted {
             self.answers.push(Answer { key: sent.order.key().into(), body: answer, took: env.now - sent.at });
-        } else if persists && matches!(&answer, reply::Body::Problem(problem) if problem.code().is_retryable()) {
+        } else if let reply::Body::Problem(problem) = &answer
+            && persists
+            && problem.code().is_retryable()
+        {
+            if problem.code() == Code::Overloaded && self.retry_at <= env.now {
+                self.retry_at = env.now + ms(problem.retry_after_ms.into());
+            }
             self.unsent.push((sent.order, true));
         }
     }
@@ -93,7 +101,8 @@ impl Client {
             }
         }
         // The chance stands in for a backoff.
-        if !self.unsent.is_empty() && link.is_ready() && (has_idea || self.is_scripted || env.chance(0.2)) {
+        let may_send = !self.unsent.is_empty() && link.is_ready() && env.now >= self.retry_at;
+        if may_send && (has_idea || self.is_scripted || env.chance(0.2)) {
             let orders = std::mem::take(&mut self.unsent);
             for orders in orders.chunks(limits::FRAME_ITEMS) {
                 let frame = orders.iter().map(|(order, persists)| self.place(order.clone(), *persists, env)).collect();

@@ -122,11 +122,11 @@ impl Party {
         if let Link::Sdk(streams) = &self.link { streams.node() } else { None }
     }
 
-    /// It starts again from this node, which tells it of the others.
+    /// It starts again, and tries this node first.
     pub(crate) fn move_to(&mut self, node: usize, env: &mut Env) {
         self.give_up(env);
         if let Link::Sdk(streams) = &mut self.link {
-            streams.restart(Some(vec![node]), env);
+            streams.start_at(node, env.profile.nodes_like(node).collect(), env);
         }
     }
 
@@ -150,7 +150,7 @@ impl Party {
     pub(crate) fn crash(&mut self, down_for: Duration, env: &mut Env) {
         self.give_up(env);
         if let Link::Sdk(streams) = &mut self.link {
-            streams.restart(None, env);
+            streams.restart(env);
         }
         self.inbox.clear();
         self.paused_until = env.now + down_for;

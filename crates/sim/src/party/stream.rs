@@ -45,13 +45,22 @@ impl Streams {
         Self { party, endpoints, planner, current: None, attempt: None, lingering: None, is_participant }
     }
 
-    /// Closes every stream, and starts afresh with other endpoints, or the same.
-    pub(super) fn restart(&mut self, endpoints: Option<Vec<usize>>, env: &mut Env) {
+    /// Closes every stream, and starts afresh.
+    pub(super) fn restart(&mut self, env: &mut Env) {
         for connection in [self.current.map(|(connection, _)| connection), self.attempt, self.lingering] {
             close(connection, env);
         }
-        let endpoints = endpoints.unwrap_or_else(|| self.endpoints.clone());
-        *self = Self::new(self.party, endpoints, self.is_participant, env);
+        *self = Self::new(self.party, self.endpoints.clone(), self.is_participant, env);
+    }
+
+    /// Starts afresh with these endpoints, and tries `first` before the others.
+    pub(super) fn start_at(&mut self, first: usize, endpoints: Vec<usize>, env: &mut Env) {
+        self.endpoints = endpoints;
+        self.restart(env);
+        // The planner shuffles its endpoints.
+        while self.planner.addresses()[0] != address(first) {
+            self.restart(env);
+        }
     }
 
     pub(super) fn wake_at(&self) -> Duration {

@@ -30,6 +30,7 @@ fn doubt_survives_a_refusal_by_the_next_home() {
         // The second copy gets no further than its look-up, so it is definitely refused.
         world.all(REPLICAS.map(|replica| StallKeys(replica, ms(1000))));
         assert!(world.run_until(ms(200), |world| world.home_of(GATEWAY) != Some(home)));
+        world.inject(Heal);
         world.all(REPLICAS.iter().flat_map(|&from| REPLICAS.map(|to| Cut(from, to))));
         expect_doubt(world, caller, "majority");
     });
@@ -43,7 +44,7 @@ fn doubt_survives_being_shed() {
         let caller = save_unheard(world, home);
         // These fill the next home's window, and the call queues behind them.
         world.all(REPLICAS.map(|replica| StallKeys(replica, ms(1000))));
-        world.submit(crowd, (0..1000).map(|n| Order::Read(Kind::Job, format!("absent-{n}"))));
+        world.submit(crowd, (0..300).map(|n| Order::job(&format!("key-{n}"))));
         expect_doubt(world, caller, "faster than it can be saved");
     });
 }

@@ -86,6 +86,25 @@ fn of_two_slow_gateways_only_one_is_drained() {
     }
 }
 
+/// A new home has every session to open and every backlog to read, and would be left for that very delay.
+#[test]
+fn a_gateway_settles_although_each_new_home_stalls_on_taking_its_work() {
+    gateway_story(|world, _| {
+        let mut stalled = None;
+        let mut moves = 0;
+        for _ in 0..4000 {
+            let home = world.home_of(GATEWAY);
+            if home != stalled {
+                world.all(home.map(|home| HangLink(GATEWAY, home, ms(250))));
+                stalled = home;
+                moves += 1;
+            }
+            world.run(ms(1));
+        }
+        assert!(moves <= 8, "a gateway must not go round the replicas, and moved {moves} times");
+    });
+}
+
 #[test]
 fn a_home_that_lags_does_not_keep_its_shards_waiting() {
     gateway_story(|world, home| {
