@@ -39,21 +39,23 @@ pub fn check(court: &Court, tally: &mut Tally) {
             }
         }
     }
-    check_probes(court, &owed, tally);
+    check_probes(court, &owed, Kind::Replica, tally);
+    check_probes(court, &owed, Kind::Gateway, tally);
 }
 
 /// The same for the probes, which go on even when the load has stopped or its clients do not retry.
-fn check_probes(court: &Court, owed: &[Range<Micros>], tally: &mut Tally) {
+fn check_probes(court: &Court, owed: &[Range<Micros>], kind: Kind, tally: &mut Tally) {
     let mut failures = Vec::new();
     for period in owed {
-        let probes: Vec<_> = tally.probes.iter().filter(|probe| period.contains(&probe.sent)).collect();
+        let probes: Vec<_> =
+            tally.probes.iter().filter(|probe| probe.node.kind == kind && period.contains(&probe.sent)).collect();
         let failing = probes.split(|probe| probe.answer.is_saved() && probe.returned - probe.sent < RESUME_WITHIN);
         failures.extend(failing.filter_map(|run| Some(run.first()?.sent..run.last()?.sent)));
     }
     for failure in failures.into_iter().filter(|span| span.end - span.start > RESUME_WITHIN + court.slack) {
         let at = clock::to_seconds(failure.start - court.began) - court.script.workload.warmup_s;
         let detail = format!(
-            "from {at:.3} s, every replica failed every probe for {} s",
+            "from {at:.3} s, every {kind} failed every probe for {} s",
             clock::to_seconds(failure.end - failure.start)
         );
         tally.violate(Promise::ServiceResumes, "(probes)", detail);
@@ -91,8 +93,10 @@ fn unconfirmed_periods(faults: &[Injected], tally: &Tally) -> Vec<(Set, Range<Mi
         }
         let restarts = fault.action.restarts() || fault.action == Action::FullDisk;
         for replica in members(victims(fault) & tampered).filter(|_| restarts) {
-            let later =
-                tally.probes.iter().filter(|probe| probe.replica == replica as u32 && probe.sent > fault.lifted);
+            let later = tally
+                .probes
+                .iter()
+                .filter(|probe| probe.node == Node::replica(replica as u32) && probe.sent > fault.lifted);
             let confirmed = later.filter(|probe| probe.answer.is_saved()).map(|probe| probe.returned).next();
             periods.push((1 << replica, fault.began..confirmed.unwrap_or(Micros::MAX)));
         }

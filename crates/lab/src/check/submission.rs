@@ -33,6 +33,8 @@ pub fn check(trail: &mut Trail) -> bool {
     }
     let late = trail.timing(trail.original.due, Some(trail.original.sent));
     trail.tally.late.extend(late);
+    let error = trail.error_timing();
+    trail.tally.errors.extend(error);
     is_on_record
 }
 
@@ -173,13 +175,14 @@ fn check_majority(trail: &mut Trail) {
     if call.answer.is_saved() && majorities.lacks_one(replica, call.due - slack..call.returned + slack) {
         trail.violate(NoWriteWithoutMajority, "it was sent and acknowledged while there was no majority to save it");
     }
-    let Some(replica) = replica else { return };
-    trail.tally.probes.push(Probe { replica, sent: call.sent, returned: call.returned, answer: call.answer });
+    let Some(node) = call.asked() else { return };
+    trail.tally.probes.push(Probe { node, sent: call.sent, returned: call.returned, answer: call.answer });
     let span = call.sent - slack..call.returned.min(call.sent + REFUSE_WITHIN) + slack;
-    if majorities.lacks_one(Some(replica), span.clone()) && majorities.can_be_asked(replica, span) {
+    // A gateway owes an error when no replica has a majority.
+    if majorities.lacks_one(replica, span.clone()) && majorities.can_be_asked(node, span) {
         let took = call.returned - call.sent;
         if call.answer == Answer::Silence || took > REFUSE_WITHIN {
-            let detail = format!("replica-{} gave {:?} after {} ms", replica + 1, call.answer, took / 1000);
+            let detail = format!("{node} gave {:?} after {} ms", call.answer, took / 1000);
             trail.violate(ExplicitErrorWithoutMajority, detail);
         } else {
             trail.tally.counts.refusals_without_majority += u64::from(call.answer.code().is_some());

@@ -144,10 +144,10 @@ fn normal_after(figures: &Figures, watched: &Range<u32>) -> Option<u32> {
     Some(cleared? - watched.start)
 }
 
-/// From the end of the fault until the last of its replicas has saved a probe, for which it must have caught up.
+/// From the end of the fault until the last of its victims has saved a probe, for which it must have caught up.
 fn serving_after(figures: &Figures, fault: &Injected) -> Option<u32> {
     let served = |node: &Node| {
-        let probes = figures.tally.probes.iter().filter(|probe| Node::replica(probe.replica) == *node);
+        let probes = figures.tally.probes.iter().filter(|probe| probe.node == *node);
         probes.filter(|probe| probe.sent >= fault.lifting && probe.answer.is_saved()).map(|probe| probe.returned).min()
     };
     let last = fault.nodes.iter().map(served).try_fold(fault.lifting, |last, at| Some(last.max(at?)))?;

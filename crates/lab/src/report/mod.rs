@@ -45,6 +45,7 @@ pub struct Report {
     generator_late_ms: Latency,
     transactions: Transactions,
     jobs: Jobs,
+    errors: Errors,
     faults: Vec<FaultReport>,
     epochs: Vec<Epoch>,
     replicas: Vec<Server>,
@@ -71,6 +72,13 @@ struct Jobs {
     per_s: f64,
     saved_ms: Latency,
     started_ms: Latency,
+}
+
+/// Submissions whose caller was given an error.
+#[derive(Serialize)]
+struct Errors {
+    count: usize,
+    waited_ms: Latency,
 }
 
 #[derive(Serialize)]
@@ -136,6 +144,10 @@ impl Report {
             generator_late_ms: Latency::of(&tally.late, measured),
             transactions: figures.transactions(measured),
             jobs: figures.jobs(measured),
+            errors: Errors {
+                count: due_in(&tally.errors, measured).len(),
+                waited_ms: Latency::of(&tally.errors, measured),
+            },
             faults: faults.map(|(number, fault)| FaultReport::new(&figures, number, fault)).collect(),
             epochs,
             replicas,

@@ -110,7 +110,7 @@ impl Layout {
 
     pub fn create_keyring(&self) -> Result<Keyring> {
         if let Some(folder) = self.authority() {
-            Keyring::create(&folder, &self.cluster, self.nodes(Kind::Replica).map(|replica| replica.to_string()))?;
+            Keyring::create(&folder, &self.cluster, self.nodes(Kind::Replica).chain(self.nodes(Kind::Gateway)))?;
         }
         Keyring::open(self.authority().as_deref())
     }
@@ -146,9 +146,9 @@ impl Layout {
         Ok(())
     }
 
-    pub fn command(&self, node: Node) -> Command {
+    pub fn command(&self, node: Node) -> Result<Command> {
         let subcommand = match node.kind {
-            Kind::Replica => return self.server_command(node),
+            Kind::Replica => return Ok(self.server_command(node)),
             Kind::Gateway => return self.gateway_command(node),
             Kind::Shard => "shards",
             Kind::Worker => "workers",
@@ -172,7 +172,7 @@ impl Layout {
         if node.kind == Kind::Shard {
             command.arg("--data").arg(self.data(node));
         }
-        command
+        Ok(command)
     }
 
     fn server_command(&self, replica: Node) -> Command {
@@ -190,13 +190,18 @@ impl Layout {
         command
     }
 
-    fn gateway_command(&self, gateway: Node) -> Command {
+    fn gateway_command(&self, gateway: Node) -> Result<Command> {
         // Only the founders: it must learn of any others by itself.
         let replicas: Vec<_> = self.founders().map(|founder| self.endpoint(founder)).collect();
         let mut command = Command::new(&self.gavel);
         command.args(["gateway", "--name", &gateway.to_string(), "--cluster", &self.cluster]);
         command.args(["--listen", &self.endpoint(gateway), "--replicas", &replicas.join(",")]);
         command.args(self.workload.gateway_flags());
-        command
+        Keyring::open(self.authority().as_deref())?.secure_gateway(
+            &mut command,
+            gateway,
+            &self.out.join(DATA_FOLDER),
+        )?;
+        Ok(command)
     }
 }

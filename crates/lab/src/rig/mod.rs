@@ -75,10 +75,10 @@ impl Rig {
         let janitor = Janitor::hire(&layout.witnesses, &Vec::from_iter(freezable.map(|node| layout.disk(node))))?;
         fs::create_dir(&layout.witnesses).context("cannot make a folder for the witnesses in /dev/shm")?;
         if let Some(limit) = layout.workload.cluster.replica_packets_per_s {
-            let machines = layout.nodes(Kind::Replica).chain(layout.nodes(Kind::Gateway));
-            throttle::install(machines.map(|node| layout.address(node)), limit)?;
+            let addresses = |kind| Vec::from_iter(layout.nodes(kind).map(|node| layout.address(node)));
+            throttle::install(&addresses(Kind::Replica), &addresses(Kind::Gateway), limit)?;
         }
-        let monitor = Monitor::start(layout.endpoints(), &layout.create_keyring()?)?;
+        let monitor = Monitor::start(layout.endpoints(), &layout.create_keyring()?, None)?;
         let mut members = BTreeMap::new();
         for node in with_disks() {
             fs::create_dir_all(layout.disk(node))?;
@@ -122,7 +122,7 @@ impl Rig {
 
     pub fn start(&mut self, node: Node, flags: &[&str]) -> Result<()> {
         ensure!(!self.monitor.is_interrupted(), "interrupted");
-        let mut command = self.layout.command(node);
+        let mut command = self.layout.command(node)?;
         command.args(flags);
         let log = self.layout.log(node);
         let mut process = self.member(node).slowdowns.spawn(command, &log, node.kind == Kind::Client)?;

@@ -33,6 +33,8 @@ pub struct Fault {
     pub search_disk: bool,
     /// For `slow_cpu`: how long the process runs in each period.
     pub running_ms: u32,
+    /// It stands for one fault on each replica or gateway in turn, this far apart.
+    pub one_every_s: Option<f64>,
 }
 
 impl Default for Fault {
@@ -52,6 +54,7 @@ impl Default for Fault {
             file: None,
             search_disk: false,
             running_ms: 20,
+            one_every_s: None,
         }
     }
 }
@@ -62,6 +65,8 @@ pub enum Target {
     Leader,
     Follower,
     Any(Kind),
+    /// A replica or gateway, by its name.
+    Named(Node),
     /// Those of the earlier fault with this number.
     VictimsOf(usize),
 }
@@ -79,8 +84,17 @@ impl Workload {
             "shard" => Target::Any(Kind::Shard),
             "worker" => Target::Any(Kind::Worker),
             "client" => Target::Any(Kind::Client),
-            name => Target::VictimsOf(self.fault_named(name, fault)?),
+            name => match self.fault_named(name, fault) {
+                Some(earlier) => Target::VictimsOf(earlier),
+                None => Target::Named(self.servers().find(|server| server.to_string() == name)?),
+            },
         })
+    }
+
+    /// The founding replicas, and then the gateways.
+    pub fn servers(&self) -> impl Iterator<Item = Node> + use<> {
+        let gateways = (0..self.processes(Kind::Gateway)).map(|index| Node { kind: Kind::Gateway, index });
+        (0..self.cluster.replicas).map(Node::replica).chain(gateways)
     }
 
     pub fn target(&self, fault: usize) -> Target {
@@ -90,7 +104,7 @@ impl Workload {
     pub fn target_kind(&self, fault: usize) -> Kind {
         match self.target(fault) {
             Target::Leader | Target::Follower => Kind::Replica,
-            Target::Any(kind) => kind,
+            Target::Any(kind) | Target::Named(Node { kind, .. }) => kind,
             Target::VictimsOf(earlier) => self.target_kind(earlier),
         }
     }

@@ -159,6 +159,7 @@ impl Workload {
         let written: Self = toml::from_str(text)?;
         let mut workload = edit::with_settings(&written, settings)?;
         edit::scale(&mut workload, scale)?;
+        edit::unroll(&mut workload)?;
         // A stable sort, because faults that are due together fire in the file's order.
         workload.fault.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         workload.phase.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));

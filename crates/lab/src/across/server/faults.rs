@@ -1,4 +1,4 @@
-//! Follows the workload's timetable, and does to this replica whatever falls to it.
+//! Follows the workload's timetable, and does to this replica or gateway whatever falls to it.
 
 use std::{
     fs::{self, File},
@@ -10,7 +10,7 @@ use gavel_sdk::proto::Role;
 use nix::sys::signal::Signal::{self, SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 use serde::{Deserialize, Serialize};
 
-use super::{Replica, firewall::Rules, victims};
+use super::{Server, firewall::Rules, victims};
 use crate::{
     across::{
         share::{Duty, Share},
@@ -19,7 +19,7 @@ use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
     history::{Injected, ON_TIME_WITHIN},
     rig::{SIGNAL_WITHIN, files, process::Process},
-    workload::{Action, Kind, Target},
+    workload::{Action, Kind, Node, Target},
 };
 
 /// Victims are chosen this long before a fault, so that no share sees its effects first and blames the next leader.
@@ -35,7 +35,7 @@ pub struct Vigil {
     pub account: Account,
     alive_at: Micros,
     /// The victims of each fault so far. The power cut is the last.
-    chosen: Vec<Vec<u32>>,
+    chosen: Vec<Vec<Node>>,
 }
 
 impl Vigil {
@@ -62,58 +62,62 @@ struct Active {
 }
 
 /// Returns when the load has ended, and every fault has been undone.
-pub fn follow_timetable(replica: &mut Replica) -> Result<()> {
-    let (workload, [zero, end]) = (&replica.share.plan.workload, replica.share.measured());
-    let (mut chosen, mut active) = (replica.recover_from_power_loss()?, Vec::new());
+pub fn follow_timetable(server: &mut Server) -> Result<()> {
+    let (workload, [zero, end]) = (&server.share.plan.workload, server.share.measured());
+    let (mut chosen, mut active) = (server.recover_from_power_loss()?, Vec::new());
     let mut next = chosen.len();
     let due = |index: usize| workload.fault.get(index).map_or(Micros::MAX, |it| zero + clock::from_seconds(it.at_s));
     while clock::now() < end {
         let now = clock::now();
         while due(chosen.len()) - CHOOSE_AHEAD <= now {
-            chosen.push(victims::choose(workload, &chosen, replica.leader()));
+            chosen.push(victims::choose(workload, &chosen, server.leader()));
         }
         if let Some(place) = active.iter().position(|it: &Active| it.lift_at <= now.min(due(next))) {
-            replica.lift(active.remove(place))?;
+            server.lift(active.remove(place))?;
         } else if due(next) <= now {
             let fault = &workload.fault[next];
-            if chosen[next].contains(&replica.node.index) {
-                let injected = replica.inject(&chosen[..=next], due(next) + clock::from_seconds(fault.for_s));
+            if chosen[next].contains(&server.node) {
+                let injected = server.inject(&chosen[..=next], due(next) + clock::from_seconds(fault.for_s));
                 active
                     .push(injected.with_context(|| format!("cannot inject the {} at {} s", fault.action, fault.at_s))?);
             }
             next += 1;
         } else {
             let events = active.iter().map(|it| it.lift_at).chain([due(chosen.len()) - CHOOSE_AHEAD, due(next)]);
-            replica.wait_until(events.fold(end, Micros::min))?;
+            server.wait_until(events.fold(end, Micros::min))?;
         }
     }
     for mut active in active.into_iter().rev() {
         active.injected.outlast_load(&workload.fault[active.index], due(active.index), end);
-        replica.lift(active)?;
+        server.lift(active)?;
     }
     Ok(())
 }
 
-impl Replica<'_> {
+impl Server<'_> {
     /// On a busy machine a question can go unanswered, which does not mean that nobody leads.
-    fn leader(&self) -> Option<u32> {
+    /// A gateway's share never needs to know.
+    fn leader(&self) -> Option<Node> {
+        if self.node.kind == Kind::Gateway {
+            return None;
+        }
         let leader =
             self.status().map(|status| status.leader).or_else(|| self.monitor.leader_named(0, self.bitten_at))?;
-        (0..self.share.plan.workload.cluster.replicas).find(|&replica| Kind::Replica.name(replica) == leader)
+        self.share.plan.workload.servers().find(|node| node.to_string() == leader)
     }
 
     /// Victims are chosen from what was last heard, which may be old. So one is hit only once it has said what it is.
     fn await_role(&mut self) -> Result<Role> {
         let mut status = None;
-        self.wait(SIGNAL_WITHIN, |replica| {
-            status = replica.status();
+        self.wait(SIGNAL_WITHIN, |server| {
+            status = server.status();
             status.is_some()
         })?;
         Ok(status.with_context(|| format!("{} does not answer", self.node))?.role())
     }
 
     fn signal(&self, signal: Signal) -> Result<()> {
-        self.server.as_ref().context("the replica is not running")?.signal(signal)
+        self.process.as_ref().with_context(|| format!("{} is not running", self.node))?.signal(signal)
     }
 
     fn begin(&self, index: usize, began: Micros) -> Injected {
@@ -121,12 +125,12 @@ impl Replica<'_> {
     }
 
     /// Injects the last fault of `chosen`.
-    fn inject(&mut self, chosen: &[Vec<u32>], lift_at: Micros) -> Result<Active> {
+    fn inject(&mut self, chosen: &[Vec<Node>], lift_at: Micros) -> Result<Active> {
         let (plan, index, node) = (&self.share.plan, chosen.len() - 1, self.node);
         let fault = &plan.workload.fault[index];
         match plan.workload.target(index) {
             Target::Follower => ensure!(self.await_role()? != Role::Leader, "{node} has just come to lead"),
-            Target::Leader if chosen[index][0] == node.index => {
+            Target::Leader if chosen[index][0] == node => {
                 ensure!(self.await_role()? == Role::Leader, "{node} has just ceased to lead");
             }
             _ => {}
@@ -138,22 +142,22 @@ impl Replica<'_> {
             Action::PowerLoss => self.await_power_loss(chosen, lift_at)?,
             Action::Pause => {
                 self.signal(SIGSTOP)?;
-                let is_stopped = |replica: &mut Self| replica.server.as_ref().is_some_and(Process::is_stopped);
+                let is_stopped = |server: &mut Self| server.process.as_ref().is_some_and(Process::is_stopped);
                 ensure!(self.wait(SIGNAL_WITHIN, is_stopped)?, "{node} did not pause");
                 injected.evidence.push(format!("the kernel showed every thread of {node} as stopped"));
             }
             Action::SlowCpu | Action::SlowDisk | Action::SlowLink => self.slowdowns.begin(fault)?,
             action if action.restarts() => {
                 self.signal(if action == Action::Stop { SIGTERM } else { SIGKILL })?;
-                let (mut server, mut status) = (self.server.take().expect("it was signalled"), None);
+                let (mut process, mut status) = (self.process.take().expect("it was signalled"), None);
                 self.downs += 1;
                 self.wait(SIGNAL_WITHIN, |_| {
-                    status = server.exit_status();
+                    status = process.exit_status();
                     status.is_some()
                 })?;
                 injected.evidence.push(format!("{node} ended with {}", status.context("it did not end")?));
             }
-            action => rules = Some(Rules::install(&plan.replicas, node.index, index, action)?),
+            action => rules = Some(Rules::install(plan, node, index, action)?),
         }
         injected.bitten = clock::now();
         self.bitten_at = injected.bitten;
@@ -168,7 +172,7 @@ impl Replica<'_> {
 
     fn lift(&mut self, Active { index, mut injected, rules, .. }: Active) -> Result<()> {
         if let Some(dropped) = rules.as_ref().map(Rules::packets_dropped).transpose()? {
-            ensure!(dropped > 0, "the rules for the {} matched no packet; check --replicas", injected.action);
+            ensure!(dropped > 0, "the rules for the {} matched no packet; check its address", injected.action);
             injected.evidence.push(format!("the rules of {} dropped {dropped} packets", self.node));
         }
         injected.lifting = clock::now();
@@ -176,7 +180,7 @@ impl Replica<'_> {
         if matches!(injected.action, Action::SlowCpu | Action::SlowDisk | Action::SlowLink) {
             injected.evidence.push(format!("{}: {}", self.node, self.slowdowns.end(injected.action)?));
         }
-        if injected.action == Action::Pause && self.server.is_some() {
+        if injected.action == Action::Pause && self.process.is_some() {
             self.signal(SIGCONT)?;
         } else if injected.action.restarts() {
             self.downs -= 1;
@@ -188,7 +192,7 @@ impl Replica<'_> {
     }
 
     /// Only the operator can do this one. It ends this process too, so any return is a failure.
-    fn await_power_loss(&mut self, chosen: &[Vec<u32>], deadline: Micros) -> Result<()> {
+    fn await_power_loss(&mut self, chosen: &[Vec<Node>], deadline: Micros) -> Result<()> {
         eprintln!("cut the power of {} now, and then start this share again as before", self.node);
         let account = self.share.account(self);
         let mut vigil = Vigil { account, alive_at: 0, chosen: chosen.to_vec() };
@@ -202,7 +206,7 @@ impl Replica<'_> {
     }
 
     /// Returns the victims of the faults that are past.
-    fn recover_from_power_loss(&mut self) -> Result<Vec<Vec<u32>>> {
+    fn recover_from_power_loss(&mut self) -> Result<Vec<Vec<Node>>> {
         let Some(Vigil { alive_at, chosen, .. }) = &self.earlier else { return Ok(Vec::new()) };
         let (index, chosen) = (chosen.len() - 1, chosen.clone());
         let mut injected = self.begin(index, *alive_at);
