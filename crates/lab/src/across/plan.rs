@@ -19,7 +19,7 @@ pub struct PlanArgs {
     /// Where each replica serves. They talk to each other on the next port up
     #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',', required = true)]
     replicas: Vec<SocketAddrV4>,
-    /// Where each gateway serves, at most one on a machine. They are counted if the workload has no cluster.gateways
+    /// Where each gateway serves, at most one on a machine. Their number replaces the workload's cluster.gateways
     #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
     gateways: Vec<SocketAddrV4>,
     /// How many machines share the shards, workers and clients
@@ -37,12 +37,8 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(PlanArgs { workload: path, settings, scale, replicas, gateways, parts }: PlanArgs) -> Result<Self> {
-        let mut workload = Workload::read(&path, &settings, scale)?;
-        if workload.cluster.gateways.is_none() && !gateways.is_empty() {
-            // Read again, because rolling faults depend on the number.
-            let settings = [settings, vec![format!("cluster.gateways={}", gateways.len())]].concat();
-            workload = Workload::read(&path, &settings, scale)?;
-        }
+        let counted = (!gateways.is_empty()).then(|| format!("cluster.gateways={}", gateways.len()));
+        let mut workload = Workload::read(&path, &Vec::from_iter(counted.into_iter().chain(settings)), scale)?;
         if workload.cluster.load_processes.is_none() {
             let even = workload.processes(Kind::Client).next_multiple_of(parts);
             workload.cluster.load_processes = Some(even.min(workload.cluster.clients));
