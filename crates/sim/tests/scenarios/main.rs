@@ -7,6 +7,7 @@ mod leadership;
 mod membership;
 mod participants;
 mod truncation;
+mod with_random_faults;
 
 use gavel_core::Kind;
 use gavel_proto::{Code, Job, JobState, reply::Body};
