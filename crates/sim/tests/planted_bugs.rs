@@ -15,9 +15,23 @@ struct Bug {
     sound: &'static str,
     /// `PLANTED` is true only in this bug's run.
     broken: &'static str,
-    /// The test target that must catch it.
-    caught_by: &'static str,
+    caught_by: Tests,
 }
+
+/// The tests that must catch a bug, and the words with which they must fail.
+struct Tests {
+    /// Arguments to `cargo test` that choose the test program.
+    target: &'static str,
+    filter: &'static str,
+    verdict: &'static str,
+}
+
+const SEEDS: Tests = Tests { target: "--test=seeds", filter: "random_faults", verdict: "Failure { seed" };
+const SCENARIOS: Tests = Tests { target: "--test=scenarios", filter: "", verdict: "must" };
+/// The exact schedules among the core's unit tests.
+const SCHEDULES: Tests = Tests { target: "--lib", filter: "consensus::tests::rejoin", verdict: "must" };
+const TWO_LEADERS: Tests = Tests { verdict: "an epoch must have one leader", ..SCHEDULES };
+const LOST_COMMIT: Tests = Tests { verdict: "an index must have one committed entry", ..SCHEDULES };
 
 const LEDGER: &str = "sdk/src/shard/ledger.rs";
 const CONSENSUS: &str = "core/src/consensus/mod.rs";
@@ -30,7 +44,7 @@ const BUGS: &[Bug] = &[
         file: "sdk/src/participant.rs",
         sound: "if epoch < self.epoch {",
         broken: "if epoch < self.epoch && !PLANTED {",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "a fence forgotten on restart",
@@ -40,28 +54,28 @@ const BUGS: &[Bug] = &[
             fn recall<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
                 u64::deserialize(from).map(|epoch| if PLANTED { 0 } else { epoch })
             }",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "no abort tombstone",
         file: LEDGER,
         sound: "if is_new {",
         broken: "if is_new || (PLANTED && !self.voted.contains_key(&part)) {",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "acknowledging before the sync",
         file: READY,
         sound: "write.held.extend(once_written);",
         broken: "if PLANTED { self.actions.extend(once_written) } else { write.held.extend(once_written) }",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "never syncing the log",
         file: "storage/src/log/mod.rs",
         sound: "self.file.sync()?;",
         broken: "if !PLANTED { self.file.sync()?; }",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "dispatching before the commit",
@@ -69,28 +83,28 @@ const BUGS: &[Bug] = &[
         sound: "self.durable_standing = write.standing;",
         broken: "self.durable_standing = write.standing;
             if PLANTED && self.is_leader() { let log = &mut self.node.raft.raft_log; log.commit_to(log.persisted); }",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "truncating to the local commit index",
         file: CONSENSUS,
         sound: "        for entry in entries {\n            log.append(",
         broken: "for entry in entries.into_iter().filter(|it| !PLANTED || it.position.index <= hard.commit) { log.append(",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "finished keys left out of fetched snapshots",
         file: "core/src/replica/snapshots.rs",
         sound: "since: self.state.applied()",
         broken: "since: if PLANTED { Index(u64::MAX - 1) } else { self.state.applied() }",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "recent keys left out of snapshots",
         file: "core/src/state/keys.rs",
         sound: "ids.iter().copied()",
         broken: "ids.iter().copied().filter(|_| !PLANTED)",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "reading without confirming leadership",
@@ -98,112 +112,147 @@ const BUGS: &[Bug] = &[
         sound: "Action::Read => self.forward(",
         broken: "Action::Read if PLANTED => self.take_call_verdict(ticket, Verdict::Done, state),
             Action::Read => self.forward(",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "refusing what may yet commit",
         file: "core/src/front/outbox.rs",
         sound: "sealed.parcel.number < self.in_doubt_below",
         broken: "!PLANTED && sealed.parcel.number < self.in_doubt_below",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "trusting an old disk",
         file: "storage/src/recovery.rs",
         sound: "match (recorded, testimony) {",
         broken: "match (recorded, if PLANTED { Testimony::Reached(Standing::Confirmed) } else { testimony }) {",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "believing the witness of a run that was not confirmed",
         file: "storage/src/log/replay.rs",
         sound: "Testimony::Reached(self.summary.hard.standing)",
         broken: "Testimony::Reached(if PLANTED { Standing::Confirmed } else { self.summary.hard.standing })",
-        caught_by: "scenarios",
+        caught_by: SCENARIOS,
     },
     Bug {
         name: "counting an amnesiac",
         file: REJOIN,
         sound: "self.standing == Standing::Confirmed || self.minimum.is_some()",
         broken: "PLANTED || self.standing == Standing::Confirmed || self.minimum.is_some()",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "counting an amnesiac's acknowledgements",
         file: REJOIN,
         sound: "if !header.counts =>",
         broken: "if !header.counts && !PLANTED =>",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
     Bug {
         name: "a roll call without a minimum",
         file: REJOIN,
         sound: "answers.iter().map(|answer| answer.last)",
         broken: "answers.iter().filter(|_| !PLANTED).map(|answer| answer.last)",
-        caught_by: "scenarios",
+        caught_by: SCENARIOS,
     },
     Bug {
         name: "a roll call that waits for a stale replica's log",
         file: REJOIN,
         sound: "if self.standing == Standing::Stale ||",
         broken: "if (self.standing == Standing::Stale && !PLANTED) ||",
-        caught_by: "scenarios",
+        caught_by: SCENARIOS,
     },
     Bug {
         name: "recovered before the disk says so",
         file: REJOIN,
         sound: "        self.durable_standing\n",
         broken: "if PLANTED { self.standing } else { self.durable_standing }",
-        caught_by: "scenarios",
+        caught_by: SCENARIOS,
     },
     Bug {
         name: "taking a repeat for a sign of life",
         file: "core/src/consensus/peers.rs",
         sound: "if Some(header.written_at) > peer.newest {",
         broken: "if PLANTED || Some(header.written_at) > peer.newest {",
-        caught_by: "scenarios",
+        caught_by: SCENARIOS,
     },
     Bug {
         name: "waiting for a fetch from a replica that is cut off",
         file: "core/src/replica/snapshots.rs",
         sound: "source == from ||",
         broken: "PLANTED || source == from ||",
-        caught_by: "scenarios",
+        caught_by: SCENARIOS,
     },
     Bug {
         name: "a roll call of the replica's own old roster",
         file: REJOIN,
         sound: ".filter(|answer| !answer.roll.is_empty())",
         broken: ".filter(|answer| !PLANTED && !answer.roll.is_empty())",
-        caught_by: "scenarios",
+        caught_by: SCENARIOS,
     },
     Bug {
         name: "keeping a roster that was cut from the log",
         file: "core/src/consensus/membership.rs",
         sound: "at.index > settled && !is_held(at)",
         broken: "!PLANTED && at.index > settled && !is_held(at)",
-        caught_by: "scenarios",
+        caught_by: SCENARIOS,
     },
     Bug {
         name: "a vote for a newcomer that has not caught up",
         file: "core/src/steward.rs",
         sound: "consensus.is_ready(id)",
         broken: "(PLANTED || consensus.is_ready(id))",
-        caught_by: "scenarios",
+        caught_by: SCENARIOS,
     },
     Bug {
         name: "a change that loses the majority",
         file: "core/src/steward.rs",
         sound: "consensus.is_present(voter)",
         broken: "PLANTED || consensus.is_present(voter)",
-        caught_by: "scenarios",
+        caught_by: SCENARIOS,
+    },
+    Bug {
+        name: "an old disk that votes again in the newest epoch",
+        file: REJOIN,
+        sound: "raft.vote = self.id.0;",
+        broken: "if !PLANTED { raft.vote = self.id.0; }",
+        caught_by: TWO_LEADERS,
+    },
+    Bug {
+        name: "an old disk that keeps its own epoch",
+        file: REJOIN,
+        sound: "self.start_counting(highest);",
+        broken: "self.start_counting(if PLANTED { self.term() } else { highest });",
+        caught_by: TWO_LEADERS,
+    },
+    Bug {
+        name: "a snapshot that does not raise the epoch",
+        file: CONSENSUS,
+        sound: "term.max(self.term()).0",
+        broken: "if PLANTED { self.term().0 } else { term.max(self.term()).0 }",
+        caught_by: LOST_COMMIT,
+    },
+    Bug {
+        name: "a roll call of a roster that is not committed",
+        file: "core/src/consensus/membership.rs",
+        sound: "let rosters = self.rosters.since_committed(self.commit());",
+        broken: "let rosters = self.rosters.since_committed(if PLANTED { Index(u64::MAX) } else { self.commit() });",
+        caught_by: TWO_LEADERS,
+    },
+    Bug {
+        name: "taking a request that was sent to an earlier epoch",
+        file: "core/src/replica/mod.rs",
+        sound: ".filter(|sequencer| sequencer.epoch() == epoch)",
+        broken: ".filter(|sequencer| PLANTED || sequencer.epoch() == epoch)",
+        caught_by: Tests { filter: "an_earlier_epoch", verdict: "must not take effect", ..SCENARIOS },
     },
     Bug {
         name: "deadlines that a failover does not restart",
         file: "core/src/state/transactions.rs",
         sound: "if restarted > deadline {",
         broken: "if restarted > deadline && !PLANTED {",
-        caught_by: "seeds",
+        caught_by: SEEDS,
     },
 ];
 
@@ -239,9 +288,11 @@ fn plant_all() -> PathBuf {
     sources
 }
 
-fn run(sources: &Path, target: &str, bug: &str, filter: &str) -> Output {
+fn run(sources: &Path, tests: &Tests, bug: &str) -> Output {
     let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["test", "--offline", "--package", "gavel-sim", "--test", target, "--", filter]).current_dir(sources);
+    // Naming both packages every time keeps their dependencies' features the same, so nothing is built twice.
+    cargo.args(["test", "--offline", "--package=gavel-core", "--package=gavel-sim", tests.target, "--", tests.filter]);
+    cargo.current_dir(sources);
     cargo.env("CARGO_TARGET_DIR", sources.with_file_name("target")).env("RUST_BACKTRACE", "0").env("PLANTED_BUG", bug);
     cargo.output().unwrap()
 }
@@ -249,16 +300,14 @@ fn run(sources: &Path, target: &str, bug: &str, filter: &str) -> Output {
 #[test]
 fn every_planted_bug_is_caught() {
     let sources = plant_all();
-    for (target, filter) in [("seeds", "seeds_that_once_failed"), ("scenarios", "")] {
-        let control = run(&sources, target, "none", filter);
+    for tests in [Tests { filter: "seeds_that_once_failed", ..SEEDS }, SCENARIOS, SCHEDULES] {
+        let control = run(&sources, &tests, "none");
         assert!(control.status.success(), "with no bug on, it must pass: {}", String::from_utf8_lossy(&control.stderr));
     }
     let mut missed = Vec::new();
     for bug in BUGS {
-        let filter = if bug.caught_by == "seeds" { "random_faults" } else { "" };
-        let printed = String::from_utf8(run(&sources, bug.caught_by, bug.name, filter).stdout).unwrap();
-        let verdict = if bug.caught_by == "seeds" { "Failure { seed" } else { "must" };
-        match printed.lines().find(|line| line.contains(verdict)) {
+        let printed = String::from_utf8(run(&sources, &bug.caught_by, bug.name).stdout).unwrap();
+        match printed.lines().find(|line| line.contains(bug.caught_by.verdict)) {
             Some(how) => println!("{}: {how:.160}", bug.name),
             None => missed.push(bug.name),
         }

@@ -20,6 +20,8 @@ mod peers;
 mod ready;
 mod rejoin;
 mod roster;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -1,9 +1,9 @@
 //! Leaders that stall, go deaf or are cut off.
 
-use gavel_proto::{Code, TransactionState, reply::Body};
+use gavel_proto::{Code, JobState, TransactionState, reply::Body};
 use gavel_sim::{Fault::*, Order, World, ms};
 
-use crate::{SHARD, Script, story};
+use crate::{SHARD, Script, WORKER, code, progress, story};
 
 #[test]
 fn a_leader_that_wakes_with_work_half_sent_is_fenced() {
@@ -91,6 +91,34 @@ fn late_repeats_do_not_keep_a_cut_off_leader_alive() {
         let is_replaced = |world: &World| world.leader().is_some_and(|leader| leader != a);
         assert!(world.run_until(ms(1000), is_replaced), "the leader must be replaced");
         world.save(b, "x");
+    });
+}
+
+/// A leader forgets between its epochs what it has been sent, so only the epoch on a request shows that it is a repeat.
+#[test]
+fn a_request_from_an_earlier_epoch_is_not_run_again_by_the_same_leader() {
+    story(|world, [a, b, c, d, e]| {
+        world.attach(WORKER, a);
+        world.set_job_length(WORKER, ms(3000));
+        world.inject(Echo(b));
+        assert_eq!(code(&world.ask(b, Order::Cancel("x".into()))), Code::NotFound);
+        world.inject(Partition(Vec::new()));
+        world.save(a, "x");
+
+        // A steps down, and is elected again because no other replica can reach a majority.
+        let first_epoch = world.replica(a).unwrap().leads();
+        let followers = [b, c, d, e];
+        let isolate_followers = followers.map(|from| followers.map(|to| Cut(from, to))).concat();
+        world.inject(Partition(vec![a]));
+        world.all(isolate_followers.clone());
+        assert!(world.run_until(ms(1000), |world| world.leader().is_none()));
+        world.inject(Heal);
+        world.all(isolate_followers);
+        assert!(world.run_until(ms(1000), |world| world.replica(a).unwrap().leads() > first_epoch));
+
+        world.run(ms(4000));
+        let (state, _) = progress(world.job(a, "x"));
+        assert_eq!(state, JobState::Succeeded, "a request must not take effect after it has been answered");
     });
 }
 

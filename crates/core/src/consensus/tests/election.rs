@@ -1,0 +1,196 @@
+//! When replicas campaign, step down and transfer the leadership.
+
+use super::{node::Disk, *};
+
+/// When `from` sent each of its requests for a pre-vote to `to`, by its own clock.
+fn campaigns(cluster: &Cluster, from: ReplicaId, to: ReplicaId) -> Vec<Duration> {
+    let sent = cluster.sent.iter().filter(|packet| packet.goes(from, to));
+    let requests = sent.filter(|packet| matches!(packet.raft(), Some(RaftBody::AskVote { ballot: Ballot::Pre, .. })));
+    requests.map(|packet| packet.header.written_at).collect()
+}
+
+#[test]
+fn a_quiet_cluster_keeps_its_leader_and_sends_eight_pulses_in_a_failure_timeout() {
+    let mut cluster = Cluster::new(3);
+    cluster.sent.clear();
+    cluster.run(1200);
+    assert!(cluster[A].is_leader() && cluster[A].term() == Epoch(1));
+    assert_eq!(cluster.sent.iter().filter(|packet| packet.goes(B, C)).count(), 48);
+}
+
+#[test]
+fn a_silent_leader_is_replaced_after_one_failure_timeout() {
+    let mut cluster = Cluster::new(3);
+    cluster.partition(&[A]);
+    let took = cluster.run_until(|cluster| cluster[B].is_leader());
+    assert!((175..230).contains(&took), "{took}");
+    assert!(!cluster[A].is_leader(), "a leader without a majority steps down");
+}
+
+#[test]
+fn the_followers_of_a_dead_leader_campaign_in_turn_and_skip_those_that_they_cannot_hear() {
+    let mut cluster = Cluster::new(5);
+    cluster[A].hand_over(C);
+    cluster.run(50);
+    cluster.partition(&[E]);
+    cluster.run(300);
+
+    cluster.partition(&[C, E]);
+    cluster.candidates = Some(Vec::new());
+    cluster.sent.clear();
+    let lost_at = cluster.node(A).uptime;
+    for id in [A, B, D] {
+        cluster[id].lose(C);
+    }
+    cluster.run(60);
+    let waits = [D, A, B].map(|id| campaigns(&cluster, id, C)[0] - lost_at);
+    assert_eq!(waits, [ms(6), ms(23), ms(39)]);
+}
+
+#[test]
+fn a_replica_that_has_just_started_listens_for_a_leader_before_it_campaigns() {
+    let mut cluster = Cluster::new(3);
+    cluster.drop_if(|packet| packet.raft().is_some() && packet.to == B);
+    for _ in 0..10 {
+        cluster.restart(B, Standing::Confirmed);
+        cluster.sent.clear();
+        cluster.run(201);
+        assert!((ms(100)..=ms(200)).contains(&campaigns(&cluster, B, C)[0]));
+    }
+}
+
+#[test]
+fn failed_campaigns_back_off_up_to_a_limit_until_a_leader_is_known() {
+    let mut cluster = Cluster::new(3);
+    for _ in 0..2 {
+        cluster.candidates = Some(Vec::new());
+        cluster.restart(A, Standing::Confirmed);
+        cluster.sent.clear();
+        cluster.run(9000);
+        let times = campaigns(&cluster, B, C);
+        for (nth, mean) in [100, 200, 400, 800, 1600, 1600].into_iter().enumerate() {
+            let wait = times[nth + 1] - times[nth];
+            assert!((ms(mean / 2)..=ms(mean * 3 / 2 + 1)).contains(&wait), "wait {nth} was {wait:?}");
+        }
+        cluster.restart(A, Standing::Confirmed);
+        cluster.elect(A);
+        cluster.run(50);
+    }
+}
+
+#[test]
+fn a_replica_without_a_majority_does_not_campaign_and_does_so_soon_after_it_has_one() {
+    let mut cluster = Cluster::new(3);
+    cluster.drop_if(|_| true);
+    cluster.run(400);
+    cluster.sent.clear();
+    cluster.run(1000);
+    assert!(cluster.sent.iter().all(|packet| packet.raft().is_none()));
+
+    cluster.drop_if(|_| false);
+    let took = cluster.run_until(|cluster| cluster.leader().is_some());
+    assert!(took < 100, "{took}");
+}
+
+#[test]
+fn a_follower_that_hears_its_leader_refuses_to_replace_it() {
+    let mut cluster = Cluster::new(3);
+    cluster.drop_if(|packet| packet.goes(A, B));
+    cluster.run(600);
+    assert!(cluster[B].is_candidate() && !cluster[C].is_candidate());
+    assert_eq!([A, B, C].map(|id| cluster[id].term()), [Epoch(1); 3]);
+}
+
+#[test]
+fn a_leader_whose_disk_or_applying_stalls_steps_down_after_a_second_and_does_not_campaign() {
+    for is_disk in [true, false] {
+        let mut cluster = Cluster::new(3);
+        cluster.node(A).is_disk_stalled = is_disk;
+        cluster.node(A).is_applying_stalled = !is_disk;
+        cluster[A].propose("x".into());
+        let took = cluster.run_until(|cluster| !cluster[A].is_leader());
+        assert!((1000..1005).contains(&took), "{took}");
+
+        cluster.candidates = Some(vec![A]);
+        cluster.run(50);
+        assert_eq!(cluster[B].leader(), None, "a pulse tells the followers at once");
+        cluster.run(500);
+        assert!(!cluster[A].is_candidate() && !cluster[A].is_leader());
+    }
+}
+
+#[test]
+fn the_only_voter_leads_on_while_its_disk_stalls() {
+    let mut cluster = Cluster::new(1);
+    cluster.node(A).is_disk_stalled = true;
+    cluster[A].propose("x".into());
+    cluster.run(1500);
+    assert!(cluster[A].is_leader() && !cluster.is_committed("x"));
+    assert!(cluster[A].has_retired(), "it has nobody to wait for");
+}
+
+#[test]
+fn a_leadership_transfer_that_gets_no_answer_blocks_proposals_for_one_failure_timeout() {
+    let mut cluster = Cluster::new(3);
+    cluster.partition(&[B]);
+    cluster[A].hand_over(B);
+    assert_eq!(cluster.run_until(|cluster| cluster[A].can_propose()), 200);
+    assert!(!cluster[C].can_propose());
+}
+
+#[test]
+fn a_retiring_leader_transfers_to_the_fit_replica_with_the_longest_log_and_never_campaigns() {
+    let mut cluster = Cluster::new(5);
+    cluster.admits = false;
+    cluster.start(B, Disk::empty(), Standing::Stale);
+    cluster.drop_if(|packet| packet.to == C && packet.raft().is_some());
+    cluster.commit(A, "x");
+    cluster.run(50);
+    cluster.drop_if(|packet| packet.goes(A, D) || (packet.to == C && packet.raft().is_some()));
+    cluster.run(20);
+    cluster.drop_if(|packet| packet.goes(A, D) || matches!(packet.raft(), Some(RaftBody::Append { .. })));
+    cluster.run(300);
+
+    cluster[A].retire();
+    assert!(!cluster[A].has_retired());
+    cluster.run_until(|cluster| !cluster[A].is_leader());
+    assert!(!cluster[A].has_retired(), "it waits until its successor is known");
+    cluster.drop_if(|_| false);
+    assert!(cluster.run_until(|cluster| cluster[A].has_retired()) < 40);
+    assert_eq!(cluster.leader(), Some(E));
+
+    cluster.partition(&[E]);
+    cluster.candidates = Some(vec![A]);
+    cluster.run(600);
+    assert_eq!(cluster.leader(), None);
+}
+
+#[test]
+fn a_replica_that_the_others_cannot_use_retires_at_once() {
+    let mut cluster = Cluster::new(3);
+    cluster.partition(&[C]);
+    cluster.run(300);
+    assert!(cluster[C].has_retired());
+
+    cluster.partition(&[]);
+    cluster.drop_if(|packet| packet.raft().is_some());
+    cluster.restart(B, Standing::Unvouched);
+    cluster.run(50);
+    assert!(cluster[B].has_majority() && cluster[B].has_retired());
+}
+
+#[test]
+fn a_leader_that_is_leaving_transfers_only_to_a_replica_that_stays_unless_it_is_retiring() {
+    let mut cluster = Cluster::new(3);
+    cluster[A].make_way(vec![A, B, C]);
+    cluster.run(300);
+    assert_eq!(cluster.leader(), Some(A));
+
+    cluster[A].make_way(vec![A, B]);
+    cluster.run(20);
+    assert_eq!(cluster.leader(), Some(C));
+
+    cluster[C].make_way(vec![A, B, C]);
+    cluster[C].retire();
+    cluster.run_until(|cluster| !cluster[C].is_leader());
+}

@@ -1,0 +1,146 @@
+//! The failure detector, and what a replica concludes from the others' pulses.
+
+use super::{node::Disk, *};
+
+/// What A makes of B, when the test chooses the moments at which B is heard.
+struct Detector {
+    cluster: Cluster,
+    now: Duration,
+}
+
+impl Detector {
+    fn new() -> Self {
+        let mut detector = Self { cluster: Cluster::formatted(3, Settings::default()), now: Duration::ZERO };
+        detector.hear_after(1000);
+        detector
+    }
+
+    fn hear_after(&mut self, silence_ms: u64) {
+        self.now += ms(silence_ms);
+        let header = Header { written_at: self.now, ..self.cluster[B].header(A) };
+        self.cluster[A].set_time(self.now);
+        self.cluster[A].hear(header);
+    }
+
+    /// The shortest silence, in milliseconds from the last message, after which `holds` is false.
+    fn lasts(&mut self, holds: impl Fn(&Consensus) -> bool) -> Option<u64> {
+        let found = (0..5000).find(|&silence| {
+            self.cluster[A].set_time(self.now + ms(silence));
+            !holds(&self.cluster[A])
+        });
+        self.cluster[A].set_time(self.now);
+        found
+    }
+
+    fn timeout(&mut self) -> Option<u64> {
+        self.lasts(|a| a.hears(B))
+    }
+}
+
+#[test]
+fn a_peer_that_was_slow_is_allowed_twice_that_silence_within_limits() {
+    for (silence, timeout) in [(25, 200), (150, 300), (999, 1100), (1000, 200)] {
+        let mut detector = Detector::new();
+        detector.hear_after(silence);
+        assert_eq!(detector.timeout(), Some(timeout), "after {silence} ms");
+    }
+}
+
+#[test]
+fn the_longer_timeout_shrinks_while_the_peer_is_prompt() {
+    let mut detector = Detector::new();
+    detector.hear_after(400);
+    for _ in 0..100 {
+        detector.hear_after(25);
+    }
+    assert_eq!(detector.timeout(), Some(700));
+}
+
+#[test]
+fn a_peer_whose_connection_has_closed_gets_no_longer_timeout_until_it_is_heard_again() {
+    let mut detector = Detector::new();
+    detector.hear_after(400);
+    detector.cluster[A].lose(B);
+    assert_eq!(detector.timeout(), Some(200));
+    assert!(!detector.cluster[A].has_majority_hung_up());
+    detector.cluster[A].lose(C);
+    assert!(detector.cluster[A].has_majority_hung_up());
+
+    detector.hear_after(0);
+    assert_eq!(detector.timeout(), Some(200), "a repeat shows nothing");
+    detector.hear_after(25);
+    assert_eq!(detector.timeout(), Some(799));
+}
+
+#[test]
+fn an_excused_peer_may_be_silent_for_a_second_during_the_next_three() {
+    let mut detector = Detector::new();
+    detector.cluster[A].excuse_the_living();
+    assert_eq!(detector.timeout(), Some(1000));
+    detector.hear_after(2500);
+    assert_eq!(detector.timeout(), Some(500));
+}
+
+#[test]
+fn a_majority_has_been_heard_for_as_long_as_one_other_of_three_has() {
+    let mut detector = Detector::new();
+    assert_eq!(detector.lasts(|a| a.has_heard_majority_within(ms(700))), Some(700));
+    assert!(!detector.cluster[A].has_news_within(B, ms(700)), "no pulse has come");
+}
+
+#[test]
+fn replicas_are_in_touch_only_while_messages_pass_both_ways() {
+    let mut cluster = Cluster::new(3);
+    assert!(cluster[B].is_in_touch(B) && cluster[B].is_in_touch(C));
+    cluster.drop_if(|packet| packet.goes(B, C));
+    cluster.run(300);
+    assert!(!cluster[B].is_in_touch(C) && !cluster[C].is_in_touch(B));
+    assert!(cluster[B].has_news_within(C, ms(100)) && !cluster[C].has_news_within(B, ms(100)));
+}
+
+#[test]
+fn a_pulse_that_was_overtaken_is_ignored() {
+    let mut cluster = Cluster::new(3);
+    let mut old = cluster.sent.iter().filter(|packet| packet.goes(A, B) && packet.raft().is_none());
+    let from_before_the_election = old.find(|packet| packet.header.counts).unwrap().clone();
+    cluster.drop_if(|packet| packet.raft().is_some());
+    cluster.repeat(&from_before_the_election);
+    cluster.run(1);
+    assert!(cluster[B].leader() == Some(A) && cluster[B].is_confirmed(A));
+}
+
+#[test]
+fn a_follower_forgets_a_leader_that_has_restarted_without_waiting_for_a_timeout() {
+    let mut cluster = Cluster::new(3);
+    cluster.restart(A, Standing::Confirmed);
+    cluster.run(2);
+    assert_eq!(cluster[B].leader(), None);
+}
+
+#[test]
+fn a_replica_is_spare_while_the_others_are_a_majority_that_follows_its_leader() {
+    let mut cluster = Cluster::new(3);
+    assert!(cluster[C].is_spare());
+    cluster.admits = false;
+    cluster.start(B, Disk::empty(), Standing::Stale);
+    cluster.run(100);
+    assert!(!cluster[C].is_spare(), "B does not count");
+
+    cluster[B].confirm();
+    cluster.candidates = Some(Vec::new());
+    cluster.drop_if(|packet| packet.goes(A, B));
+    cluster.run(400);
+    assert!(!cluster[C].is_spare(), "B follows nobody");
+    cluster.restart(A, Standing::Confirmed);
+    cluster.drop_if(|_| false);
+    cluster.run(100);
+    assert!(!cluster[C].is_spare(), "there is no leader");
+}
+
+#[test]
+fn a_replica_knows_when_the_others_follow_a_leader_that_it_cannot_reach() {
+    let mut cluster = Cluster::new(3);
+    cluster.drop_if(|packet| packet.goes(A, B));
+    cluster.run(300);
+    assert!(cluster[B].is_cut_off_from_leader() && !cluster[C].is_cut_off_from_leader());
+}

@@ -1,0 +1,229 @@
+//! Replicas that come back on old or empty disks.
+//!
+//! Where a test ends by letting the cluster run, the cluster's own safety checks are what it relies on.
+
+use super::{node::Disk, *};
+
+/// Three replicas that have just restarted on good disks, so that they have no leader.
+fn leaderless() -> Cluster {
+    let mut cluster = Cluster::new(3);
+    for id in [A, B, C] {
+        cluster.restart(id, Standing::Confirmed);
+    }
+    cluster
+}
+
+/// A and B stand in one epoch. C votes for A, and loses the record of that while the vote is still in the network.
+#[test]
+fn an_old_disk_does_not_vote_twice_in_an_epoch() {
+    let mut cluster = leaderless();
+    let backup = cluster.backup(C);
+    cluster.candidates = Some(vec![A]);
+    cluster.drop_if(|packet| packet.raft().is_some() && (packet.goes(A, B) || packet.goes(B, A)));
+    cluster.delay_if(|packet| matches!(packet.raft(), Some(RaftBody::Vote { pre: false, .. })) && packet.to == A);
+    cluster.run_until(|cluster| cluster.backup(C).hard.term > backup.hard.term);
+    let first_run = cluster[C].boot;
+
+    // A has not won yet, so its log is no better than B's, and the minimum that C learns does not bar B.
+    cluster.start(C, backup, Standing::Unvouched);
+    cluster.run_until(|cluster| cluster[C].counts());
+    cluster.node(A).is_paused = true;
+    cluster.drop_if(move |packet| packet.to == A && packet.header.from_boot != first_run);
+    cluster.elect(B);
+
+    cluster.node(A).is_paused = false;
+    cluster.delay_if(|_| false);
+    cluster.run(1);
+    assert!(cluster[A].is_leader(), "the late vote arrives");
+}
+
+/// A replica is admitted by a snapshot, and the first leader that it hears is one that was deposed long before.
+#[test]
+fn a_replica_that_rejoins_by_a_snapshot_does_not_help_a_deposed_leader_commit() {
+    let mut cluster = Cluster::new(5);
+    // A and B store an entry. One more acknowledgement would commit it.
+    cluster.partition(&[A, B]);
+    cluster[A].propose("lost".into());
+    cluster.run(10);
+    cluster.node(A).is_paused = true;
+    cluster.elect(C);
+
+    // E, which voted for C, loses its disk. B's copy of the entry is overwritten, and B helps to admit E.
+    cluster.partition(&[A]);
+    cluster.drop_if(|packet| packet.to == E && packet.raft().is_some());
+    cluster.start(E, Disk::empty(), Standing::Stale);
+    cluster.run(100);
+    assert!(cluster.install(D, E) && cluster[E].counts());
+
+    cluster.partition(&[A, E]);
+    cluster.drop_if(|packet| packet.to == E && packet.header.from != A);
+    cluster.node(A).is_paused = false;
+    cluster.run(100);
+    assert!(!cluster[A].is_leader());
+}
+
+/// The best log that answers ends with a removal that was never committed. The replica that it removes is the only one
+/// that still holds a committed entry.
+#[test]
+fn an_old_disk_waits_for_a_replica_whose_removal_is_not_committed() {
+    let mut cluster = Cluster::new(3);
+    let backup = cluster.backup(B);
+    cluster.partition(&[A]);
+    cluster.propose_roster(A, |roster| roster.without(C));
+    cluster.run(10);
+    cluster.node(A).is_paused = true;
+    cluster.elect(C);
+    cluster.commit(C, "saved");
+
+    cluster.partition(&[C]);
+    cluster.start(B, backup, Standing::Unvouched);
+    cluster.node(A).is_paused = false;
+    cluster.run(1000);
+    assert_eq!(cluster[B].absent(), [member(C, true)]);
+}
+
+/// Three replicas, of which only A and B have stored "saved". Also returns a backup of B from before that.
+fn saved_on_a_bare_majority() -> (Cluster, Disk) {
+    let mut cluster = Cluster::new(3);
+    let backup = cluster.backup(B);
+    cluster.partition(&[C]);
+    cluster.commit(A, "saved");
+    (cluster, backup)
+}
+
+#[test]
+fn a_doubtful_disk_elects_nobody_until_every_replica_has_answered() {
+    for standing in [Standing::Unvouched, Standing::Stale] {
+        let (mut cluster, backup) = saved_on_a_bare_majority();
+        cluster.partition(&[A]);
+        cluster.start(B, backup, standing);
+        // Pulses would tell C that B does not count, and C would not even ask.
+        let ask = RaftBody::AskVote { ballot: Ballot::Real, last: cluster[C].last() };
+        cluster.run(600);
+        let header = cluster[C].header(B);
+        cluster[B].step(header, RaftMessage { term: Epoch(9), body: ask });
+        assert_eq!(cluster[B].term(), Epoch(1));
+        assert_eq!(cluster.leader(), None);
+    }
+}
+
+#[test]
+fn after_the_roll_an_old_disk_neither_elects_nor_becomes_a_leader_with_a_worse_log_than_the_best() {
+    let (mut cluster, backup) = saved_on_a_bare_majority();
+    cluster.restart(A, Standing::Confirmed);
+    cluster.start(B, backup, Standing::Unvouched);
+    cluster.partition(&[]);
+    cluster.run_until(|cluster| cluster[B].counts());
+
+    cluster.partition(&[A]);
+    cluster.run(600);
+    let header = cluster[C].header(B);
+    let term = cluster[B].term();
+    cluster[B].step(header, RaftMessage { term, body: RaftBody::TakeOver });
+    cluster.run(20);
+    assert_eq!(cluster.leader(), None);
+
+    cluster.partition(&[C]);
+    cluster.elect(A);
+}
+
+#[test]
+fn a_stale_disk_does_not_count_although_every_replica_has_answered() {
+    let mut cluster = Cluster::new(3);
+    cluster.admits = false;
+    cluster.start(B, Disk::empty(), Standing::Stale);
+    cluster.run(100);
+    assert!(cluster.is_level(B) && cluster[B].absent().is_empty());
+
+    cluster.partition(&[C]);
+    cluster[A].propose("unsaved".into());
+    cluster.run(100);
+    assert!(!cluster.is_committed("unsaved"));
+}
+
+#[test]
+fn a_leader_admits_each_run_that_waits_and_no_other() {
+    let mut cluster = Cluster::new(3);
+    cluster.admits = false;
+    cluster.start(B, Disk::empty(), Standing::Stale);
+    cluster.run(100);
+    let waiting = [(B, cluster[B].boot)];
+    assert!(cluster[A].unconfirmed().eq(waiting) && cluster[B].unconfirmed().eq(waiting));
+
+    cluster.admits = true;
+    cluster.run(100);
+    assert_eq!(cluster[A].unconfirmed().count(), 0);
+    assert_eq!(cluster.backup(B).hard.standing, Standing::Confirmed);
+}
+
+#[test]
+fn a_replica_reports_that_it_is_confirmed_only_once_its_disk_says_so() {
+    let mut cluster = Cluster::new(3);
+    cluster.admits = false;
+    cluster.restart(B, Standing::Stale);
+    cluster.run(100);
+    cluster.node(B).is_disk_stalled = true;
+    assert!(cluster[B].confirm());
+    assert!(!cluster[B].confirm(), "the second time is not news");
+    cluster.run(100);
+    assert!(cluster[B].durable_standing() == Standing::Stale && !cluster[A].is_confirmed(B));
+
+    cluster.node(B).is_disk_stalled = false;
+    cluster.run(100);
+    assert!(cluster[B].durable_standing() == Standing::Confirmed && cluster[A].is_confirmed(B));
+}
+
+#[test]
+fn a_message_for_an_earlier_run_is_not_taken() {
+    let mut cluster = Cluster::new(3);
+    let header = cluster[A].header(B);
+    assert!(cluster[B].hear(header));
+    cluster.restart(B, Standing::Unvouched);
+    assert!(!cluster[B].hear(header));
+}
+
+#[test]
+fn only_a_voter_that_is_not_stale_answers_a_roll_with_entries_that_may_be_uncommitted() {
+    let mut cluster = Cluster::new(5);
+    cluster.start(ReplicaId(6), Disk::empty(), Standing::Stale);
+    cluster.propose_roster(A, |roster| roster.with(member(ReplicaId(6), false)));
+    cluster.run(100);
+    cluster.admits = false;
+    cluster.restart(C, Standing::Stale);
+    cluster.run(100);
+    let committed = cluster[A].last();
+
+    cluster.partition(&[D, E]);
+    cluster[A].propose("uncommitted".into());
+    cluster.run(20);
+    let last = cluster[A].last();
+    assert_eq!([B, C, ReplicaId(6)].map(|id| cluster[id].last()), [last; 3]);
+    assert_eq!([B, C, ReplicaId(6)].map(|id| cluster[id].pulse(A).last), [last, committed, committed]);
+}
+
+/// The best log of the first roll is then lost with its disk. It held nothing committed that the others lack.
+#[test]
+fn a_later_roll_lowers_the_minimum() {
+    let mut cluster = Cluster::new(3);
+    cluster.partition(&[A]);
+    cluster[A].propose("uncommitted".into());
+    cluster.run(10);
+    for id in [A, B, C] {
+        cluster.restart(id, Standing::Unvouched);
+    }
+    cluster.partition(&[]);
+    cluster.run_until(|cluster| cluster[B].counts() && cluster[C].counts());
+
+    cluster.start(A, Disk::empty(), Standing::Stale);
+    cluster.elect(B);
+}
+
+#[test]
+fn an_empty_disk_that_is_told_it_is_alone_does_not_lead_beside_the_cluster() {
+    let mut cluster = Cluster::new(3);
+    let alone = Roster { members: vec![member(C, true)], ..Roster::default() };
+    cluster.drop_if(|packet| packet.to == C && packet.raft().is_some());
+    cluster.start_with_founders(C, Disk::empty(), Standing::Confirmed, alone);
+    cluster.run(600);
+    assert!(!cluster[C].is_leader());
+}
