@@ -120,6 +120,23 @@ mod tests {
         }
     }
 
+    /// A key that is wrongly taken to carry a time would expire, and be refused.
+    #[test]
+    fn keys_that_only_resemble_timed_ones_do_not() {
+        let other_variant = "017f22e2-79b0-7cc3-c8c4-dc0c0c07398f";
+        let uuid = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f";
+        for key in [other_variant, &format!("{uuid}.job-"), &format!("{uuid}.job-a")] {
+            assert_eq!(time(key), None, "{key}");
+        }
+    }
+
+    #[test]
+    fn ids_hash_by_their_contents() {
+        let hash =
+            |key| std::hash::BuildHasher::hash_one(&foldhash::fast::FixedState::default(), KeyId::new(Kind::Job, key));
+        assert_ne!(hash("a"), hash("b"));
+    }
+
     #[test]
     fn transactions_and_jobs_do_not_share_keys() {
         assert_ne!(KeyId::new(Kind::Job, "a"), KeyId::new(Kind::Transaction, "a"));
