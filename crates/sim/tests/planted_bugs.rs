@@ -234,6 +234,13 @@ const BUGS: &[Bug] = &[
         caught_by: LOST_COMMIT,
     },
     Bug {
+        name: "counting what was said before the admission",
+        file: REJOIN,
+        sound: "raft.msgs.clear();",
+        broken: "if !PLANTED { raft.msgs.clear(); }",
+        caught_by: LOST_COMMIT,
+    },
+    Bug {
         name: "a roll call of a roster that is not committed",
         file: "core/src/consensus/membership.rs",
         sound: "let rosters = self.rosters.since_committed(self.commit());",

@@ -226,13 +226,17 @@ impl KeyStore {
 
     /// Deletes the written records that have expired. Returns how many there were.
     pub fn sweep(&self, horizon: UnixMillis) -> Result<usize> {
-        const KEYS_PER_TABLE: usize = 1 << 20;
+        self.sweep_in_tables_of(1 << 20, horizon)
+    }
+
+    /// Deletions are written `keys_per_table` at a time, which bounds the memory that a sweep takes.
+    fn sweep_in_tables_of(&self, keys_per_table: usize, horizon: UnixMillis) -> Result<usize> {
         let old = entries(self.records.range(KeyId::first_at(UnixMillis(0)).0..KeyId::first_at(horizon).0));
         let mut expired = old.filter(|entry| !matches!(entry, Ok((_, record)) if !record.has_expired(horizon)));
         let mut swept = 0;
         loop {
             let (mut ids, mut attention) = (Vec::new(), Vec::new());
-            for entry in expired.by_ref().take(KEYS_PER_TABLE) {
+            for entry in expired.by_ref().take(keys_per_table) {
                 let (id, record) = entry?;
                 ids.push(id);
                 attention.extend(attention::key_for(id, &record));
@@ -241,7 +245,7 @@ impl KeyStore {
             ingest(&self.database, &self.attention, attention.iter().map(|key| (&key[..], None)))?;
             ingest(&self.database, &self.records, ids.iter().map(|id| (&id.0[..], None)))?;
             swept += ids.len();
-            if ids.len() < KEYS_PER_TABLE {
+            if ids.len() < keys_per_table {
                 // Look-ups see the deletions from the next write on.
                 return Ok(swept);
             }

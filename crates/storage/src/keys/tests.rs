@@ -185,3 +185,14 @@ fn a_store_that_is_behind_the_snapshot_is_damaged() {
     assert!(KeyStore::open(&directory.path().join("keys"), Index(7)).is_ok());
     assert!(matches!(KeyStore::open(&directory.path().join("keys"), Index(8)), Err(Error::Damaged(_))));
 }
+
+#[test]
+fn a_sweep_goes_on_until_nothing_that_has_expired_is_left() {
+    let (_directory, store) = empty_store();
+    let records: Vec<_> =
+        (0..5).map(|nth| finished(&format!("00000000-0010-7000-8000-00000000000{nth}"), 20)).collect();
+    store.store(&records).unwrap();
+    store.flush().unwrap();
+    assert_eq!(store.sweep_in_tables_of(2, UnixMillis(1000)).unwrap(), 5);
+    assert_eq!(store.records().count(), 0);
+}

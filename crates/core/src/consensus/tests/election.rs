@@ -24,6 +24,8 @@ fn a_silent_leader_is_replaced_after_one_failure_timeout() {
     cluster.partition(&[A]);
     let took = cluster.run_until(|cluster| cluster[B].is_leader());
     assert!((175..230).contains(&took), "{took}");
+    let is_ordinary = |body: &RaftBody| matches!(body, RaftBody::AskVote { ballot: Ballot::Real, .. });
+    assert!(cluster.sent_between(B, C).any(is_ordinary), "only a transfer may overrule a leader that is heard");
     assert!(!cluster[A].is_leader(), "a leader without a majority steps down");
 }
 

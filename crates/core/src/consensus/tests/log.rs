@@ -51,6 +51,13 @@ fn a_trimmed_log_knows_the_epoch_of_its_base_and_nothing_before() {
 }
 
 #[test]
+fn trimming_keeps_the_epoch_of_every_later_entry() {
+    let mut log = log(&[1, 2, 3, 4, 5, 6]);
+    log.trim(Index(2));
+    assert!((2..=6).all(|index| log.term(index) == Ok(index)));
+}
+
+#[test]
 fn the_log_starts_no_earlier_than_the_oldest_epoch_that_the_snapshot_remembers() {
     let base = |epochs: &[Position]| Log::new(RaftState::default(), Index(0), Index(9), epochs).base();
     assert_eq!(base(&[position(1, 1), position(2, 5)]), Index(0));

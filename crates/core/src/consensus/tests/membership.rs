@@ -70,6 +70,8 @@ fn a_roster_that_is_cut_from_the_log_stops_binding() {
     cluster.propose_roster(A, |roster| roster.without(E));
     cluster.elect(C);
     cluster.partition(&[]);
+    cluster.run_until(|cluster| cluster[B].last().epoch == Epoch(2));
+    assert!(cluster[B].roster().has_voter(E));
     cluster.run(100);
     for id in [A, B] {
         assert_eq!(adopted(&mut cluster, id), [&[A, B, C, D, E][..], &[A, B, C, D], &[A, B, C, D, E]]);

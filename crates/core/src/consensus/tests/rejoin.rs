@@ -37,26 +37,46 @@ fn an_old_disk_does_not_vote_twice_in_an_epoch() {
     assert!(cluster[A].is_leader(), "the late vote arrives");
 }
 
-/// A replica is admitted by a snapshot, and the first leader that it hears is one that was deposed long before.
-#[test]
-fn a_replica_that_rejoins_by_a_snapshot_does_not_help_a_deposed_leader_commit() {
+/// A is a deposed leader, and is paused. It has an entry that one more acknowledgement would commit, although the
+/// others have committed another in its place. E has lost its part in that, and its admission is committed, but it has
+/// been sent no entries. Also returns A's append of that entry to E.
+fn deposed_leader_and_old_disk() -> (Cluster, RaftMessage) {
     let mut cluster = Cluster::new(5);
-    // A and B store an entry. One more acknowledgement would commit it.
+    let backup = cluster.backup(E);
     cluster.partition(&[A, B]);
+    cluster.sent.clear();
     cluster[A].propose("lost".into());
     cluster.run(10);
+    let append = cluster.sent_between(A, E).find(|body| matches!(body, RaftBody::Append { .. })).unwrap().clone();
     cluster.node(A).is_paused = true;
     cluster.elect(C);
 
-    // E, which voted for C, loses its disk. B's copy of the entry is overwritten, and B helps to admit E.
     cluster.partition(&[A]);
     cluster.drop_if(|packet| packet.to == E && packet.raft().is_some());
-    cluster.start(E, Disk::empty(), Standing::Stale);
+    cluster.start(E, backup, Standing::Stale);
     cluster.run(100);
-    assert!(cluster.install(D, E) && cluster[E].counts());
 
     cluster.partition(&[A, E]);
-    cluster.drop_if(|packet| packet.to == E && packet.header.from != A);
+    cluster.drop_if(|_| false);
+    (cluster, RaftMessage { term: Epoch(1), body: append })
+}
+
+#[test]
+fn a_replica_that_is_admitted_by_a_snapshot_does_not_help_a_deposed_leader_commit() {
+    let (mut cluster, _) = deposed_leader_and_old_disk();
+    assert!(cluster.install(D, E) && cluster[E].counts());
+    cluster.node(A).is_paused = false;
+    cluster.run(100);
+    assert!(!cluster[A].is_leader());
+}
+
+#[test]
+fn an_acknowledgement_from_just_before_the_admission_does_not_count() {
+    let (mut cluster, append) = deposed_leader_and_old_disk();
+    let header = cluster[A].header(E);
+    cluster[E].hear(header);
+    cluster[E].step(header, append);
+    assert!(cluster.install(D, E) && cluster[E].counts());
     cluster.node(A).is_paused = false;
     cluster.run(100);
     assert!(!cluster[A].is_leader());
@@ -164,6 +184,7 @@ fn a_replica_reports_that_it_is_confirmed_only_once_its_disk_says_so() {
     cluster.run(100);
     cluster.node(B).is_disk_stalled = true;
     assert!(cluster[B].confirm());
+    assert_eq!(cluster[B].leader(), Some(A));
     assert!(!cluster[B].confirm(), "the second time is not news");
     cluster.run(100);
     assert!(cluster[B].durable_standing() == Standing::Stale && !cluster[A].is_confirmed(B));

@@ -119,9 +119,11 @@ fn followers_that_are_behind_the_cache_are_served_from_the_disk() {
         cluster.partition(&[D, E]);
     }
     cluster.partition(&[]);
+    cluster.sent.clear();
     let took = cluster.run_until(|cluster| cluster.is_level(D) && cluster.is_level(E));
     assert!(took < 70, "each read is sent on at once, not with the next heartbeat: {took}");
     assert!(cluster.node(A).actions.iter().any(|action| matches!(action, Action::ReadLog(..))));
+    assert_eq!(cluster.sent_between(A, B).filter(is_append).count(), 0);
 
     // What was read back is freed, so a follower that needs it again costs another read.
     cluster.run(50);
@@ -130,6 +132,42 @@ fn followers_that_are_behind_the_cache_are_served_from_the_disk() {
     cluster.run_until(|cluster| cluster.is_level(E));
     let entries = cluster[A].last().index.0 as usize;
     assert!((entries / 2..entries).contains(&cluster.node(A).actions.len()));
+}
+
+/// It would send its own entries in the name of the new epoch's leader.
+#[test]
+fn a_read_that_finishes_after_the_leader_was_deposed_is_not_sent() {
+    let mut cluster = Cluster::with_settings(3, Settings { log_cache_bytes: 0, ..Settings::default() });
+    cluster[A].hand_over(B);
+    cluster.run(50);
+    cluster.restart(C, Standing::Confirmed);
+    cluster.run(50);
+
+    let entries = cluster.backup(A).log;
+    cluster[A].log_read(entries);
+    assert!(cluster[A].take_actions().is_empty());
+}
+
+#[test]
+fn a_late_rejection_does_not_make_the_leader_send_what_the_follower_has() {
+    let mut cluster = Cluster::new(3);
+    let matched = cluster[A].last().index;
+    cluster[A].propose("x".into());
+    let header = cluster[B].header(A);
+    for after in [matched.next(), matched] {
+        cluster[A]
+            .step(header, RaftMessage { term: Epoch(1), body: RaftBody::Mismatch { after, hint: position(1, 1) } });
+    }
+    assert_eq!(cluster[A].next_for(B), matched.next());
+}
+
+#[test]
+fn a_new_leader_keeps_its_log_and_its_place_when_a_snapshot_of_its_own_epoch_arrives() {
+    let mut cluster = Cluster::new(3);
+    cluster.restart(A, Standing::Confirmed);
+    cluster.elect(A);
+    assert!(cluster[A].commit() < cluster[B].commit());
+    assert!(!cluster.install(B, A) && cluster[A].is_leader());
 }
 
 #[test]
