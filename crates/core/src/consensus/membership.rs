@@ -111,8 +111,7 @@ impl Consensus {
         self.rosters.logged = self.rosters.since_committed(self.commit()).to_vec();
         let roster = self.roster().clone();
         let tracked = self.node.raft.prs().iter().map(|(&id, _)| ReplicaId(id));
-        let mut gone: Vec<_> = tracked.filter(|&id| roster.member(id).is_none()).collect();
-        gone.sort();
+        let gone: Vec<_> = tracked.filter(|&id| roster.member(id).is_none()).collect();
         let voters = roster.voters().map(|id| (id, ConfChangeType::AddNode));
         let learners = roster.ids().filter(|&id| !roster.has_voter(id)).map(|id| (id, ConfChangeType::AddLearnerNode));
         for (id, change_type) in

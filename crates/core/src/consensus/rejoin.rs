@@ -84,7 +84,6 @@ impl Consensus {
         }
         self.standing = Standing::Confirmed;
         self.minimum = None;
-        self.timers.pulse_now();
         true
     }
 

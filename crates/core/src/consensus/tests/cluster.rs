@@ -191,6 +191,14 @@ impl Cluster {
         self[leader].propose_roster(roster);
     }
 
+    pub(super) fn finish_oldest_write(&mut self, id: ReplicaId) {
+        let node = self.nodes.get_mut(&id).expect("the replica has been started");
+        let (number, write) = node.pending_writes.remove(0);
+        self.written.extend(write.entries.iter().map(|entry| (id, entry.position)));
+        node.disk.apply(write, &self.committed);
+        node.consensus.written(number);
+    }
+
     /// Has `id` take a snapshot of all that it has applied, and trim its log up to there.
     pub(super) fn trim(&mut self, id: ReplicaId) {
         let node = self.node(id);
@@ -271,15 +279,13 @@ impl Cluster {
     }
 
     fn finish_disk_work(&mut self, id: ReplicaId) {
-        let node = self.nodes.get_mut(&id).expect("the replica has been started");
-        if node.is_disk_stalled {
+        if self.node(id).is_disk_stalled {
             return;
         }
-        for (number, write) in mem::take(&mut node.pending_writes) {
-            self.written.extend(write.entries.iter().map(|entry| (id, entry.position)));
-            node.disk.apply(write, &self.committed);
-            node.consensus.written(number);
+        while !self.node(id).pending_writes.is_empty() {
+            self.finish_oldest_write(id);
         }
+        let node = self.node(id);
         if let Some((from, through)) = node.pending_read.take() {
             node.consensus.log_read(node.disk.read(from, through));
         }

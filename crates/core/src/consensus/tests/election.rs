@@ -196,3 +196,13 @@ fn a_leader_that_is_leaving_transfers_only_to_a_replica_that_stays_unless_it_is_
     cluster[C].retire();
     cluster.run_until(|cluster| !cluster[C].is_leader());
 }
+
+#[test]
+fn two_retiring_replicas_do_not_pass_the_leadership_back_and_forth_for_ever() {
+    let mut cluster = Cluster::new(5);
+    cluster[A].hand_over(E);
+    cluster.run(50);
+    cluster[D].retire();
+    cluster[E].retire();
+    cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader < D));
+}

@@ -200,3 +200,16 @@ fn a_replica_outside_the_roster_is_forgotten_after_five_seconds_of_silence() {
     cluster.run(200);
     assert!(cluster[A].peers().eq([B, C]));
 }
+
+#[test]
+fn the_roll_names_each_member_of_the_committed_roster_and_the_next_once() {
+    let mut cluster = Cluster::new(3);
+    cluster.propose_roster(A, |roster| roster.without(C));
+    assert_eq!(cluster[A].roll(), [A, B, C].map(|id| member(id, true)));
+}
+
+#[test]
+fn a_roster_keeps_its_members_in_the_order_of_their_names() {
+    let roster = Roster::default().with(member(B, true)).with(member(A, false));
+    assert!(roster.ids().eq([A, B]));
+}

@@ -222,9 +222,8 @@ fn only_a_voter_that_is_not_stale_answers_a_roll_with_entries_that_may_be_uncomm
     assert_eq!([B, C, ReplicaId(6)].map(|id| cluster[id].pulse(A).last), [last, committed, committed]);
 }
 
-/// The best log of the first roll is then lost with its disk. It held nothing committed that the others lack.
-#[test]
-fn a_later_roll_lowers_the_minimum() {
+/// After a power cut, B and C have called the roll. Their minimum is A's log, which ends with an uncommitted entry.
+fn bound_to_an_uncommitted_entry() -> Cluster {
     let mut cluster = Cluster::new(3);
     cluster.partition(&[A]);
     cluster[A].propose("uncommitted".into());
@@ -234,8 +233,22 @@ fn a_later_roll_lowers_the_minimum() {
     }
     cluster.partition(&[]);
     cluster.run_until(|cluster| cluster[B].counts() && cluster[C].counts());
+    cluster
+}
 
+#[test]
+fn a_later_roll_lowers_the_minimum() {
+    let mut cluster = bound_to_an_uncommitted_entry();
     cluster.start(A, Disk::empty(), Standing::Stale);
+    cluster.elect(B);
+}
+
+#[test]
+fn an_operators_word_lifts_the_minimum() {
+    let mut cluster = bound_to_an_uncommitted_entry();
+    cluster.partition(&[A]);
+    cluster[B].confirm();
+    cluster[C].confirm();
     cluster.elect(B);
 }
 

@@ -22,6 +22,53 @@ fn an_entry_is_not_acknowledged_until_it_is_written() {
 }
 
 #[test]
+fn a_finished_write_acknowledges_nothing_from_a_later_one() {
+    let mut cluster = Cluster::new(2);
+    cluster.node(B).is_disk_stalled = true;
+    for data in ["first", "second"] {
+        cluster[A].propose(data.into());
+        cluster.run(5);
+    }
+    cluster.finish_oldest_write(B);
+    cluster.run(10);
+    assert!(cluster.is_committed("first") && !cluster.is_committed("second"));
+}
+
+#[test]
+fn a_heartbeat_makes_up_for_a_lost_announcement() {
+    let mut cluster = Cluster::new(3);
+    cluster.drop_if(|packet| matches!(packet.raft(), Some(RaftBody::Committed { .. })));
+    cluster.commit(A, "x");
+    cluster.run_until(|cluster| cluster.is_level(B));
+}
+
+#[test]
+fn a_leader_resumes_from_the_end_of_a_restarted_followers_log() {
+    let mut cluster = Cluster::new(3);
+    let last = cluster[C].last();
+    cluster.partition(&[C]);
+    for _ in 0..3 {
+        cluster.commit(A, "x");
+    }
+    cluster.restart(C, Standing::Confirmed);
+    cluster.partition(&[]);
+    cluster.sent.clear();
+    cluster.run_until(|cluster| cluster.is_level(C));
+    assert!(!cluster.sent_between(A, C).any(|body| matches!(body, RaftBody::Append { after, .. } if *after < last)));
+}
+
+/// A heartbeat tells a follower to commit as far as its log is known to match, which an empty log cannot do.
+#[test]
+fn a_heartbeat_that_was_meant_for_an_earlier_run_is_not_sent_to_the_next() {
+    let mut cluster = Cluster::new(3);
+    cluster[A].node.ping();
+    cluster.start(B, node::Disk::empty(), Standing::Stale);
+    let header = cluster[B].header(A);
+    cluster[A].hear(header);
+    cluster.run_until(|cluster| cluster.is_level(B));
+}
+
+#[test]
 fn a_commit_costs_one_append_and_one_announcement_for_each_follower() {
     let mut cluster = Cluster::new(3);
     cluster.sent.clear();
@@ -120,6 +167,9 @@ fn followers_that_are_behind_the_cache_are_served_from_the_disk() {
     }
     cluster.partition(&[]);
     cluster.sent.clear();
+    cluster.node(A).is_disk_stalled = true;
+    cluster.run(100);
+    cluster.node(A).is_disk_stalled = false;
     let took = cluster.run_until(|cluster| cluster.is_level(D) && cluster.is_level(E));
     assert!(took < 70, "each read is sent on at once, not with the next heartbeat: {took}");
     assert!(cluster.node(A).actions.iter().any(|action| matches!(action, Action::ReadLog(..))));
@@ -207,6 +257,20 @@ fn a_follower_needs_no_snapshot_if_its_log_reaches_the_start_of_the_leaders() {
     cluster[B].step(header, from_a_deposed_leader);
     cluster.run(10);
     assert!(!cluster.node(B).wants_snapshot_from(A));
+    let matches = cluster.sent_between(B, A).filter(|body| **body == RaftBody::Appended { through: last.index });
+    assert_eq!(matches.count(), 2, "one for the append, and one for the offer of a snapshot");
+}
+
+#[test]
+fn a_snapshot_replaces_the_entries_that_were_waiting_to_be_applied() {
+    let mut cluster = Cluster::new(3);
+    cluster.node(C).is_applying_stalled = true;
+    cluster.commit(A, vec![0; BACKLOG_BYTES]);
+    cluster.run(10);
+    cluster.commit(A, "refused by C");
+    assert!(cluster[C].has_committed() && cluster[C].is_backlogged());
+    assert!(cluster.install(A, C));
+    assert!(!cluster[C].has_committed() && !cluster[C].is_backlogged());
 }
 
 #[test]
