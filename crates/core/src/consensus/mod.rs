@@ -22,6 +22,8 @@ mod ready;
 mod rejoin;
 mod roster;
 mod slow_leader;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -9,6 +9,7 @@ mod participants;
 mod relaying;
 mod slowness;
 mod truncation;
+mod with_random_faults;
 
 use gavel_core::Kind;
 use gavel_gateway::HomePolicy;

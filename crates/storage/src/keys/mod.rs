@@ -226,13 +226,17 @@ impl KeyStore {
 
     /// Deletes the written records that have expired. Returns how many there were.
     pub fn sweep(&self, horizon: UnixMillis) -> Result<usize> {
-        const KEYS_PER_TABLE: usize = 1 << 20;
+        self.sweep_in_tables_of(1 << 20, horizon)
+    }
+
+    /// Deletions are written `keys_per_table` at a time, which bounds the memory that a sweep takes.
+    fn sweep_in_tables_of(&self, keys_per_table: usize, horizon: UnixMillis) -> Result<usize> {
         let old = entries(self.records.range(KeyId::first_at(UnixMillis(0)).0..KeyId::first_at(horizon).0));
         let mut expired = old.filter(|entry| !matches!(entry, Ok((_, record)) if !record.has_expired(horizon)));
         let mut swept = 0;
         loop {
             let (mut ids, mut attention) = (Vec::new(), Vec::new());
-            for entry in expired.by_ref().take(KEYS_PER_TABLE) {
+            for entry in expired.by_ref().take(keys_per_table) {
                 let (id, record) = entry?;
                 ids.push(id);
                 attention.extend(attention::key_for(id, &record));
@@ -241,7 +245,7 @@ impl KeyStore {
             ingest(&self.database, &self.attention, attention.iter().map(|key| (&key[..], None)))?;
             ingest(&self.database, &self.records, ids.iter().map(|id| (&id.0[..], None)))?;
             swept += ids.len();
-            if ids.len() < KEYS_PER_TABLE {
+            if ids.len() < keys_per_table {
                 // Look-ups see the deletions from the next write on.
                 return Ok(swept);
             }
@@ -250,50 +254,4 @@ impl KeyStore {
 }
 
 #[cfg(test)]
-mod tests {
-    use gavel_core::{Fingerprint, JobState, JobStatus, Kind, Status};
-
-    use super::*;
-
-    fn finished(key: &str, finish_ms: u64) -> (KeyId, Record) {
-        let id = KeyId::new(Kind::Job, key);
-        let status =
-            JobStatus { state: JobState::Cancelled, queue: "q".into(), attempts: 0, error: None, retry_of: None };
-        let expires = id.time().map(|made| made.max(UnixMillis(finish_ms)));
-        (
-            id,
-            Record {
-                expires,
-                finished_at: Index(1),
-                fingerprint: Fingerprint::NONE,
-                status: Status::Job(status),
-                times: Default::default(),
-            },
-        )
-    }
-
-    #[test]
-    fn sweeping_spares_untimed_keys_and_those_that_finished_late() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
-        let records = [
-            finished("00000000-0010-7000-8000-000000000000", 20),
-            finished("00000000-0010-7000-8000-000000000001", 2000),
-            finished("order-1", 20),
-        ];
-        store.store(&records).unwrap();
-        store.flush().unwrap();
-        assert_eq!(store.sweep(UnixMillis(1000)).unwrap(), 1);
-        store.flush().unwrap();
-        assert_eq!(records.map(|(id, _)| store.get(id).unwrap().is_some()), [false, true, true]);
-    }
-
-    #[test]
-    fn a_store_that_is_behind_the_snapshot_is_damaged() {
-        let directory = tempfile::tempdir().unwrap();
-        KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap().checkpoint(Index(5)).unwrap();
-        KeyStore::open(&directory.path().join("keys"), Index(5)).unwrap().checkpoint(Index(7)).unwrap();
-        assert!(KeyStore::open(&directory.path().join("keys"), Index(7)).is_ok());
-        assert!(matches!(KeyStore::open(&directory.path().join("keys"), Index(8)), Err(Error::Damaged(_))));
-    }
-}
+mod tests;
