@@ -198,6 +198,8 @@ impl Profile {
     /// Many clients, small windows and few packets, so that calls queue and are shed.
     pub(crate) fn add_congestion(&mut self, random: &mut fastrand::Rng) {
         self.clients = random.usize(4..=12);
+        // The smallest window carries as few as 40 calls a second, and the backlog must be able to clear in the end.
+        self.think = pick(random, &[ms(150), ms(250)]);
         self.largest_window_bytes = pick(random, &[600, 4 << 10]);
         self.packets_per_second = Some(pick(random, &[4000, 10_000]));
         self.faults.extend(vec![Kind::SlowNode; 1 + self.faults.len() / 4]);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gavel_proto::{Code, Request, limits, reply};
 
-use super::{Link, ideas};
+use super::{Transport, ideas};
 use crate::{clock::ms, env::Env, referee::Sent, work::Order};
 
 /// Keeps an outage from building a backlog that only slows the run.
@@ -91,7 +91,7 @@ impl Client {
         }
     }
 
-    pub(super) fn wake(&mut self, link: &mut Link, env: &mut Env) {
+    pub(super) fn wake(&mut self, transport: &mut Transport, env: &mut Env) {
         let has_idea = self.next_idea_at.is_some_and(|at| at <= env.now);
         if has_idea {
             self.next_idea_at = Some(env.now + env.up_to(env.profile.think * 2));
@@ -101,12 +101,12 @@ impl Client {
             }
         }
         // The chance stands in for a backoff.
-        let may_send = !self.unsent.is_empty() && link.is_ready() && env.now >= self.retry_at;
+        let may_send = !self.unsent.is_empty() && transport.is_ready() && env.now >= self.retry_at;
         if may_send && (has_idea || self.is_scripted || env.chance(0.2)) {
             let orders = std::mem::take(&mut self.unsent);
             for orders in orders.chunks(limits::FRAME_ITEMS) {
                 let frame = orders.iter().map(|(order, persists)| self.place(order.clone(), *persists, env)).collect();
-                link.send_frame(frame, env);
+                transport.send_frame(frame, env);
             }
         }
     }

@@ -45,12 +45,12 @@ enum News {
 }
 
 /// How a party reaches the gateways.
-enum Link {
+enum Transport {
     Sdk(Box<stream::Streams>),
     Http(http::Http),
 }
 
-impl Link {
+impl Transport {
     /// Whether calls may be sent.
     fn is_ready(&self) -> bool {
         match self {
@@ -73,7 +73,7 @@ impl Link {
 }
 
 pub(crate) struct Party {
-    link: Link,
+    transport: Transport,
     pub(crate) role: Role,
     /// `None` is the end of a connection.
     inbox: VecDeque<(ConnectionId, Option<Replies>)>,
@@ -85,15 +85,15 @@ impl Party {
     /// One that uses the SDK, and is given the addresses of these nodes.
     pub(crate) fn with_sdk(party: usize, role: Role, endpoints: Vec<usize>, env: &mut Env) -> Self {
         let is_participant = !matches!(role, Role::Client(_));
-        Self::new(role, Link::Sdk(Box::new(stream::Streams::new(party, endpoints, is_participant, env))))
+        Self::new(role, Transport::Sdk(Box::new(stream::Streams::new(party, endpoints, is_participant, env))))
     }
 
     pub(crate) fn with_http(party: usize, client: Client, endpoints: Vec<usize>, timeout: Duration) -> Self {
-        Self::new(Role::Client(Box::new(client)), Link::Http(http::Http::new(party, endpoints, timeout)))
+        Self::new(Role::Client(Box::new(client)), Transport::Http(http::Http::new(party, endpoints, timeout)))
     }
 
-    fn new(role: Role, link: Link) -> Self {
-        Self { link, role, inbox: VecDeque::new(), wake_at: Duration::ZERO, paused_until: Duration::ZERO }
+    fn new(role: Role, transport: Transport) -> Self {
+        Self { transport, role, inbox: VecDeque::new(), wake_at: Duration::ZERO, paused_until: Duration::ZERO }
     }
 
     pub(crate) fn wake_at(&self) -> Duration {
@@ -119,13 +119,13 @@ impl Party {
 
     /// The node of the gateway that its stream leads to.
     pub(crate) fn gateway(&self) -> Option<usize> {
-        if let Link::Sdk(streams) = &self.link { streams.node() } else { None }
+        if let Transport::Sdk(streams) = &self.transport { streams.node() } else { None }
     }
 
     /// It starts again, and tries this node first.
     pub(crate) fn move_to(&mut self, node: usize, env: &mut Env) {
         self.give_up(env);
-        if let Link::Sdk(streams) = &mut self.link {
+        if let Transport::Sdk(streams) = &mut self.transport {
             streams.start_at(node, env.profile.nodes_like(node).collect(), env);
         }
     }
@@ -138,9 +138,9 @@ impl Party {
 
     /// Closes its current stream, or all its connections over HTTP.
     pub(crate) fn give_up(&mut self, env: &mut Env) {
-        match &mut self.link {
-            Link::Sdk(streams) => streams.lose_stream(env),
-            Link::Http(http) => drop(http.give_up(Duration::MAX, env)),
+        match &mut self.transport {
+            Transport::Sdk(streams) => streams.lose_stream(env),
+            Transport::Http(http) => drop(http.give_up(Duration::MAX, env)),
         }
         self.tell_client(News::LostAll, env);
         self.wake_at = Duration::ZERO;
@@ -149,7 +149,7 @@ impl Party {
     /// Kills the process, which comes back after `down_for`.
     pub(crate) fn crash(&mut self, down_for: Duration, env: &mut Env) {
         self.give_up(env);
-        if let Link::Sdk(streams) = &mut self.link {
+        if let Transport::Sdk(streams) = &mut self.transport {
             streams.restart(env);
         }
         self.inbox.clear();
@@ -182,11 +182,11 @@ impl Party {
         }
         let outcome = match &mut self.role {
             Role::Client(client) => {
-                client.wake(&mut self.link, env);
+                client.wake(&mut self.transport, env);
                 Ok(())
             }
-            Role::Shard(shard) => shard.wake(heard, &mut self.link, env),
-            Role::Worker(worker) => worker.wake(heard, &mut self.link, env),
+            Role::Shard(shard) => shard.wake(heard, &mut self.transport, env),
+            Role::Worker(worker) => worker.wake(heard, &mut self.transport, env),
         };
         if outcome.is_err() {
             return self.crash(TICK, env);
@@ -196,7 +196,7 @@ impl Party {
 
     fn read(&mut self, env: &mut Env) -> Vec<News> {
         let need = self.need();
-        if let Link::Sdk(streams) = &mut self.link {
+        if let Transport::Sdk(streams) = &mut self.transport {
             streams.advance(need, env);
         }
         let mut news = Vec::new();
@@ -204,9 +204,9 @@ impl Party {
             if let Some(frame) = &frame {
                 env.note_read(from, frame);
             }
-            match &mut self.link {
-                Link::Sdk(streams) => streams.take(from, frame, &mut news, env),
-                Link::Http(http) => http.take(from, frame, &mut news, env),
+            match &mut self.transport {
+                Transport::Sdk(streams) => streams.take(from, frame, &mut news, env),
+                Transport::Http(http) => http.take(from, frame, &mut news, env),
             }
         }
         news
@@ -216,15 +216,15 @@ impl Party {
         let need = self.need();
         let mut lost = Vec::new();
         self.wake_at = Duration::MAX;
-        match &mut self.link {
-            Link::Sdk(streams) => {
+        match &mut self.transport {
+            Transport::Sdk(streams) => {
                 streams.advance(need, env);
                 if streams.act(env) {
                     lost.push(News::LostAll);
                 }
                 self.wake_at = streams.wake_at();
             }
-            Link::Http(http) => lost.extend(http.give_up(env.now, env).into_iter().map(News::Lost)),
+            Transport::Http(http) => lost.extend(http.give_up(env.now, env).into_iter().map(News::Lost)),
         }
         lost.into_iter().for_each(|news| self.tell_client(news, env));
         if !matches!(&self.role, Role::Client(client) if client.is_idle() && client.next_idea_at.is_none()) {
