@@ -1,11 +1,11 @@
 //! A gateway in a process of its own.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum, value_parser};
 use gavel_gateway::{HomePolicy, Settings};
-use gavel_sdk::Credentials;
+use gavel_sdk::{Credentials, Options};
 use gavel_trust::Holder;
 
 use crate::{
@@ -92,7 +92,10 @@ impl GatewayConfig {
 pub fn check_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     config.security.check_exposure(config.listen)?;
     config.security.watch(Holder::Gateway, &config.name)?;
-    config.credentials()?;
+    let options = Options { credentials: config.credentials()?, ..Options::new(&config.replicas) };
+    for address in &config.replicas {
+        options.channel(address, Duration::ZERO).context("--replicas is not usable")?;
+    }
     config.settings().map(drop)
 }
 
