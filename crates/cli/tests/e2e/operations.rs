@@ -135,7 +135,9 @@ async fn gateways_are_installed_and_come_through_their_runbook() {
 
 #[test]
 fn every_alert_points_at_a_runbook() {
-    let anchors = GUIDE.lines().filter_map(|line| Some(line.strip_prefix("### ")?.to_lowercase().replace(' ', "-").replace(',', "")));
+    let anchors = GUIDE
+        .lines()
+        .filter_map(|line| Some(line.strip_prefix("### ")?.to_lowercase().replace(' ', "-").replace(',', "")));
     let links = Vec::from_iter(anchors.map(|anchor| format!("runbook_url: docs/operations.md#{anchor}\n")));
     for alert in ALERTS.split("- alert: ").skip(1) {
         assert!(links.iter().any(|link| alert.contains(link)), "{alert}");

@@ -34,7 +34,7 @@ pub(super) fn open(gateway: GatewayHandle, caller: Caller, requests: Streaming<F
 }
 
 /// Why a stream could not be read, as a problem for its sender.
-fn garbled(status: Status) -> Problem {
+pub(super) fn garbled(status: Status) -> Problem {
     match status.code() {
         tonic::Code::Internal => Problem::new(Code::Invalid, format!("a frame does not parse: {}", status.message())),
         tonic::Code::OutOfRange => Problem::new(Code::TooLarge, status.message()),

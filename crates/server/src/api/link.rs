@@ -27,6 +27,7 @@ use tonic::{Status, Streaming};
 use super::{
     access::{Caller, Policy},
     decode::{self, Frame},
+    exchange::garbled,
     service::Service,
     stopwatches::Stopwatches,
 };
@@ -52,6 +53,7 @@ struct Reader {
     /// Whose token opened the link. Absent for the replica's own gateway.
     gateway: Option<Caller>,
     is_greeted: bool,
+    last_call: u64,
     stream: Stream,
     rejections: Rejections,
     stopwatches: Arc<Stopwatches>,
@@ -68,6 +70,11 @@ struct Batch {
     refused: Vec<(u64, Problem)>,
 }
 
+fn closed() -> Status {
+    let detail = "the replica has closed the link, because it is stopping or its replies were not being read";
+    Problem::new(Code::Recovering, detail).into()
+}
+
 fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (Reader, Frames) {
     let (stream, replies) = service.core.open_stream();
     let (rejections, rejected) = mpsc::channel(UNREAD_REJECTIONS);
@@ -78,6 +85,7 @@ fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (R
         policy,
         gateway,
         is_greeted: false,
+        last_call: 0,
         stream,
         rejections,
         stopwatches: stopwatches.clone(),
@@ -93,7 +101,7 @@ pub(super) fn open(service: Arc<Service>, policy: Policy, gateway: Caller, reque
         let outcome = tokio::select! {
             biased;
             why = gateway.lapse() => Err(why.into()),
-            outcome = reader.read_remote(requests) => outcome,
+            outcome = reader.read_remote(requests) => outcome.map_err(|status| garbled(status).into()),
         };
         if let Err(status) = outcome {
             let _ = reader.rejections.send(Err(status)).await;
@@ -195,7 +203,15 @@ impl Reader {
                 self.stopwatches.cancel(id);
                 Ok(Request::Release)
             }
-            Some(Body::Request(request)) => self.check_relayed(id, request),
+            Some(Body::Request(request)) => {
+                let checked = self.check_relayed(id, request);
+                // Refusing only this call would read as a refusal of the earlier one, which may yet take effect.
+                if matches!(checked, Ok(Request::Call(_))) && id <= std::mem::replace(&mut self.last_call, id) {
+                    let detail = format!("a call has id {id}, and each call's must be higher than the last one's");
+                    return Err(Problem::new(Code::Invalid, detail));
+                }
+                checked
+            }
             None => Err(Problem::new(Code::Invalid, "this item is newer than this replica; upgrade the cluster")),
         })
     }
@@ -229,7 +245,6 @@ impl Reader {
     }
 
     async fn pass_on(&mut self, Batch { accepted, refused }: Batch, bytes: usize) -> Result<(), Status> {
-        let closed = || Status::unavailable("the replica has closed the link");
         if !accepted.is_empty() {
             self.stopwatches.start(&accepted, Instant::now());
             let share = self.stream.reserve(accepted.len(), bytes).await;
@@ -272,7 +287,7 @@ impl tokio_stream::Stream for Frames {
         if self.ready.items.is_empty() {
             match std::task::ready!(self.replies.poll_recv(cx)) {
                 Some(replies) => self.ready = replies,
-                None => return Poll::Ready(None),
+                None => return Poll::Ready(Some(Err(closed()))),
             }
         }
 
