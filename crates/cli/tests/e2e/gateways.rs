@@ -9,7 +9,7 @@ use std::{
 };
 
 use gavel_sdk::{
-    Client, Code, JobSpec, JobState, JobWait, Options, Problem, TransactionState, TransactionWait,
+    Client, Code, Connection, JobSpec, JobState, JobWait, Options, Problem, TransactionState, TransactionWait,
     proto::{GetClusterRequest, LinkRequests, ListJobsRequest},
 };
 use gavel_trust::{Authority, Holder};
@@ -263,7 +263,20 @@ async fn the_status_the_metrics_and_the_console_show_each_gateway_and_one_that_f
 
     let mut page = Browser::open(&cluster.site.path("browser"), &cluster.http("gateway-1").0).await;
     page.sees(".gateways tr", &["gateway-1", "serving", &address, "replica-"]).await;
+    let stranded = cluster.client_of("gateway-2");
+    stranded.connection().ready().await.unwrap();
+    let learner = Connection::open([&address]).unwrap();
+    let are_counted = async |gateways: u64| {
+        let mut streams = 0;
+        for name in cluster.replicas() {
+            streams += cluster.until_serving(&name).await.streams;
+        }
+        streams == 1 + gateways && learner.endpoints().len() as u64 == gateways
+    };
+    until("both gateways and all three streams count", async || are_counted(2).await).await;
+
     cluster.signal("gateway-2", SIGSTOP);
+    until("its streams and its address no longer do", async || are_counted(1).await).await;
     page.sees(".gateways tr", &["gateway-2", "silent"]).await;
     page.sees("#banner", &["Taking writes", "Nothing is heard from gateway-2"]).await;
     until("it is no longer counted", async || cluster.metric(&leader, "gavel_linked_gateways").await == Some(1.0))

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::Path, process::Command};
 
-use gavel_sdk::{JobSpec, JobWait, TransactionWait};
+use gavel_sdk::{JobSpec, JobWait, TransactionWait, proto::AddReplicaRequest};
 
 use crate::harness::*;
 
@@ -72,11 +72,17 @@ async fn they_count_and_time_what_happens_and_include_all_that_the_rules_dashboa
         assert!(value(&page, series) >= Some(least), "{series} in {page}");
     }
 
-    let page = page + &scrape(&cluster, "gateway-1").await;
+    // Some metrics need a peer, and one is only a gateway's.
+    let newcomer =
+        AddReplicaRequest { name: "new".into(), peer_address: cluster.site.address(60), ..Default::default() };
+    cluster.admin("replica-1").add_replica(newcomer).await.unwrap();
+    let has_peer = async || Some(scrape(&cluster, "replica-1").await).filter(|it| it.contains(r#"peer="new""#));
+    let page = until_some("it has a peer", has_peer).await + &scrape(&cluster, "gateway-1").await;
     let samples: String = page.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
     let families = metrics_in(&samples).into_iter().map(|name| name.trim_end_matches("_bucket"));
     let families: BTreeSet<_> = families.filter(|name| !name.ends_with("_sum") && !name.ends_with("_count")).collect();
-    assert_eq!(metrics_in(GUIDE), families, "the guide lists every metric, and no other");
+    let mismatched = Vec::from_iter(metrics_in(GUIDE).symmetric_difference(&families).copied());
+    assert_eq!(mismatched, [""; 0], "the guide lists every metric, and no other");
     for named in [ALERTS, DASHBOARD, TUNING].map(metrics_in) {
         assert!(named.len() > 10);
         assert_eq!(Vec::from_iter(named.difference(&metrics_in(&samples))), Vec::<&&str>::new(), "no such metrics");

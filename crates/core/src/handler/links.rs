@@ -68,10 +68,17 @@ pub(super) struct Links {
     directory: Arc<Directory>,
 }
 
+impl LinkedGateway {
+    /// How many of its streams this replica is serving.
+    pub(super) fn streams_here(&self) -> usize {
+        if self.report.is_home && !self.is_silent { self.report.streams } else { 0 }
+    }
+}
+
 impl Gateway {
     /// Whether it sends its streams' work here from another process.
     fn is_busy_here(&self) -> bool {
-        self.linked.report.is_home && self.linked.report.streams > 0 && !self.linked.id.is_embedded
+        self.linked.streams_here() > 0 && !self.linked.id.is_embedded
     }
 }
 

@@ -178,7 +178,7 @@ impl Handler {
     pub(crate) fn review_gateways(&mut self, replicas: Vec<Name>, state: &State) {
         self.links.find_outlier(self.now);
 
-        let standalone = self.gateways().filter(|gateway| !gateway.id.is_embedded);
+        let standalone = self.gateways().filter(|gateway| !gateway.id.is_embedded && !gateway.is_silent);
         let mut gateways: Vec<_> = standalone.map(|gateway| gateway.id.address.clone()).collect();
         gateways.sort_unstable();
         gateways.dedup();
@@ -198,7 +198,7 @@ impl Handler {
 
     /// How many streams the gateways have whose home this is.
     pub(crate) fn streams(&self) -> usize {
-        self.gateways().filter(|gateway| gateway.report.is_home).map(|gateway| gateway.report.streams).sum()
+        self.gateways().map(LinkedGateway::streams_here).sum()
     }
 
     /// Why newcomers should go elsewhere, if they should.

@@ -1,7 +1,7 @@
 //! A link from a gateway that checks nothing, or that is out to do harm.
 
 use gavel_sdk::{
-    Bytes, JobSpec,
+    Bytes, JobSpec, JobWait,
     proto::{
         Claim, GetJobRequest, LinkHello, LinkReplies, LinkRequest, LinkRequests, OpenShard, Request, SubmitJobRequest,
         link_request::Body, reply, request,
@@ -245,6 +245,21 @@ async fn a_link_that_is_never_read_is_closed_while_others_are_served() {
     .await;
 
     assert!(cluster.usage("VmHWM") < 1 << 20, "it has used {} KiB", cluster.usage("VmHWM"));
+
+    // Its unread replies are still held, and must leave room for another link's largest burst.
+    const WAITERS: u64 = 8000;
+    let mut honest = Link::greeted(&cluster, "replica-1").await;
+    client.enqueue(job("awaited")).await.unwrap();
+    let wait = GetJobRequest { key: "awaited".into(), wait: JobWait::Finished.into(), wait_ms: Some(u32::MAX.into()) };
+    for id in 0..WAITERS {
+        honest.send([relayed(2 + id, Some(&token), request::Body::GetJob(wait.clone()))]);
+    }
+    assert_problem(&honest.refusal(relayed(2 + WAITERS, None, read("absent"))).await, Code::NotFound, &[]);
+    client.cancel_job("awaited").await.unwrap();
+    for _ in 0..WAITERS {
+        assert!(matches!(honest.next().await.unwrap(), reply::Body::Job(_)));
+    }
+
     assert_mentions(&link.end().await.detail, &["closed the link", "not being read"]);
     client.enqueue(job("afterwards")).await.unwrap();
 }
