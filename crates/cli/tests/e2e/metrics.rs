@@ -77,7 +77,7 @@ async fn they_count_and_time_what_happens_and_include_all_that_the_rules_dashboa
         AddReplicaRequest { name: "new".into(), peer_address: cluster.site.address(60), ..Default::default() };
     cluster.admin("replica-1").add_replica(newcomer).await.unwrap();
     let has_peer = async || Some(scrape(&cluster, "replica-1").await).filter(|it| it.contains(r#"peer="new""#));
-    let page = until_some("it has a peer", has_peer).await + &scrape(&cluster, "gateway-1").await;
+    let page = page + &until_some("it has a peer", has_peer).await + &scrape(&cluster, "gateway-1").await;
     let samples: String = page.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
     let families = metrics_in(&samples).into_iter().map(|name| name.trim_end_matches("_bucket"));
     let families: BTreeSet<_> = families.filter(|name| !name.ends_with("_sum") && !name.ends_with("_count")).collect();
