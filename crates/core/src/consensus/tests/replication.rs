@@ -247,6 +247,8 @@ fn a_follower_needs_no_snapshot_if_its_log_reaches_the_start_of_the_leaders() {
     cluster.partition(&[C]);
     cluster[A].propose("x".into());
     cluster.run(2);
+    // A heartbeat that found the append unanswered would have it sent, and answered, again.
+    cluster.drop_if(|packet| packet.goes(A, B));
     let last = cluster[B].last();
     let header = cluster[A].header(B);
     for base in [position(1, 1), position(1, cluster[B].commit().0), last] {
