@@ -1,12 +1,35 @@
 //! A slab that is cheap to clone, so that taking a snapshot does not hold up commits.
 
-use std::ops::{Index, IndexMut};
+use std::{
+    cell::Cell,
+    ops::{Index, IndexMut},
+};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
 // Unlike the standard one, it can tell that it is unshared without an atomic write, which each change to a row asks.
 use triomphe::Arc;
 
+use super::State;
+
 const PAGE: usize = 64;
+
+thread_local! {
+    static ROW_ACCESSES: Cell<u64> = const { Cell::new(0) };
+}
+
+fn count_access() {
+    ROW_ACCESSES.set(ROW_ACCESSES.get() + 1);
+}
+
+impl State {
+    /// How often this thread has read or written a transaction's or a job's row, in any state.
+    ///
+    /// The simulator charges time by this count, which does not depend on the state's own account of its work. No rule
+    /// may read it, since it differs between replicas.
+    pub fn row_accesses() -> u64 {
+        ROW_ACCESSES.get()
+    }
+}
 
 /// Where a row is. Slots differ from replica to replica, so nothing replicated may depend on their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,7 +61,7 @@ impl<T> Table<T> {
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
         let cells = self.pages.iter().flat_map(|page| page.iter());
-        (0..).zip(cells).filter_map(|(slot, cell)| Some((Slot(slot), cell.as_ref()?)))
+        (0..).zip(cells).filter_map(|(slot, cell)| Some((Slot(slot), cell.as_ref()?))).inspect(|_| count_access())
     }
 }
 
@@ -60,6 +83,7 @@ impl<T: Clone> Table<T> {
     }
 
     fn cell(&mut self, Slot(slot): Slot) -> &mut Option<T> {
+        count_access();
         &mut Arc::make_mut(&mut self.pages[slot as usize / PAGE])[slot as usize % PAGE]
     }
 }
@@ -68,6 +92,7 @@ impl<T> Index<Slot> for Table<T> {
     type Output = T;
 
     fn index(&self, Slot(slot): Slot) -> &T {
+        count_access();
         self.pages[slot as usize / PAGE][slot as usize % PAGE].as_ref().expect("an index names an empty slot")
     }
 }
