@@ -52,7 +52,6 @@ impl Image {
         let backup_time = state.head.wall;
         let now = plan.now.max(backup_time);
         state.head.wall = now;
-        state.head.time = state.head.time + Duration::from_millis(now.0 - backup_time.0);
         state.head.retention.raise_horizon(plan.horizon);
 
         // No cluster opens an epoch each millisecond, or issues a token each microsecond, so these are past its last.
@@ -62,7 +61,10 @@ impl Image {
         counters.session = counters.session.max(SessionId(now.0 * 1000));
 
         state.doubt_open_transactions();
-        state.lose_open_jobs(plan.rerun_jobs, state.time() + CLOCK_ERROR);
+        // The backup's time is from a leader's wall clock, and if that was slow the backup seems older than it is. So
+        // its age only decides which jobs may have run. Adding it to the log's time could cut delays and retention short.
+        let backup_age = Duration::from_millis(now.0 - backup_time.0);
+        state.lose_open_jobs(plan.rerun_jobs, state.time() + backup_age + CLOCK_ERROR);
         state.workers = Default::default();
         state.shards.await_inventories();
         state.head.recovering_shards.clear();

@@ -111,6 +111,22 @@ fn no_key_job_or_token_of_the_lost_cluster_is_used_again() {
 }
 
 #[test]
+fn a_backup_from_a_leader_with_a_slow_clock_shortens_no_delay() {
+    let day = seconds(86_400);
+    let mut log = Log::new();
+    let right_clock = plan(&log);
+    log.wall.0 -= 2 * day.as_millis() as u64;
+    log.enqueue("next week", JobSpec { delay: 7 * day, ..job_in("q") });
+    log.restore(right_clock);
+    log.worker("w", &["q"], 1);
+
+    log.wait(6 * day);
+    assert_eq!(log.job("next week"), Some(JobState::Waiting));
+    log.wait(day);
+    assert_eq!(log.job("next week"), Some(JobState::Running));
+}
+
+#[test]
 fn only_jobs_that_allow_it_are_rerun() {
     let mut log = Log::new();
     log.enqueue("retried", job_in("q"));
