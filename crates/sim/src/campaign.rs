@@ -13,14 +13,17 @@ use std::{
     time::Duration,
 };
 
-use crate::{clock::ms, env::Event, fault::Fault, group, party::Role, profile::Profile, world::World};
+use crate::{clock::ms, fault::Fault, group, party::Role, profile::Profile, referee::WORK_LEFT_UNDONE, world::World};
 
 /// From this seed on, an operator also changes the group.
 pub const REGROUPING_SEEDS: u64 = 1_000_000_000;
 /// From this seed on, the fronts are crowded instead.
 pub const CROWDED_SEEDS: u64 = 2_000_000_000;
+/// From this seed on, the whole cluster is instead lost, and restored from a backup.
+pub const RESTORING_SEEDS: u64 = 3_000_000_000;
 
 const FAULTS_FOR: Duration = ms(8000);
+const BURSTS: u32 = 2;
 const RESUME_WITHIN: Duration = ms(5000);
 const FINISH_WITHIN: Duration = ms(60_000);
 
@@ -56,7 +59,9 @@ impl Tally {
 pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
     let mut random = fastrand::Rng::with_seed(seed);
     let mut profile = Profile::draw(&mut random);
-    if seed >= CROWDED_SEEDS {
+    if seed >= RESTORING_SEEDS {
+        profile.add_restores(&mut random);
+    } else if seed >= CROWDED_SEEDS {
         profile.crowd = [120, 400, 1500][random.usize(..3)];
     } else if seed >= REGROUPING_SEEDS {
         profile.add_regrouping(&mut random);
@@ -101,16 +106,15 @@ impl World {
     fn campaign(mut self) -> Tally {
         // A cluster is born with every replica present and every clock right.
         self.run_until(RESUME_WITHIN, |world| world.env.referee.log.model.applied().0 > 2);
-        while self.env.now < FAULTS_FOR {
-            if let Some(&kind) = self.env.random.choice(&self.env.profile.faults) {
-                for (after, fault) in self.draw_faults(kind) {
-                    self.env.schedule(self.env.now + after, Event::Fault(fault));
-                }
-                self.env.referee.count("faults");
+        if self.env.profile.restores > 0 {
+            self.lose_and_restore();
+        } else if self.env.profile.burst_size > 0 {
+            for _ in 0..BURSTS {
+                self.run_with_faults_for_up_to(FAULTS_FOR / BURSTS);
+                self.start_any_burst();
             }
-            let gap = self.env.up_to(self.env.profile.fault_every * 2);
-            self.run(gap);
         }
+        self.run_with_faults(FAULTS_FOR.saturating_sub(self.env.now));
         let slowest_resumption = self.demand_progress();
         self.finish();
 
@@ -156,14 +160,20 @@ impl World {
             self.inject(Fault::Partition(chosen));
         }
         let healed_at = self.env.now;
+        let undone_before = self.count(WORK_LEFT_UNDONE);
         let unfinished = self.env.referee.open_transactions();
         let has_resumed = self.run_until(RESUME_WITHIN, |world| world.env.referee.last_new_work > healed_at);
         assert!(has_resumed, "with a majority, service must resume within 5 s: {}", self.describe());
         let resumption = self.env.now - healed_at;
         let is_open = |world: &Self, &id| world.env.referee.log.model.open(id).is_some();
-        let rest = RESUME_WITHIN.saturating_sub(resumption);
-        let have_finished = self.run_until(rest, |world| !unfinished.iter().any(|id| is_open(world, id)));
-        assert!(have_finished, "with a majority, open transactions must finish within 5 s: {}", self.describe());
+        let have_finished = |world: &Self| !unfinished.iter().any(|id| is_open(world, id));
+        // With a budget of one step, a burst needs a thousand entries in a row, which can take over 5 s by itself.
+        let is_late = |world: &Self| {
+            let extra_entries = (world.count(WORK_LEFT_UNDONE) - undone_before) as u32;
+            world.env.now >= healed_at + RESUME_WITHIN + world.env.profile.commit_time() * extra_entries
+        };
+        self.run_until(FINISH_WITHIN, |world| have_finished(world) || is_late(world));
+        assert!(have_finished(self), "with a majority, open transactions must finish within 5 s: {}", self.describe());
         resumption
     }
 
@@ -198,10 +208,20 @@ impl World {
     fn is_idle(&self) -> bool {
         let model = &self.env.referee.log.model;
         model.open_transactions() + model.open_jobs() == 0
+            && !self.awaits_inventories()
             && self.is_settled()
             && self.voters().into_iter().all(|machine| self.is_serving(machine))
+            && self.has_stored_every_key()
             && self.parties.iter().all(|party| party.is_done())
             && !self.env.is_a_link_held_up()
+    }
+
+    /// Whether every replica has applied and stored all that has finished. One that serves may still be behind.
+    fn has_stored_every_key(&self) -> bool {
+        let log = &self.env.referee.log;
+        let last_finish = log.finished.values().map(|record| record.finished_at).max().unwrap_or_default();
+        let mut replicas = log.roster().ids().map(|id| self.machines[group::machine(id)].replica_with_keys_stored());
+        replicas.all(|replica| replica.is_some_and(|replica| replica.state().applied() >= last_finish))
     }
 
     fn describe(&self) -> String {

@@ -2,8 +2,15 @@
 
 use std::time::Duration;
 
+use gavel_core::UnixMillis;
+
 /// What every right wall clock reads when a run begins.
-pub(crate) const WALL_AT_START: u64 = 1_800_000_000_000;
+const WALL_AT_START: u64 = 1_800_000_000_000;
+
+/// What a right wall clock reads.
+pub(crate) fn true_wall(now: Duration) -> UnixMillis {
+    UnixMillis(WALL_AT_START + now.as_millis() as u64)
+}
 
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)

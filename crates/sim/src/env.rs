@@ -47,6 +47,8 @@ pub(crate) enum Event {
         from: usize,
     },
     Fault(Fault),
+    /// The operator looks at what a restore has left in doubt.
+    ReviewDoubts,
 }
 
 pub(crate) struct Env {
@@ -133,6 +135,12 @@ impl Env {
 
     pub(crate) fn cancel_faults(&mut self) {
         self.agenda.retain(|_, event| !matches!(event, Event::Fault(_)));
+    }
+
+    /// Replicas of a restored cluster refuse those of the lost one, so none of their messages arrives.
+    pub(crate) fn drop_peer_messages(&mut self) {
+        self.agenda.retain(|_, event| !matches!(event, Event::Peer { .. }));
+        self.link_clear_at.clear();
     }
 
     /// Between replicas anything goes: loss, repeats, overtaking, and copies that turn up seconds later.

@@ -66,5 +66,5 @@ macro_rules! kinds {
 
 kinds! {
     Kill PowerLoss Blackout Amnesia AmnesiaAcrossPartition Stop Pause DiskOperation StallLog StallKeys JumpClock
-    Partition OneWay Strand Participant Repeat ShardDisk
+    SlowClock    Partition OneWay Strand Participant SilentWorker Repeat ShardDisk
 }

@@ -14,7 +14,7 @@ pub(crate) fn machine(id: ReplicaId) -> usize {
     id.0 as usize - 1
 }
 
-fn member(machine: usize) -> Member {
+pub(crate) fn member(machine: usize) -> Member {
     let name = format!("replica-{machine}");
     Member { id: id(machine), address: name.as_str().into(), name: name.into(), votes: true }
 }

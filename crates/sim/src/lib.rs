@@ -8,8 +8,10 @@
 //!
 //! Each module uses only those before it: `clock`, `disk`, `group`, `work` and `fault` (the vocabulary), `profile` (a
 //! seed's settings), `referee`, `env` (the agenda and the network), `machine` and `party` (the actors), `world` (the
-//! loop), `saboteur` (which faults come) and `campaign` (one seed's run).
+//! loop), `saboteur` (which faults come), `burst` (load that comes all at once), `operator` and `restore` (going back
+//! to a backup) and `campaign` (one seed's run).
 
+mod burst;
 mod campaign;
 mod clock;
 mod disk;
@@ -17,14 +19,16 @@ mod env;
 mod fault;
 mod group;
 mod machine;
+mod operator;
 mod party;
 mod profile;
 mod referee;
+mod restore;
 mod saboteur;
 mod work;
 mod world;
 
-pub use campaign::{CROWDED_SEEDS, Failure, REGROUPING_SEEDS, Tally, run_seed, run_seeds};
+pub use campaign::{CROWDED_SEEDS, Failure, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed, run_seeds};
 pub use clock::ms;
 pub use fault::{Fault, Loss};
 pub use group::Change;

@@ -18,11 +18,21 @@ pub(crate) struct Profile {
     pub(crate) clients: usize,
     /// Idle streams that each front gets whenever it serves, so that it behaves as a crowded one.
     pub(crate) crowd: usize,
+    /// The settings that most replicas have.
     pub(crate) settings: Settings,
+    /// The chance, for each setting at each start of a replica, that the setting is drawn afresh.
+    pub(crate) settings_drift: f64,
     pub(crate) log: Limits,
 
     /// The mean time between one client's requests.
     pub(crate) think: Duration,
+    /// How many jobs or transactions make a burst. With zero, there are no bursts.
+    pub(crate) burst_size: usize,
+    /// How long a cancellation waits for its job to finish, in place of the server's longer wait.
+    pub(crate) cancellation_wait: Option<Duration>,
+    /// How long a replica takes over one access to a row of its state. The highest prices are inflated, so that
+    /// hundreds of rows stand for hundreds of thousands.
+    pub(crate) row_price: Duration,
     pub(crate) network: Duration,
     pub(crate) disk: Duration,
     /// How much longer it takes to read or remove a whole segment.
@@ -36,6 +46,34 @@ pub(crate) struct Profile {
     /// A kind is listed once for each share that it has.
     pub(crate) faults: Vec<Kind>,
     pub(crate) fault_every: Duration,
+    /// How often the whole cluster is lost, and restored from a backup.
+    pub(crate) restores: usize,
+}
+
+/// The key retentions that replicas may be given.
+pub(crate) const KEY_RETENTIONS: [Duration; 3] = [ms(1500), ms(4000), ms(3_600_000)];
+
+fn pick<T: Copy>(random: &mut fastrand::Rng, choices: &[T]) -> T {
+    choices[random.usize(..choices.len())]
+}
+
+fn draw_settings(random: &mut fastrand::Rng) -> Settings {
+    Settings {
+        failure_timeout: pick(random, &[ms(150), ms(200), ms(200), ms(300)]),
+        // A worker that is told the longest sends its heartbeats too seldom for the shortest.
+        worker_lease: pick(random, &[ms(1000), ms(1000), ms(4000), ms(6000)]),
+        key_retention: pick(random, &KEY_RETENTIONS),
+        recent_keys: pick(random, &[0, 4, 64, 4096]),
+        // With a small budget, work is carried over to later entries all the time.
+        steps_per_entry: pick(random, &[1, 4, 32, 4096, 4096]),
+        snapshot_every_bytes: pick(random, &[2 << 10, 16 << 10, 128 << 10]),
+        shortcut_operations: pick(random, &[0, 20, 50_000]),
+        log_cache_bytes: pick(random, &[0, 8 << 10, 1 << 20]),
+        shard_backlog: pick(random, &[8, 10_000]),
+        backlog_bytes: pick(random, &[256 << 10, 512 << 20, 512 << 20]),
+        max_calls: pick(random, &[8, 10_000, 10_000]),
+        ..Settings::default()
+    }
 }
 
 impl Profile {
@@ -50,8 +88,12 @@ impl Profile {
             clients: 0,
             crowd: 0,
             settings: Settings { snapshot_every_bytes: 16 << 10, log_cache_bytes: 4 << 10, ..Settings::default() },
+            settings_drift: 0.0,
             log: Limits { segment_bytes: 4 << 10, budget_bytes: 32 << 10 },
             think: ms(50),
+            burst_size: 0,
+            cancellation_wait: None,
+            row_price: Duration::ZERO,
             network: Duration::from_micros(300),
             disk: Duration::from_micros(500),
             chore: Duration::from_micros(3500),
@@ -61,24 +103,12 @@ impl Profile {
             reorders: false,
             faults: Vec::new(),
             fault_every: ms(1000),
+            restores: 0,
         }
     }
 
     pub(crate) fn draw(random: &mut fastrand::Rng) -> Self {
-        fn pick<T: Copy>(random: &mut fastrand::Rng, choices: &[T]) -> T {
-            choices[random.usize(..choices.len())]
-        }
-        let settings = Settings {
-            worker_lease: pick(random, &[ms(1000), ms(4000)]),
-            key_retention: pick(random, &[ms(1500), ms(4000), ms(3_600_000)]),
-            recent_keys: pick(random, &[0, 4, 64, 4096]),
-            snapshot_every_bytes: pick(random, &[2 << 10, 16 << 10, 128 << 10]),
-            shortcut_operations: pick(random, &[0, 20, 50_000]),
-            log_cache_bytes: pick(random, &[0, 8 << 10, 1 << 20]),
-            shard_backlog: pick(random, &[8, 10_000]),
-            max_calls: pick(random, &[8, 10_000, 10_000]),
-            ..Settings::default()
-        };
+        let settings = draw_settings(random);
         let segment_bytes = pick(random, &[512, 4 << 10, 32 << 10]);
         let share = pick(random, &[0.2, 0.5, 1.0]);
         let mut faults = Vec::new();
@@ -97,8 +127,12 @@ impl Profile {
             clients: random.usize(2..=4),
             crowd: 0,
             settings,
+            settings_drift: pick(random, &[0.0, 0.3, 1.0]),
             log: Limits { segment_bytes, budget_bytes: segment_bytes * pick(random, &[1, 4, 64]) },
             think: pick(random, &[ms(25), ms(80), ms(250)]),
+            burst_size: pick(random, &[0, 0, 0, 0, 40, 200]),
+            cancellation_wait: Some(pick(random, &[ms(20), ms(3000)])),
+            row_price: Duration::from_micros(pick(random, &[1, 10, 50, 200])),
             network: Duration::from_micros(pick(random, &[100, 1000, 5000])),
             disk: Duration::from_micros(pick(random, &[100, 1000, 8000])),
             chore: Duration::ZERO,
@@ -108,13 +142,46 @@ impl Profile {
             reorders: random.bool(),
             faults,
             fault_every: pick(random, &[ms(100), ms(300), ms(900)]),
+            restores: 0,
         }
+    }
+
+    /// The settings for one start of one replica.
+    pub(crate) fn draw_replica_settings(&self, random: &mut fastrand::Rng) -> Settings {
+        let mut settings = self.settings.clone();
+        if self.settings_drift == 0.0 {
+            return settings;
+        }
+        let fresh = draw_settings(random);
+        macro_rules! drift {
+            ($($setting:ident)*) => {$(
+                if random.f64() < self.settings_drift {
+                    settings.$setting = fresh.$setting;
+                }
+            )*};
+        }
+        drift! {
+            failure_timeout worker_lease key_retention recent_keys steps_per_entry snapshot_every_bytes
+            shortcut_operations log_cache_bytes shard_backlog backlog_bytes max_calls
+        }
+        settings
+    }
+
+    pub(crate) fn add_restores(&mut self, random: &mut fastrand::Rng) {
+        self.restores = pick(random, &[1, 1, 2]);
+        self.shards = pick(random, &[1, 2, 2, 3, 3]);
+        self.burst_size = pick(random, &[0, 40, 40, 200]);
     }
 
     pub(crate) fn add_regrouping(&mut self, random: &mut fastrand::Rng) {
         self.spares = 3;
         self.fewest_voters -= [0, 0, 1, 2][random.usize(..4)];
         self.faults.extend(vec![Kind::Regroup; 1 + self.faults.len() / random.usize(1..=4)]);
+    }
+
+    /// About how long it takes to commit one entry, while nothing goes wrong.
+    pub(crate) fn commit_time(&self) -> Duration {
+        (self.network + self.disk) * 2
     }
 
     pub(crate) fn machines(&self) -> usize {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::{
     clock::ms,
+    env::Event,
     fault::{Fault, Kind, Loss},
     group::Change,
     world::World,
@@ -15,7 +16,32 @@ type Script = Vec<(Duration, Fault)>;
 const NOW: Duration = Duration::ZERO;
 
 impl World {
-    pub(crate) fn draw_faults(&mut self, kind: Kind) -> Script {
+    /// Runs for `span`, while the profile's faults strike at their usual rate.
+    pub(crate) fn run_with_faults(&mut self, span: Duration) {
+        let end = self.env.now + span;
+        while self.env.now < end {
+            if self.env.now >= self.next_fault_at {
+                self.schedule_any_fault();
+                self.next_fault_at = self.env.now + self.env.up_to(self.env.profile.fault_every * 2);
+            }
+            self.run(self.next_fault_at.min(end) - self.env.now);
+        }
+    }
+
+    pub(crate) fn run_with_faults_for_up_to(&mut self, longest: Duration) {
+        let span = self.env.up_to(longest);
+        self.run_with_faults(span);
+    }
+
+    fn schedule_any_fault(&mut self) {
+        let Some(&kind) = self.env.random.choice(&self.env.profile.faults) else { return };
+        for (after, fault) in self.draw_faults(kind) {
+            self.env.schedule(self.env.now + after, Event::Fault(fault));
+        }
+        self.env.referee.count("faults");
+    }
+
+    fn draw_faults(&mut self, kind: Kind) -> Script {
         let leader = self.leader();
         let env = &mut self.env;
         let (replicas, shards) = (env.profile.machines(), env.profile.shards);
@@ -48,6 +74,11 @@ impl World {
                 let error = env.random.i64(-1000..1000) * [10, 100_000_000][env.random.usize(..2)];
                 vec![(NOW, Fault::SetClockError(target, error)), (a_while, Fault::SetClockError(target, 0))]
             }
+            Kind::SlowClock => {
+                let behind = [2_000, 10_000, 2 * 86_400_000][env.random.usize(..3)];
+                let slow_for = ms(500) + env.up_to(ms(2500));
+                vec![(NOW, Fault::SetClockError(target, -behind)), (slow_for, Fault::SetClockError(target, 0))]
+            }
             Kind::Partition => {
                 let side = (0..replicas).filter(|&machine| machine == target || env.chance(0.3)).collect();
                 vec![(NOW, Fault::Partition(side)), (a_while, Fault::Heal)]
@@ -69,6 +100,11 @@ impl World {
                     Fault::CrashShardWhileSaving(party % shards),
                 ];
                 Vec::from_iter(env.random.choice(choices).map(|fault| (NOW, fault)))
+            }
+            // For longer than the shortest lease.
+            Kind::SilentWorker => {
+                let worker = shards + env.random.usize(..env.profile.workers);
+                vec![(NOW, Fault::PauseParty(worker, ms(1000) + env.up_to(ms(1000))))]
             }
             Kind::Repeat => {
                 let restart = env.random.bool().then_some((NOW, Fault::CrashParty(party, NOW)));

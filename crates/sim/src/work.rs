@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use gavel_core::{Kind, derived_job_key};
+use gavel_core::{KeyId, Kind, derived_job_key};
 use gavel_proto::{
     CancelJobRequest, GetJobRequest, GetTransactionRequest, JobSpec, JobWait, SubmitJobRequest,
     SubmitTransactionRequest, TransactionSpec, TransactionWait, request::Body,
@@ -11,6 +11,12 @@ use gavel_proto::{
 pub(crate) const QUEUES: [&str; 2] = ["a", "b"];
 /// In a part's payload, this makes the shard vote no.
 pub(crate) const REFUSE: &str = " refuse";
+/// In a part's payload, this makes the shard give the longest detail that a vote may have.
+pub(crate) const LONG_VOTE: &str = " long-vote";
+/// In a job's payload, this makes each attempt take a second.
+pub(crate) const SLOW: &str = " slow";
+/// In a job's payload, this makes the first attempt fail with the longest error that a job may have.
+pub(crate) const LONG_ERROR: &str = " long-error";
 
 /// One body sent under one key. Transactions' keys and jobs' keys never coincide here.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +72,15 @@ impl Order {
             Self::Transaction(TransactionSpec { key, .. }, _) | Self::Job(JobSpec { key, .. }, _) => key,
             Self::Read(_, key) | Self::Cancel(key) => key,
         }
+    }
+
+    pub(crate) fn key_id(&self) -> KeyId {
+        let kind = match self {
+            Self::Transaction(..) => Kind::Transaction,
+            Self::Job(..) | Self::Cancel(_) => Kind::Job,
+            Self::Read(kind, _) => *kind,
+        };
+        KeyId::new(kind, self.key())
     }
 
     /// Which body it submits, if any.

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::{Index, Input, Replica, Settings, consensus::Standing, front::Request};
+use gavel_core::{Index, Input, Replica, Settings, consensus::Standing, front::Request, state};
 use gavel_proto::reply;
 use gavel_storage::{log::Limits, snapshot};
 
@@ -17,6 +17,7 @@ use crate::{
     fault::{Fault, Loss},
     group::{self, id},
     machine::Machine,
+    operator::Operator,
     party::{Client, Party, Role, ShardHost, WorkerHost},
     profile::Profile,
     work::Order,
@@ -29,6 +30,8 @@ pub struct World {
     /// The machines that an operator has asked to add, and to remove, whether or not the order got through.
     pub(crate) invited: BTreeSet<usize>,
     pub(crate) doomed: BTreeSet<usize>,
+    pub(crate) operator: Operator,
+    pub(crate) next_fault_at: Duration,
     transfers_hang_until: Duration,
     /// A hash of who did something when.
     pub(crate) trace: DefaultHasher,
@@ -76,7 +79,17 @@ impl World {
         machines[..profile.replicas].iter_mut().for_each(|machine| machine.start(&mut env));
         let parties = roles.into_iter().enumerate().map(|(index, role)| Party::new(index, role, None)).collect();
         let (invited, doomed, transfers_hang_until, trace) = Default::default();
-        Self { env, machines, parties, invited, doomed, transfers_hang_until, trace }
+        Self {
+            env,
+            machines,
+            parties,
+            invited,
+            doomed,
+            operator: Operator::default(),
+            next_fault_at: Duration::ZERO,
+            transfers_hang_until,
+            trace,
+        }
     }
 
     pub fn run(&mut self, span: Duration) {
@@ -108,6 +121,13 @@ impl World {
             self.run(if self.env.profile.faults.is_empty() { Duration::from_micros(50) } else { ms(20) });
         }
         is_done(self)
+    }
+
+    /// Gives a replica an operator's order, once, and does not wait for the answer.
+    pub(crate) fn give_order(&mut self, machine: usize, order: state::Order) {
+        let stream = self.env.new_stream();
+        self.post(machine, Input::Requests(stream, vec![(0, Request::Order(order))]));
+        self.post(machine, Input::StreamClosed(stream));
     }
 
     fn post(&mut self, machine: usize, input: Input) {
@@ -142,6 +162,7 @@ impl World {
             }
             Event::Fetch { .. } | Event::FetchLost { .. } => {}
             Event::Fault(fault) => self.inject(fault),
+            Event::ReviewDoubts => self.review_doubts(),
         }
     }
 
@@ -173,14 +194,19 @@ impl World {
         }
     }
 
-    /// Losing more than a minority of disks at once is outside the promises, so such a crash loses nothing.
+    /// Losing more than a minority of disks at once is outside the promises, so such a crash loses nothing. A restored
+    /// cluster has no disk to spare until its replicas have joined.
     fn limit_loss(&self, machine: usize, loss: Loss) -> Loss {
         let others =
             self.machines.iter().enumerate().filter(|&(index, other)| index != machine && other.has_lost_data());
-        if loss == Loss::Power || others.count() < self.env.profile.minority() { loss } else { Loss::Nothing }
+        let spare_disks = if self.env.referee.log.model.is_regrowing() { 0 } else { self.env.profile.minority() };
+        if loss == Loss::Power || others.count() < spare_disks { loss } else { Loss::Nothing }
     }
 
     pub fn inject(&mut self, fault: Fault) {
+        if self.is_beyond_a_restores_promises(&fault) {
+            return;
+        }
         tracing::info!(?fault, "injecting");
         self.trace.write(format!("{fault:?}").as_bytes());
         let (now, env) = (self.env.now, &mut self.env);
@@ -195,11 +221,7 @@ impl World {
                 self.post(machine, Input::Stop);
             }
             Fault::TrustDisk(machine) => self.post(machine, Input::TrustDisk),
-            Fault::Order(machine, change) => {
-                let stream = env.new_stream();
-                self.post(machine, Input::Requests(stream, vec![(0, Request::Order(change.into()))]));
-                self.post(machine, Input::StreamClosed(stream));
-            }
+            Fault::Order(machine, change) => self.give_order(machine, change.into()),
             Fault::Pause(machine, span) => self.machines[machine].paused_until = now + span,
             Fault::BackUp(machine) => self.machines[machine].back_up(),
             Fault::CrashAtDiskOperation(machine, after) => self.machines[machine].fuse.set(Some((after, Blow::Crash))),

@@ -1,6 +1,6 @@
 //! Random faults, from many seeds.
 
-use gavel_sim::{CROWDED_SEEDS, REGROUPING_SEEDS, run_seed, run_seeds};
+use gavel_sim::{CROWDED_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, run_seed, run_seeds};
 
 #[test]
 fn random_faults_break_no_promise() {
@@ -8,13 +8,23 @@ fn random_faults_break_no_promise() {
     // Passing means little unless the hard things happened.
     for what in [
         "bare majorities healed",
+        "bursts",
+        "cancellations sent with their jobs",
+        "cancellations that came first",
+        "cancellations that succeeded",
+        "cancellations with unknown outcomes",
         "damage found",
         "duplicates recognised",
+        "entries that left work undone",
         "fetches begun",
         "jobs completed by transactions",
         "jobs retried",
+        "keys asked for soon after finishing under a slow clock",
         "keys expired",
         "keys reused",
+        "leases expired",
+        "long errors",
+        "old keys finished under a slow clock",
         "outcomes unknown",
         "reads of old log",
         "shards quarantined",
@@ -49,6 +59,29 @@ fn crowded_fronts_break_none() {
     }
 }
 
+#[test]
+fn restoring_a_backup_breaks_none() {
+    let tally =
+        run_seeds(RESTORING_SEEDS..RESTORING_SEEDS + 600, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    for what in [
+        "acts for lost clusters",
+        "bare majorities healed",
+        "big inventories",
+        "doubts aborted by the operator",
+        "doubts aborted on proof",
+        "doubts committed by the operator",
+        "entries that left work undone",
+        "first restores",
+        "jobs lost by restores",
+        "jobs rerun after restores",
+        "keys from before a restore refused",
+        "parts from after a backup settled",
+        "second restores",
+    ] {
+        assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
+    }
+}
+
 /// What a seed does changes whenever the core does, so each bug also has a scenario of its own.
 #[test]
 fn seeds_that_once_failed() {
@@ -63,7 +96,7 @@ fn seeds_that_once_failed() {
 
 #[test]
 fn the_same_seed_gives_the_same_trace() {
-    for seed in 0..20 {
+    for seed in (0..20).chain(RESTORING_SEEDS..RESTORING_SEEDS + 5) {
         let on_another_thread = std::thread::spawn(move || run_seed(seed).unwrap()).join().unwrap();
         assert_eq!(run_seed(seed).unwrap(), on_another_thread);
     }

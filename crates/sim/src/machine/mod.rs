@@ -6,7 +6,7 @@ mod storage;
 use std::time::Duration;
 
 use gavel_core::{
-    BootId, Now, Replica, Settings, UnixMillis,
+    BootId, KeyId, Now, Record, Replica, Settings, Snapshot, UnixMillis,
     consensus::{Identity, Standing},
 };
 use gavel_storage::{Error, Result, recover, snapshot};
@@ -15,7 +15,7 @@ pub(crate) use process::Process;
 pub(crate) use storage::Storage;
 
 use crate::{
-    clock::{WALL_AT_START, ms},
+    clock::{ms, true_wall},
     disk::{Fuse, SimWitness},
     env::{Env, Event},
     fault::{Fault, Loss},
@@ -65,6 +65,21 @@ impl Machine {
         }
     }
 
+    /// The first replica of a restored cluster, as `gavel cluster restore` leaves its disk.
+    pub(crate) fn restored(index: usize, snapshot: &Snapshot, records: Vec<(KeyId, Record)>) -> Self {
+        let mut machine = Self::new(index, true);
+        // The disk is formatted only once it holds the backup, so no older copy of it is formatted.
+        machine.backup = Storage::empty(&machine.fuse);
+        machine.storage.store(records);
+        machine.storage.save(snapshot).expect("no fuse is set");
+        machine
+    }
+
+    /// Its replica, if that is running and has stored the record of every key that it has finished.
+    pub(crate) fn replica_with_keys_stored(&self) -> Option<&Replica> {
+        self.process.as_ref().filter(|process| !process.has_unstored_keys()).map(|process| &process.replica)
+    }
+
     pub(crate) fn replica(&self) -> Option<&Replica> {
         self.process.as_ref().map(|process| &process.replica)
     }
@@ -82,7 +97,7 @@ impl Machine {
     }
 
     fn now(&self, env: &Env) -> Now {
-        let wall = (WALL_AT_START + env.now.as_millis() as u64).saturating_add_signed(self.wall_error_ms);
+        let wall = true_wall(env.now).0.saturating_add_signed(self.wall_error_ms);
         Now { monotonic: env.now, wall: UnixMillis(wall) }
     }
 
@@ -100,7 +115,7 @@ impl Machine {
         }
         match outcome {
             Err(error) => self.fail(&error, env),
-            Ok(()) if process.replica.has_stopped() => self.come_back_soon(Loss::Nothing, env),
+            Ok(()) if process.has_stopped() => self.come_back_soon(Loss::Nothing, env),
             Ok(()) => {}
         }
     }
@@ -126,7 +141,10 @@ impl Machine {
         let entries = recovered.contents.entries.clone();
         // Recovery syncs whatever it finds.
         entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));
-        let settings = Settings { address: format!("front-{}", self.index).into(), ..env.profile.settings.clone() };
+        let address = format!("front-{}", self.index).into();
+        let settings = Settings { address, ..env.profile.draw_replica_settings(&mut env.random) };
+        tracing::info!(replica = self.index, ?settings);
+        env.referee.note_settings(self.index, &settings);
         let replica = Replica::new(&identity, settings, recovered.contents, snapshot, self.now(env));
         env.referee.log.inspect(self.index, &replica, true);
         self.process = Some(Process::new(self.index, replica, recovered.log, entries));

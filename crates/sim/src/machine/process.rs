@@ -6,9 +6,11 @@ use std::{
 };
 
 use gavel_core::{
-    Index, Input, KeyId, LookUp, Need, Now, Output, Record, Replica, ReplicaId, Snapshot, StreamId, WriteNumber,
+    Envelope, Index, Input, KeyId, LookUp, Message, Need, Now, Output, Record, Relay, Replica, ReplicaId, SessionId,
+    Snapshot, StreamId, WriteNumber,
     consensus::{Entry, Write},
     front,
+    state::State,
 };
 use gavel_proto::{Reply, Request, reply};
 use gavel_server::wire;
@@ -81,7 +83,13 @@ pub(crate) struct Process {
     /// Each stream's party, and when its last message arrives.
     pub(super) streams: BTreeMap<StreamId, (usize, Duration)>,
     crowd: Vec<StreamId>,
+    /// The session that was last opened on each stream.
+    sessions: BTreeMap<StreamId, SessionId>,
     tick_at: Duration,
+    /// When the core's thread has paid for the rows of its last step. The other threads carry on meanwhile.
+    busy_until: Duration,
+    /// That step's outputs, each with the time at which the step reaches it.
+    outputs: VecDeque<(Duration, Output)>,
     inbox: Queue<Input>,
     pub(super) writes: Queue<(WriteNumber, Write)>,
     chores: Queue<Output>,
@@ -100,7 +108,10 @@ impl Process {
             replica,
             streams: BTreeMap::new(),
             crowd: Vec::new(),
+            sessions: BTreeMap::new(),
             tick_at: Duration::ZERO,
+            busy_until: Duration::ZERO,
+            outputs: VecDeque::new(),
             inbox: Queue::default(),
             writes: Queue::default(),
             chores: Queue::default(),
@@ -110,8 +121,22 @@ impl Process {
     }
 
     pub(super) fn wake_at(&self) -> Duration {
-        let queues = [self.inbox.due(), self.writes.due(), self.chores.due(), self.keys.due(), self.saves.due()];
-        queues.into_iter().fold(self.tick_at, Duration::min)
+        let next_output = self.outputs.front().map_or(Duration::MAX, |&(at, _)| at);
+        let queues = [next_output, self.writes.due(), self.chores.due(), self.keys.due(), self.saves.due()];
+        queues.into_iter().fold(self.step_at(), Duration::min)
+    }
+
+    fn step_at(&self) -> Duration {
+        self.inbox.due().min(self.tick_at).max(self.busy_until)
+    }
+
+    pub(super) fn has_stopped(&self) -> bool {
+        self.replica.has_stopped() && self.outputs.is_empty()
+    }
+
+    pub(super) fn has_unstored_keys(&self) -> bool {
+        self.outputs.iter().any(|(_, output)| matches!(output, Output::StoreKeys(_)))
+            || self.keys.tasks.iter().any(|task| matches!(task, KeyTask::Store(_)))
     }
 
     pub(crate) fn post(&mut self, input: Input, env: &mut Env) {
@@ -130,9 +155,15 @@ impl Process {
             return self.post(Input::StreamClosed(stream), env);
         };
         self.streams.entry(stream).or_insert((party, Duration::ZERO));
-        let checked =
-            requests.into_iter().map(|Request { id, body }| (id, wire::request(body, CLUSTER).expect("it is valid")));
-        self.post(Input::Requests(stream, checked.collect()), env);
+        let mut checked = Vec::new();
+        for Request { id, body } in requests {
+            let mut request = wire::request(body, CLUSTER).expect("it is valid");
+            if let front::Request::Call(call @ front::Call { action: front::Action::Cancel, .. }) = &mut request {
+                call.wait = env.profile.cancellation_wait.unwrap_or(call.wait);
+            }
+            checked.push((id, request));
+        }
+        self.post(Input::Requests(stream, checked), env);
     }
 
     pub(crate) fn take_fetched(&mut self, from: ReplicaId, snapshot: Snapshot, env: &mut Env) {
@@ -147,8 +178,10 @@ impl Process {
         self.write_log(env)?;
         self.do_chores(storage, env)?;
         self.keep_keys(storage, env)?;
-        if self.inbox.due().min(self.tick_at) <= env.now {
+        self.perform_due_outputs(env);
+        if self.step_at() <= env.now {
             self.step(now, env);
+            self.perform_due_outputs(env);
         }
         Ok(())
     }
@@ -211,32 +244,68 @@ impl Process {
     }
 
     fn step(&mut self, now: Now, env: &mut Env) {
+        let row_price = env.profile.row_price;
+        let accesses_before = State::row_accesses();
+        let time_reached = || now.monotonic + row_price * (State::row_accesses() - accesses_before) as u32;
+
         self.replica.advance(now);
         for input in self.inbox.take_due(Duration::MAX) {
+            self.note_heartbeats(&input, env);
             self.replica.handle(input);
         }
         self.keep_crowd(env);
         // What the inputs alone have skipped came from a snapshot.
         self.checked = self.replica.state().applied();
-        let mut outputs = Vec::new();
-        self.replica.drain(&mut |output| outputs.push(output));
+        self.replica.drain(&mut |output| self.outputs.push_back((time_reached(), output)));
+        self.busy_until = time_reached();
         self.tick_at = if self.replica.has_more() { env.now } else { env.now + TICK };
 
-        for output in &outputs {
+        for (_, output) in &self.outputs {
             if let Output::Write(_, write) = output {
-                self.entries.extend(write.entries.iter().map(|entry| (entry.position.index, entry.clone())));
+                for entry in &write.entries {
+                    env.referee.retention.note_appended(entry.position, now);
+                    self.entries.insert(entry.position.index, entry.clone());
+                }
             }
         }
         let applied = self.replica.state().applied();
         while let Some(entry) = self.entries.first_entry().filter(|entry| *entry.key() <= applied) {
             let entry = entry.remove();
             if entry.position.index > self.checked {
-                env.referee.log.note_applied(&entry, env.now);
+                env.referee.note_applied(&entry, env.now);
             }
         }
         let compare_state = applied > self.checked && env.chance(0.1);
         env.referee.log.inspect(self.machine, &self.replica, compare_state);
-        outputs.into_iter().for_each(|output| self.perform(output, env));
+        if let Some(epoch) = self.replica.leads() {
+            env.referee.note_leader(self.machine, epoch, self.replica.state(), env.now);
+        }
+        if self.replica.refusal().is_some() {
+            self.sessions.clear();
+        }
+    }
+
+    /// Tells the referee of the workers' heartbeats that reach a leader, directly or through another replica.
+    fn note_heartbeats(&self, input: &Input, env: &mut Env) {
+        let Some(epoch) = self.replica.leads() else { return };
+        match input {
+            Input::Peer(Envelope { message: Message::ToLeader(to, Relay::Alive(sessions)), .. }) if *to == epoch => {
+                sessions.iter().for_each(|&session| env.referee.leases.note_heartbeat(epoch, session, env.now));
+            }
+            Input::Requests(stream, requests) => {
+                let has_report = requests.iter().any(|(_, request)| matches!(request, front::Request::WorkerReport(_)));
+                if has_report && let Some(&session) = self.sessions.get(stream) {
+                    env.referee.leases.note_heartbeat(epoch, session, env.now);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn perform_due_outputs(&mut self, env: &mut Env) {
+        while let Some((_, output)) = self.outputs.pop_front_if(|(at, _)| *at <= env.now) {
+            self.perform(output, env);
+        }
     }
 
     /// The crowd leaves when the front stops serving, and is back as soon as it starts.
@@ -264,6 +333,11 @@ impl Process {
                 let patience = if self.crowd.is_empty() { Duration::ZERO } else { terms.patience.duration() };
                 if !terms.pace.is_zero() && !self.crowd.is_empty() {
                     env.referee.count("frames paced");
+                }
+                for (_, reply) in &replies {
+                    if let front::Reply::Opened { session, .. } = reply {
+                        self.sessions.insert(stream, *session);
+                    }
                 }
                 let sender = wire::Sender { cluster: CLUSTER.into(), replica: String::new() };
                 let replies: Vec<(u64, reply::Body)> =

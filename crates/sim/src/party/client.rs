@@ -32,6 +32,16 @@ impl Client {
         Self { unsent: vec![(order, false)], ..Self::default() }
     }
 
+    /// The orders go out together, and are not repeated.
+    pub(crate) fn send_once(&mut self, orders: Vec<Order>) {
+        self.unsent.extend(orders.into_iter().map(|order| (order, false)));
+    }
+
+    /// Drops the unsent orders that `keep` rejects.
+    pub(crate) fn retain_orders(&mut self, keep: impl Fn(&Order) -> bool) {
+        self.unsent.retain(|(order, _)| keep(order));
+    }
+
     pub(super) fn is_waiting(&self) -> bool {
         !self.in_flight.is_empty()
     }
@@ -67,7 +77,8 @@ impl Client {
         if has_idea {
             self.next_idea_at = Some(env.now + env.up_to(env.profile.think * 2));
             if self.unsent.len() < MOST_UNSENT {
-                self.unsent.push((ideas::any(env), env.chance(0.8)));
+                let persists = env.chance(0.8);
+                self.unsent.extend(ideas::any(env).into_iter().map(|order| (order, persists)));
             }
         }
         // The chance stands in for a backoff.
@@ -82,6 +93,6 @@ impl Client {
         self.last_id += 1;
         let wait = if link.pinned.is_some() || env.chance(0.8) { ms(3000) } else { env.up_to(ms(100)) };
         link.send(self.last_id, [order.request(wait)], env);
-        self.in_flight.insert(self.last_id, (env.referee.keys.note_sent(order, env.now), persists));
+        self.in_flight.insert(self.last_id, (env.referee.note_sent(order, env.now), persists));
     }
 }

@@ -4,13 +4,27 @@ use gavel_core::{Kind, derived_job_key};
 use gavel_proto::{Completion, JobSpec, JobWait, TransactionSpec, TransactionWait};
 
 use crate::{
-    clock::{WALL_AT_START, ms},
+    clock::{ms, true_wall},
     env::Env,
+    profile::KEY_RETENTIONS,
     work::{Order, Origin, QUEUES, REFUSE},
 };
 
+/// Orders to be sent together. Usually there is one.
+pub(super) fn any(env: &mut Env) -> Vec<Order> {
+    if env.chance(0.05) { job_with_its_cancellation(env) } else { vec![one_order(env)] }
+}
+
+fn job_with_its_cancellation(env: &mut Env) -> Vec<Order> {
+    let origin = new_origin(env);
+    let mut orders = vec![draw_job_order(&origin, env), Order::Cancel(origin.key)];
+    env.random.shuffle(&mut orders);
+    env.referee.count("cancellations sent with their jobs");
+    orders
+}
+
 /// New work, or something to do with earlier work, most often recent.
-pub(super) fn any(env: &mut Env) -> Order {
+fn one_order(env: &mut Env) -> Order {
     let earlier = env.referee.keys.submissions.len();
     let reach = [2, 8, earlier][env.random.usize(..3)].min(earlier);
     if reach == 0 || env.chance(0.5) {
@@ -28,6 +42,10 @@ pub(super) fn any(env: &mut Env) -> Order {
         (5, Order::Transaction(spec, _)) if !spec.jobs.is_empty() => {
             draw_job_order(&Origin { key: spec.jobs[0].key.clone(), ..changed }, env)
         }
+        // The transaction may be undecided, and then keeps the job from ending.
+        (5..8, Order::Transaction(TransactionSpec { completes: Some(completion), .. }, _)) => {
+            Order::Cancel(completion.job_key)
+        }
         (_, Order::Job(..)) => Order::Read(Kind::Job, changed.key),
         (_, _) => Order::Read(Kind::Transaction, changed.key),
     }
@@ -37,8 +55,14 @@ pub(super) fn completing(completion: Completion, env: &mut Env) -> Order {
     draw_transaction(&new_origin(env), Some(completion), env)
 }
 
-fn new_origin(env: &mut Env) -> Origin {
-    let (time, unique) = (WALL_AT_START + env.now.as_millis() as u64, env.random.u64(..1 << 48));
+/// Half of all keys carry their time. Some of those are nearly too old to be accepted, and so finish older than that.
+pub(crate) fn new_origin(env: &mut Env) -> Origin {
+    let mut time = true_wall(env.now).0;
+    if env.chance(0.2) {
+        let retention = KEY_RETENTIONS[env.random.usize(..KEY_RETENTIONS.len())];
+        time -= (retention - env.up_to(ms(500))).as_millis() as u64;
+    }
+    let unique = env.random.u64(..1 << 48);
     let timed = format!("{:08x}-{:04x}-7000-8000-{unique:012x}", time >> 16, time & 0xffff);
     Origin { key: if env.random.bool() { timed } else { format!("key-{unique:x}") }, body: 0 }
 }

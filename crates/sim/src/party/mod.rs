@@ -12,6 +12,7 @@ use gavel_proto::{Hello, PROTOCOL_VERSION, Reply, Request, reply, request};
 use gavel_sdk::participant::Event as Heard;
 
 pub(crate) use client::Client;
+pub(crate) use ideas::new_origin;
 pub(crate) use shard::ShardHost;
 pub(crate) use worker::WorkerHost;
 
@@ -134,6 +135,10 @@ impl Party {
     pub(crate) fn shard(&mut self) -> &mut ShardHost {
         let Role::Shard(shard) = &mut self.role else { panic!("party {} is not a shard", self.link.party) };
         shard
+    }
+
+    pub(crate) fn client(&mut self) -> Option<&mut Client> {
+        if let Role::Client(client) = &mut self.role { Some(client) } else { None }
     }
 
     /// The replica that it is connected to.

@@ -6,7 +6,7 @@ use std::{
     rc::Rc,
 };
 
-use gavel_proto::{Deliveries, Vote, reply};
+use gavel_proto::{Deliveries, Vote, limits, reply};
 use gavel_sdk::{
     Bytes,
     participant::{Event as Heard, Stopped},
@@ -17,7 +17,7 @@ use super::Link;
 use crate::{
     env::Env,
     referee::{Act, Deed},
-    work::REFUSE,
+    work::{LONG_VOTE, REFUSE},
 };
 
 /// Storage that outlives the process, and can fail just before or just after a batch is durable.
@@ -69,6 +69,8 @@ impl Shard for Diary {
         self.write(store, part, Deed::Prepare, None)?;
         Ok(if part.payload.ends_with(REFUSE.as_bytes()) {
             Vote::no("asked to")
+        } else if part.payload.ends_with(LONG_VOTE.as_bytes()) {
+            Vote::yes(vec![b'v'; limits::DETAIL_BYTES])
         } else {
             Vote::yes(part.payload.clone())
         })
@@ -128,6 +130,23 @@ impl ShardHost {
         if self.put_by.is_none() {
             self.put_by = Some(self.platter.data.replace(self.backup.clone()));
         }
+    }
+
+    pub(crate) fn is_on_old_disk(&self) -> bool {
+        self.put_by.is_some()
+    }
+
+    /// The process must be restarted next.
+    pub(crate) fn swap_in_current_disk(&mut self) {
+        if let Some(current) = self.put_by.take() {
+            self.platter.data.replace(current);
+        }
+    }
+
+    /// Whether its diary shows the commit of a part of the transaction.
+    pub(crate) fn has_committed(&self, key: &str) -> bool {
+        let entries = self.ledger.scan(format!("{key} ")).expect("memory does not fail");
+        entries.iter().any(|(_, entry)| Deed::from(entry[0]) == Deed::Commit)
     }
 
     pub(crate) fn repeat_old_message(&mut self, env: &mut Env) {

@@ -2,14 +2,18 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_proto::{Completion, Dispatch, reply, worker_report::ending::Outcome};
+use gavel_proto::{Completion, Dispatch, limits, reply, worker_report::ending::Outcome};
 use gavel_sdk::{
     participant::{Event as Heard, Stopped},
     worker::Desk,
 };
 
 use super::{Link, ideas};
-use crate::{clock::ms, env::Env, work::QUEUES};
+use crate::{
+    clock::ms,
+    env::Env,
+    work::{LONG_ERROR, QUEUES, SLOW},
+};
 
 /// Its own id on its stream is 1, and the answers to its transactions are of no interest.
 const IGNORED: u64 = 2;
@@ -30,11 +34,13 @@ pub(crate) struct WorkerHost {
 fn new_desk(name: &str, env: &mut Env) -> Desk {
     // The first serves every queue, so that all jobs can run.
     let served = if name.ends_with('0') { QUEUES.len() } else { env.random.usize(1..=QUEUES.len()) };
+    // It also has room for a whole burst.
+    let extra_slots = if name.ends_with('0') { env.profile.burst_size as u32 } else { 0 };
     Desk::new(
         name,
         env.random.u64(..),
         QUEUES[..served].iter().map(|&queue| queue.into()).collect(),
-        env.random.u32(4..16),
+        env.random.u32(4..16) + extra_slots,
     )
 }
 
@@ -70,7 +76,10 @@ impl WorkerHost {
                     self.received.push(message.clone());
                     assignments.epoch
                 }
-                Heard::Message(reply::Body::SessionOpened(opened)) => opened.epoch,
+                Heard::Message(reply::Body::SessionOpened(opened)) => {
+                    env.referee.note_worker_session(opened);
+                    opened.epoch
+                }
                 Heard::Epoch { epoch, .. } if self.newest_epoch > 0 => *epoch,
                 _ => 0,
             };
@@ -82,7 +91,7 @@ impl WorkerHost {
             orders.stop.iter().for_each(|dispatch| drop(self.running.remove(dispatch)));
             assert!(orders.start.is_empty() || epoch >= self.newest_epoch, "a worker must reject older epochs");
             self.newest_epoch = self.newest_epoch.max(epoch);
-            orders.start.into_iter().for_each(|dispatch| self.start(&dispatch, link, env));
+            orders.start.into_iter().for_each(|dispatch| self.start(&dispatch, epoch, link, env));
         }
         let ended = self.running.extract_if(.., |_, (at, _)| *at <= env.now);
         let ended: Vec<_> = ended.map(|(dispatch, (_, outcome))| (dispatch, outcome)).collect();
@@ -93,10 +102,16 @@ impl WorkerHost {
         Ok(())
     }
 
-    fn start(&mut self, dispatch: &Dispatch, link: &mut Link, env: &mut Env) {
-        env.referee.note_start(dispatch, env.now);
+    fn start(&mut self, dispatch: &Dispatch, epoch: u64, link: &mut Link, env: &mut Env) {
+        env.referee.note_start(dispatch, epoch, env.now);
+        if dispatch.attempt == 1 && dispatch.payload.ends_with(LONG_ERROR.as_bytes()) {
+            env.referee.count("long errors");
+            self.running.insert(dispatch.number, (env.now, Outcome::Error("e".repeat(limits::DETAIL_BYTES))));
+            return;
+        }
         let result = dispatch.token.to_string();
-        let (takes, outcome) = match (self.steady, env.random.u8(..10)) {
+        let steady = if dispatch.payload.ends_with(SLOW.as_bytes()) { Some(ms(1000)) } else { self.steady };
+        let (takes, outcome) = match (steady, env.random.u8(..10)) {
             (Some(takes), _) => (takes, Outcome::Result(result.into())),
             (None, 0) => (env.up_to(ms(50)), Outcome::Error("it went wrong".into())),
             (None, 1) => (env.up_to(ms(1500)), Outcome::Result(result.into())),
@@ -105,7 +120,7 @@ impl WorkerHost {
                     Completion { job_key: dispatch.job_key.clone(), token: dispatch.token, result: result.into() };
                 let order = ideas::completing(completion, env);
                 link.send(IGNORED, [order.request(Duration::ZERO)], env);
-                env.referee.keys.note_sent(order, env.now);
+                env.referee.note_sent(order, env.now);
                 (env.up_to(ms(200)), Outcome::Error("its transaction did not commit in time".into()))
             }
             (None, _) => (env.up_to(ms(50)), Outcome::Result(result.into())),

@@ -10,6 +10,7 @@ use crate::work::REFUSE;
 impl Referee {
     /// `diaries` has the last thing that the shards did about each part, by its payload.
     pub(crate) fn close(&mut self, mut diaries: BTreeMap<Vec<u8>, Deed>) {
+        self.check_lost_transactions(&mut diaries);
         let keys: Vec<_> = self.keys.stories.keys().cloned().collect();
         for key in &keys {
             let record = |kind| self.log.finished.get(&KeyId::new(kind, key)).map(|record| record.status.clone());
@@ -52,6 +53,9 @@ impl Referee {
         let decision = status.decision;
         let committed = decision == Some(Decision::Commit);
         self.keys.note_decision(key, committed);
+        if self.restores.was_in_doubt(key) {
+            return self.check_settled_transaction(key, committed, diaries);
+        }
         if decision == Some(Decision::Abort(AbortCause::StaleAttempt)) {
             return self.count("stale attempts refused");
         }

@@ -20,6 +20,8 @@ pub(crate) struct Sent {
     pub(super) at: Duration,
     /// What anybody had seen of the key by then.
     pub(super) progress: Progress,
+    /// Whether the key was in the log by then.
+    pub(super) was_saved: bool,
 }
 
 #[derive(Default)]
@@ -42,6 +44,8 @@ pub(super) struct Submission {
     copies: u64,
     is_refused_for_good: bool,
     pub(super) took_effect: bool,
+    /// It was sent before a restore, from a backup that lacks its key.
+    pub(super) is_lost: bool,
 }
 
 #[derive(Default)]
@@ -73,7 +77,7 @@ impl Submission {
 }
 
 impl KeyReferee {
-    pub(crate) fn note_sent(&mut self, order: Order, now: Duration) -> Sent {
+    pub(super) fn note_sent(&mut self, order: Order, was_saved: bool, now: Duration) -> Sent {
         if let Some(origin) = order.origin() {
             let submission = self.by_origin.entry(origin).or_insert_with(|| {
                 self.submissions.push(order.clone());
@@ -83,11 +87,12 @@ impl KeyReferee {
                     copies: 0,
                     is_refused_for_good: false,
                     took_effect: false,
+                    is_lost: false,
                 }
             });
             submission.copies += 1;
         }
-        Sent { progress: self.story(order.key()).progress, order, at: now }
+        Sent { progress: self.story(order.key()).progress, was_saved, order, at: now }
     }
 
     pub(super) fn story(&mut self, key: &str) -> &mut Story {
@@ -104,6 +109,10 @@ impl KeyReferee {
     /// `key` is on record because of `origin`: its own key, or that of its job.
     pub(super) fn note_effect(&mut self, key: &str, origin: &Origin) {
         let submission = self.by_origin.get_mut(origin).expect("every effect comes from a request");
+        assert!(
+            !submission.is_lost,
+            "a key from after the backup must not run again if it has a time, and {origin} has"
+        );
         submission.took_effect = true;
         submission.check(origin);
         let story = self.story(key);

@@ -1,11 +1,14 @@
 //! The promises about the log: one leader in an epoch, one entry at an index, and nothing used before it is safe.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gavel_core::{
     BootId, Epoch, Index, KeyId, Kind, Position, Record, Replica,
     consensus::{Entry, Roster},
-    state::{Applied, State},
+    state::{Applied, Batch, Image, State},
 };
 use gavel_proto::reply::Body;
 
@@ -24,6 +27,16 @@ pub(crate) struct LogReferee {
     /// A state that has seen every entry, and never a snapshot.
     pub(crate) model: State,
     pub(crate) finished: BTreeMap<KeyId, Record>,
+    /// The keys that were in the log of a cluster that has been lost. Shards may still be owed their decisions.
+    pub(super) lost_keys: BTreeSet<KeyId>,
+}
+
+/// What applying a batch to the model did.
+pub(super) struct AppliedBatch {
+    pub(super) position: Position,
+    pub(super) batch: Batch,
+    pub(super) applied: Applied,
+    pub(super) row_accesses: u64,
 }
 
 impl LogReferee {
@@ -43,12 +56,27 @@ impl LogReferee {
         *self.synced.entry(entry).or_default() |= 1 << machine;
     }
 
-    pub(crate) fn note_applied(&mut self, entry: &Entry, now: Duration) {
+    pub(super) fn latest_epoch(&self) -> Epoch {
+        self.leaders.last_key_value().map(|(&epoch, _)| epoch).unwrap_or_default()
+    }
+
+    /// Forgets the entries after a backup, and carries on from what restoring the backup has made of it.
+    pub(super) fn continue_from(&mut self, restored: Image, finished: BTreeMap<KeyId, Record>) {
+        self.committed.truncate(restored.position().index.0 as usize);
+        let (_, digest) = self.committed.last_mut().expect("a backup holds an entry");
+        *digest = restored.digest();
+        self.model = State::restore(restored);
+        self.finished = finished;
+    }
+
+    /// Returns what the entry did, if it is a batch that no replica had applied before.
+    pub(super) fn note_applied(&mut self, entry: &Entry, now: Duration) -> Option<AppliedBatch> {
         let Position { epoch, index } = entry.position;
         self.opened_at.entry(epoch).or_insert(now);
         if let Some((first, _)) = self.committed.get(index.0 as usize - 1) {
             let positions = (first.position, entry.position);
-            return assert!(first == entry, "one entry must be committed at each index, not {positions:?}");
+            assert!(first == entry, "one entry must be committed at each index, not {positions:?}");
+            return None;
         }
         let copies = self.synced.get(&entry.position).copied().unwrap_or_default();
         assert!(
@@ -61,11 +89,15 @@ impl LogReferee {
             entry.position
         );
         let mut applied = Applied::default();
+        let accesses_before = State::row_accesses();
         self.model.apply(entry, BootId(0), &mut applied);
-        for (id, record) in applied.finished {
-            assert!(self.finished.insert(id, record).is_none(), "a key must never run twice, and {id:?} has");
+        let row_accesses = State::row_accesses() - accesses_before;
+        for (id, record) in &applied.finished {
+            assert!(self.finished.insert(*id, record.clone()).is_none(), "a key must never run twice, and {id:?} has");
         }
         self.committed.push((entry.clone(), self.model.image().digest()));
+        let batch = Batch::decode(&entry.data).ok()?;
+        Some(AppliedBatch { position: entry.position, batch, applied, row_accesses })
     }
 
     pub(crate) fn inspect(&mut self, machine: usize, replica: &Replica, compare_state: bool) {
@@ -94,7 +126,9 @@ impl LogReferee {
         };
         assert!(epoch <= self.model.epoch().0, "work must carry an epoch that has been opened");
         for key in keys {
-            assert!(self.has(KeyId::new(kind, key)), "participants must never be sent uncommitted work, and {key} is");
+            let id = KeyId::new(kind, key);
+            let was_committed = self.has(id) || (kind == Kind::Transaction && self.lost_keys.contains(&id));
+            assert!(was_committed, "participants must never be sent uncommitted work, and {key} is");
         }
     }
 

@@ -1,18 +1,27 @@
 //! Checks every promise as the run goes, and panics with the first that is broken.
 
+mod cancellations;
 mod closing;
+mod cost;
 mod keys;
+mod leases;
 mod log;
+mod restores;
+mod retention;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_core::{Epoch, KeyId, Kind};
-use gavel_proto::{AbortCause, Code, Dispatch, Problem, Transaction, reply::Body};
+use gavel_core::{Epoch, KeyId, Kind, SessionId, Settings, consensus::Entry, state::State};
+use gavel_proto::{AbortCause, Code, Dispatch, Problem, SessionOpened, Transaction, reply::Body};
 use gavel_sdk::Bytes;
 
+pub(crate) use cost::WORK_LEFT_UNDONE;
 pub(crate) use keys::Sent;
 
-use crate::{clock::WALL_AT_START, fault, profile::Profile, work::Origin};
+use crate::{
+    profile::Profile,
+    work::{Order, Origin},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Deed {
@@ -38,23 +47,29 @@ pub(crate) struct Act {
 pub(crate) struct Referee {
     pub(crate) log: log::LogReferee,
     pub(crate) keys: keys::KeyReferee,
+    pub(crate) leases: leases::LeaseReferee,
+    pub(crate) restores: restores::RestoreReferee,
+    pub(crate) retention: retention::RetentionReferee,
+    cancellations: cancellations::CancellationReferee,
+    cost: cost::CostReferee,
     /// How often each notable thing happened, which shows that the run tested something.
     pub(crate) counts: BTreeMap<&'static str, u64>,
     /// When the latest request that put a new key on record was sent.
     pub(crate) last_new_work: Duration,
-    /// How long keys must be remembered. With clocks that jump, that is not promised.
-    retention: Duration,
 }
 
 impl Referee {
     pub(crate) fn new(profile: &Profile) -> Self {
-        let clocks_jump = profile.faults.contains(&fault::Kind::JumpClock);
         Self {
             log: log::LogReferee::new(profile.replicas),
             keys: keys::KeyReferee::default(),
+            leases: Default::default(),
+            restores: Default::default(),
+            retention: Default::default(),
+            cancellations: Default::default(),
+            cost: Default::default(),
             counts: BTreeMap::new(),
             last_new_work: Duration::ZERO,
-            retention: if clocks_jump { Duration::ZERO } else { profile.settings.key_retention },
         }
     }
 
@@ -67,8 +82,42 @@ impl Referee {
         ids.filter(|&id| self.log.model.open(id).is_some()).collect()
     }
 
+    /// A replica is starting with these.
+    pub(crate) fn note_settings(&mut self, machine: usize, settings: &Settings) {
+        self.cost.note_settings(machine, settings);
+        self.retention.note_settings(settings);
+    }
+
+    /// A replica has taken a step as the leader.
+    pub(crate) fn note_leader(&mut self, machine: usize, epoch: Epoch, state: &State, now: Duration) {
+        self.cost.note_leader(machine, epoch);
+        self.leases.note_open_sessions(epoch, state, now);
+    }
+
+    pub(crate) fn note_applied(&mut self, entry: &Entry, now: Duration) {
+        let Some(applied) = self.log.note_applied(entry, now) else { return };
+        self.check_cost(&applied);
+        self.check_leases(&applied, now);
+        self.check_retention(&applied, now);
+        self.cancellations.note_batch(&applied, &self.log.model);
+        self.restores.note_batch(&applied, &self.log.model);
+    }
+
+    pub(crate) fn note_worker_session(&mut self, opened: &SessionOpened) {
+        self.leases.note_lease(SessionId(opened.session), Duration::from_millis(opened.lease_ms));
+    }
+
+    pub(crate) fn note_sent(&mut self, order: Order, now: Duration) -> Sent {
+        let was_saved = self.log.has(order.key_id());
+        self.keys.note_sent(order, was_saved, now)
+    }
+
     pub(crate) fn note_answer(&mut self, sent: &Sent, answer: &Body, now: Duration) {
         let key = sent.order.key();
+        if matches!(sent.order, Order::Cancel(_)) {
+            self.check_cancellation(key, answer);
+        }
+        self.count_answer_after_slow_clock(sent, now);
         let (progress, duplicate) = match answer {
             Body::Problem(problem) => return self.note_problem(sent, problem, now),
             Body::Transaction(transaction) => (self.keys.note_transaction(transaction), transaction.duplicate),
@@ -108,12 +157,7 @@ impl Referee {
         match problem.code() {
             Code::OutcomeUnknown => return self.count("outcomes unknown"),
             Code::NotFound => assert_eq!(sent.progress, 0, "a read must find {key}, which was saved before it began"),
-            Code::KeyExpired => {
-                let made = KeyId::new(Kind::Job, key).time().expect("only a key with a time can expire");
-                let age = WALL_AT_START + now.as_millis() as u64 - made.0;
-                assert!(u128::from(age) >= self.retention.as_millis(), "{key} must be remembered for longer");
-                self.count("keys expired");
-            }
+            Code::KeyExpired => self.check_key_expired(sent, now),
             Code::KeyReused => self.count("keys reused"),
             _ => self.count("refusals"),
         }
@@ -124,15 +168,32 @@ impl Referee {
 
     pub(crate) fn note_act(&mut self, act: &Act) {
         let origin = Origin::of(&act.payload);
+        if self.restores.is_lost_epoch(act.epoch) {
+            return self.note_act_for_lost_cluster(&origin);
+        }
+        let is_lost = self.keys.by_origin[&origin].is_lost;
+        if is_lost || self.restores.was_in_doubt(&origin.key) {
+            self.restores.check_act_on_doubt(&origin, act.deed);
+        }
+        if is_lost {
+            return self.count("parts from after a backup settled");
+        }
         self.keys.note_effect(&origin.key, &origin);
         if act.deed != Deed::Prepare {
             self.keys.note_decision(&origin.key, act.deed == Deed::Commit);
         }
     }
 
-    pub(crate) fn note_start(&mut self, dispatch: &Dispatch, now: Duration) {
+    pub(crate) fn note_start(&mut self, dispatch: &Dispatch, epoch: u64, now: Duration) {
         let Dispatch { job_key: key, attempt, token, .. } = dispatch;
         let origin = Origin::of(&dispatch.payload);
+        assert!(self.keys.tokens.insert(*token), "an attempt must be started once, and {key}'s {attempt} was not");
+        if self.keys.by_origin[&origin].job().at_most_once {
+            self.restores.check_first_start(&origin);
+        }
+        if self.restores.is_lost_epoch(epoch) {
+            return;
+        }
         self.keys.note_effect(key, &origin);
         if origin.key != *key {
             self.keys.note_decision(&origin.key, true);
@@ -145,7 +206,6 @@ impl Referee {
             "{key} must run no more"
         );
 
-        assert!(self.keys.tokens.insert(*token), "an attempt must be started once, and {key}'s {attempt} was not");
         let story = self.keys.story(key);
         story.progress = story.progress.max(2 * u64::from(*attempt));
         assert!(story.attempts.insert(*attempt, *token).is_none(), "{key} must have one attempt {attempt}");

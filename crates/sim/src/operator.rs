@@ -1,0 +1,64 @@
+//! A careful operator, who reads the shards' own data to settle the transactions that a restore has left in doubt.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gavel_core::{
+    Key,
+    state::{Doubt, Evidence, Order},
+};
+
+use crate::{clock::ms, env::Event, world::World};
+
+const REVIEW_EVERY: Duration = ms(100);
+
+#[derive(Default)]
+pub(crate) struct Operator {
+    /// Whether each doubt since the latest restore is to commit. An order can be lost, and is then given again.
+    verdicts: BTreeMap<Key, bool>,
+}
+
+impl World {
+    pub(crate) fn review_doubts(&mut self) {
+        self.env.schedule(self.env.now + REVIEW_EVERY, Event::ReviewDoubts);
+        let serving: Vec<_> = (0..self.machines.len()).filter(|&machine| self.is_serving(machine)).collect();
+        let Some(machine) = self.env.random.choice(serving) else { return };
+        if (0..self.env.profile.shards).any(|party| self.parties[party].shard().is_on_old_disk()) {
+            return;
+        }
+        for doubt in Vec::from_iter(self.env.referee.log.model.doubts()) {
+            // Leaving some for later lets a second disaster find them open.
+            if self.env.chance(0.3) {
+                continue;
+            }
+            let earlier = self.operator.verdicts.get(&doubt.key).copied();
+            let Some(commit) = earlier.or_else(|| self.reach_verdict(&doubt)) else { continue };
+            self.give_order(machine, Order::Settle { key: doubt.key, commit, despite_silent_shards: false });
+        }
+    }
+
+    /// Returns whether to commit, unless it is too early to say.
+    fn reach_verdict(&mut self, Doubt { key, is_in_backup, parts }: &Doubt) -> Option<bool> {
+        let has_committed = (0..self.env.profile.shards).any(|party| self.parties[party].shard().has_committed(key));
+        // A shard that has not reported is not fenced, and may yet take a commit from the lost cluster.
+        let may_yet_commit = if *is_in_backup {
+            parts.iter().any(|&(_, evidence)| evidence == Evidence::NotReported)
+        } else {
+            self.awaits_inventories()
+        };
+        if may_yet_commit && !has_committed {
+            return None;
+        }
+        let is_free_choice = *is_in_backup && parts.iter().all(|&(_, evidence)| evidence == Evidence::Held);
+        let commit = has_committed || (is_free_choice && self.env.random.bool());
+        self.operator.verdicts.insert(key.clone(), commit);
+        self.env.referee.note_verdict(key, commit);
+        Some(commit)
+    }
+
+    /// Whether the cluster has been restored, and some shard has yet to say what it holds.
+    pub(crate) fn awaits_inventories(&self) -> bool {
+        let model = &self.env.referee.log.model;
+        let has_unknown_shard = model.shards().len() < self.env.profile.shards;
+        model.restoration().is_some() && (has_unknown_shard || model.shards_owing_inventories().next().is_some())
+    }
+}

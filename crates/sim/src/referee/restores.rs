@@ -1,0 +1,217 @@
+//! What "A restore says what it has lost" promises, in docs/guarantees.md.
+//!
+//! At a restore, all that the referee knows of each key goes back to what the backup holds. Whatever shards and workers
+//! still do for the lost cluster is told by its epoch, and is judged at the end, from the shards' diaries.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use gavel_core::{
+    Epoch, JobState, KeyId, Kind, Record, SessionId, Snapshot, Status, Token,
+    state::{Effect, Image, RestorePlan, State},
+};
+
+use super::{
+    Deed, Referee,
+    keys::{SAVED, Story},
+    log::AppliedBatch,
+};
+use crate::work::Origin;
+
+#[derive(Default)]
+pub(crate) struct RestoreReferee {
+    /// The highest numbers of the clusters that have been lost, and of all clusters.
+    lost: Numbers,
+    issued: Numbers,
+    /// The keys that were used after a backup and carry no earlier time than its restore. They would run again.
+    unsafe_keys: BTreeSet<String>,
+    /// The transactions that were undecided in a backup that has been restored.
+    doubts: BTreeSet<String>,
+    /// Each key that the operator has ordered to commit (true) or abort (false).
+    verdicts: BTreeSet<(String, bool)>,
+    /// The transactions in doubt that a restored cluster has aborted by itself.
+    aborted_without_verdict: BTreeSet<Origin>,
+    started_at_most_once: BTreeSet<Origin>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Numbers {
+    epoch: Epoch,
+    token: Token,
+    session: SessionId,
+}
+
+impl RestoreReferee {
+    pub(crate) fn is_safe_to_send(&self, key: &str) -> bool {
+        !self.unsafe_keys.contains(key)
+    }
+
+    pub(super) fn is_lost_epoch(&self, epoch: u64) -> bool {
+        Epoch(epoch) <= self.lost.epoch
+    }
+
+    pub(super) fn was_in_doubt(&self, key: &str) -> bool {
+        self.doubts.contains(key)
+    }
+
+    pub(super) fn note_batch(&mut self, AppliedBatch { position, applied, .. }: &AppliedBatch, model: &State) {
+        assert!(position.epoch > self.lost.epoch, "a restored cluster must reuse no epoch");
+        for session in model.worker_sessions() {
+            assert!(session > self.lost.session, "a restored cluster must reuse no session");
+            self.issued.session = self.issued.session.max(session);
+        }
+        for effect in &applied.effects {
+            if let Effect::Dispatch(session, number) = *effect {
+                let token = model.dispatch(session, number).token;
+                assert!(token > self.issued.token, "a fencing token must be higher than all earlier ones");
+                self.issued.token = token;
+            }
+        }
+    }
+
+    /// An at-most-once job starts once, counting every cluster that has had it.
+    pub(super) fn check_first_start(&mut self, origin: &Origin) {
+        assert!(self.started_at_most_once.insert(origin.clone()), "{origin} must run at most once");
+    }
+
+    /// A restored cluster has had a shard act on a transaction that the lost one may have decided.
+    pub(super) fn check_act_on_doubt(&mut self, origin: &Origin, deed: Deed) {
+        assert_ne!(deed, Deed::Prepare, "a restored cluster must not prepare {origin}, which the lost one began");
+        let commit = deed == Deed::Commit;
+        if !self.verdicts.contains(&(origin.key.clone(), commit)) {
+            assert!(!commit, "only a person may commit {origin}, which is in doubt");
+            self.aborted_without_verdict.insert(origin.clone());
+        }
+    }
+}
+
+impl Referee {
+    pub(crate) fn note_verdict(&mut self, key: &str, commit: bool) {
+        self.restores.verdicts.insert((key.into(), commit));
+        self.count(if commit { "doubts committed by the operator" } else { "doubts aborted by the operator" });
+    }
+
+    /// `restored` is what `plan` has made of `backup`, and `finished` has the records that go with it.
+    pub(crate) fn note_restore(
+        &mut self,
+        backup: Image,
+        plan: &RestorePlan,
+        restored: &Snapshot,
+        finished: BTreeMap<KeyId, Record>,
+        now: Duration,
+    ) {
+        self.count(if self.log.model.restoration().is_some() { "second restores" } else { "first restores" });
+        self.restores.issued.epoch = self.log.latest_epoch();
+        self.restores.lost = self.restores.issued;
+        let backup = State::restore(backup);
+        self.cancellations.note_restore(backup.applied());
+        self.retention.note_restore(&finished, |id| backup.open(id).is_some(), now);
+
+        let transactions = self.keys.stories.keys().map(|key| KeyId::new(Kind::Transaction, key));
+        let saved: Vec<_> = transactions.filter(|&id| self.log.has(id)).collect();
+        self.log.lost_keys.extend(saved);
+        self.log.continue_from(restored.image.clone(), finished);
+
+        for submission in self.keys.by_origin.values_mut() {
+            submission.is_lost |= !self.log.has(submission.order.key_id());
+        }
+        for key in Vec::from_iter(self.keys.stories.keys().cloned()) {
+            self.take_story_back(key, &backup, plan);
+        }
+        self.keys.submissions.retain(|order| self.restores.is_safe_to_send(order.key()));
+    }
+
+    /// Forgets what became of a key after the backup.
+    fn take_story_back(&mut self, key: String, backup: &State, plan: &RestorePlan) {
+        let transaction = KeyId::new(Kind::Transaction, &key);
+        let job = KeyId::new(Kind::Job, &key);
+        let story = self.keys.story(&key);
+        match backup.status(transaction).or_else(|| backup.status(job)) {
+            Some(Status::Transaction(status)) if status.decision.is_some() => {
+                story.progress = story.progress.min(SAVED + 1);
+            }
+            Some(Status::Transaction(_)) => {
+                *story = Story { progress: SAVED, winner: story.winner.take(), ..Story::default() };
+                self.restores.doubts.insert(key);
+            }
+            Some(Status::Job(status)) => {
+                story.progress = SAVED;
+                story.ending = None;
+                story.attempts.retain(|&attempt, _| attempt <= status.attempts);
+                self.check_restored_job(&key, plan);
+            }
+            None if self.log.has(transaction) || self.log.has(job) => {}
+            None => {
+                *story = Story::default();
+                if job.time().is_none_or(|made| made >= plan.now) {
+                    self.restores.unsafe_keys.insert(key);
+                }
+            }
+        }
+    }
+
+    /// No delay here is long enough to be sure that the lost cluster did not start the job.
+    fn check_restored_job(&mut self, key: &str, plan: &RestorePlan) {
+        let id = KeyId::new(Kind::Job, key);
+        if let Some(record) = self.log.finished.get(&id) {
+            let is_lost = matches!(&record.status, Status::Job(job) if matches!(job.state, JobState::Lost(_)));
+            assert!(is_lost, "{key} was open in the backup, and must be lost");
+            self.count("jobs lost by restores");
+        } else {
+            assert!(plan.rerun_jobs && self.log.has(id), "{key} was open in the backup, and must be lost");
+            self.count("jobs rerun after restores");
+        }
+    }
+
+    pub(super) fn note_act_for_lost_cluster(&mut self, origin: &Origin) {
+        self.count("acts for lost clusters");
+        if !self.keys.by_origin[origin].is_lost {
+            self.keys.note_effect(&origin.key, origin);
+        }
+    }
+
+    /// Takes the transactions from after a backup out of `diaries`. The cluster has no record of them.
+    pub(super) fn check_lost_transactions(&mut self, diaries: &mut BTreeMap<Vec<u8>, Deed>) {
+        let lost = self.keys.by_origin.iter().filter(|(_, submission)| submission.is_lost);
+        for origin in Vec::from_iter(lost.map(|(origin, _)| origin.clone())) {
+            self.check_atomic(&origin, diaries);
+        }
+    }
+
+    /// Takes a transaction that was undecided in a backup out of `diaries`.
+    pub(super) fn check_settled_transaction(
+        &mut self,
+        key: &str,
+        committed: bool,
+        diaries: &mut BTreeMap<Vec<u8>, Deed>,
+    ) {
+        let winner = self.keys.stories[key].winner.clone();
+        let shards_committed = winner.as_ref().is_some_and(|origin| self.check_atomic(origin, diaries));
+        assert_eq!(committed, shards_committed, "{key} must be on record as its shards have it");
+
+        let Some(origin) = winner.filter(|_| committed) else { return };
+        for job in &self.keys.by_origin[&origin].transaction().expect("it is a transaction").jobs {
+            let status = self.log.finished.get(&KeyId::new(Kind::Job, &job.key)).map(|record| &record.status);
+            let is_lost = matches!(status, Some(Status::Job(job)) if matches!(job.state, JobState::Lost(_)));
+            assert!(is_lost, "{key}'s job may have run, and must be lost");
+        }
+    }
+
+    /// Returns whether the shards have committed the transaction.
+    fn check_atomic(&mut self, origin: &Origin, diaries: &mut BTreeMap<Vec<u8>, Deed>) -> bool {
+        let Some(spec) = self.keys.by_origin[origin].transaction() else { return false };
+        let deeds: Vec<_> = spec.parts.iter().map(|part| diaries.remove(&part.payload[..])).collect();
+        assert!(!deeds.contains(&Some(Deed::Prepare)), "no shard may hold {origin} for good: {deeds:?}");
+        let committed = deeds.contains(&Some(Deed::Commit));
+        let is_atomic = deeds.iter().all(|&deed| (deed == Some(Deed::Commit)) == committed);
+        assert!(is_atomic, "{origin} must be atomic across a restore: {deeds:?}");
+        if self.restores.aborted_without_verdict.contains(origin) {
+            // A part has no entry if its shard voted no, or was never asked.
+            assert!(deeds.contains(&None), "{origin} must stay in doubt, since nothing proves that it was aborted");
+            self.count("doubts aborted on proof");
+        }
+        committed
+    }
+}

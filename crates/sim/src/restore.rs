@@ -1,0 +1,163 @@
+//! Takes backups, loses the whole cluster, and restores it, as `gavel cluster backup` and `restore` do.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gavel_core::{Index, KeyId, Record, Replica, Snapshot, state::RestorePlan};
+use gavel_storage::snapshot;
+
+use crate::{
+    clock::{ms, true_wall},
+    env::Event,
+    fault::{Fault, Loss},
+    group,
+    machine::Machine,
+    operator::Operator,
+    world::World,
+};
+
+/// How long a seed waits for a replica that can give a backup, before it does without.
+const BACKUP_WITHIN: Duration = ms(2000);
+
+struct Backup {
+    encoded_snapshot: Vec<u8>,
+    /// The finished keys on the replica's disk.
+    records: Vec<(KeyId, Record)>,
+    /// The keys that the referee knows to have finished by the snapshot's entry.
+    expected: BTreeMap<KeyId, Record>,
+}
+
+impl World {
+    /// Goes through the profile's restores, while the usual faults strike. A second restore may use the same backup.
+    pub(crate) fn lose_and_restore(&mut self) {
+        self.env.schedule(self.env.now, Event::ReviewDoubts);
+        let mut latest = None;
+        for _ in 0..self.env.profile.restores {
+            if latest.is_none() || self.env.random.bool() {
+                self.run_up_to_a_moment();
+                latest = self.await_backup().or(latest);
+            }
+            let Some(backup) = &latest else { return };
+            self.run_up_to_a_moment();
+            self.lose_cluster();
+            let outage = ms(50) + self.env.up_to(ms(500));
+            self.run(outage);
+            self.restore(backup);
+        }
+    }
+
+    /// Runs for a random time. If the seed has bursts, the time often ends in the middle of one.
+    fn run_up_to_a_moment(&mut self) {
+        let longest = [ms(100), ms(1000), ms(2000)][self.env.random.usize(..3)];
+        self.run_with_faults_for_up_to(longest);
+        if self.env.profile.burst_size > 0 && self.env.chance(0.8) {
+            if self.env.random.bool() {
+                self.start_transaction_burst()
+            } else {
+                self.start_any_burst()
+            }
+            self.run_with_faults_for_up_to(ms(1000));
+        }
+    }
+
+    fn await_backup(&mut self) -> Option<Backup> {
+        let deadline = self.env.now + BACKUP_WITHIN;
+        while self.env.now < deadline {
+            let machine = self.env.random.usize(..self.machines.len());
+            if let Some(backup) = self.back_up(machine) {
+                return Some(backup);
+            }
+            self.run_with_faults(ms(10));
+        }
+        None
+    }
+
+    /// The replica may be behind the others, as a survivor without a majority is.
+    fn back_up(&self, machine: usize) -> Option<Backup> {
+        let state = self.machines[machine].replica_with_keys_stored()?.state();
+        // A backup that holds nothing is refused, and so is the restore of one whose time is still to come.
+        if state.roster().is_none() || state.wall().0 == 0 || state.wall() > true_wall(self.env.now) {
+            return None;
+        }
+        tracing::info!(machine, index = state.applied().0, "taking a backup");
+        let mut expected = self.env.referee.log.finished.clone();
+        expected.retain(|_, record| record.finished_at <= state.applied());
+        Some(Backup {
+            encoded_snapshot: snapshot::encode(&Snapshot { term: state.epoch(), image: state.image() }),
+            records: self.machines[machine].storage.finished_between(Index(0), state.applied()),
+            expected,
+        })
+    }
+
+    /// What the replicas have sent to clients, shards and workers is still on its way.
+    fn lose_cluster(&mut self) {
+        tracing::info!("losing the whole cluster");
+        let loss = if self.env.random.bool() { Loss::Power } else { Loss::Nothing };
+        self.machines.iter_mut().for_each(|machine| machine.crash(loss, &mut self.env));
+        self.env.cancel_faults();
+        self.env.drop_peer_messages();
+        self.env.cut.clear();
+        // A restored cluster cannot notice a shard that has gone back too.
+        for party in &mut self.parties[..self.env.profile.shards] {
+            if party.shard().is_on_old_disk() {
+                party.shard().swap_in_current_disk();
+                party.crash(Duration::ZERO, &mut self.env);
+            }
+        }
+    }
+
+    fn restore(&mut self, backup: &Backup) {
+        let Snapshot { image, .. } = snapshot::decode(&backup.encoded_snapshot).expect("a backup is readable");
+        let replicas = self.env.profile.replicas;
+        let first = self.env.random.usize(..replicas);
+        let others: Vec<_> = (0..replicas).filter(|&machine| machine != first).collect();
+        let plan = RestorePlan {
+            now: true_wall(self.env.now),
+            first: group::member(first),
+            others: others.iter().copied().map(group::member).collect(),
+            horizon: image.horizon(),
+            rerun_jobs: self.env.random.bool(),
+        };
+        tracing::info!(?plan, "restoring");
+        let (snapshot, lost_jobs) = image.clone().restore_from_backup(plan.clone());
+
+        let mut finished = backup.expected.clone();
+        finished.extend(lost_jobs.iter().cloned());
+        self.env.referee.note_restore(image, &plan, &snapshot, finished, self.env.now);
+        self.operator = Operator::default();
+        self.drop_lost_requests();
+
+        self.machines[first] = Machine::restored(first, &snapshot, [&backup.records[..], &lost_jobs].concat());
+        self.machines[first].start(&mut self.env);
+        for machine in others {
+            self.machines[machine] = Machine::new(machine, false);
+            let at = self.env.now + self.env.up_to(ms(300));
+            self.env.schedule(at, Event::Fault(Fault::Start(machine)));
+        }
+    }
+
+    /// Clients hear no more from the lost cluster, and do not resend the keys that would run again.
+    fn drop_lost_requests(&mut self) {
+        for party in &mut self.parties {
+            if party.client().is_some() {
+                party.give_up(&mut self.env);
+            }
+            if let Some(client) = party.client() {
+                client.retain_orders(|order| self.env.referee.restores.is_safe_to_send(order.key()));
+            }
+        }
+    }
+
+    /// Whether a fault, at this moment after a restore, is among the limits in docs/guarantees.md.
+    pub(crate) fn is_beyond_a_restores_promises(&self, fault: &Fault) -> bool {
+        let has_regrown = |replica: &Replica| replica.state().roster().is_some() && !replica.state().is_regrowing();
+        match *fault {
+            // A shard that has gone back to a time after the backup is not noticed.
+            Fault::GiveShardOldDisk(_) => self.awaits_inventories(),
+            // A disk that is rolled back to when the group was smaller is only as safe as that group was.
+            Fault::BackUp(machine) => {
+                self.env.referee.log.model.restoration().is_some() && !self.replica(machine).is_some_and(has_regrown)
+            }
+            _ => false,
+        }
+    }
+}
