@@ -120,9 +120,10 @@ pub struct Gateway {
     links: BTreeMap<LinkId, Link>,
     home: home::Home,
 
-    /// What streams were last told: whether there is a home, follows another replica, or is silent, and the addresses.
-    announced: (bool, bool, bool),
+    /// What streams were last told.
+    announced: notices::Condition,
     addresses: Vec<String>,
+    unavailable_since: Option<Duration>,
     outlier_since: Option<Duration>,
     drain: Option<notices::Drain>,
     refusals: Vec<Problem>,
@@ -160,8 +161,9 @@ impl Gateway {
             call_bytes: 0,
             participants: BTreeMap::new(),
             links: BTreeMap::new(),
-            announced: (false, false, false),
+            announced: notices::Condition::default(),
             addresses: Vec::new(),
+            unavailable_since: None,
             outlier_since: None,
             drain: None,
             refusals: Vec::new(),

@@ -7,7 +7,7 @@ use gavel_proto::{Addresses, Code, GoAway, Hello, PROTOCOL_VERSION, Problem, Una
 use crate::{
     Gateway, Life, StreamId,
     streams::{Greeting, Told},
-    tuning::{DRAIN_WITHIN, MOVE_AFTER, MOVE_SPACING, RETRY_AFTER},
+    tuning::{ANNOUNCE_OUTAGE_AFTER, DRAIN_WITHIN, MOVE_AFTER, MOVE_SPACING, RETRY_AFTER},
 };
 
 /// Sends streams away a few at a time, so that the other gateways see no storm of connections.
@@ -16,6 +16,16 @@ pub(crate) struct Drain {
     untold: VecDeque<StreamId>,
     spacing: Duration,
     next_at: Duration,
+}
+
+/// All that decides whether a stream is told `Welcome` or `Unavailable`.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Condition {
+    is_available: bool,
+    /// It has been unavailable for less than [`ANNOUNCE_OUTAGE_AFTER`].
+    is_outage_new: bool,
+    home_follows: bool,
+    is_home_silent: bool,
 }
 
 impl Gateway {
@@ -80,9 +90,15 @@ impl Gateway {
 
     /// Tells each stream of any change in whether it is served. With a new home, participants must also claim again.
     pub(crate) fn announce_state(&mut self, has_new_home: bool) {
-        let is_home_silent = self.is_home_silent();
-        let state = (self.unavailable().is_none(), self.home_follows(), is_home_silent);
-        if std::mem::replace(&mut self.announced, state) == state && !has_new_home {
+        let is_available = self.unavailable().is_none();
+        self.unavailable_since = (!is_available).then(|| self.unavailable_since.unwrap_or(self.now));
+        let condition = Condition {
+            is_available,
+            is_outage_new: self.unavailable_since.is_some_and(|since| self.now < since + ANNOUNCE_OUTAGE_AFTER),
+            home_follows: self.home_follows(),
+            is_home_silent: self.is_home_silent(),
+        };
+        if std::mem::replace(&mut self.announced, condition) == condition && !has_new_home {
             return;
         }
         for id in self.streams.greeted.clone() {
@@ -91,9 +107,9 @@ impl Gateway {
             let &Greeting { leader_only, told } = stream.greeting.as_ref().expect("it has said hello");
             let unavailable = self.unavailable_to(leader_only);
             let is_news = match unavailable {
-                None if told == Told::Unavailable => !is_home_silent,
+                None if told == Told::Unavailable => !condition.is_home_silent,
                 None => must_claim,
-                Some(_) => told == Told::Welcome,
+                Some(_) => told == Told::Welcome && !condition.is_outage_new,
             };
             if is_news {
                 self.tell_state(id, 0, unavailable);

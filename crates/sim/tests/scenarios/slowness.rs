@@ -7,7 +7,7 @@ use gavel_gateway::HomePolicy;
 use gavel_proto::{JobState, TransactionState, reply::Body};
 use gavel_sim::{Fault::*, Order, Slowness, World, ms};
 
-use crate::{GATEWAY, OTHER_GATEWAY, SHARD, Script, WORKER, gateway_story, progress, story};
+use crate::{GATEWAY, OTHER_GATEWAY, REPLICAS, SHARD, Script, WORKER, gateway_story, progress, story};
 
 /// Has a client send fifty transactions a second, which must all commit. Returns the longest that one took.
 fn worst_wait(world: &mut World, client: usize, span: Duration) -> Duration {
@@ -30,7 +30,7 @@ fn worst_wait(world: &mut World, client: usize, span: Duration) -> Duration {
 
 #[test]
 fn a_slow_follower_is_left_within_five_seconds_and_then_not_felt() {
-    for slowness in [Slowness::Processor, Slowness::Disk(ms(43)), Slowness::Link(ms(20))] {
+    for slowness in [Slowness::Processor, Slowness::Disk(ms(43)), Slowness::Link(ms(20)), Slowness::Packets(600)] {
         for seed in 0..3 {
             let mut world = World::calm_with_gateways(5, 3, HomePolicy::Follower, seed);
             world.attach(SHARD, GATEWAY);
@@ -103,6 +103,27 @@ fn a_gateway_settles_although_each_new_home_stalls_on_taking_its_work() {
         }
         assert!(moves <= 8, "a gateway must not go round the replicas, and moved {moves} times");
     });
+}
+
+#[test]
+fn a_home_that_is_stopped_is_hardly_felt() {
+    gateway_story(|world, home| {
+        world.attach(SHARD, GATEWAY);
+        let client = world.add_client(GATEWAY);
+        worst_wait(world, client, ms(100));
+        world.inject(Stop(home));
+        let worst = worst_wait(world, client, ms(2000));
+        assert!(worst < ms(60), "no call must wait for a timeout, and one took {worst:?}");
+    });
+}
+
+#[test]
+fn shards_leave_a_crowded_gateway_that_is_cut_off_from_every_replica() {
+    let mut world = World::calm_with_gateways(5, 3, HomePolicy::Follower, 0);
+    (0..2000).for_each(|_| _ = world.add_client(GATEWAY));
+    [SHARD, SHARD + 1].into_iter().for_each(|shard| world.attach(shard, GATEWAY));
+    world.all(REPLICAS.map(|replica| Cut(GATEWAY, replica)));
+    assert_eq!(world.commit(OTHER_GATEWAY, "x"), TransactionState::Committed);
 }
 
 #[test]
