@@ -120,9 +120,11 @@ pub struct Gateway {
     links: BTreeMap<LinkId, Link>,
     home: home::Home,
 
-    /// What streams were last told: whether there is a home, follows another replica, or is silent, and the addresses.
-    announced: (bool, bool, bool),
+    /// What streams were last told: whether there is a home, whether it follows another replica, is silent or has only
+    /// just come back, and the addresses.
+    announced: [bool; 4],
     addresses: Vec<String>,
+    availability: notices::Availability,
     outlier_since: Option<Duration>,
     drain: Option<notices::Drain>,
     refusals: Vec<Problem>,
@@ -160,7 +162,8 @@ impl Gateway {
             call_bytes: 0,
             participants: BTreeMap::new(),
             links: BTreeMap::new(),
-            announced: (false, false, false),
+            announced: [false; 4],
+            availability: notices::Availability::default(),
             addresses: Vec::new(),
             outlier_since: None,
             drain: None,

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use gavel_proto::{Addresses, Code, GoAway, Hello, PROTOCOL_VERSION, Problem, Unavailable, Welcome, reply::Body};
 
 use crate::{
-    Gateway, Life, StreamId,
+    Gateway, Life, StreamId, retry_later,
     streams::{Greeting, Told},
     tuning::{DRAIN_WITHIN, MOVE_AFTER, MOVE_SPACING, RETRY_AFTER},
 };
@@ -16,6 +16,26 @@ pub(crate) struct Drain {
     untold: VecDeque<StreamId>,
     spacing: Duration,
     next_at: Duration,
+}
+
+/// Whether the gateway serves, and until when the others may not yet have seen the same change.
+///
+/// Gateways notice the start and the end of an outage at slightly different moments, and streams that looked around
+/// just then would move for nothing. So for [`MOVE_AFTER`] after a change, a gateway neither tells its own streams that
+/// it is unavailable nor welcomes new ones. This is hysteresis, and calls are served or refused regardless.
+#[derive(Default)]
+pub(crate) struct Availability {
+    is_serving: bool,
+    /// Absent until it first serves, which is no recovery from an outage.
+    settles_at: Option<Duration>,
+}
+
+impl Availability {
+    fn note(&mut self, is_serving: bool, now: Duration) {
+        if std::mem::replace(&mut self.is_serving, is_serving) != is_serving {
+            self.settles_at = Some(if self.settles_at.is_some() { now + MOVE_AFTER } else { now });
+        }
+    }
 }
 
 impl Gateway {
@@ -29,7 +49,9 @@ impl Gateway {
         let is_new = self.streams.greeted.insert(from);
         // In an outage, streams would otherwise all move to whichever gateway is the last to give its links up.
         let silence = self.is_home_silent().then(crate::unreachable);
-        self.tell_state(from, id, self.unavailable_to(hello.leader_only).or(silence));
+        let recovery =
+            self.is_settling().then(|| retry_later(Code::Recovering, "this gateway has only just come back"));
+        self.tell_state(from, id, self.unavailable_to(hello.leader_only).or(silence).or(recovery));
         if let Some(drain) = self.drain.as_mut().filter(|_| is_new) {
             drain.untold.push_back(from);
         }
@@ -50,6 +72,12 @@ impl Gateway {
     fn unavailable_to(&self, leader_only: bool) -> Option<Problem> {
         let not_leader = || Problem::new(Code::NoQuorum, "this is not the leader, which the stream asked for");
         self.unavailable().or_else(|| (leader_only && self.home_follows()).then(not_leader))
+    }
+
+    /// An embedded gateway usually fails alone, with its replica, and so does one that is stopping.
+    fn is_settling(&self) -> bool {
+        let has_just_changed = self.availability.settles_at.is_some_and(|at| self.now < at);
+        has_just_changed && !self.settings.is_embedded && self.life == Life::Running
     }
 
     fn home_follows(&self) -> bool {
@@ -80,8 +108,13 @@ impl Gateway {
 
     /// Tells each stream of any change in whether it is served. With a new home, participants must also claim again.
     pub(crate) fn announce_state(&mut self, has_new_home: bool) {
+        let is_serving = self.unavailable().is_none();
+        self.availability.note(is_serving, self.now);
+        if !is_serving && self.is_settling() {
+            return;
+        }
         let is_home_silent = self.is_home_silent();
-        let state = (self.unavailable().is_none(), self.home_follows(), is_home_silent);
+        let state = [is_serving, self.home_follows(), is_home_silent, self.is_settling()];
         if std::mem::replace(&mut self.announced, state) == state && !has_new_home {
             return;
         }
@@ -146,5 +179,89 @@ impl Gateway {
             drain.next_at += drain.spacing;
             self.streams.send(stream, 0, Body::GoAway(GoAway { reason: drain.reason.into() }));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Poll;
+
+    use gavel_proto::{LinkReplies, LinkStatus};
+
+    use super::*;
+    use crate::{LinkId, Settings, TICK};
+
+    /// A gateway with a link to one replica.
+    struct Fixture {
+        gateway: Gateway,
+        link: LinkId,
+        clock: Duration,
+    }
+
+    impl Fixture {
+        fn serving() -> Self {
+            let mut gateway = Gateway::new(Settings::default(), 1, Duration::ZERO);
+            let mut fixture = Self { link: gateway.open_link(), gateway, clock: Duration::ZERO };
+            fixture.hear(None);
+            fixture
+        }
+
+        fn hear(&mut self, unavailable: Option<Problem>) {
+            let status = Some(LinkStatus { unavailable, ..LinkStatus::default() });
+            self.gateway.take_frame(self.link, LinkReplies { status, ..LinkReplies::default() });
+        }
+
+        fn wait(&mut self, time: Duration) {
+            let until = self.clock + time;
+            while self.clock < until {
+                self.clock += TICK;
+                self.gateway.set_time(self.clock);
+                self.gateway.tick();
+            }
+        }
+
+        fn connect(&mut self) -> StreamId {
+            let stream = self.gateway.open_stream(None);
+            self.gateway.greet(stream, 0, Hello { protocol_version: PROTOCOL_VERSION, ..Hello::default() });
+            stream
+        }
+
+        /// What the stream has been told since it was last read.
+        fn news(&mut self, stream: StreamId) -> Vec<&'static str> {
+            let Poll::Ready(Ok(frame)) = self.gateway.poll_stream(stream) else { return Vec::new() };
+            let name = |body| if matches!(body, Body::Welcome(_)) { "welcome" } else { "unavailable" };
+            frame.items.into_iter().filter_map(|reply| reply.body).map(name).collect()
+        }
+    }
+
+    #[test]
+    fn the_first_gateway_to_notice_an_outage_sends_no_stream_looking() {
+        let mut fixture = Fixture::serving();
+        let stream = fixture.connect();
+        assert_eq!(fixture.news(stream), ["welcome"]);
+
+        fixture.hear(Some(crate::unreachable()));
+        let visitor = fixture.connect();
+        assert_eq!(fixture.news(visitor), ["unavailable"]);
+        fixture.wait(MOVE_AFTER / 2);
+        assert!(fixture.news(stream).is_empty());
+        fixture.wait(MOVE_AFTER);
+        assert_eq!(fixture.news(stream), ["unavailable"]);
+    }
+
+    #[test]
+    fn the_first_gateway_to_recover_takes_no_stream_from_the_others() {
+        let mut fixture = Fixture::serving();
+        fixture.hear(Some(crate::unreachable()));
+        fixture.wait(2 * MOVE_AFTER);
+        let stream = fixture.connect();
+
+        fixture.hear(None);
+        assert_eq!(fixture.news(stream), ["unavailable", "welcome"]);
+        let visitor = fixture.connect();
+        fixture.wait(MOVE_AFTER / 2);
+        assert_eq!(fixture.news(visitor), ["unavailable"]);
+        fixture.wait(MOVE_AFTER);
+        assert_eq!(fixture.news(visitor), ["welcome"]);
     }
 }

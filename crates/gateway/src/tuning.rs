@@ -24,7 +24,8 @@ pub const FAILOVER_DELAY: Duration = Duration::from_millis(100);
 pub const SLOW_MARGIN: Duration = Duration::from_millis(10);
 
 /// How long a reason to move must last, at least, when nothing has failed. Each wait is drawn from this to twice this,
-/// so that gateways do not all choose the same new home at once. Metric: `gavel_gateway_home_changes_total`.
+/// so that gateways do not all choose the same new home at once. It is also how long streams are kept from moving when
+/// an outage starts or ends. Metric: `gavel_gateway_home_changes_total`.
 pub const MOVE_AFTER: Duration = Duration::from_millis(750);
 
 /// How long the only replica in reach may be silent before its calls are answered with errors.
