@@ -10,6 +10,7 @@ const SPARE_CONNECTIONS: u32 = 1024;
 impl Workload {
     pub fn replica_flags(&self) -> Vec<String> {
         let mut flags = self.cluster.server_flags.clone();
+        flags.extend(self.cluster.window_mib.map(|mib| format!("--window-mib={mib}")));
         let needed = self.connections() + SPARE_CONNECTIONS;
         let is_set = flags.iter().any(|flag| flag.starts_with("--max-connections"));
         if self.processes(Kind::Gateway) == 0 && needed > EMBEDDED_CONNECTIONS && !is_set {

@@ -63,6 +63,7 @@ pub struct Cluster {
     pub load_processes: Option<u32>,
     pub patience_ms: Option<u64>,
     pub replica_packets_per_s: Option<u32>,
+    pub window_mib: Option<u32>,
     pub server_flags: Vec<String>,
 }
 
@@ -279,6 +280,7 @@ impl Default for Cluster {
             load_processes: None,
             patience_ms: None,
             replica_packets_per_s: None,
+            window_mib: None,
             server_flags: Vec::new(),
         }
     }
