@@ -84,6 +84,7 @@ struct Errors {
 #[derive(Serialize)]
 struct Second {
     at_s: u32,
+    reconnects: usize,
     generator_late_ms: Latency,
     transactions: Transactions,
     jobs: Jobs,
@@ -231,6 +232,7 @@ impl<'a> Figures<'a> {
         let span = start..(start + 1000).min(self.measured.end);
         Second {
             at_s: (start - self.measured.start) / 1000,
+            reconnects: self.count_within(&self.survey.streams_adopted, &span),
             generator_late_ms: Latency::of(&self.tally.late, &span),
             transactions: self.transactions(&span),
             jobs: self.jobs(&span),
