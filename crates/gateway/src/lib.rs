@@ -120,10 +120,11 @@ pub struct Gateway {
     links: BTreeMap<LinkId, Link>,
     home: home::Home,
 
-    /// What streams were last told.
-    announced: notices::Condition,
+    /// What streams were last told: whether there is a home, whether it follows another replica, is silent or has only
+    /// just come back, and the addresses.
+    announced: [bool; 4],
     addresses: Vec<String>,
-    unavailable_since: Option<Duration>,
+    availability: notices::Availability,
     outlier_since: Option<Duration>,
     drain: Option<notices::Drain>,
     refusals: Vec<Problem>,
@@ -161,9 +162,9 @@ impl Gateway {
             call_bytes: 0,
             participants: BTreeMap::new(),
             links: BTreeMap::new(),
-            announced: notices::Condition::default(),
+            announced: [false; 4],
+            availability: notices::Availability::default(),
             addresses: Vec::new(),
-            unavailable_since: None,
             outlier_since: None,
             drain: None,
             refusals: Vec::new(),

@@ -24,16 +24,13 @@ pub const FAILOVER_DELAY: Duration = Duration::from_millis(100);
 pub const SLOW_MARGIN: Duration = Duration::from_millis(10);
 
 /// How long a reason to move must last, at least, when nothing has failed. Each wait is drawn from this to twice this,
-/// so that gateways do not all choose the same new home at once. Metric: `gavel_gateway_home_changes_total`.
+/// so that gateways do not all choose the same new home at once. It is also how long streams are kept from moving when
+/// an outage starts or ends. Metric: `gavel_gateway_home_changes_total`.
 pub const MOVE_AFTER: Duration = Duration::from_millis(750);
 
 /// How long the only replica in reach may be silent before its calls are answered with errors.
 /// Metric: `gavel_gateway_serving`.
 pub const LINK_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// How long a gateway refuses calls before it tells its streams to look elsewhere. Gateways notice an outage a few
-/// heartbeats apart, and streams would move to those that are later. Metric: `gavel_gateway_streams`.
-pub const ANNOUNCE_OUTAGE_AFTER: Duration = Duration::from_millis(50);
 
 /// How long the admission queue may go without emptying before the gateway sheds load (CoDel's "interval").
 /// It must outlast an election and its backlog. Metric: `gavel_gateway_shedding`.
