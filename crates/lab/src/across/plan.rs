@@ -43,8 +43,11 @@ impl Plan {
         ensure!(replicas.len() == count as usize, "--replicas must name all {count} replicas");
         for (index, fault) in workload.fault.iter().enumerate() {
             use Action::*;
+            let is_slow = matches!(fault.action, SlowCpu | SlowDisk | SlowLink | LossyPeers);
+            let is_failure =
+                matches!(fault.action, Kill | Pause | Stop | Wipe | PowerLoss | Isolate | Split | Deafen | Strand);
             let is_possible = workload.target_kind(index) == Kind::Replica
-                && matches!(fault.action, Kill | Pause | Stop | Wipe | PowerLoss | Isolate | Split | Deafen | Strand)
+                && (is_slow || is_failure)
                 && fault.burst == 0
                 && !fault.search_disk;
             ensure!(is_possible, "only `gavel-lab run` can inject the {} at {} s", fault.action, fault.at_s);

@@ -36,7 +36,8 @@ impl Scene {
         for fault in faults {
             let hit = victims(fault);
             match fault.action {
-                Action::Lossy | Action::Replace | Action::Lead => {}
+                Action::Lossy | Action::LossyPeers | Action::Replace | Action::Lead => {}
+                Action::SlowCpu | Action::SlowDisk | Action::SlowLink => {}
                 Action::StallDisk => scene.stalled |= hit,
                 Action::FullDisk => scene.full |= hit,
                 Action::Strand | Action::Hold => scene.stranded |= hit,
@@ -108,7 +109,11 @@ impl Majorities {
             }
             changes.push((now, without));
         }
-        let deafening = faults.iter().filter(|f| !matches!(f.action, Action::Split | Action::Deafen | Action::CutLink));
+        let leaves_reachable = |action| {
+            use Action::*;
+            matches!(action, Split | Deafen | CutLink | LossyPeers | SlowCpu | SlowDisk | SlowLink)
+        };
+        let deafening = faults.iter().filter(|fault| !leaves_reachable(fault.action));
         let absences = deafening
             .filter(|fault| fault.hits_a(Kind::Replica) && !fault.action.is_order())
             .flat_map(|fault| fault.nodes.iter().map(|&node| (node, fault.began..fault.lifted + START_WITHIN)));

@@ -15,6 +15,8 @@ use crate::{
 };
 
 const AFTERMATH_MS: u32 = 5_000;
+/// What was due this shortly before a fault may have been caught by it.
+const IN_FLIGHT_MS: u32 = 500;
 const NORMAL_P99_MS: f64 = 50.0;
 const SLICE_MS: u32 = 100;
 /// Answers that were already on their way when the fault bit do not show that service has resumed.
@@ -34,6 +36,9 @@ pub struct FaultReport {
     pub longest_gap: u32,
     pub longest_gap_once_resumed: u32,
     pub p99_next_5s: f64,
+    #[serde(flatten)]
+    pub lasting: Option<LastingEffect>,
+    pub slowest_error: u32,
     pub normal_after: u32,
     pub became_normal: bool,
     pub evidence: Vec<String>,
@@ -45,6 +50,14 @@ pub struct FaultReport {
     pub clients_waiting: usize,
     pub led_afterwards: bool,
     pub serving_after: Option<u32>,
+}
+
+/// What a fault still costs once the cluster has had 5 s to adapt to it.
+#[derive(Serialize)]
+pub struct LastingEffect {
+    pub p99_before: f64,
+    pub p99_from_5s: f64,
+    pub p99_ratio: f64,
 }
 
 impl FaultReport {
@@ -72,6 +85,8 @@ impl FaultReport {
             longest_gap: longest_gap(acknowledgements, &watched),
             longest_gap_once_resumed: longest_gap(acknowledgements, &(resumed.unwrap_or(began)..watched.end)),
             p99_next_5s: worst_p99(figures, &(began..began + AFTERMATH_MS)),
+            lasting: lasting_effect(figures, fault),
+            slowest_error: slowest_error(figures, fault),
             normal_after: normal_after.unwrap_or(watched.end - began),
             became_normal: normal_after.is_some(),
             evidence: fault.evidence.clone(),
@@ -95,6 +110,22 @@ pub fn longest_gap(acknowledgements_ms: &[u32], span: &Range<u32>) -> u32 {
 
 fn worst_p99(figures: &Figures, span: &Range<u32>) -> f64 {
     figures.waits().map(|series| Latency::of(series, span).p99).into_iter().fold(0.0, f64::max)
+}
+
+/// The baseline is from before the run's first fault. Just before a later one, the backlog of another may inflate it.
+fn lasting_effect(figures: &Figures, fault: &Injected) -> Option<LastingEffect> {
+    let first_began = figures.observations.faults.iter().map(|fault| figures.ms(fault.began)).min()?;
+    let p99_before = worst_p99(figures, &(figures.measured.start..first_began.saturating_sub(IN_FLIGHT_MS)));
+    let p99_from_5s = worst_p99(figures, &(figures.ms(fault.began) + AFTERMATH_MS..figures.ms(fault.lifting)));
+    let both_were_measured = p99_before > 0.0 && p99_from_5s > 0.0;
+    both_were_measured.then(|| LastingEffect { p99_before, p99_from_5s, p99_ratio: p99_from_5s / p99_before })
+}
+
+/// The longest that a probe which was sent during the fault waited, and then was not saved.
+fn slowest_error(figures: &Figures, fault: &Injected) -> u32 {
+    let during = figures.tally.probes.iter().filter(|probe| (fault.bitten..fault.lifting).contains(&probe.sent));
+    let failed = during.filter(|probe| !probe.answer.is_saved());
+    failed.map(|probe| figures.ms(probe.returned) - figures.ms(probe.sent)).max().unwrap_or_default()
 }
 
 /// Finds the first slice that is normal and starts a normal second. What fell due before that is the backlog.

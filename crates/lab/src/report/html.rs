@@ -118,11 +118,15 @@ fn faults(report: &Report) -> String {
             format!("{} of {}, for {:.1} s", fault.action, fault.victims(), fault.for_s),
             format!("{}\u{a0}ms", fault.longest_gap),
             format!("{:.0}\u{a0}ms", fault.p99_next_5s),
+            fault.lasting_text().unwrap_or_default(),
             fault.recovery().replace(' ', "\u{a0}"),
             fault.evidence[..fault.evidence.len().min(10)].join("; "),
         ]
     });
-    table(["at", "fault", "longest gap", "p99, next 5 s", "normal after", "how we know that it bit"], rows)
+    table(
+        ["at", "fault", "longest gap", "p99, next 5 s", "p99, from 5 s in", "normal after", "how we know that it bit"],
+        rows,
+    )
 }
 
 fn percentiles(report: &Report) -> String {

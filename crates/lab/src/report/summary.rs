@@ -1,6 +1,11 @@
 //! The report in a few lines, for the terminal.
 
-use super::{Report, expect::Verdict, faults::FaultReport, latency::Latency};
+use super::{
+    Report,
+    expect::Verdict,
+    faults::{FaultReport, LastingEffect},
+    latency::Latency,
+};
 use crate::check::Promise;
 
 const VIOLATIONS_SHOWN_EACH: usize = 3;
@@ -16,6 +21,11 @@ impl FaultReport {
             [first, rest @ ..] if rest.len() >= NODES_SHOWN => format!("{first} and {} more", rest.len()),
             nodes => nodes.join(", "),
         }
+    }
+
+    pub(super) fn lasting_text(&self) -> Option<String> {
+        let LastingEffect { p99_before, p99_from_5s, p99_ratio } = self.lasting.as_ref()?;
+        Some(format!("{p99_from_5s:.0} ms, {p99_ratio:.2} times the {p99_before:.0} ms before"))
     }
 
     pub(super) fn recovery(&self) -> String {
@@ -72,6 +82,7 @@ impl Report {
                 fault.victims(),
                 fault.recovery()
             ));
+            lines.extend(fault.lasting_text().map(|text| format!("  p99 from 5 s in: {text}")));
         }
         for verdict in &self.expectations {
             let mark = if verdict.met { "met" } else { "NOT MET" };

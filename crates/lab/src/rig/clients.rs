@@ -20,7 +20,7 @@ pub struct Clients {
 
 impl Clients {
     pub fn attach(&mut self, process: &mut Process) {
-        let (input, output) = process.0.stdin.take().zip(process.0.stdout.take()).expect("they were piped");
+        let (input, output) = process.child.stdin.take().zip(process.child.stdout.take()).expect("they were piped");
         let (sender, notices) = mpsc::sync_channel(16);
         thread::spawn(move || {
             let notices = serde_json::Deserializer::from_reader(BufReader::new(output)).into_iter();

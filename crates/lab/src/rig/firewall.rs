@@ -18,7 +18,23 @@ pub enum Loss {
     Everything,
     /// Lets bare acknowledgements through. Without them, TCP would soon stop in the other direction too.
     Data,
-    OneInTwenty,
+    /// This many in a hundred, at random.
+    Percent(u8),
+}
+
+impl Loss {
+    /// What `lossy` and `lossy_peers` drop.
+    pub const LOSSY: Self = Self::Percent(5);
+    pub const LOSSY_PEERS: Self = Self::Percent(15);
+
+    /// In the words of nftables. A packet is dropped if it meets any of them.
+    pub fn conditions(self) -> Vec<String> {
+        match self {
+            Self::Everything => vec![String::new()],
+            Self::Data => vec!["meta length > 100".into(), "tcp flags & psh == psh".into()],
+            Self::Percent(percent) => vec![format!("numgen random mod 100 < {percent}")],
+        }
+    }
 }
 
 /// Drops packets in one direction.
@@ -42,13 +58,8 @@ impl Rules {
         let mut script = format!("table ip {table} {{\nchain input {{\ntype filter hook input priority 0\n");
         for cut in &cuts {
             ensure!(cut.test_pair().is_some(), "there is no link to cut");
-            let conditions: &[&str] = match cut.loss {
-                Loss::Everything => &[""],
-                Loss::Data => &["meta length > 100", "tcp flags & psh == psh"],
-                Loss::OneInTwenty => &["numgen random mod 20 == 0"],
-            };
             let (from, to) = (set(&cut.from), set(&cut.to));
-            for condition in conditions {
+            for condition in cut.loss.conditions() {
                 writeln!(script, "ip saddr {{ {from} }} ip daddr {{ {to} }} {condition} counter drop")?;
             }
         }
@@ -64,7 +75,7 @@ impl Rules {
             let (sender, receiver) = (UdpSocket::bind((from, 0))?, UdpSocket::bind((to, 0))?);
             receiver.set_read_timeout(Some(Duration::from_millis(1)))?;
             // At one in twenty, 400 all arrive once in 800 million tries.
-            let (sent, least_lost) = if cut.loss == Loss::OneInTwenty { (400, 1) } else { (4, 4) };
+            let (sent, least_lost) = if matches!(cut.loss, Loss::Percent(_)) { (400, 1) } else { (4, 4) };
             let mut lost = sent;
             for batch in vec![[0; TEST_BYTES]; sent].chunks(100) {
                 for datagram in batch {
@@ -82,14 +93,22 @@ impl Rules {
 
     /// Returns how many packets the rules dropped.
     pub fn remove(self) -> Result<u64> {
-        let dropped = packets_dropped(&self.table)?;
+        let dropped = packets_counted(&format!("table ip {}", self.table))?;
         tool(&format!("nft delete table ip {}", self.table), &[])?;
         Ok(dropped)
     }
 }
 
-pub fn packets_dropped(table: &str) -> Result<u64> {
-    let listing = tool(&format!("nft list table ip {table}"), &[])?;
+/// For a table that may be on a machine's real network, where it would outlive the lab.
+pub fn delete_table(table: &str) {
+    if let Err(error) = tool(&format!("nft delete table ip {table}"), &[]) {
+        eprintln!("the firewall table {table} must be deleted by hand: {error:#}");
+    }
+}
+
+/// The sum of the counters in a table or a chain, which is named as for `nft list`.
+pub fn packets_counted(object: &str) -> Result<u64> {
+    let listing = tool(&format!("nft list {object}"), &[])?;
     Ok(listing.split("packets ").skip(1).filter_map(|rest| rest.split(' ').next()?.parse::<u64>().ok()).sum())
 }
 

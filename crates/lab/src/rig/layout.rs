@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use gavel_trust::token::Role;
 
+use super::slow::OutgoingPackets;
 use crate::{
     clock,
     history::{HISTORY_FOLDER, WORKLOAD_FILE},
@@ -65,6 +66,12 @@ impl Layout {
             Kind::Worker => 128,
         };
         Ipv4Addr::from_bits(Ipv4Addr::new(127, self.network, 0, 1).to_bits() + (block << 8) + node.index)
+    }
+
+    /// All but its answers to the lab's own status calls. They are matched on input, so that the sender is told nothing.
+    pub fn outgoing_packets(&self, node: Node) -> OutgoingPackets {
+        let matches = vec![format!("ip saddr {} ip daddr != 127.0.0.1", self.address(node))];
+        OutgoingPackets { table: format!("link_{}_{}", node.kind, node.index), hook: "input", matches }
     }
 
     pub fn endpoints(&self) -> Vec<String> {

@@ -7,6 +7,7 @@ pub mod layout;
 pub mod monitor;
 pub mod process;
 pub mod sandbox;
+pub mod slow;
 pub mod sys;
 mod throttle;
 mod volume;
@@ -17,7 +18,10 @@ use anyhow::{Context, Result, ensure};
 use gavel_sdk::proto::Role;
 use nix::sys::signal::Signal;
 
-use self::{clients::Clients, layout::Layout, monitor::Monitor, process::Process, sandbox::Janitor, volume::Volume};
+use self::{
+    clients::Clients, layout::Layout, monitor::Monitor, process::Process, sandbox::Janitor, slow::Slowdowns,
+    volume::Volume,
+};
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
     history::Exit,
@@ -44,6 +48,7 @@ pub struct Member {
     /// For a shard: its true disk has been set aside, and is put back if the shard stops.
     pub has_backup: bool,
     pub volume: Option<Volume>,
+    pub slowdowns: Slowdowns,
 }
 
 pub struct Rig {
@@ -76,6 +81,10 @@ impl Rig {
             let needs_volume = layout.workload.has_fault(node.kind, Action::needs_volume);
             let volume = needs_volume.then(|| Volume::create(layout.disk(node))).transpose()?;
             members.insert(node, Member { volume, ..Member::default() });
+        }
+        for node in with_disks().chain(layout.nodes(Kind::Worker)) {
+            let slowdowns = Slowdowns::prepare(&layout.workload, node.kind, layout.outgoing_packets(node))?;
+            members.entry(node).or_default().slowdowns = slowdowns;
         }
         layout.founders().try_for_each(|founder| layout.format_replica(founder))?;
         Ok(Self {
@@ -111,7 +120,8 @@ impl Rig {
         ensure!(!self.monitor.is_interrupted(), "interrupted");
         let mut command = self.layout.command(node);
         command.args(flags);
-        let mut process = Process::spawn(command, &self.layout.log(node), node.kind == Kind::Client)?;
+        let log = self.layout.log(node);
+        let mut process = self.member(node).slowdowns.spawn(command, &log, node.kind == Kind::Client)?;
         match node.kind {
             Kind::Replica => self.monitor.started(node.index, process.id()),
             Kind::Client => self.clients.attach(&mut process),
@@ -238,7 +248,7 @@ impl Drop for Rig {
     fn drop(&mut self) {
         // A process that is waiting for a frozen disk cannot die. Signalling all before reaping any is also far quicker.
         for member in self.members.values_mut() {
-            let _ = member.process.as_mut().map(|process| process.0.kill());
+            let _ = member.process.as_mut().map(|process| process.child.kill());
             let _ = member.volume.as_mut().map(Volume::thaw);
         }
     }

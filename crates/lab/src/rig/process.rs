@@ -2,9 +2,10 @@
 
 use std::{
     fs::{self, File},
-    os::unix::process::CommandExt,
+    os::{fd::OwnedFd, unix::process::CommandExt},
     path::Path,
     process::{Child, Command, ExitStatus, Stdio},
+    sync::{Arc, Mutex},
 };
 
 use anyhow::{Context, Result};
@@ -12,6 +13,7 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use rustix::process::{PidfdFlags, pidfd_open, pidfd_send_signal};
 
 use super::sys;
 
@@ -19,7 +21,17 @@ use super::sys;
 const TICKS_PER_SECOND: f64 = 100.0;
 
 /// Killed when dropped.
-pub struct Process(pub Child);
+pub struct Process {
+    pub child: Child,
+    /// It has been sent SIGSTOP, and no SIGCONT since, other than by a [`Suspender`].
+    is_paused: Arc<Mutex<bool>>,
+}
+
+/// Stops and continues a process from another thread, without ending a pause that [`Process::signal`] began.
+pub struct Suspender {
+    pidfd: OwnedFd,
+    is_paused: Arc<Mutex<bool>>,
+}
 
 impl Process {
     /// With `piped`, the caller gets its standard input and output. Everything else is appended to `log`.
@@ -31,19 +43,33 @@ impl Process {
         };
         // In a group of its own, so that Ctrl-C reaches only the lab, which then cleans up in order.
         sys::die_with_parent(command.stderr(log).env("NO_COLOR", "1").process_group(0));
-        Ok(Self(command.spawn().with_context(|| format!("cannot start {:?}", command.get_program()))?))
+        let child = command.spawn().with_context(|| format!("cannot start {:?}", command.get_program()))?;
+        Ok(Self { child, is_paused: Arc::default() })
     }
 
     pub fn id(&self) -> u32 {
-        self.0.id()
+        self.child.id()
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {
+        let mut is_paused = self.is_paused.lock().expect("nothing panics under this lock");
+        if matches!(signal, Signal::SIGSTOP | Signal::SIGCONT) {
+            *is_paused = signal == Signal::SIGSTOP;
+        }
         Ok(kill(Pid::from_raw(self.id() as i32), signal)?)
     }
 
+    /// A descriptor that is readable once the process has ended. Unlike its number, it never comes to mean another.
+    pub fn pidfd(&self) -> Result<OwnedFd> {
+        Ok(pidfd_open(rustix::process::Pid::from_child(&self.child), PidfdFlags::empty())?)
+    }
+
+    pub fn suspender(&self) -> Result<Suspender> {
+        Ok(Suspender { pidfd: self.pidfd()?, is_paused: self.is_paused.clone() })
+    }
+
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
-        self.0.try_wait().expect("it is our child")
+        self.child.try_wait().expect("it is our child")
     }
 
     /// Whether the kernel shows every thread as stopped.
@@ -55,8 +81,21 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+impl Suspender {
+    /// Returns false if the process has gone.
+    pub fn suspend(&self) -> bool {
+        pidfd_send_signal(&self.pidfd, rustix::process::Signal::STOP).is_ok()
+    }
+
+    /// Returns false if the process has gone, or has to stay paused.
+    pub fn resume(&self) -> bool {
+        let is_paused = self.is_paused.lock().expect("nothing panics under this lock");
+        !*is_paused && pidfd_send_signal(&self.pidfd, rustix::process::Signal::CONT).is_ok()
     }
 }
 

@@ -64,6 +64,9 @@ impl Active {
             Action::Replace => order = Some(Order::replace(rig, nodes[0])?),
             Action::Lead => order = Some(Order::lead(rig, nodes[0])?),
             Action::StallDisk => nodes.iter().try_for_each(|&node| rig.volume(node).freeze())?,
+            Action::SlowCpu | Action::SlowDisk | Action::SlowLink => {
+                nodes.iter().try_for_each(|&node| rig.member(node).slowdowns.begin(&fault))?;
+            }
             Action::FullDisk => {
                 for &node in &nodes {
                     (rig.member(node).provoked, rig.member(node).has_backup) = (true, false);
@@ -142,6 +145,9 @@ impl Active {
                 }
                 Action::StallDisk => rig.volume(node).thaw()?,
                 Action::FullDisk => rig.volume(node).make_room()?,
+                Action::SlowCpu | Action::SlowDisk | Action::SlowLink => {
+                    self.injected.evidence.push(format!("{node}: {}", member.slowdowns.end(action)?));
+                }
                 _ if action.restarts() => member.downs -= 1,
                 _ => {}
             }

@@ -19,7 +19,8 @@ pub fn cuts(layout: &Layout, action: Action, victims: &[Node]) -> Vec<Cut> {
     let both_ways = |kinds, loss| vec![outward(all(kinds), loss), inward(all(kinds), loss)];
     match action {
         Action::Isolate => both_ways(&[Replica, Client, Shard, Worker], Loss::Everything),
-        Action::Lossy => both_ways(&[Replica, Client, Shard, Worker], Loss::OneInTwenty),
+        Action::Lossy => both_ways(&[Replica, Client, Shard, Worker], Loss::LOSSY),
+        Action::LossyPeers => both_ways(&[Replica], Loss::LOSSY_PEERS),
         Action::Split => both_ways(&[Replica], Loss::Everything),
         Action::Strand => both_ways(&[Client, Shard, Worker], Loss::Everything),
         Action::Deafen => vec![inward(all(&[Replica]), Loss::Data)],

@@ -65,7 +65,11 @@ impl<'a> Timetable<'a> {
                 let clients = self.workload.hosted(Kind::Client, process);
                 (up_to(clients.end) - up_to(clients.start)) as u32
             };
-            rig.clients.tell(|process| Command::Burst { operations: share(process), abandon: fault.abandon_burst })?;
+            rig.clients.tell(|process| Command::Burst {
+                operations: share(process),
+                abandon: fault.abandon_burst,
+                small: fault.small_burst,
+            })?;
         }
         active.confirm(rig).with_context(failed)?;
         progress.event(&active.describe());

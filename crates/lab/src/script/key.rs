@@ -15,6 +15,8 @@ const ENQUEUED_SUFFIX: &str = ".job-0";
 pub const TEXT_PREFIX: &str = "order-";
 pub const TEXT_SUFFIX: &str = "-ship";
 const HALF: u64 = (1 << 31) - 1;
+/// The bit of an operation that marks it as small. It is above any serial, and within the 62 bits that a UUID key holds.
+const SMALL: u64 = 1 << 55;
 
 /// Why an operation was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +27,8 @@ pub enum Origin {
     Probe,
 }
 
-/// A transaction or a job. From the lowest bit: enqueued by a transaction (1), job (1), origin (2), process (10), serial.
+/// A transaction or a job. From the lowest bit: enqueued by a transaction (1), job (1), origin (2), process (10),
+/// serial (41), small (1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Op(u64);
 
@@ -47,6 +50,15 @@ impl Op {
 
     pub fn is_job(self) -> bool {
         self.0 & 3 != 0
+    }
+
+    /// An operation like this one, but with tiny payloads, whatever sizes the workload asks for.
+    pub fn small(self) -> Self {
+        Self(self.0 | SMALL)
+    }
+
+    pub fn is_small(self) -> bool {
+        self.0 & SMALL != 0
     }
 
     /// The job that this transaction enqueues, if it has one. It sorts right after the transaction.
@@ -146,7 +158,7 @@ mod tests {
     fn keys_turn_back_into_operations_and_other_keys_do_not() {
         for (style, version) in [(KeyStyle::Uuid7, Some(7)), (KeyStyle::Uuid4, Some(4)), (KeyStyle::Text, None)] {
             let codec = KeyCodec { style, salt: 5 };
-            let op = Op::new(Origin::Probe, 1023, 80_000_000, false);
+            let op = Op::new(Origin::Probe, 1023, 80_000_000, false).small();
             let key = codec.key(op, 1_800_000_000_000_000);
             assert_eq!(Uuid::try_parse(&key).ok().map(|uuid| uuid.get_version_num()), version);
             assert_eq!((codec.op(&key), op.origin()), (op, Origin::Probe));

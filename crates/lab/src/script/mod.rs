@@ -13,12 +13,14 @@ use rand_distr::Zipf;
 pub use arrivals::Arrivals;
 pub use key::{KeyCodec, Op, Origin};
 
-use crate::workload::{Kind, Workload};
+use crate::workload::{Kind, Mix, Workload};
 
 /// What every item starts with: more than any run can take from it.
 pub const INITIAL_STOCK: u64 = 1 << 40;
 /// More than any item can come to hold.
 const TOO_MUCH: i64 = 1 << 60;
+/// The payload of a small operation. A part is longer, since its JSON is never cut short.
+const SMALL_PAYLOAD_BYTES: u32 = 16;
 pub const ITEM_PREFIX: &str = "sku-";
 
 pub type Random = Xoshiro256PlusPlus;
@@ -88,7 +90,7 @@ impl Script {
                 shard,
                 item: rank(rng, &self.items),
                 add: if parts.is_empty() { -taken } else { each },
-                bytes: settings.payload_bytes.draw(rng),
+                bytes: payload_bytes(op, &settings.payload_bytes, rng),
                 padding_seed: rng.next_u64(),
             });
         }
@@ -112,7 +114,7 @@ impl Script {
             delay_ms: settings.delay_ms.draw(rng),
             fails_first: rng.random_bool(settings.fail_first),
             at_most_once: rng.random_bool(settings.at_most_once),
-            bytes: settings.payload_bytes.draw(rng),
+            bytes: payload_bytes(op, &settings.payload_bytes, rng),
             padding_seed: rng.next_u64(),
         };
         match op.origin() {
@@ -144,6 +146,10 @@ impl Script {
 
 pub fn queue_name(queue: u32) -> String {
     format!("queue-{queue}")
+}
+
+fn payload_bytes(op: Op, sizes: &Mix, rng: &mut Random) -> u32 {
+    if op.is_small() { SMALL_PAYLOAD_BYTES } else { sizes.draw(rng) }
 }
 
 fn rank(rng: &mut Random, zipf: &Zipf<f64>) -> u32 {

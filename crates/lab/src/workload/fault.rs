@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Workload;
 
+/// `slow_cpu` lets a process run once in this long.
+pub const SLOW_CPU_PERIOD_MS: u32 = 100;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Fault {
@@ -22,10 +25,14 @@ pub struct Fault {
     /// Extra operations that the clients send all at once, as soon as the fault has bitten.
     pub burst: u32,
     pub abandon_burst: bool,
+    /// The burst has tiny payloads, so that a limit on the bytes in flight admits as much of it as it can.
+    pub small_burst: bool,
     /// For `corrupt`: only damage a file whose path in the data directory starts with this.
     pub file: Option<String>,
     /// Once the node is down, note every key that its files hold.
     pub search_disk: bool,
+    /// For `slow_cpu`: how long the process runs in each period.
+    pub running_ms: u32,
 }
 
 impl Default for Fault {
@@ -41,8 +48,10 @@ impl Default for Fault {
             except: None,
             burst: 0,
             abandon_burst: false,
+            small_burst: false,
             file: None,
             search_disk: false,
+            running_ms: 20,
         }
     }
 }
@@ -63,6 +72,8 @@ impl Workload {
         Some(match self.fault[fault].target.as_str() {
             "leader" => Target::Leader,
             "follower" => Target::Follower,
+            // Every gateway is part of a replica, and a leader's holds the fewest connections.
+            "gateway" => Target::Follower,
             "replica" => Target::Any(Kind::Replica),
             "shard" => Target::Any(Kind::Shard),
             "worker" => Target::Any(Kind::Worker),
@@ -120,10 +131,15 @@ pub enum Action {
     Strand,
     CutLink,
     Lossy,
+    /// Loses packets between a replica and the others, and none of its clients'.
+    LossyPeers,
     /// Keeps back what a replica sends to shards and workers, while their messages still reach it.
     Hold,
     StallDisk,
     FullDisk,
+    SlowCpu,
+    SlowDisk,
+    SlowLink,
     Replace,
     Lead,
 }
@@ -141,7 +157,7 @@ impl Action {
 
     pub fn needs_firewall(self) -> bool {
         use Action::*;
-        matches!(self, Isolate | Split | Deafen | Strand | CutLink | Lossy | Hold)
+        matches!(self, Isolate | Split | Deafen | Strand | CutLink | Lossy | LossyPeers | Hold | SlowLink)
     }
 
     /// The node's data must be on a file system of its own.

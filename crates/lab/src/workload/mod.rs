@@ -12,7 +12,7 @@ use std::{fs, ops::Range, path::Path};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-pub use fault::{Action, Fault, Kind, Node, Target};
+pub use fault::{Action, Fault, Kind, Node, SLOW_CPU_PERIOD_MS, Target};
 pub use mix::Mix;
 
 /// What one single-threaded load process carries with room to spare. An operation with a packet to itself costs

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Action, KeyStyle, Kind, Workload};
+use super::{Action, KeyStyle, Kind, SLOW_CPU_PERIOD_MS, Workload};
 
 /// An operation's number has ten bits for the process that made it.
 const MOST_LOAD_PROCESSES: u32 = 1024;
@@ -71,7 +71,7 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     use Action::*;
     let fault = &workload.fault[index];
     let target = workload.find_target(index);
-    target.context("target must be leader, follower, replica, shard, worker, client or an earlier name")?;
+    target.context("target must be leader, follower, replica, gateway, shard, worker, client or an earlier name")?;
     let kind = workload.target_kind(index);
     ensure!((0.0..workload.duration_s).contains(&fault.at_s), "at_s must be from 0 to below duration_s");
     ensure!(fault.for_s.is_finite() && fault.for_s >= 0.0, "for_s must be 0 or more");
@@ -85,10 +85,21 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     let applies = match kind {
         _ if fault.action.is_order() => kind == Kind::Replica,
         Kind::Replica | Kind::Client => true,
-        Kind::Shard => !matches!(fault.action, Strand | CutLink | Hold),
-        Kind::Worker => !matches!(fault.action, Strand | CutLink | Hold | StallDisk | FullDisk | Corrupt),
+        Kind::Shard => !matches!(fault.action, Strand | CutLink | Hold | LossyPeers | SlowLink),
+        Kind::Worker => !matches!(
+            fault.action,
+            Strand | CutLink | Hold | LossyPeers | SlowLink | SlowDisk | StallDisk | FullDisk | Corrupt
+        ),
     };
     ensure!(applies, "it would do nothing to a {kind}; choose another fault or target");
+    ensure!(
+        (1..SLOW_CPU_PERIOD_MS).contains(&fault.running_ms),
+        "running_ms must be from 1 to below {SLOW_CPU_PERIOD_MS}"
+    );
+    ensure!(
+        kind != Kind::Shard || fault.action != SlowDisk || workload.cluster.shard_sync,
+        "a shard that does not sync never waits for its disk; set cluster.shard_sync = true"
+    );
     ensure!(
         kind != Kind::Shard || fault.action != PowerLoss || workload.cluster.shard_sync,
         "a shard that does not sync keeps no promise through a power loss; set cluster.shard_sync = true"
@@ -122,6 +133,7 @@ mod tests {
             ("[[fault]]\ndo = 'melt'", &[], "melt"),
             ("[[fault]]\ntarget = 'nobody'", &[], "target must be"),
             ("[[fault]]\ndo = 'full_disk'\ntarget = 'worker'", &[], "nothing to a worker"),
+            ("[[fault]]\ndo = 'slow_cpu'\nrunning_ms = 100", &[], "running_ms"),
         ] {
             let error = format!("{:#}", parse(text, settings, 1.0).unwrap_err());
             assert!(error.contains(named), "{error}");

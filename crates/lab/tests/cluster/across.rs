@@ -4,7 +4,10 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::lab::{self, Lab};
+use crate::{
+    lab::{self, Lab},
+    slow,
+};
 
 const WORKLOAD: &str = r#"
 warmup_s = 1
@@ -84,6 +87,43 @@ fn shares_with_skewed_clocks_merge_into_one_checked_run() {
     }
     assert_eq!(faults[4]["nodes"].as_array().unwrap().len(), 3);
     assert!(fs::read_to_string(lab.out.join("report.html")).unwrap().contains("part-1"));
+}
+
+/// A share fails if a fault of its own stopped, delayed or dropped nothing.
+#[test]
+fn shares_inject_the_slow_faults_and_leave_no_rules_behind() {
+    let workload = r#"
+        warmup_s = 1
+        duration_s = 10
+        cluster = { replicas = 3, shards = 2, workers = 2, clients = 8 }
+        transactions = { rate = 100 }
+        jobs = { rate = 100 }
+        fault = [
+            { at_s = 1, do = "slow_link", target = "replica", for_s = 2 },
+            { at_s = 3.5, do = "slow_cpu", target = "replica", for_s = 2 },
+            { at_s = 5.5, do = "slow_disk", target = "replica", count = 3, for_s = 2 },
+            { at_s = 8, do = "lossy_peers", target = "replica", for_s = 1.5 },
+        ]
+    "#;
+    let operator = r#"
+        PATH=$PATH:/usr/sbin:/sbin
+        ip link set lo up || exit
+        plan="workload.toml --parts 1 --replicas 127.0.1.1:7401,127.0.1.2:7401,127.0.1.3:7401"
+        for role in "--part 0 --local-address 127.0.2.1" "--replica 0" "--replica 1" "--replica 2"; do
+            "$1" share $plan --merge 127.0.0.1:7400 --out shares --data data $role &
+        done
+        "$1" merge $plan --listen 127.0.0.1:7400 --out . || exit
+        wait
+        ! nft list tables | grep gavel
+    "#;
+    let lab = Lab::new();
+    if operate(&lab, workload, operator) {
+        let report = lab.report();
+        slow::assert_packets_halved(&report["faults"][0]);
+        slow::assert_mostly_stopped(&report["faults"][1]);
+        let with_slow_disks = &report["seconds"][6];
+        assert!(with_slow_disks["jobs"]["saved_ms"]["p50"].as_f64() >= Some(50.0), "{with_slow_disks}");
+    }
 }
 
 /// A starved machine does by chance what the operator does here: the last question before the second kill goes unanswered.

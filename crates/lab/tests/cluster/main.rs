@@ -4,5 +4,6 @@ mod across;
 mod faults;
 mod lab;
 mod secured;
+mod slow;
 mod tool;
 mod versus;

@@ -142,6 +142,7 @@ impl Replica<'_> {
                 ensure!(self.wait(SIGNAL_WITHIN, is_stopped)?, "{node} did not pause");
                 injected.evidence.push(format!("the kernel showed every thread of {node} as stopped"));
             }
+            Action::SlowCpu | Action::SlowDisk | Action::SlowLink => self.slowdowns.begin(fault)?,
             action if action.restarts() => {
                 self.signal(if action == Action::Stop { SIGTERM } else { SIGKILL })?;
                 let (mut server, mut status) = (self.server.take().expect("it was signalled"), None);
@@ -172,6 +173,9 @@ impl Replica<'_> {
         }
         injected.lifting = clock::now();
         drop(rules);
+        if matches!(injected.action, Action::SlowCpu | Action::SlowDisk | Action::SlowLink) {
+            injected.evidence.push(format!("{}: {}", self.node, self.slowdowns.end(injected.action)?));
+        }
         if injected.action == Action::Pause && self.server.is_some() {
             self.signal(SIGCONT)?;
         } else if injected.action.restarts() {

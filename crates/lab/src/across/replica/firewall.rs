@@ -6,8 +6,9 @@ use anyhow::Result;
 
 use crate::{
     rig::{
-        firewall,
-        sys::{tool, tool_with_input},
+        firewall::{self, Loss},
+        slow::OutgoingPackets,
+        sys::tool_with_input,
     },
     workload::Action,
 };
@@ -17,35 +18,69 @@ pub struct Rules {
     table: String,
 }
 
+/// How nftables can tell a replica's packets, in one direction.
+struct Traffic {
+    hook: &'static str,
+    peers: Vec<String>,
+    /// Clients, shards and workers.
+    users: Vec<String>,
+}
+
+impl Traffic {
+    fn incoming(replicas: &[SocketAddrV4], replica: u32) -> Self {
+        Self::new("input", replicas, replica, 's', 'd')
+    }
+
+    fn outgoing(replicas: &[SocketAddrV4], replica: u32) -> Self {
+        Self::new("output", replicas, replica, 'd', 's')
+    }
+
+    /// `far` and `near` are the letters that nft puts before "addr" and "port", for each end of a packet.
+    fn new(hook: &'static str, replicas: &[SocketAddrV4], replica: u32, far: char, near: char) -> Self {
+        let own = replicas[replica as usize];
+        let here = format!("ip {near}addr {}", own.ip());
+        let peers = replicas.iter().filter(|&&peer| peer != own).flat_map(|peer| {
+            let between = format!("{here} ip {far}addr {}", peer.ip());
+            let ports = [(near, own.port() + 1), (far, peer.port() + 1)];
+            ports.map(|(end, port)| format!("{between} tcp {end}port {port}"))
+        });
+        // The share goes on watching its replica, from one of these addresses.
+        let users = format!("{here} ip {far}addr != {{ {}, 127.0.0.1 }} tcp {near}port {}", own.ip(), own.port());
+        Self { hook, peers: peers.collect(), users: vec![users] }
+    }
+
+    fn all(self) -> Vec<String> {
+        [self.peers, self.users].concat()
+    }
+
+    /// Which of these packets a fault hits, and how.
+    fn hit_by(self, action: Action) -> (Vec<String>, Loss) {
+        match action {
+            Action::Split => (self.peers, Loss::Everything),
+            Action::Strand => (self.users, Loss::Everything),
+            Action::LossyPeers => (self.peers, Loss::LOSSY_PEERS),
+            Action::Deafen if self.hook == "input" => (self.peers, Loss::Data),
+            Action::Deafen => (Vec::new(), Loss::Data),
+            _ => (self.all(), Loss::Everything),
+        }
+    }
+}
+
+pub fn outgoing_packets(replicas: &[SocketAddrV4], replica: u32) -> OutgoingPackets {
+    let traffic = Traffic::outgoing(replicas, replica);
+    OutgoingPackets { table: format!("gavel_lab_{replica}_link"), hook: traffic.hook, matches: traffic.all() }
+}
+
 impl Rules {
     pub fn install(replicas: &[SocketAddrV4], victim: u32, fault: usize, action: Action) -> Result<Self> {
-        let (own, table) = (replicas[victim as usize], format!("gavel_lab_{victim}_{fault}"));
-        // `far` and `near` are the letters that nft puts before "addr" and "port", for each end of a packet.
-        let rules = |far: char, near: char| {
-            let here = format!("ip {near}addr {}", own.ip());
-            let peers = replicas.iter().filter(|&&peer| peer != own).flat_map(|peer| {
-                let between = format!("{here} ip {far}addr {}", peer.ip());
-                let ports = [(near, own.port() + 1), (far, peer.port() + 1)];
-                ports.map(|(end, port)| format!("{between} tcp {end}port {port}"))
-            });
-            // The share goes on watching its replica, from one of these addresses.
-            let users = format!("{here} ip {far}addr != {{ {}, 127.0.0.1 }} tcp {near}port {}", own.ip(), own.port());
-            match action {
-                Action::Split => peers.collect(),
-                Action::Strand => vec![users],
-                // Bare acknowledgements pass. Without them, TCP would soon stop in the other direction too.
-                Action::Deafen if near == 'd' => {
-                    let data = |peer| ["meta length > 100", "tcp flags & psh == psh"].map(|it| format!("{peer} {it}"));
-                    peers.flat_map(data).collect()
-                }
-                Action::Deafen => Vec::new(),
-                _ => peers.chain([users]).collect(),
-            }
-        };
+        let table = format!("gavel_lab_{victim}_{fault}");
         let mut script = format!("table ip {table} {{\n");
-        for (hook, rules) in [("input", rules('s', 'd')), ("output", rules('d', 's'))] {
-            writeln!(script, "chain {hook} {{\ntype filter hook {hook} priority 0")?;
-            rules.iter().try_for_each(|rule| writeln!(script, "{rule} counter drop"))?;
+        for traffic in [Traffic::incoming(replicas, victim), Traffic::outgoing(replicas, victim)] {
+            writeln!(script, "chain {0} {{\ntype filter hook {0} priority 0", traffic.hook)?;
+            let (matches, loss) = traffic.hit_by(action);
+            for condition in loss.conditions() {
+                matches.iter().try_for_each(|packets| writeln!(script, "{packets} {condition} counter drop"))?;
+            }
             script += "}\n";
         }
         tool_with_input("nft --file -", &[], &(script + "}\n"))?;
@@ -53,14 +88,12 @@ impl Rules {
     }
 
     pub fn packets_dropped(&self) -> Result<u64> {
-        firewall::packets_dropped(&self.table)
+        firewall::packets_counted(&format!("table ip {}", self.table))
     }
 }
 
 impl Drop for Rules {
     fn drop(&mut self) {
-        if let Err(error) = tool(&format!("nft delete table ip {}", self.table), &[]) {
-            eprintln!("the firewall table {} must be deleted by hand: {error:#}", self.table);
-        }
+        firewall::delete_table(&self.table);
     }
 }

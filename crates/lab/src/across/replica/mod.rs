@@ -25,8 +25,9 @@ use crate::{
         START_WITHIN, files,
         monitor::{Monitor, audit_until_agreed, is_idle},
         process::{self, Process},
+        slow::Slowdowns,
     },
-    workload::Node,
+    workload::{Kind, Node},
 };
 
 const MOST_CRASHES: usize = 5;
@@ -38,6 +39,7 @@ pub struct Replica<'a> {
     keyring: Keyring,
     monitor: Monitor,
     server: Option<Process>,
+    slowdowns: Slowdowns,
     /// How many faults are keeping it down.
     downs: u32,
     /// When a fault last bit it. What it said before then is out of date.
@@ -55,6 +57,8 @@ impl<'a> Replica<'a> {
         let keyring = Keyring::open(share.authority.as_deref())?;
         let monitor = Monitor::start(vec![share.plan.replicas[share.number as usize].to_string()], &keyring)?;
         let (node, earlier) = (Node::replica(share.number), faults::Vigil::read(share)?);
+        let packets = firewall::outgoing_packets(&share.plan.replicas, node.index);
+        let slowdowns = Slowdowns::prepare(&share.plan.workload, Kind::Replica, packets)?;
         let (downs, bitten_at, faults, exits, audits) = Default::default();
         Ok(Self {
             share,
@@ -63,6 +67,7 @@ impl<'a> Replica<'a> {
             keyring,
             monitor,
             server: None,
+            slowdowns,
             downs,
             bitten_at,
             faults,
@@ -108,7 +113,7 @@ impl<'a> Replica<'a> {
             None => command.arg("--insecure"),
         };
         command.args(&plan.workload.cluster.server_flags);
-        let server = Process::spawn(command, &self.share.log(self.node), false)?;
+        let server = self.slowdowns.spawn(command, &self.share.log(self.node), false)?;
         self.monitor.started(0, server.id());
         self.server = Some(server);
         Ok(())

@@ -214,6 +214,21 @@ fn without_a_majority_writes_get_an_explicit_error() {
 }
 
 #[test]
+fn being_slow_excuses_a_replica_from_nothing() {
+    for action in [Action::SlowCpu, Action::SlowDisk, Action::SlowLink, Action::LossyPeers] {
+        breaks(&[ServiceResumes], |s| {
+            s.fault(action, &replicas(&[0, 1, 2]), 10_000, 20_000);
+            s.write(None, 10_001, 15_100, job(Waiting, 0, 0), true);
+        });
+        breaks(&[ExplicitErrorWithoutMajority], |s| {
+            s.fault(action, &replicas(&[0]), 10_000, 20_000);
+            s.fault(Action::Split, &replicas(&[0]), 10_000, 20_000);
+            s.write(Some(0), 11_000, 13_500, NO_QUORUM, false);
+        });
+    }
+}
+
+#[test]
 fn an_old_disk_makes_no_majority() {
     for (action, broken) in [(Action::OldDisk, &[NoWriteWithoutMajority][..]), (Action::Kill, &[])] {
         breaks(broken, |s| {

@@ -12,7 +12,7 @@ pub enum Command {
     /// Start the warm-up at this moment.
     Start(Micros),
     /// Send extra operations now, each client in turn.
-    Burst { operations: u32, abandon: bool },
+    Burst { operations: u32, abandon: bool, small: bool },
     /// Drop the connections of those of these clients that live here.
     Disconnect(Vec<u32>),
     /// This replica is leaving the group, so the final reads pass it over.

@@ -219,10 +219,12 @@ impl Load {
     async fn obey(&'static self, mut commands: mpsc::Receiver<Command>, deadlines: Deadlines) {
         loop {
             match commands.recv().await {
-                Some(Command::Burst { operations, abandon }) => {
+                Some(Command::Burst { operations, abandon, small }) => {
                     let due = clock::now();
                     for caller in (0..self.callers.len()).cycle().take(operations as usize) {
-                        self.launch(self.draw(Origin::Load, due).0, caller, abandon, deadlines);
+                        let op = self.draw(Origin::Load, due).0.op;
+                        let op = if small { op.small() } else { op };
+                        self.launch(Sent { op, due }, caller, abandon, deadlines);
                     }
                     // Tasks start in order, so after this one has run, all of the burst has been sent.
                     tokio::spawn(async {}).await.expect("it does nothing");
