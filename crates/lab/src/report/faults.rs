@@ -118,7 +118,9 @@ fn lasting_effect(figures: &Figures, fault: &Injected) -> Option<LastingEffect> 
     let p99_before = worst_p99(figures, &(figures.measured.start..first_began.saturating_sub(IN_FLIGHT_MS)));
     let p99_from_5s = worst_p99(figures, &(figures.ms(fault.began) + AFTERMATH_MS..figures.ms(fault.lifting)));
     let both_were_measured = p99_before > 0.0 && p99_from_5s > 0.0;
-    both_were_measured.then(|| LastingEffect { p99_before, p99_from_5s, p99_ratio: p99_from_5s / p99_before })
+    // Rounded up, so that rounding never meets a limit.
+    let p99_ratio = (100.0 * p99_from_5s / p99_before).ceil() / 100.0;
+    both_were_measured.then_some(LastingEffect { p99_before, p99_from_5s, p99_ratio })
 }
 
 /// The longest that a probe which was sent during the fault waited, and then was not saved.
