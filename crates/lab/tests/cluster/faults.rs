@@ -14,6 +14,21 @@ fn passes(name: &str, flags: &[&str]) {
     }
 }
 
+/// Scaling also shrinks the burst, and so hides any limit on what a leader admits. Here only the steady load is small.
+/// The leader is given a second to notice the split, since two cores cannot make and save the burst in 200 ms.
+#[test]
+fn orphan_suffix_with_its_whole_burst() {
+    let settings = [
+        "transactions.rate=200",
+        "jobs.rate=100",
+        "cluster.shards=12",
+        "cluster.workers=40",
+        "cluster.server_flags=['--failure-timeout', '1s']",
+        "warmup_s=1",
+    ];
+    passes("orphan-suffix", &Vec::from_iter(settings.into_iter().flat_map(|setting| ["--set", setting])));
+}
+
 /// The same run on replicas that are told to trust their disks, which loses acknowledged work. The lab has to notice.
 #[test]
 fn trusting_an_old_disk_is_caught() {
