@@ -136,9 +136,8 @@ mod tests {
         let process = sleeper(&cpu);
         cpu.begin(20).unwrap();
         process.signal(Signal::SIGSTOP).unwrap();
-        while !process.is_stopped() {
-            thread::yield_now();
-        }
+        // The process stops only when it is next scheduled.
+        thread::sleep(Duration::from_millis(500));
         assert_eq!(share_stopped(&process), 1.0);
         cpu.end().unwrap();
         assert!(process.is_stopped());
