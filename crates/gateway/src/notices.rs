@@ -7,7 +7,7 @@ use gavel_proto::{Addresses, Code, GoAway, Hello, PROTOCOL_VERSION, Problem, Una
 use crate::{
     Gateway, Life, StreamId, retry_later,
     streams::{Greeting, Told},
-    tuning::{DRAIN_WITHIN, MOVE_AFTER, MOVE_SPACING, RETRY_AFTER},
+    tuning::{DRAIN_WITHIN, EMBEDDED_OUTAGE_NOTICE, MOVE_AFTER, MOVE_SPACING, RETRY_AFTER},
 };
 
 /// Sends streams away a few at a time, so that the other gateways see no storm of connections.
@@ -31,9 +31,9 @@ pub(crate) struct Availability {
 }
 
 impl Availability {
-    fn note(&mut self, is_serving: bool, now: Duration) {
+    fn note(&mut self, is_serving: bool, settles_in: Duration, now: Duration) {
         if std::mem::replace(&mut self.is_serving, is_serving) != is_serving {
-            self.settles_at = Some(if self.settles_at.is_some() { now + MOVE_AFTER } else { now });
+            self.settles_at = Some(if self.settles_at.is_some() { now + settles_in } else { now });
         }
     }
 }
@@ -74,10 +74,18 @@ impl Gateway {
         self.unavailable().or_else(|| (leader_only && self.home_follows()).then(not_leader))
     }
 
-    /// An embedded gateway usually fails alone, with its replica, and so does one that is stopping.
+    /// An embedded gateway usually fails alone, with its replica, so it waits only for the others to miss a heartbeat.
+    fn settling_time(&self, is_serving: bool) -> Duration {
+        match (self.settings.is_embedded, is_serving) {
+            (false, _) => MOVE_AFTER,
+            (true, false) => EMBEDDED_OUTAGE_NOTICE,
+            (true, true) => Duration::ZERO,
+        }
+    }
+
+    /// A gateway that is stopping fails alone.
     fn is_settling(&self) -> bool {
-        let has_just_changed = self.availability.settles_at.is_some_and(|at| self.now < at);
-        has_just_changed && !self.settings.is_embedded && self.life == Life::Running
+        self.availability.settles_at.is_some_and(|at| self.now < at) && self.life == Life::Running
     }
 
     fn home_follows(&self) -> bool {
@@ -109,7 +117,7 @@ impl Gateway {
     /// Tells each stream of any change in whether it is served. With a new home, participants must also claim again.
     pub(crate) fn announce_state(&mut self, has_new_home: bool) {
         let is_serving = self.unavailable().is_none();
-        self.availability.note(is_serving, self.now);
+        self.availability.note(is_serving, self.settling_time(is_serving), self.now);
         if !is_serving && self.is_settling() {
             return;
         }

@@ -32,6 +32,10 @@ pub const MOVE_AFTER: Duration = Duration::from_millis(750);
 /// Metric: `gavel_gateway_serving`.
 pub const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How long an embedded gateway refuses calls before it tells its streams to look elsewhere. Replicas notice the loss of
+/// a majority a heartbeat or two apart, and streams would move to those that are later. Metric: `gavel_gateway_streams`.
+pub const EMBEDDED_OUTAGE_NOTICE: Duration = Duration::from_millis(50);
+
 /// How long the admission queue may go without emptying before the gateway sheds load (CoDel's "interval").
 /// It must outlast an election and its backlog. Metric: `gavel_gateway_shedding`.
 pub const QUEUE_INTERVAL: Duration = Duration::from_millis(500);
