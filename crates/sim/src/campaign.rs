@@ -241,7 +241,7 @@ impl World {
         let streams = Vec::from_iter(self.parties.iter().map(|party| party.gateway()));
         let homes = Vec::from_iter((0..self.env.profile.nodes()).map(|node| self.home_of(node)));
         format!(
-            "{transactions} transactions and {jobs} jobs are open; clients {waiting:?} are waiting; the parties' \
+            "{transactions} transactions and {jobs} jobs are open; parties {waiting:?} are waiting; the parties' \
              gateways: {streams:?}; the gateways' homes: {homes:?}; replicas: {:?}",
             replicas.collect::<Vec<_>>()
         )

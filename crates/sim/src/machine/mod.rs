@@ -211,8 +211,10 @@ impl Machine {
     }
 
     pub(crate) fn end_disk_stalls(&mut self) {
-        if let Some(Process { writes, keys, saves, .. }) = &mut self.process {
-            (writes.due, keys.due, saves.due) = Default::default();
+        if let Some(Process { writes, chores, keys, saves, .. }) = &mut self.process {
+            for due in [&mut writes.due, &mut chores.due, &mut keys.due, &mut saves.due] {
+                *due = Duration::ZERO;
+            }
         }
     }
 

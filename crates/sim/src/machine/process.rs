@@ -97,7 +97,7 @@ pub(crate) struct Process {
     outputs: VecDeque<(Duration, Output)>,
     inbox: Queue<Input>,
     pub(super) writes: Queue<(WriteNumber, Write)>,
-    chores: Queue<Output>,
+    pub(super) chores: Queue<Output>,
     pub(super) keys: Queue<KeyTask>,
     pub(super) saves: Queue<Save>,
 }

@@ -100,9 +100,13 @@ impl Party {
         self.wake_at.max(self.paused_until)
     }
 
-    /// Whether it has no more to ask.
+    /// Whether a client has no more to ask, or a shard that was given an old disk has had the cluster's verdict on it.
     pub(crate) fn is_done(&self) -> bool {
-        !matches!(&self.role, Role::Client(client) if !client.is_done())
+        match &self.role {
+            Role::Client(client) => client.is_done(),
+            Role::Shard(shard) => !shard.is_on_old_disk(),
+            Role::Worker(_) => true,
+        }
     }
 
     pub(crate) fn shard(&mut self) -> &mut ShardHost {

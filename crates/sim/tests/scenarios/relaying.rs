@@ -124,8 +124,8 @@ fn a_gateway_that_wakes_and_changes_its_home_does_not_take_a_session_back() {
 fn an_old_home_that_detaches_a_worker_late_does_not_undo_its_new_claim() {
     gateway_story(|world, home| {
         world.attach(WORKER, GATEWAY);
-        // It wakes to find the worker gone before it has applied the new claim.
-        world.inject(Pause(home, ms(600)));
+        // It hears that the worker has gone after the new claim is committed, and before it has applied that.
+        world.all([StallLog(home, ms(600)), HangLink(GATEWAY, home, ms(400))]);
         world.run(ms(1200));
         world.save(GATEWAY, "x");
         world.run(ms(100));
