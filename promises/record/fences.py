@@ -32,16 +32,14 @@ class Impostor:
             await self.process.wait()
 
     def send(self, kind, epoch, cluster="a", **body):
-        self.call.send(
-            {"items": [{"id": self.id, kind: {"cluster": cluster, "epoch": epoch, **body}}], "patience_ms": 2000}
-        )
+        self.call.send({"items": [{"id": self.id, kind: {"cluster": cluster, "epoch": epoch, **body}}]})
 
     async def _serve(self, reader, writer):
         call, listening = await Call.accept(reader, writer), None
         while True:
             listening = listening or asyncio.create_task(call.receive())
             await asyncio.wait([listening], timeout=0.05)
-            call.send({"patience_ms": 2000})
+            call.send({})
             if listening.done():
                 if listening.exception():
                     return
@@ -51,7 +49,7 @@ class Impostor:
 
     def _answer(self, call, item):
         if "hello" in item:
-            call.send({"items": [{"id": 0, "welcome": {"cluster": "a", "replica": "impostor"}}], "patience_ms": 2000})
+            call.send({"items": [{"id": 0, "welcome": {"cluster": "a", "gateway": "impostor"}}]})
         elif "open_shard" in item or "open_worker" in item:
             self.call, self.id = call, item["id"]
             self.send("session_opened", self.epoch, session=1, lease_ms=60000)
@@ -130,8 +128,8 @@ async def _worker(impostor, gavel, folder):
     yield "a worker is sent another cluster's work", [0, 1], await outcome("foreign", 5)
 
 
-async def record(gavel, out):
-    events = [{"kind": "run", "scenario": "fences", "seed": 0, "machines": 1, "secure": False}]
+async def record(gavel, out, gateways):
+    events = [{"kind": "run", "scenario": "fences", "seed": 0, "machines": 1, "gateways": 0, "secure": False}]
     for victim in _shard, _worker:
         impostor = Impostor()
         with tempfile.TemporaryDirectory() as folder:
