@@ -12,6 +12,7 @@ from .site import command
 
 # Each election grants a fresh lease.
 MUTE_LEASES = 4
+PASSING_CODES = "unsent", "unanswered", "outcome_unknown", "no_quorum", "recovering", "overloaded", "conflict"
 
 
 class Refusals:
@@ -119,7 +120,7 @@ class Refusals:
             answer = await self.client.call(
                 "submit", work.noun, key, self.endpoint, "http", work.body, "saved", token, amount=1
             )
-            if answer["code"] not in ("unsent", "unanswered", "no_quorum", "recovering", "overloaded", "conflict"):
+            if answer["code"] not in PASSING_CODES:
                 break
             await asyncio.sleep(0.5)
         self._note(promise, what, wanted, answer["code"])

@@ -44,7 +44,9 @@ class Site:
         self.file = gzip.open(self.out / "record.jsonl.gz", "xt", compresslevel=1)  # noqa: SIM115
 
     def note(self, kind, **facts):
-        self.file.write(json.dumps({"kind": kind, "machine": self.index, "at": time.time()} | facts) + "\n")
+        # Streams that were left open go on hearing until the process ends.
+        if not self.file.closed:
+            self.file.write(json.dumps({"kind": kind, "machine": self.index, "at": time.time()} | facts) + "\n")
 
     def note_run(self):
         facts = {"machines": len(self.hosts), "gateways": len(self.gateways), "secure": bool(self.credentials)}
