@@ -37,15 +37,18 @@ class Impostor:
 
     async def _serve(self, reader, writer):
         call, listening = await Call.accept(reader, writer), None
+        greeted = False
         while True:
             listening = listening or asyncio.create_task(call.receive())
             await asyncio.wait([listening], timeout=0.05)
-            call.send({})
+            if greeted:
+                call.send({})
             if listening.done():
                 if listening.exception():
                     return
                 for item in listening.result()["items"]:
                     self._answer(call, item)
+                greeted = True
                 listening = None
 
     def _answer(self, call, item):

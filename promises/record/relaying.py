@@ -12,8 +12,8 @@ from ..wire.grpc import Call
 REFUSALS = "no_quorum", "recovering", "overloaded", "conflict", "shard_unavailable"
 CLAIM = {"name": "victim", "incarnation": 7, "serial": 1}
 SUBMISSION = {"submit_job": {"job": {"key": "key", "queue": "default"}, "wait_ms": 3000}}
-# A buffer that takes this much is taken to have no bound.
-UNBOUNDED_MIB = 128
+# The documents give no figure. A buffer that takes this much is taken to have no bound.
+UNBOUNDED_MIB = 512
 
 
 async def until(condition, patience_s=20):
@@ -28,7 +28,7 @@ class Replica:
 
     def __init__(self, name):
         self.name, self.link, self.address, self.addresses = name, None, None, []
-        self.is_home = self.is_silent = False
+        self.is_silent = False
         self.status, self.refusal = {"window_bytes": 1 << 20, "applied_index": 1, "follows": True}, None
         self.requests, self.released, self.mores = [], set(), 0
 
@@ -73,7 +73,7 @@ class Replica:
             directory = {"version": item["hello"]["highest_version"], "replica": self.name, "replicas": self.addresses}
             link.send({"status": self.status, "directory": directory})
         elif "ping" in item and not self.is_silent:
-            self.is_home, self.status["ping"] = item["ping"]["is_home"], item["id"]
+            self.status["ping"] = item["id"]
             link.send({"status": self.status})
 
 
@@ -93,8 +93,12 @@ class Rig:
         argv = ["gateway", "--name", "victim", "--cluster", "a", "--listen", "{}:{}".format(*self.address)]
         argv += ["--replicas", ",".join(self.replicas[0].addresses)]
         self.process = await asyncio.create_subprocess_exec(self.gavel, *argv, stderr=asyncio.subprocess.DEVNULL)
-        await until(lambda: all(each.link for each in self.replicas) and any(each.is_home for each in self.replicas))
-        self.stream = await self.open()
+        try:
+            await until(lambda: all(each.link for each in self.replicas))
+            self.stream = await self.open()
+        except BaseException:
+            await self.__aexit__()
+            raise
         self.stream.listener = lambda _, reply: self.heard.append(reply)
         return self
 
@@ -105,7 +109,9 @@ class Rig:
             replica.server.close()
 
     async def open(self):
-        stream = await Exchange.open(self.address, timeout=20)
+        async with asyncio.timeout(20):
+            while not (stream := await Exchange.open(self.address)):
+                await asyncio.sleep(0.05)
         await until(lambda: stream.welcome)
         return stream
 

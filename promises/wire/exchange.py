@@ -22,8 +22,8 @@ class Exchange:
         self.greeted = asyncio.Event()
         # What the gateway last said of itself. Exactly one of the first two is set on a stream that is open.
         self.welcome = self.unavailable = self.go_away_at = None
-        self.addresses = []
-        self.opened_at = self.heard_at = time.time()
+        self.gateway = None
+        self.heard_at = time.time()
         self.last_frame_was_empty = self.ended = False
         reading = asyncio.create_task(self._read())
         _reading.add(reading)
@@ -96,8 +96,8 @@ class Exchange:
             self.go_away_at = self.go_away_at or self.heard_at
         elif "problem" in reply:
             self.close()
-        if listing := reply.get("welcome") or reply.get("addresses"):
-            self.addresses = listing["addresses"]
+        if self.welcome:
+            self.gateway = self.welcome["gateway"]
         if self.welcome or self.unavailable or self.ended:
             self.greeted.set()
 
