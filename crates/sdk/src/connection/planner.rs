@@ -198,7 +198,7 @@ impl Planner {
     }
 
     fn backoff_limit(&self) -> Duration {
-        let serving = self.stream.as_ref().filter(|stream| !stream.is_told_to_go && !self.is_silent());
+        let serving = self.stream.as_ref().filter(|stream| !stream.is_told_to_go);
         if let Some(problem) = serving.and_then(|stream| stream.unavailable.as_ref()) {
             // All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
             let spread = Duration::from_millis(problem.retry_after_ms.into()).max(FIRST_BACKOFF);
@@ -243,8 +243,9 @@ impl Planner {
         at.is_some_and(|at| self.now >= at)
     }
 
+    /// A stream that is unavailable is already looking elsewhere, and would gain nothing by moving to another like it.
     pub fn is_silent(&self) -> bool {
-        self.is_due(self.silent_at())
+        self.is_due(self.silent_at()) && self.stream.as_ref().is_some_and(|stream| stream.unavailable.is_none())
     }
 
     fn wants_another_gateway(&self) -> bool {

@@ -171,7 +171,7 @@ func (p *planner) backOff() { p.search = &search{since: p.now, fraction: rand.Fl
 
 func (p *planner) backoffLimit() time.Duration {
 	switch s := p.stream; {
-	case s != nil && s.unavailable != nil && !s.isToldToGo && !p.isSilent():
+	case s != nil && s.unavailable != nil && !s.isToldToGo:
 		// All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
 		spread := max(time.Duration(s.unavailable.RetryAfterMs)*time.Millisecond, firstBackoff)
 		return doubled(spread, p.attempts, 8*spread)
@@ -222,7 +222,10 @@ func (p *planner) nextStepAt() time.Duration {
 	return p.search.since + time.Duration(p.search.fraction*float64(p.backoffLimit()))
 }
 
-func (p *planner) isSilent() bool { return p.now >= p.silentAt() }
+// isSilent is false for a stream that is unavailable, which would gain nothing by moving to another like it.
+func (p *planner) isSilent() bool {
+	return p.stream != nil && p.stream.unavailable == nil && p.now >= p.silentAt()
+}
 
 func (p *planner) wantsAnotherGateway() bool {
 	return p.stream == nil || p.stream.isToldToGo || p.isSilent() || p.stream.unavailable != nil

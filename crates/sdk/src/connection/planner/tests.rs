@@ -238,6 +238,14 @@ fn an_outage_moves_nothing_and_is_probed_as_slowly_as_the_gateway_asks() {
 }
 
 #[test]
+fn a_late_answer_in_an_outage_moves_nothing() {
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Answers, 0);
+    rig.planner.hear(&unavailable(u32::MAX));
+    assert_eq!(rig.next(), (ms(1000), Action::Ping));
+    assert_eq!(rig.next(), (ms(2000), Action::GiveUp));
+}
+
+#[test]
 fn even_an_idle_client_leaves_an_unavailable_gateway_for_one_that_serves() {
     let (mut rig, _) = Rig::connected(&["a", "b"], Need::Nothing, 0);
     rig.planner.hear(&unavailable(1000));

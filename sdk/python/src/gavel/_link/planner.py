@@ -255,7 +255,8 @@ class Planner:
         return self._stream.ping_sent_at + min(timeout, self._longest_timeout)
 
     def _is_silent(self) -> bool:
-        return self._now >= self._silent_at()
+        """Never for a stream that is unavailable, which would gain nothing by moving to another like it."""
+        return self._stream is not None and self._stream.unavailable is None and self._now >= self._silent_at()
 
     def _give_up_at(self) -> float:
         return self._stream.ping_sent_at + self._longest_timeout if self._stream else inf
