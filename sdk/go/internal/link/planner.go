@@ -281,7 +281,7 @@ func (p *planner) goOnSearching() action {
 // wakeAt is when poll will next have something to do, if nothing happens meanwhile.
 func (p *planner) wakeAt() time.Duration {
 	at := min(p.pingAt(), p.giveUpAt(), p.nextStepAt())
-	if p.isSilent() {
+	if p.now >= p.silentAt() {
 		return at
 	}
 	return min(at, p.silentAt())

@@ -199,7 +199,7 @@ class Planner:
 
     def wake_at(self) -> float:
         """When `poll` will next have something to do, if nothing happens meanwhile."""
-        silent_at = inf if self._is_silent() else self._silent_at()
+        silent_at = inf if self._now >= self._silent_at() else self._silent_at()
         return min(self._ping_at(), silent_at, self._give_up_at(), self._next_step_at())
 
     def problem(self) -> Error | None:
@@ -227,7 +227,7 @@ class Planner:
 
     def _backoff_limit(self) -> float:
         stream = self._stream
-        if stream and stream.unavailable and not stream.is_told_to_go and not self._is_silent():
+        if stream and stream.unavailable and not stream.is_told_to_go:
             # All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
             spread = max(stream.unavailable.retry_after, _FIRST_BACKOFF)
             return _doubled(spread, self._attempts, 8 * spread)
