@@ -104,7 +104,7 @@ def test_with_nowhere_to_go_it_gives_up_a_silent_stream_after_two_seconds(sdk: S
     assert client.answer(call)["state"] == "waiting"
 
 
-def test_a_long_wait_pings_less_and_less_and_an_idle_client_not_at_all(sdk: Sdk, proxy: Proxy, name: str) -> None:
+def test_a_long_wait_pings_less_and_less(sdk: Sdk, proxy: Proxy, name: str) -> None:
     sdk.keepalive_timeout = 0.5
     client, _ = connect(sdk, proxy, name)
 
@@ -115,10 +115,17 @@ def test_a_long_wait_pings_less_and_less_and_an_idle_client_not_at_all(sdk: Sdk,
     assert client.call("get_job", key=name, wait="finished", deadline_ms=4000)["key"] == name
     # They come after 0.25, 0.75, 1.75, 2.75 and 3.75 s. At a steady rate there would be 15.
     assert 1 <= pings() - before <= 8
-    client.call("get_job", key=name)
-    before = pings()
-    time.sleep(2)
-    assert pings() - before <= 1
+
+
+def test_a_client_whose_calls_are_answered_does_not_ping(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    sdk.keepalive_timeout = 1
+    client, stream = connect(sdk, proxy, name)
+    before = stream.pings
+    for _ in range(3):
+        client.call("get_job", key=name)
+        time.sleep(0.8)
+    # On a busy machine, one call may be slow enough to earn a ping.
+    assert stream.pings - before <= 1
 
 
 def test_after_go_away_it_is_served_until_it_has_moved_and_no_call_fails(sdk: Sdk, proxy: Proxy, name: str) -> None:

@@ -25,15 +25,15 @@ type Link struct {
 	wanted chan struct{} // tells the driver that somebody has begun to wait
 	cancel context.CancelFunc
 	done   chan struct{}
+	lastID atomic.Uint64
 	onward atomic.Pointer[Options]
 
 	mu      sync.Mutex
 	stream  *stream
 	trouble *pb.Problem   // why calls cannot be sent, if they cannot
 	changed chan struct{} // closed and replaced when they can, or never will
-	lastID  uint64
 	calls   map[uint64]chan *pb.Reply
-	waiting int // how many calls are in flight or held
+	held    int // how many calls are waiting for a gateway that serves
 }
 
 // ForClient starts connecting a link that carries calls.
@@ -61,9 +61,9 @@ func open(options Options, events chan *pb.Reply) (*Link, error) {
 		done:    make(chan struct{}),
 		trouble: pb.Problemf(pb.Code_CODE_NO_QUORUM, "no gateway has answered yet; check the endpoints"),
 		changed: make(chan struct{}),
-		lastID:  participantID,
 		calls:   map[uint64]chan *pb.Reply{},
 	}
+	l.lastID.Store(participantID)
 	l.onward.Store(&options)
 	known := newEndpoints(options.Endpoints, !options.FixedEndpoints)
 	plan := planner{endpoints: known, options: options, lastFailure: l.trouble.Detail}
@@ -97,8 +97,8 @@ func (l *Link) Send(request *pb.Request) {
 // Call waits for a gateway that serves, sends one request and waits for its reply.
 // Once the request is on its way, the only problem that the link itself reports is outcome_unknown.
 func (l *Link) Call(ctx context.Context, build func() *pb.Request) (*pb.Reply, *pb.Problem) {
-	id := l.beginCall()
-	defer l.endCall(id)
+	id := l.lastID.Add(1)
+	defer l.forget(id)
 	answer, problem := l.place(ctx, id, build)
 	if problem != nil {
 		return nil, problem
@@ -115,36 +115,29 @@ func (l *Link) Call(ctx context.Context, build func() *pb.Request) (*pb.Reply, *
 	return nil, pb.Problemf(pb.Code_CODE_OUTCOME_UNKNOWN, "%s; try again with the same key", why)
 }
 
-func (l *Link) beginCall() uint64 {
+func (l *Link) forget(id uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting++
-	l.lastID++
-	select {
-	case l.wanted <- struct{}{}:
-	default:
-	}
-	return l.lastID
-}
-
-func (l *Link) endCall(id uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.waiting--
 	delete(l.calls, id)
 }
 
 func (l *Link) place(ctx context.Context, id uint64, build func() *pb.Request) (<-chan *pb.Reply, *pb.Problem) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	select {
+	case l.wanted <- struct{}{}:
+	default:
+	}
 	for l.trouble.IsRetryable() && ctx.Err() == nil {
 		changed := l.changed
+		l.held++
 		l.mu.Unlock()
 		select {
 		case <-changed:
 		case <-ctx.Done():
 		}
 		l.mu.Lock()
+		l.held--
 	}
 	if l.trouble != nil {
 		return nil, l.trouble
@@ -174,7 +167,7 @@ func (l *Link) currentNeed() need {
 	defer l.mu.Unlock()
 	if l.events != nil {
 		return needsDeliveries
-	} else if l.waiting > 0 {
+	} else if l.held+len(l.calls) > 0 {
 		return needsAnswers
 	}
 	return needsNothing

@@ -49,8 +49,8 @@ class Link:
         self._participant = participant
         self._ids = itertools.count(_PARTICIPANT_ID + 1)
         self._calls: dict[int, asyncio.Future[pb.Reply | None]] = {}
-        self._waiting = 0
-        """How many calls are in flight or held."""
+        self._held = 0
+        """How many calls have yet to be sent."""
         self._stream: Stream | None = None
         self._attempt: Stream | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -94,19 +94,20 @@ class Link:
 
     async def call(self, build: Callable[[], pb.Request], deadline: float) -> pb.Reply:
         """Waits for a gateway that serves, sends one request and waits for its reply."""
-        call_id = next(self._ids)
-        self._waiting += 1
+        self._held += 1
         try:
             if self._planner.is_relaxed():
                 self._planner.note_call()
                 self.poll()
             stream = await self._serving_stream(deadline)
-            request = build()
-            request.id = call_id
+        finally:
+            self._held -= 1
+        request = build()
+        request.id = next(self._ids)
+        try:
             return await self._exchange(stream, request, deadline)
         finally:
-            self._waiting -= 1
-            self._calls.pop(call_id, None)
+            self._calls.pop(request.id, None)
 
     async def _serving_stream(self, deadline: float) -> Stream:
         now = asyncio.get_running_loop().time
@@ -136,7 +137,7 @@ class Link:
         return reply
 
     def _advance(self) -> None:
-        need = Need.ANSWERS if self._waiting else Need.NOTHING
+        need = Need.ANSWERS if self._held or self._calls else Need.NOTHING
         self._planner.advance(asyncio.get_running_loop().time(), Need.DELIVERIES if self._participant else need)
 
     def _perform(self, action: Action | Endpoint) -> None:
