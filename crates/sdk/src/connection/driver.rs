@@ -1,6 +1,6 @@
 //! The task behind a connection: it opens and reads streams, as the [`Planner`] directs.
 
-use std::{future::pending, pin::Pin, sync::Arc, time::Duration};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
 use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, reply};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -8,7 +8,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 
 use super::{
-    Options, StreamEvent, Tap,
+    Options, StreamEvent,
     multiplexer::{Multiplexer, moving},
     planner::{Action, Need, Planner},
     stream::{Greeted, connect},
@@ -23,6 +23,7 @@ pub(super) struct Driver {
     options: Options,
     pub(super) multiplexer: Arc<Multiplexer>,
     planner: Planner,
+    started: Instant,
     replies: Option<Streaming<Replies>>,
     attempt: Option<Attempt>,
     lingering: Option<AbortOnDropHandle<()>>,
@@ -37,53 +38,51 @@ impl Driver {
         }
         let planner = Planner::new(given, !options.fixed_endpoints, options.keepalive_timeout, fastrand::u64(..));
         let multiplexer = Arc::new(Multiplexer::new(&planner));
-        Ok(Self { options, multiplexer, planner, replies: None, attempt: None, lingering: None })
+        Ok(Self { options, multiplexer, planner, started: Instant::now(), replies: None, attempt: None, lingering: None })
     }
 
     pub(super) async fn run(mut self) {
-        let started = Instant::now();
-        let mut timer = std::pin::pin!(sleep_until(started));
+        let mut timer = std::pin::pin!(sleep_until(self.started));
         loop {
-            let event = tokio::select! {
+            tokio::select! {
                 biased;
-                frame = next_frame(&mut self.replies) => Event::Frame(frame),
-                outcome = outcome(&mut self.attempt) => Event::Attempt(outcome),
-                () = self.multiplexer.changed.notified() => Event::Changed,
-                () = &mut timer => Event::Timer,
-            };
-            self.planner.advance(started.elapsed(), self.multiplexer.need());
-            self.take(event);
-            let need = self.multiplexer.need();
-            self.planner.advance(started.elapsed(), need);
+                Some(frame) = async { Some(self.replies.as_mut()?.message().await) } => {
+                    self.advance();
+                    match frame {
+                        Ok(Some(frame)) => self.take_frame(frame),
+                        Ok(None) => self.lose_stream(Problem::new(Code::NoQuorum, "the gateway closed the stream")),
+                        Err(status) => self.lose_stream(status.into()),
+                    }
+                }
+                Some(outcome) = async { Some(self.attempt.as_mut()?.await) } => self.end_attempt(outcome),
+                () = self.multiplexer.changed.notified() => self.planner.note_call(),
+                () = &mut timer => {}
+            }
+            if self.replies.is_some() && self.multiplexer.is_given_up() {
+                self.lose_stream(moving());
+            }
+            let need = self.advance();
             while let Some(action) = self.planner.poll() {
                 self.perform(action);
             }
             self.multiplexer.publish(self.planner.problem(), self.planner.is_relaxed(), need);
 
             // Each frame puts the next ping off. A timer that fires early costs less than setting it again each time.
-            let wake_at = started + self.planner.wake_at().unwrap_or(started.elapsed() + LINGER);
+            let wake_at = self.started + self.planner.wake_at().unwrap_or(self.started.elapsed() + LINGER);
             if wake_at < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(wake_at);
             }
         }
     }
 
-    fn take(&mut self, event: Event) {
-        match event {
-            Event::Frame(Ok(frame)) => self.take_frame(frame),
-            Event::Frame(Err(why)) => self.lose_stream(why),
-            Event::Attempt(Ok(greeted)) => self.take_greeting(greeted),
-            Event::Attempt(Err(why)) => self.planner.fail_attempt(why),
-            Event::Changed => self.planner.note_call(),
-            Event::Timer => {}
-        }
-        if self.replies.is_some() && self.multiplexer.is_given_up() {
-            self.lose_stream(moving());
-        }
+    fn advance(&mut self) -> Need {
+        let need = self.multiplexer.need();
+        self.planner.advance(self.started.elapsed(), need);
+        need
     }
 
     fn take_frame(&mut self, frame: Replies) {
-        observe(&self.options.tap, &frame);
+        self.options.observe(&frame);
         self.planner.hear(&frame);
         for body in frame.items.iter().filter(|reply| reply.id == 0).flat_map(|reply| &reply.body) {
             if let reply::Body::Welcome(welcome) = body {
@@ -94,21 +93,20 @@ impl Driver {
         self.multiplexer.route(frame.items);
     }
 
-    fn take_greeting(&mut self, (requests, replies, frame): Greeted) {
+    fn end_attempt(&mut self, outcome: Result<Greeted, Problem>) {
+        self.attempt = None;
+        self.advance();
+        let Ok((requests, replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(why)) else { return };
         let was_silent = self.planner.is_silent();
         if !self.planner.take_greeting(&frame) {
             return;
         }
-        self.report(StreamEvent::Adopted);
+        self.options.report(StreamEvent::Adopted);
         if let Some(old) = self.replies.replace(replies).filter(|_| was_silent) {
             self.keep_reading(old);
         }
         self.multiplexer.replace_stream(Some(requests), self.planner.problem());
         self.take_frame(frame);
-    }
-
-    fn report(&self, event: StreamEvent) {
-        self.options.stream_tap.iter().for_each(|tap| tap(event));
     }
 
     fn lose_stream(&mut self, why: Problem) {
@@ -123,7 +121,7 @@ impl Driver {
             Action::Ping => self.multiplexer.send(0, None),
             Action::CancelAttempt => self.attempt = None,
             Action::Connect(address) => {
-                self.report(StreamEvent::Attempted);
+                self.options.report(StreamEvent::Attempted);
                 let hello = Hello {
                     protocol_version: PROTOCOL_VERSION,
                     cluster: self.options.cluster.clone().unwrap_or_default(),
@@ -145,36 +143,13 @@ impl Driver {
             return;
         }
         let multiplexer = self.multiplexer.clone();
-        let tap = self.options.tap.clone();
+        let options = self.options.clone();
         let read = async move {
             while let Ok(Some(frame)) = replies.message().await {
-                observe(&tap, &frame);
+                options.observe(&frame);
                 multiplexer.route_late(frame.items);
             }
         };
         self.lingering = Some(AbortOnDropHandle::new(tokio::spawn(async { _ = timeout(LINGER, read).await })));
     }
-}
-
-enum Event {
-    Frame(Result<Replies, Problem>),
-    Attempt(Result<Greeted, Problem>),
-    Changed,
-    Timer,
-}
-
-fn observe(tap: &Option<Tap>, frame: &Replies) {
-    tap.iter().for_each(|tap| frame.items.iter().for_each(&**tap));
-}
-
-async fn next_frame(replies: &mut Option<Streaming<Replies>>) -> Result<Replies, Problem> {
-    let Some(replies) = replies else { return pending().await };
-    replies.message().await?.ok_or_else(|| Problem::new(Code::NoQuorum, "the gateway closed the stream"))
-}
-
-async fn outcome(attempt: &mut Option<Attempt>) -> Result<Greeted, Problem> {
-    let Some(running) = attempt else { return pending().await };
-    let outcome = running.await;
-    *attempt = None;
-    outcome
 }

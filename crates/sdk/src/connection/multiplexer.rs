@@ -101,10 +101,7 @@ impl Multiplexer {
     }
 
     pub(super) fn need(&self) -> Need {
-        self.need_of(&self.users())
-    }
-
-    fn need_of(&self, users: &Users) -> Need {
+        let users = self.users();
         let has_calls = !users.calls.is_empty() || self.service.receiver_count() > 0;
         match (users.participants.is_empty(), has_calls) {
             (false, _) => Need::Deliveries,
@@ -126,15 +123,14 @@ impl Multiplexer {
 
     /// Tells the users why calls cannot be sent, if they cannot. Only a `Welcome` brings the service up.
     pub(super) fn publish(&self, problem: Option<Problem>, wakes_on_call: bool, known_need: Need) {
-        let mut users = self.users();
-        users.wakes_on_call = wakes_on_call;
-        if self.need_of(&users) != known_need {
+        self.users().wakes_on_call = wakes_on_call;
+        if self.need() != known_need {
             self.changed.notify_one();
         }
 
         let Some(problem) = problem else { return };
         if !problem.code().is_retryable() {
-            for events in users.participants.values() {
+            for events in self.users().participants.values() {
                 // If it has no room now, it is told after the next attempt.
                 let _ = events.try_send(Event::Refused(problem.clone()));
             }

@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, sync::Arc, time::Duration};
 
-use gavel_proto::{Problem, Reply};
+use gavel_proto::{Problem, Replies, Reply};
 
 use super::{Endpoint, Grpc};
 use crate::Credentials;
@@ -64,6 +64,14 @@ impl Options {
     /// The HTTP/2 connection under such a client, with TLS and without the token, for a proxy that sends its callers'.
     pub fn channel(&self, address: &str, timeout: Duration) -> Result<tonic::transport::Channel, Problem> {
         Ok(self.endpoint(address)?.channel(timeout))
+    }
+
+    pub(super) fn observe(&self, frame: &Replies) {
+        self.tap.iter().for_each(|tap| frame.items.iter().for_each(&**tap));
+    }
+
+    pub(super) fn report(&self, event: StreamEvent) {
+        self.stream_tap.iter().for_each(|tap| tap(event));
     }
 
     pub(super) fn endpoint(&self, address: &str) -> Result<Endpoint, Problem> {

@@ -54,8 +54,8 @@ struct Stream {
     smoothed_round_trip: Duration,
 }
 
+/// A backoff lasts for a fraction of its limit, which follows any change in the reason for the search.
 enum Search {
-    /// It waits for this fraction of the backoff's limit, which follows any change in the reason for the search.
     Backoff {
         since: Duration,
         fraction: f64,

@@ -51,11 +51,8 @@ impl tokio_stream::Stream for Frames {
         if std::mem::take(&mut self.owes_ping) {
             return Poll::Ready(Some(Requests::default()));
         }
-        let mut next = ready!(self.queued.poll_recv(cx));
-        if next.is_none() {
-            return Poll::Ready(None);
-        }
-
+        let Some(first) = ready!(self.queued.poll_recv(cx)) else { return Poll::Ready(None) };
+        let mut next = Some(first);
         let mut items = Vec::new();
         let mut bytes = 0;
         while let Some(request) = next.take() {

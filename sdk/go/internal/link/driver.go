@@ -110,11 +110,10 @@ func (d *driver) takeFrame(ctx context.Context, frame *pb.Replies) {
 }
 
 func (d *driver) replaceStream(next *stream) {
-	old := d.current
-	d.current = next
 	// A new stream takes no calls until its greeting has been heard.
 	d.switchTo(next, pb.Problemf(pb.Code_CODE_NO_QUORUM, "the connection is moving to another gateway; try again"))
-	old.close()
+	d.current.close()
+	d.current = next
 }
 
 // tell waits for room, so a participant that falls behind slows its stream down.

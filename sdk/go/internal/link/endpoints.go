@@ -55,32 +55,25 @@ func (e *endpoints) learn(listed []string) {
 
 // startRound puts those that are not listed after the rest, then those that failed, and the one that is being left last.
 func (e *endpoints) startRound(leaving string) {
-	rank := func(known *endpoint) int {
-		switch {
-		case known.address == leaving:
-			return 3
-		case known.failures > 0:
-			return 2
-		case !known.isListed:
-			return 1
-		}
-		return 0
-	}
+	rank := func(known *endpoint) int { return penalty(known.address == leaving, known.failures > 0, !known.isListed) }
 	slices.SortStableFunc(e.known, func(a, b *endpoint) int { return rank(a) - rank(b) })
 	e.prefersGiven = false
 }
 
 // takeNext moves the next endpoint to the end of the round, and returns it.
 // The current stream's address is passed over if it is listed, since it is then no balancer's.
-func (e *endpoints) takeNext(current string) *endpoint {
-	isOther := func(known *endpoint) bool { return !known.isListed || known.address != current }
-	place := slices.IndexFunc(e.known, func(known *endpoint) bool { return isOther(known) && (known.isGiven || !e.prefersGiven) })
-	if place < 0 {
-		place = max(slices.IndexFunc(e.known, isOther), 0)
+func (e *endpoints) takeNext(last string, hasStream bool) *endpoint {
+	rank := func(known *endpoint) int {
+		return penalty(hasStream && known.isListed && known.address == last, e.prefersGiven && !known.isGiven)
 	}
-	next := e.known[place]
-	e.known = append(slices.Delete(e.known, place, place+1), next)
+	next := slices.MinFunc(e.known, func(a, b *endpoint) int { return rank(a) - rank(b) })
+	e.known = append(slices.DeleteFunc(e.known, func(known *endpoint) bool { return known == next }), next)
 	return next
+}
+
+// penalty is higher the earlier the first drawback that holds.
+func penalty(drawbacks ...bool) int {
+	return len(drawbacks) - slices.Index(append(drawbacks, true), true)
 }
 
 // note records how an attempt ended: with a greeting, or else with this problem.

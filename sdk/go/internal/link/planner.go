@@ -267,11 +267,7 @@ func (p *planner) goOnSearching() action {
 		p.failAttempt(unreachable(p.search.target.address, "it does not answer"))
 		return doCancelAttempt
 	}
-	current := ""
-	if p.stream != nil {
-		current = p.address
-	}
-	target := p.endpoints.takeNext(current)
+	target := p.endpoints.takeNext(p.address, p.stream != nil)
 	shortest := min(max(3*p.greetingTime, p.options.KeepaliveTimeout), p.longestTimeout())
 	p.attempts++
 	p.search = &search{since: p.now, target: target, timeout: doubled(shortest, target.failures, longestTimeout)}

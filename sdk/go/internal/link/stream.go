@@ -123,7 +123,7 @@ func (s *stream) send(request *pb.Request) bool {
 // sendOrClose is for a message that must not be lost while the stream goes on. Like those below, it allows a nil stream.
 func (s *stream) sendOrClose(request *pb.Request) {
 	if s != nil && !s.send(request) {
-		s.close()
+		s.cancel()
 	}
 }
 
