@@ -38,7 +38,15 @@ impl Driver {
         }
         let planner = Planner::new(given, !options.fixed_endpoints, options.keepalive_timeout, fastrand::u64(..));
         let multiplexer = Arc::new(Multiplexer::new(&planner));
-        Ok(Self { options, multiplexer, planner, started: Instant::now(), replies: None, attempt: None, lingering: None })
+        Ok(Self {
+            options,
+            multiplexer,
+            planner,
+            started: Instant::now(),
+            replies: None,
+            attempt: None,
+            lingering: None,
+        })
     }
 
     pub(super) async fn run(mut self) {

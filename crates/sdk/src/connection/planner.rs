@@ -56,15 +56,8 @@ struct Stream {
 
 /// A backoff lasts for a fraction of its limit, which follows any change in the reason for the search.
 enum Search {
-    Backoff {
-        since: Duration,
-        fraction: f64,
-    },
-    Attempt {
-        address: String,
-        since: Duration,
-        timeout: Duration,
-    },
+    Backoff { since: Duration, fraction: f64 },
+    Attempt { address: String, since: Duration, timeout: Duration },
 }
 
 pub struct Planner {

@@ -55,7 +55,9 @@ func (e *endpoints) learn(listed []string) {
 
 // startRound puts those that are not listed after the rest, then those that failed, and the one that is being left last.
 func (e *endpoints) startRound(leaving string) {
-	rank := func(known *endpoint) int { return penalty(known.address == leaving, known.failures > 0, !known.isListed) }
+	rank := func(known *endpoint) int {
+		return penalty(known.address == leaving, known.failures > 0, !known.isListed)
+	}
 	slices.SortStableFunc(e.known, func(a, b *endpoint) int { return rank(a) - rank(b) })
 	e.prefersGiven = false
 }
