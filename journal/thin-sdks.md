@@ -30,6 +30,6 @@ and a process that is told to die with its parent dies with that thread.
 
 | | before | after |
 | --- | --: | --: |
-| Rust | 919, 846 | RUST |
-| Go | 1,032, 907 | GOGO |
-| Python | 556, 527 | PYTHON |
+| Rust | 919, 846 | 833, 709 |
+| Go | 1,032, 907 | 822, 700 |
+| Python | 556, 527 | 489, 460 |
