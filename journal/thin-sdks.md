@@ -33,3 +33,6 @@ and a process that is told to die with its parent dies with that thread.
 | Rust | 919, 846 | 833, 709 |
 | Go | 1,032, 907 | 822, 700 |
 | Python | 556, 527 | 489, 460 |
+
+**Measured.** A paused gateway cost a worker or a shard 189 to 383 ms, over 90 pauses in three SDKs, on 32 cores with a load average above 100.
+Nine rules were broken on purpose in Python, one at a time. The suite caught eight, and the test of dead endpoints was tightened until it caught the ninth.

@@ -152,14 +152,17 @@ def test_dead_endpoints_do_not_slow_a_failover(sdk: Sdk, proxy: Proxy, members: 
         return False
 
     dead.on_request = cut
+    sdk.env = {"KEEPALIVE_TIMEOUT_MS": "4000"}
     try:
         client = sdk.client([proxy.endpoints[0], *dead.endpoints])
         members.serving(client)
         dead.on_request = lambda stream, request: False
+        attempts = len(dead.streams)
         began = time.monotonic()
         for _ in range(3):
             members.after_a_cut(client)
         assert time.monotonic() - began < 5
+        assert len(dead.streams) == attempts
     finally:
         dead.close()
 

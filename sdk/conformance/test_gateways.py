@@ -64,7 +64,8 @@ def test_a_paused_gateway_costs_under_half_a_second(
 
     time_work()
     costs = [cost_of_a_pause() for _ in range(5)]
-    # A busy machine can delay any one trial. The least shows that the right gateway was paused.
+    print(f"the pauses cost {sorted(round(1000 * cost) for cost in costs)} ms")
+    # A busy machine can delay any one trial. The lower limit shows that the right gateway was paused.
     assert 0.1 < statistics.median(costs) < 0.5 and max(costs) < 5, costs
 
 
