@@ -65,6 +65,7 @@ impl Rig {
             }
             let wake_at = self.planner.wake_at().expect("it has something to do");
             assert!(wake_at > self.now, "it would spin");
+            assert!(wake_at < began + ms(60_000), "it does nothing");
             self.now = wake_at;
         }
     }
