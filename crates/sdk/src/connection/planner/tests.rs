@@ -65,6 +65,7 @@ impl Rig {
             }
             let wake_at = self.planner.wake_at().expect("it has something to do");
             assert!(wake_at > self.now, "it would spin");
+            assert!(wake_at < began + ms(60_000), "it does nothing");
             self.now = wake_at;
         }
     }
@@ -235,6 +236,14 @@ fn an_outage_moves_nothing_and_is_probed_as_slowly_as_the_gateway_asks() {
     rig.planner.hear(&welcome(&first, &[]));
     assert_eq!(rig.planner.problem(), None);
     rig.ping_intervals(100);
+}
+
+#[test]
+fn a_late_answer_in_an_outage_moves_nothing() {
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Answers, 0);
+    rig.planner.hear(&unavailable(u32::MAX));
+    assert_eq!(rig.next(), (ms(1000), Action::Ping));
+    assert_eq!(rig.next(), (ms(2000), Action::GiveUp));
 }
 
 #[test]

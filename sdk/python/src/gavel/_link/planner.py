@@ -199,7 +199,7 @@ class Planner:
 
     def wake_at(self) -> float:
         """When `poll` will next have something to do, if nothing happens meanwhile."""
-        silent_at = inf if self._is_silent() else self._silent_at()
+        silent_at = inf if self._now >= self._silent_at() else self._silent_at()
         return min(self._ping_at(), silent_at, self._give_up_at(), self._next_step_at())
 
     def problem(self) -> Error | None:
@@ -227,7 +227,7 @@ class Planner:
 
     def _backoff_limit(self) -> float:
         stream = self._stream
-        if stream and stream.unavailable and not stream.is_told_to_go and not self._is_silent():
+        if stream and stream.unavailable and not stream.is_told_to_go:
             # All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
             spread = max(stream.unavailable.retry_after, _FIRST_BACKOFF)
             return _doubled(spread, self._attempts, 8 * spread)
@@ -255,7 +255,8 @@ class Planner:
         return self._stream.ping_sent_at + min(timeout, self._longest_timeout)
 
     def _is_silent(self) -> bool:
-        return self._now >= self._silent_at()
+        """Never for a stream that is unavailable, which would gain nothing by moving to another like it."""
+        return self._stream is not None and self._stream.unavailable is None and self._now >= self._silent_at()
 
     def _give_up_at(self) -> float:
         return self._stream.ping_sent_at + self._longest_timeout if self._stream else inf
