@@ -1,7 +1,6 @@
 # The gateway and the request handler under simulated faults
 
 A review by somebody who wrote neither. The simulator now runs the real gateway and the SDK's real planner ([how](../docs/simulator.md)).
-SEEDLINE
 
 **No safety promise broke.** Nothing refused took effect, and no participant got anything but its home's work. What broke was progress, and the accuracy of errors.
 None of it could have been seen before, since the gateway had not yet run under faults.
@@ -37,4 +36,5 @@ The price of marking by name: a mildly slow gateway can keep a far slower one fr
 | a dead process reset only half of the connections to it, so HTTP calls waited out their timeouts again and again | only a machine without power is silent |
 | time in a packet queue was taken for a message that had been given a long delay, so the run never counted as quiet | long delays are tracked by themselves |
 | the first congested seeds offered 440 calls a second to a window that carries 40, and could not clear that in 60 s | their clients offer at most 80 |
+| the run ended while a shard was still on an old disk, before the cluster could quarantine it, and that disk's diary was checked | the run waits for that verdict |
 | healing did not end a read of old log that a slow disk had stretched past the end of the run. I first suspected Raft's flow control | it ends with the other stalls |
