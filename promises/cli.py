@@ -134,13 +134,14 @@ def _all(options):
                 shutil.rmtree(folder / "data", ignore_errors=True)
         return codes
 
-    def runs(*names):
-        return [(name, route) for name in names if name in options.only for route in options.through]
+    def runs(names, routes):
+        return [(name, route) for name in names if name in options.only for route in routes]
 
     # The lanes take about as long as each other. The crowd needs the machine to itself.
+    light = ["faults", "fences"], ["members", "restore", "overload"]
     with ThreadPoolExecutor() as pool:
-        lanes = list(pool.map(lane, [runs("faults"), runs("members", "restore"), runs("overload", "fences")]))
-    lanes.append(lane(runs("crowd")))
+        lanes = list(pool.map(lane, [runs(names, [route]) for names in light for route in options.through]))
+    lanes.append(lane(runs(["crowd"], options.through)))
     worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index)
     print(
         ["every promise was kept", "SAFETY WAS BREACHED", "THE CHECK DID NOT FINISH", "safe, but TIMING WAS MISSED"][

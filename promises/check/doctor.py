@@ -215,7 +215,7 @@ def a_gateway_reorders(h):
 
 @forges(effects.a_gateway_relays_in_order)
 def a_gateway_relays_from_a_link_that_it_has_left(h):
-    return ([(event, {"again": True, "what": "work", "epoch": 1, "numbers": []})] for event in _relayed(h, "welcome"))
+    return ([(event, {"again": True, "what": "work", "epoch": 0, "numbers": []})] for event in _relayed(h, "welcome"))
 
 
 @forges(effects.a_gateway_relays_in_order)
@@ -245,7 +245,11 @@ def a_parcel_ships_twice(h):
 
 @forges(effects.no_job_starts_before_its_delay)
 def a_delay_is_ignored(h):
-    return ([(job.starts[0], {"at": job.work["at"]})] for job in _firm(h.jobs, "succeeded") if "delay_ms" in job.work)
+    return (
+        [(job.starts[0], {"at": job.work["at"]})]
+        for job in _firm(h.jobs, "succeeded")
+        if job.work.get("delay_ms", 0) > 1000 * SKEW_S
+    )
 
 
 @forges(effects.a_forgetful_shard_stops_and_nothing_else_does)

@@ -93,14 +93,15 @@ def relayed_streams(history):
 
 
 def a_gateway_relays_in_order(history, expect):
-    """A Welcome says that the gateway has left its link, so what follows must come from a claim that is newer."""
+    """After a standalone gateway's Welcome, work must come from a newer claim, and not from the link that it has left.
+    An embedded one never leaves its replica, so its order must hold across a Welcome."""
     for events in relayed_streams(history):
         claims, last, number = 0, None, 0
         for event in events:
             if event["what"] == "claim":
                 claims += 1
             elif event["what"] == "welcome":
-                last = None
+                last = None if history.gateways else last
             elif event["what"] == "opened":
                 claims -= 1
                 expect(claims >= 0, "a session opened that nobody claimed", event)
