@@ -5,6 +5,7 @@ Exits with 0 if all were kept, 1 if safety was breached, 2 if a run or the check
 
 import argparse
 import asyncio
+import gc
 import os
 import shutil
 import socket
@@ -178,5 +179,7 @@ def main():
         return credentials.make(options.gavel, options.folder, options.gateways)
     if options.command == "fences":
         return asyncio.run(fences.record(options.gavel, options.folder, options.gateways))
+    # Frequent collections would stall a recorder, and so look like slow answers.
+    gc.set_threshold(100_000, 50, 100)
     has_gateway = options.index >= len(options.addresses) - options.gateways
     return asyncio.run((GatewayMachine if has_gateway else Machine)(options).run())

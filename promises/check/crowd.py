@@ -97,16 +97,15 @@ def survivors_tell_streams_to_wait(history, expect):
 
 def streams_left_behind(history):
     """For an endpoint that is cut off from a majority: how many streams it had, and how many were still there 5 s later."""
-    streams = streams_by_second(history)
+    served, waits = streams_by_second(history), grouped(history.events["wait"], "endpoint")
+
+    def streams(endpoint, moment):
+        second = math.floor(moment)
+        return served.get((endpoint, second), 0) + sum(wait["began"] < second < wait["at"] for wait in waits[endpoint])
+
     for step, endpoint, begin, end in strandings(history):
         if not step.is_outage and begin + timing.RESUME_S < end:
-            late = [
-                wait
-                for wait in history.events["wait"]
-                if wait["endpoint"] == endpoint and wait["began"] < begin + timing.RESUME_S < wait["at"]
-            ]
-            had, served = (streams.get((endpoint, math.floor(at)), 0) for at in (begin, begin + timing.RESUME_S))
-            yield endpoint, begin, had, served + len(late)
+            yield endpoint, begin, streams(endpoint, begin), streams(endpoint, begin + timing.RESUME_S)
 
 
 def most_streams_leave_a_minority_within_5_s(history, expect):

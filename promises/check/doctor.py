@@ -337,7 +337,7 @@ def a_survivor_sends_its_streams_dialling(h):
 def a_minority_keeps_its_streams(h):
     for endpoint, begin, had, left in crowd.streams_left_behind(h):
         if left <= had / 2:
-            kept = {"again": True, "endpoint": endpoint, "began": begin, "at": begin + 6}
+            kept = {"again": True, "endpoint": endpoint, "began": begin + 1, "at": begin + 6}
             yield [(wait, kept) for wait in h.events["wait"]] if len(h.events["wait"]) > had else []
 
 

@@ -3,6 +3,7 @@
 import gc
 import json
 from collections import Counter
+from statistics import fmean, median
 
 from ..plan import FOUNDERS
 from . import crowd, doctor, effects, keys, timing
@@ -109,10 +110,13 @@ def _describe_load(loads, history):
     start = min((event["start"] for event in history.events["began"]), default=0)
     if not (loads := [load for load in loads if start < load["at"] < until]):
         return "not measured"
-    averages, stalls = (sorted(load[name] for load in loads) for name in ("average", "stall_s"))
+    averages, machines = sorted(load["average"] for load in loads), grouped(loads, "machine").values()
+    usual_stall_s = max(median(load["stall_s"] for load in own) for own in machines)
+    starved = max(fmean(load.get("starved", 0) for load in own) for own in machines)
     return (
-        f"load average {averages[0]:.0f} to {averages[-1]:.0f} on {loads[0]['cores']} cores; a recorder's longest stall "
-        f"in a second was {stalls[len(stalls) // 2]:.2f} s at the median, and {stalls[-1]:.2f} s at most"
+        f"load average {averages[0]:.0f} to {averages[-1]:.0f} on {loads[0]['cores']} cores; the worst recorder waited "
+        f"for a core {starved:.0%} of the time, and stalled for {usual_stall_s:.2f} s in a usual second; "
+        f"longest stall {max(load['stall_s'] for load in loads):.2f} s"
     )
 
 

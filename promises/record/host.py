@@ -60,16 +60,21 @@ async def heal():
     await command("nft", "-f", "-", stdin=f"table {TABLE}\ndelete table {TABLE}\n")
 
 
+def _seconds_queued():
+    """How long this process has been ready to run with no core to run on."""
+    return int(Path("/proc/self/schedstat").read_text().split()[1]) / 1e9
+
+
 async def watch_load(site):
-    """Notes each second's load average, and the longest that this recorder was kept from running."""
+    """Notes the load average about once a second, with how late this recorder ran, and how much of that was for want of a core."""
     while True:
-        stall_s = 0
-        for _ in range(20):
+        began, queued_s, stall_s = time.time(), _seconds_queued(), 0
+        while time.time() < began + 1:
             due = time.time() + 0.05
             await asyncio.sleep(0.05)
             stall_s = max(stall_s, time.time() - due)
-        runnable = int(Path("/proc/loadavg").read_text().split()[3].split("/")[0])
-        site.note("load", average=os.getloadavg()[0], runnable=runnable, cores=os.cpu_count(), stall_s=stall_s)
+        starved = (_seconds_queued() - queued_s) / (time.time() - began)
+        site.note("load", average=os.getloadavg()[0], cores=os.cpu_count(), stall_s=stall_s, starved=starved)
 
 
 async def _queue_counts(device):

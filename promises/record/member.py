@@ -57,7 +57,7 @@ class Member:
 
     @property
     def _is_waiting(self):
-        return bool(self.worker or self.held_calls or (self.stream and self.stream.waiting))
+        return bool(self.worker or self.held_calls or (self.stream and self.stream.has_calls))
 
     def _on_timer(self):
         now = time.time()

@@ -45,6 +45,10 @@ class Exchange:
                 raise
         return stream if stream and not stream.ended else None
 
+    @property
+    def has_calls(self):
+        return any(not waiter.done() for waiter in self.waiting.values())
+
     def tell(self, body, id_=PARTICIPANT):
         if not self.queued:
             asyncio.get_running_loop().call_soon(self._flush)
