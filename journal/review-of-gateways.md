@@ -2,6 +2,9 @@
 
 A review by somebody who wrote neither. The simulator now runs the real gateway and the SDK's real planner ([how](../docs/simulator.md)).
 
+After the last fix, 34,000 fresh seeds ran, of all four kinds. Two failed: the shard's old disk in the last table, and the first of those that are left.
+The seeds in CI now take 710 s of processor time, against 525 s before, both on a busy machine.
+
 **No safety promise broke.** Nothing refused took effect, and no participant got anything but its home's work. What broke was progress, and the accuracy of errors.
 None of it could have been seen before, since the gateway had not yet run under faults.
 
@@ -22,6 +25,8 @@ The price of marking by name: a mildly slow gateway can keep a far slower one fr
 
 ## Found and left
 
+- **A shard can take over 2.5 s to find a gateway that serves, and open transactions then miss their 5 s.** In seed 1002200332, as it then was, a bare majority needed 2.5 s to elect, and the only shard was still on
+  an unavailable replica 2.5 s later. Five of its eight addresses were unavailable, and by then it waited up to 800 ms before each attempt. A lower cap on that wait for participants should mend it, in all three SDKs.
 - **A shard on an embedded gateway still waits for a slow replica.** That gateway has one link. If its replica stalls, streams are told after 1.2 s, and if it is only slow, never.
   The old front sent its shards away sooner. Standalone gateways leave in 100 ms.
 - **A newcomer to an unavailable gateway gets the wide spread,** even if it is a shard, since a `Hello` does not say. So does a client with a call waiting.
