@@ -16,6 +16,7 @@ The load keeps its rate and shares, and gains four contests a second on each mac
 | nothing is saved without a majority; writes are refused within 2 s | of stranded replicas | also of gateways in an outage, cut off, or left with a minority | more calls are judged. Calls are now sent on a stream that is unavailable, where they were not sent at all |
 | the timing of `crowd` on replicas alone | every timing check | printed, and not judged | **weaker:** guarantees.md withdraws that promise. The same checks are judged through standalone gateways |
 | bad requests get their codes | the exact code, with retries after a refusal or no answer | also retries after `outcome_unknown` | changed after a failure: a gateway changed home under a request of 1 MiB. That answer is allowed, and the exact code is still demanded |
+| elections rerun nothing | a rerun was excused if the attempt started no more than 1 s after a fault on its own worker | also if its token shows that it was sent before that fault ended | changed after a failure: nine dispatches waited in a gateway's socket through a 6 s cut of their worker, and TCP resent them 1.0 to 1.2 s after it. An attempt that is sent after the fault is judged as before |
 
 Three new checks were changed after they first failed.
 

@@ -57,6 +57,17 @@ def writes_are_refused_within_2_s(history, expect):
 def elections_rerun_nothing(history, expect):
     """An attempt that would have succeeded is followed by another only if its own worker or machine was hit."""
     hits = grouped((f for f in history.events["fault"] if f["whole_machine"] or "worker" in f["node"]), "machine")
+    # Tokens rise with the log, so these show which attempts had been sent by the end of each fault.
+    sent_by = {
+        f["at"]: max((start["token"] for start in history.events["start"] if start["at"] < f["at"]), default=0)
+        for faults in hits.values()
+        for f in faults
+    }
+
+    def was_hit(start, fault):
+        sent_by_its_end = start["at"] < fault["at"] + 1 or start["token"] < sent_by[fault["at"]]
+        return fault["asked"] - LEASE_S < start["at"] and sent_by_its_end
+
     for job in history.jobs:
         _, failures, shard = job.work["payload"].split()
         for start in (
@@ -64,7 +75,7 @@ def elections_rerun_nothing(history, expect):
         ):
             if start["attempt"] > int(failures):
                 rerun = start["attempt"] < job.last["attempts"] or job.outcome in ("lost", "failed")
-                hit = any(f["asked"] - LEASE_S < start["at"] < f["at"] + 1 for f in hits[number(start["worker"])])
+                hit = any(was_hit(start, f) for f in hits[number(start["worker"])])
                 expect(hit or not rerun, "a healthy worker lost its job", start, job.last)
 
 

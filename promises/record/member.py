@@ -158,6 +158,8 @@ class Member:
             self.stream.ping()
             self.crowd.count(self.endpoint, "pings")
             self.pinged_at, self.silent_at = now, now + KEEPALIVE_S / 2 + 2 * self.round_trip_s
+            if self.stream.unavailable:
+                self.silent_at = math.inf
         return min(self.silent_at if now < self.silent_at else math.inf, self.pinged_at + GIVE_UP_S, self.heartbeat_at)
 
     def _is_listed(self, endpoint):
@@ -165,7 +167,7 @@ class Member:
 
     def _backoff_limit_s(self):
         stream = self.stream
-        if stream and stream.unavailable and not stream.go_away_at and time.time() < self.silent_at:
+        if stream and stream.unavailable and not stream.go_away_at:
             retry_after_s = stream.unavailable.get("problem", {}).get("retry_after_ms", 0) / 1000
             return max(retry_after_s, FIRST_BACKOFF_S) * 2 ** min(self.attempts, 3)
         if self.attempts < len(self.round):
