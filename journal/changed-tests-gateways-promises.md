@@ -11,7 +11,7 @@ The load keeps its rate and shares, and gains four contests a second on each mac
 | a stream is told to wait in due form | a `Leave` had a problem, ended its frame, and listed replicas, its own first | greetings are in due form | an `Unavailable` has a reason and a `retry_after_ms`, and only real addresses are listed. Order in a frame no longer has a meaning |
 | a minority hides none of the majority | a stranded replica did not list one of the majority, which would keep streams from it | most streams leave a minority within 5 s | it demands the result, where the old one forbade one way to prevent it |
 | waiting streams mostly hear within 2 s | each replica repeated most `Leave`s within 2 s | the same name: each endpoint answers most pings within 2 s while it is unavailable | the same limit and share |
-| survivors tell streams to wait; the crowd waited | a `Leave` with a list, and 256 waits, of which some were welcomed | the same, with `Unavailable` | the same figures |
+| survivors tell streams to wait; the crowd waited | a `Leave` with a list, and 256 waits, of which some were welcomed | the same, with `Unavailable` | the same figures. After a failure, a standalone gateway that held none of the crowd's streams was exempted: it had been drained, and had nobody to tell |
 | a restarted replica listens in time | 2.5 s | a restarted node listens in time | the same, of whichever node clients dial |
 | nothing is saved without a majority; writes are refused within 2 s | of stranded replicas | also of gateways in an outage, cut off, or left with a minority | more calls are judged. Calls are now sent on a stream that is unavailable, where they were not sent at all |
 | the timing of `crowd` on replicas alone | every timing check | printed, and not judged | **weaker:** guarantees.md withdraws that promise. The same checks are judged through standalone gateways |

@@ -84,8 +84,10 @@ def strandings(history):
 
 
 def words_in_outages(history):
+    """A gateway that has been restarted or drained may have no streams to tell."""
+    streams = streams_by_second(history)
     for step, endpoint, begin, end in strandings(history):
-        if step.is_outage:
+        if step.is_outage and (not history.gateways or streams.get((endpoint, math.floor(begin)))):
             words = history.events["unavailable"]
             yield endpoint, [word for word in words if word["endpoint"] == endpoint and begin < word["at"] < end]
 
