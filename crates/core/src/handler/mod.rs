@@ -180,8 +180,8 @@ impl Handler {
 
         let standalone = self.gateways().filter(|gateway| !gateway.id.is_embedded && !gateway.is_silent);
         let mut gateways: Vec<_> = standalone.map(|gateway| gateway.id.address.clone()).collect();
+        // An address that several advertise is listed for each, which is how an SDK knows it for a balancer's.
         gateways.sort_unstable();
-        gateways.dedup();
         let told = self.links.directory();
         if (&told.replicas, &told.gateways, told.revoked.len()) != (&replicas, &gateways, state.revoked().len()) {
             self.links.set_directory(Directory {

@@ -7,6 +7,8 @@ struct Known {
     address: String,
     is_given: bool,
     is_listed: bool,
+    /// It is listed once among others, so it leads to one gateway alone.
+    is_exclusive: bool,
     /// How many attempts in a row have got no greeting.
     failures: u32,
     /// Its last word, if that was that it will never serve this connection.
@@ -40,7 +42,16 @@ impl Endpoints {
                 self.known.insert(random.usize(..=self.known.len()), learned);
             }
         }
-        self.known.iter_mut().for_each(|known| known.is_listed = listed.contains(&known.address));
+        for known in &mut self.known {
+            let listings = listed.iter().filter(|&address| *address == known.address).count();
+            known.is_listed = listings > 0;
+            known.is_exclusive = listings == 1 && listed.len() > 1;
+        }
+    }
+
+    /// Whether any address could lead to another gateway than the one at `current`.
+    pub(super) fn may_lead_elsewhere(&self, current: &str) -> bool {
+        self.known.iter().any(|known| known.address != current || !known.is_exclusive)
     }
 
     /// Puts those that are not listed after the rest, then those that failed, and the one that is being left last.

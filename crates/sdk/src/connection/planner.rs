@@ -242,8 +242,9 @@ impl Planner {
     }
 
     fn wants_another_gateway(&self) -> bool {
-        self.is_silent()
-            || self.stream.as_ref().is_none_or(|stream| stream.is_told_to_go || stream.unavailable.is_some())
+        let Some(stream) = &self.stream else { return true };
+        let may_serve_elsewhere = stream.unavailable.is_some() && self.endpoints.may_lead_elsewhere(&self.address);
+        self.is_silent() || stream.is_told_to_go || may_serve_elsewhere
     }
 
     /// The next thing to do. Call it until there is none.

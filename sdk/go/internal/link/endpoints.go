@@ -19,8 +19,10 @@ type endpoint struct {
 	address  string
 	isGiven  bool
 	isListed bool
-	failures int         // how many attempts in a row have got no greeting
-	refusal  *pb.Problem // its last word, if that was that it will never serve this link
+	// It is listed once among others, so it leads to one gateway alone.
+	isExclusive bool
+	failures    int         // how many attempts in a row have got no greeting
+	refusal     *pb.Problem // its last word, if that was that it will never serve this link
 }
 
 func newEndpoints(given []string, learns bool) endpoints {
@@ -49,8 +51,17 @@ func (e *endpoints) learn(listed []string) {
 		}
 	}
 	for _, known := range e.known {
-		known.isListed = slices.Contains(listed, known.address)
+		first := slices.Index(listed, known.address)
+		known.isListed = first >= 0
+		known.isExclusive = known.isListed && len(listed) > 1 && !slices.Contains(listed[first+1:], known.address)
 	}
+}
+
+// mayLeadElsewhere reports whether any address could lead to another gateway than the one at current.
+func (e *endpoints) mayLeadElsewhere(current string) bool {
+	return slices.ContainsFunc(e.known, func(known *endpoint) bool {
+		return known.address != current || !known.isExclusive
+	})
 }
 
 // startRound puts those that are not listed after the rest, then those that failed, and the one that is being left last.

@@ -228,7 +228,11 @@ func (p *planner) isSilent() bool {
 }
 
 func (p *planner) wantsAnotherGateway() bool {
-	return p.stream == nil || p.stream.isToldToGo || p.isSilent() || p.stream.unavailable != nil
+	if p.stream == nil {
+		return true
+	}
+	mayServeElsewhere := p.stream.unavailable != nil && p.endpoints.mayLeadElsewhere(p.address)
+	return p.stream.isToldToGo || p.isSilent() || mayServeElsewhere
 }
 
 // poll returns the next thing to do. Call it until there is none.

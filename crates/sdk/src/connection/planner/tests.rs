@@ -336,6 +336,18 @@ fn its_own_address_is_probed_only_if_it_may_be_a_balancers() {
     }
 }
 
+#[test]
+fn its_only_address_is_probed_in_an_outage_unless_that_is_listed_once_among_others() {
+    for (listed, probes) in [(&["a", "b"][..], false), (&["a", "a", "b"], true), (&["a"], true), (&["b", "c"], true)] {
+        let planner = Planner::new(vec!["a".into()], false, ms(250), 0);
+        let mut rig = Rig { planner, now: Duration::ZERO, need: Need::Nothing };
+        rig.next_attempt();
+        assert!(rig.greet(&welcome("a", listed)));
+        rig.planner.hear(&unavailable(100));
+        assert_eq!(!rig.is_idle(), probes, "{listed:?}");
+    }
+}
+
 fn refuse(rig: &mut Rig, code: Code) -> Code {
     rig.next_attempt();
     assert!(!rig.greet(&frame(Body::Problem(Problem::new(code, "refused")))));

@@ -21,6 +21,8 @@ class Endpoint:
     address: str
     is_given: bool
     is_listed: bool = False
+    is_exclusive: bool = False
+    """It is listed once among others, so it leads to one gateway alone."""
     failures: int = 0
     """How many attempts in a row have got no greeting."""
     refusal: Error | None = None
@@ -45,6 +47,11 @@ class Endpoints:
                 self._known.insert(RANDOM.randint(0, len(self._known)), Endpoint(address, is_given=False))
         for known in self._known:
             known.is_listed = known.address in listed
+            known.is_exclusive = list(listed).count(known.address) == 1 and len(listed) > 1
+
+    def may_lead_elsewhere(self, current: str) -> bool:
+        """Whether any address could lead to another gateway than the one at `current`."""
+        return any(known.address != current or not known.is_exclusive for known in self._known)
 
     def start_round(self, leaving: str) -> None:
         """Puts those that are not listed after the rest, then those that failed, and last the one being left."""

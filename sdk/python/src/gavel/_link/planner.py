@@ -210,7 +210,10 @@ class Planner:
 
     def _wants_another_gateway(self) -> bool:
         stream = self._stream
-        return stream is None or stream.is_told_to_go or stream.unavailable is not None or self._is_silent()
+        if stream is None:
+            return True
+        may_serve_elsewhere = stream.unavailable is not None and self.endpoints.may_lead_elsewhere(self._address)
+        return stream.is_told_to_go or self._is_silent() or may_serve_elsewhere
 
     def _take_step(self) -> Action | Endpoint:
         if isinstance(self._search, _Attempt):
