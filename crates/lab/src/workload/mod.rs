@@ -25,6 +25,7 @@ const CLIENTS_THAT_BATCH: u32 = 8;
 /// The sizing rule of `docs/operations.md`.
 const MOST_CONNECTIONS_WITHOUT_GATEWAYS: u32 = 1_000;
 const CONNECTIONS_PER_GATEWAY: u32 = 3_000;
+const PACKETS_PER_OPERATION: f64 = 20.0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -212,12 +213,18 @@ impl Workload {
         self.cluster.clients + self.processes(Kind::Shard) + self.processes(Kind::Worker)
     }
 
-    /// Enough for the connections, and a spare. With `connect_to = "leader"`, they all use the leader's embedded one.
+    /// Enough for the connections and for the packets, and a spare.
+    /// With `connect_to = "leader"`, all use the leader's embedded one.
     fn recommended_gateways(&self) -> u32 {
-        if self.cluster.connect_to == ConnectTo::Leader || self.connections() <= MOST_CONNECTIONS_WITHOUT_GATEWAYS {
+        let packets_per_s = PACKETS_PER_OPERATION * self.peak_factor() * self.rate();
+        let machines_at = |limit| (packets_per_s / f64::from(limit)).ceil() as u32;
+        let for_packets = self.cluster.replica_packets_per_s.map_or(0, machines_at);
+        let embedded_suffice = self.connections() <= MOST_CONNECTIONS_WITHOUT_GATEWAYS && for_packets <= 1;
+        if self.cluster.connect_to == ConnectTo::Leader || embedded_suffice {
             return 0;
         }
-        self.connections().div_ceil(CONNECTIONS_PER_GATEWAY).max(2) + 1
+        let for_connections = self.connections().div_ceil(CONNECTIONS_PER_GATEWAY);
+        for_connections.max(for_packets).max(2).saturating_add(1)
     }
 
     /// The numbers of the shards, workers or clients that live in one process.
