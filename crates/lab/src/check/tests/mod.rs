@@ -48,6 +48,18 @@ fn acknowledged_work_must_survive_and_finish() {
 }
 
 #[test]
+fn work_that_appears_during_the_final_reads_is_late_and_not_lost() {
+    let late = Op::new(Origin::Probe, 0, 0, true);
+    let found_at = |s: &mut Story, returned_ms| {
+        s.call(late, SubmitOnce, 40, 45, UNKNOWN);
+        s.call(late, FinalRead, END_MS - 9, returned_ms, job(Waiting, 0, 0));
+        s.call(late, FinalRead, END_MS - 5, END_MS - 4, NOT_FOUND);
+    };
+    breaks(&[WorkFinishes], |s| found_at(s, END_MS));
+    breaks(&[AcknowledgedWorkSurvives, WorkFinishes, ReadsAreLinearizable], |s| found_at(s, END_MS - 6));
+}
+
+#[test]
 fn there_is_one_outcome() {
     breaks(&[OneOutcome], |s| s.call(s.order, Repeat, 50, 52, transaction(Some(false), false, true)));
     breaks(&[OneOutcome], |s| s.deliver(shard(0), 50, s.order, Step::Decide { commit: false }, None));
