@@ -51,7 +51,7 @@ impl Gateway {
         let silence = self.is_home_silent().then(crate::unreachable);
         let recovery =
             self.is_settling().then(|| retry_later(Code::Recovering, "this gateway has only just come back"));
-        self.tell_state(from, id, self.unavailable_to(hello.leader_only).or(silence).or(recovery));
+        self.tell_state(from, id, self.unavailable_to(hello.leader_only).or(recovery).or(silence));
         if let Some(drain) = self.drain.as_mut().filter(|_| is_new) {
             drain.untold.push_back(from);
         }
@@ -255,6 +255,22 @@ mod tests {
         assert!(fixture.news(stream).is_empty());
         fixture.wait(MOVE_AFTER);
         assert_eq!(fixture.news(stream), ["unavailable"]);
+    }
+
+    #[test]
+    fn a_gateway_that_has_just_come_back_says_so_although_its_home_is_late() {
+        let mut fixture = Fixture::serving();
+        fixture.hear(Some(crate::unreachable()));
+        fixture.wait(2 * MOVE_AFTER);
+        fixture.hear(None);
+        fixture.gateway.poll_link(fixture.link).unwrap();
+        fixture.wait(MOVE_AFTER / 2);
+        assert!(fixture.gateway.is_home_silent());
+
+        let visitor = fixture.connect();
+        let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(visitor) else { panic!("it was not greeted") };
+        let Some(Body::Unavailable(notice)) = &frame.items[0].body else { panic!("it was welcomed") };
+        assert_eq!(notice.problem.as_ref().unwrap().code(), Code::Recovering);
     }
 
     #[test]

@@ -163,7 +163,12 @@ impl Planner {
                 self.fail_attempt(why.clone());
                 return false;
             }
-            greeting => current.is_none() && matches!(greeting, Some(Body::Unavailable(_))),
+            Some(Body::Unavailable(notice)) => {
+                // As an outage ends, the backlog makes gateways late, and all of them say that they are recovering.
+                let is_recovering = notice.problem.as_ref().is_some_and(|why| why.code() == Code::Recovering);
+                self.stream.is_none() || (self.is_silent() && !is_recovering)
+            }
+            _ => false,
         };
         self.endpoints.note(address, None);
         if !is_better {

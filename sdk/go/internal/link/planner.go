@@ -144,7 +144,12 @@ func (p *planner) takeGreeting(frame *pb.Replies) bool {
 	}
 	p.endpoints.note(p.search.target, nil)
 	takesAny := p.stream == nil || p.isSilent()
-	isBetter := takesAny && greeting.GetUnavailable() != nil
+	isBetter := false
+	if notice := greeting.GetUnavailable(); notice != nil {
+		// As an outage ends, the backlog makes gateways late, and all of them say that they are recovering.
+		isRecovering := notice.GetProblem().GetCode() == pb.Code_CODE_RECOVERING
+		isBetter = p.stream == nil || (p.isSilent() && !isRecovering)
+	}
 	if welcome := greeting.GetWelcome(); welcome != nil {
 		isBetter = takesAny || welcome.Gateway != p.stream.gateway
 	}

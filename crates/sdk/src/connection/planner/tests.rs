@@ -134,6 +134,19 @@ fn a_silent_gateway_is_left_after_the_keepalive_timeout() {
 }
 
 #[test]
+fn a_silent_gateway_is_not_left_for_one_that_is_recovering_until_it_is_given_up() {
+    let recovering = frame(Body::Unavailable(Unavailable { problem: Some(Problem::new(Code::Recovering, "")) }));
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
+    rig.next();
+    rig.next_attempt();
+    assert!(!rig.greet(&recovering));
+
+    rig.planner.lose_stream(broken());
+    rig.next_attempt();
+    assert!(rig.greet(&recovering));
+}
+
+#[test]
 fn a_caller_that_stops_waiting_early_does_not_hide_a_silence() {
     let (mut rig, _) = Rig::connected(&["a", "b"], Need::Nothing, 0);
     rig.need = Need::Answers;

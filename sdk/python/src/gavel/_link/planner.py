@@ -157,6 +157,9 @@ class Planner:
         self.endpoints.note(self._search.target, None)
         if self._stream and not self._is_silent():
             is_better = greeting.HasField("welcome") and greeting.welcome.gateway != self._stream.gateway
+        elif self._stream and greeting.HasField("unavailable"):
+            # As an outage ends, the backlog makes gateways late, and all of them say that they are recovering.
+            is_better = _wire.error(greeting.unavailable.problem).code != "recovering"
         else:
             is_better = greeting.WhichOneof("body") in ("welcome", "unavailable")
         if not is_better:
