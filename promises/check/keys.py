@@ -85,7 +85,8 @@ def first_duplicates(history):
 def a_duplicate_has_an_original(history, expect):
     """Otherwise a refused try was saved, or a caller is told that its own work was somebody else's."""
     for key, call in first_duplicates(history):
-        expect(len(key.possible_tries(call["at"])) > 1, "a duplicate of nothing", *key.submissions[:8])
+        copies = len(key.possible_tries(call["at"])) + bool(call.get("resent"))
+        expect(copies > 1, "a duplicate of nothing", *key.submissions[:8])
 
 
 def the_first_try_to_be_saved_stands(history, expect):

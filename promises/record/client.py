@@ -13,7 +13,7 @@ from .spelling import SPELLINGS, new_trace, spell, traceparent, vary
 
 # Longer than the 2 s in which an error is due, so that a late one is seen.
 WAIT_MS, TIMEOUT_S = 3000, 5
-KEPT = ("state", "duplicate", "applied", "epoch", "attempts", "result", "abort_cause")
+KEPT = ("state", "duplicate", "resent", "applied", "epoch", "attempts", "result", "abort_cause")
 
 
 def _with_bytes(value, spelling):

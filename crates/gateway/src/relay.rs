@@ -147,7 +147,8 @@ impl Gateway {
         Some(call)
     }
 
-    fn take_answer(&mut self, from: LinkId, mut call: Call, answer: reply::Body, is_interrupted: bool) {
+    fn take_answer(&mut self, from: LinkId, mut call: Call, mut answer: reply::Body, is_interrupted: bool) {
+        call.qualify_duplicate(&mut answer);
         let reply::Body::Problem(why) = answer else {
             if is_interrupted {
                 call.doubt();

@@ -28,7 +28,7 @@ object!(Problem, |problem| { code: problem.code().name(), detail });
 object!(Transaction, |transaction| {
     key,
     state: transaction.state().name(),
-    epoch, duplicate, applied,
+    epoch, duplicate, resent, applied,
     reason: transaction.reason(),
     parts, jobs,
 });
@@ -43,7 +43,7 @@ object!(PartStatus, |part| {
 object!(Job, |job| {
     key,
     state: job.state().name(),
-    queue, attempts, duplicate,
+    queue, attempts, duplicate, resent,
     result: Opaque(&job.result),
     error: non_empty(&job.error),
     retry_of: non_empty(&job.retry_of),
