@@ -149,6 +149,10 @@ fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
         // Or it starts another whenever work arrives just before the last one is idle.
         runtime.max_blocking_threads(16);
     }
+    if matches!(command, Command::Server(_) | Command::Gateway(_)) {
+        // Every caller waits for these threads, and callers that share the machine retry when they are late.
+        gavel_server::hurry();
+    }
     let runtime = runtime.enable_all().build()?;
     let exit = runtime.block_on(command.run());
     // A thread that is stuck on a disk must not keep a finished process alive.

@@ -46,9 +46,9 @@ pub(crate) const CATCHING_UP_LAG: Duration = Duration::from_millis(500);
 pub(crate) const LEAVE_WITHIN: Duration = Duration::from_millis(1250);
 
 /// The time between two frames to a gateway, for each gateway that has this replica as its home. Frames acknowledge the
-/// gateway's own, so this caps the packets both ways however many gateways there are: 4,000 frames a second.
+/// gateway's own, so this caps the packets both ways however many gateways there are: 2,000 frames a second.
 /// Metric: `gavel_gateway_frames_total`.
-pub(crate) const FRAME_SPACING: Duration = Duration::from_micros(250);
+pub(crate) const FRAME_SPACING: Duration = Duration::from_micros(500);
 
 /// The longest that a decision waits for a prepare to travel with, while shards are busy. Sharing saves a packet each
 /// way and one of the shard's syncs. Metric: `gavel_undelivered_decisions`.

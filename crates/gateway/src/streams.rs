@@ -4,11 +4,15 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     task::Poll,
+    time::Duration,
 };
 
 use gavel_proto::{Code, Problem, Replies, Reply, limits, reply::Body};
 
-use crate::{HashMap, StreamId};
+use crate::{
+    HashMap, StreamId,
+    tuning::{LONGEST_PING_AFTER, PING_SPACING, WORKER_PING_FACTOR},
+};
 
 /// What a reply is taken to cost besides its own bytes.
 const OVERHEAD_BYTES: usize = 512;
@@ -47,12 +51,26 @@ pub(crate) struct Stream {
     pub(crate) participants: BTreeMap<u64, u64>,
     /// It has had a participant, which must be told when to claim again.
     pub(crate) has_participants: bool,
+    /// One of them has been a shard.
+    has_shard: bool,
     unread: VecDeque<Unread>,
     unread_bytes: usize,
     /// A frame is due, even if it would be empty.
     is_ready: bool,
     /// Why the stream ends once its replies have been read.
     end: Option<Problem>,
+}
+
+impl Stream {
+    /// How long it should wait before it pings a gateway that has so many streams.
+    fn ping_after(&self, streams: usize) -> Duration {
+        let factor = match (self.has_shard, self.has_participants) {
+            (true, _) => 0,
+            (false, true) => WORKER_PING_FACTOR,
+            (false, false) => 1,
+        };
+        (PING_SPACING * streams as u32 * factor).min(LONGEST_PING_AFTER)
+    }
 }
 
 #[derive(Default)]
@@ -121,6 +139,7 @@ impl Streams {
     /// Nothing may be skipped on a stream, so one that has no room for a reply is ended.
     pub(crate) fn send_page(&mut self, to: StreamId, id: u64, body: Body, asks_more: Option<u64>) {
         let Some(stream) = self.open.get_mut(&to).filter(|stream| stream.end.is_none()) else { return };
+        stream.has_shard |= matches!(body, Body::Deliveries(_));
         let bytes = body.encoded_len() + OVERHEAD_BYTES;
         let borrowed = beyond_own(stream.unread_bytes + bytes) - beyond_own(stream.unread_bytes);
         if self.shared_bytes + borrowed > SHARED_BYTES {
@@ -167,6 +186,7 @@ impl Streams {
             // Thousands of idle streams must not each keep the room that one burst needed.
             stream.unread.shrink_to(4);
         }
-        Poll::Ready(Ok(Replies { items }))
+        let ping_after_ms = stream.ping_after(self.greeted.len()).as_millis() as u32;
+        Poll::Ready(Ok(Replies { items, ping_after_ms }))
     }
 }

@@ -36,6 +36,7 @@ use gavel_storage::{DataDirectory, Error, Opened, Owner};
 
 pub use config::{Config, Peer, Tuning, check_name};
 use group::Group;
+pub use machine::hurry;
 pub use restore::{Contents, Restore, verify_backup};
 pub use standalone::{GatewayConfig, check_gateway, run_gateway};
 pub use trust::Security;

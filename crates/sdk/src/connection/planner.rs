@@ -50,6 +50,8 @@ struct Stream {
     waiting_since: Option<Duration>,
     /// How many frames in a row have been empty, with no call between them.
     empty_frames: u32,
+    /// The shortest wait before a ping that the gateway has asked for.
+    ping_after: Duration,
     ping_sent_at: Option<Duration>,
     smoothed_round_trip: Duration,
 }
@@ -125,6 +127,7 @@ impl Planner {
     pub fn hear(&mut self, frame: &Replies) {
         let Some(stream) = &mut self.stream else { return };
         stream.waiting_since = None;
+        stream.ping_after = Duration::from_millis(frame.ping_after_ms.into()).min(SLOWEST_PING);
         if let Some(sent_at) = stream.ping_sent_at.take() {
             stream.smoothed_round_trip = (3 * stream.smoothed_round_trip + (self.now - sent_at)) / 4;
         }
@@ -200,7 +203,7 @@ impl Planner {
         if let Some(problem) = serving.and_then(|stream| stream.unavailable.as_ref()) {
             // All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
             let spread = Duration::from_millis(problem.retry_after_ms.into()).max(FIRST_BACKOFF);
-            return doubled(spread, self.attempts, 8 * spread);
+            return doubled(spread, self.attempts, 2 * spread);
         }
         if self.stream.is_none() && self.need == Need::Nothing && !self.address.is_empty() {
             return IDLE_BACKOFF;
@@ -217,7 +220,9 @@ impl Planner {
         let stream = self.stream.as_ref().filter(|stream| stream.ping_sent_at.is_none())?;
         // A gateway that cannot serve will say when it can, and its network is best left to the replicas.
         let doublings = if stream.unavailable.is_some() { u32::MAX } else { stream.empty_frames };
-        Some(stream.waiting_since? + doubled(self.keepalive_timeout / 2, doublings, SLOWEST_PING))
+        Some(
+            stream.waiting_since? + doubled(self.keepalive_timeout / 2, doublings, SLOWEST_PING).max(stream.ping_after),
+        )
     }
 
     fn silent_at(&self) -> Option<Duration> {

@@ -68,7 +68,8 @@ type streamState struct {
 	isToldToGo  bool
 	// When somebody first waited after the last frame. It outlasts the wait, so that short deadlines hide no silence.
 	waitingSince      time.Duration
-	emptyFrames       int // how many in a row, with no call between them
+	emptyFrames       int           // how many in a row, with no call between them
+	pingAfter         time.Duration // the shortest wait before a ping that the gateway has asked for
 	pingSentAt        time.Duration
 	smoothedRoundTrip time.Duration
 }
@@ -106,6 +107,7 @@ func (p *planner) hear(frame *pb.Replies) {
 	}
 	s.waitingSince = never
 	s.pingSentAt = never
+	s.pingAfter = min(time.Duration(frame.PingAfterMs)*time.Millisecond, slowestPing)
 	s.emptyFrames++
 	if len(frame.Items) > 0 || p.need != needsAnswers {
 		s.emptyFrames = 0
@@ -179,7 +181,7 @@ func (p *planner) backoffLimit() time.Duration {
 	case s != nil && s.unavailable != nil && !s.isToldToGo:
 		// All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
 		spread := max(time.Duration(s.unavailable.RetryAfterMs)*time.Millisecond, firstBackoff)
-		return doubled(spread, p.attempts, 8*spread)
+		return doubled(spread, p.attempts, 2*spread)
 	case s == nil && p.need == needsNothing && p.address != "":
 		return idleBackoff
 	case p.attempts < len(p.endpoints.known):
@@ -201,7 +203,7 @@ func (p *planner) pingAt() time.Duration {
 		// A gateway that cannot serve will say when it can, and its network is best left to the replicas.
 		doublings = math.MaxInt
 	}
-	return p.stream.waitingSince + doubled(p.options.KeepaliveTimeout/2, doublings, slowestPing)
+	return p.stream.waitingSince + max(doubled(p.options.KeepaliveTimeout/2, doublings, slowestPing), p.stream.pingAfter)
 }
 
 func (p *planner) silentAt() time.Duration {

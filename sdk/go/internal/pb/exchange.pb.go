@@ -134,7 +134,9 @@ func (x *Requests) GetItems() []*Request {
 type Replies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// There are none in the answer to a ping, if there is nothing else to say.
-	Items         []*Reply `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Items []*Reply `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// Do not ping sooner than this after you start to wait. It grows with the gateway's streams, to cap what pings cost it.
+	PingAfterMs   uint32 `protobuf:"varint,6,opt,name=ping_after_ms,json=pingAfterMs,proto3" json:"ping_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *Replies) GetItems() []*Reply {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *Replies) GetPingAfterMs() uint32 {
+	if x != nil {
+		return x.PingAfterMs
+	}
+	return 0
 }
 
 type Request struct {
@@ -708,7 +717,7 @@ func (x *Hello) GetLeaderOnly() bool {
 	return false
 }
 
-// The gateway is serving, and knows of no participant on this stream, so each must claim its session.
+// The gateway is serving, and may know of no participant on this stream, so each must claim its session.
 // It comes again, with id 0, after an Unavailable and whenever the gateway changes its home replica.
 type Welcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2142,9 +2151,10 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\n" +
 	"\x17gavel/v1/exchange.proto\x12\bgavel.v1\x1a\x14gavel/v1/types.proto\"3\n" +
 	"\bRequests\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.gavel.v1.RequestR\x05items\"6\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.gavel.v1.RequestR\x05items\"Z\n" +
 	"\aReplies\x12%\n" +
-	"\x05items\x18\x01 \x03(\v2\x0f.gavel.v1.ReplyR\x05itemsJ\x04\b\x02\x10\x06\"\xb8\x05\n" +
+	"\x05items\x18\x01 \x03(\v2\x0f.gavel.v1.ReplyR\x05items\x12\"\n" +
+	"\rping_after_ms\x18\x06 \x01(\rR\vpingAfterMsJ\x04\b\x02\x10\x06\"\xb8\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +

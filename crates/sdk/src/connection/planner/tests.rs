@@ -7,7 +7,7 @@ const fn ms(millis: u64) -> Duration {
 }
 
 fn frame(body: Body) -> Replies {
-    Replies { items: vec![Reply { id: 0, body: Some(body) }] }
+    Replies { items: vec![Reply { id: 0, body: Some(body) }], ..Replies::default() }
 }
 
 fn welcome(gateway: &str, listed: &[&str]) -> Replies {
@@ -388,4 +388,13 @@ fn refusals_of_an_old_token_are_forgotten_once_a_new_one_works() {
     assert!(rig.greet(&welcome("a", &[])));
     rig.planner.lose_stream(broken());
     assert_eq!(rig.planner.problem().unwrap().code(), Code::NoQuorum);
+}
+
+#[test]
+fn a_ping_waits_as_long_as_the_gateway_asks_within_a_limit() {
+    for (asked, waited) in [(50, 125), (600, 600), (60_000, 1000)] {
+        let (mut rig, _) = Rig::connected(&["a:1"], Need::Deliveries, 1);
+        rig.planner.hear(&Replies { ping_after_ms: asked, ..Replies::default() });
+        assert_eq!(rig.next(), (ms(waited), Action::Ping));
+    }
 }

@@ -55,6 +55,8 @@ class _Stream:
     """When somebody first waited after the last frame. It outlasts the wait, so short deadlines hide no silence."""
     empty_frames: int = 0
     """How many in a row, with no call between them."""
+    ping_after: float = 0.0
+    """The shortest wait before a ping that the gateway has asked for."""
     ping_sent_at: float = inf
     smoothed_round_trip: float = 0.0
 
@@ -126,6 +128,7 @@ class Planner:
             stream.smoothed_round_trip = (3 * stream.smoothed_round_trip + self._now - stream.ping_sent_at) / 4
         stream.waiting_since = inf
         stream.ping_sent_at = inf
+        stream.ping_after = min(frame.ping_after_ms / 1000, _SLOWEST_PING)
         is_long_wait = not frame.items and self._need is Need.ANSWERS
         stream.empty_frames = stream.empty_frames + 1 if is_long_wait else 0
 
@@ -236,7 +239,7 @@ class Planner:
         if stream and stream.unavailable and not stream.is_told_to_go:
             # All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
             spread = max(stream.unavailable.retry_after, _FIRST_BACKOFF)
-            return _doubled(spread, self._attempts, 8 * spread)
+            return _doubled(spread, self._attempts, 2 * spread)
         if stream is None and self._need is Need.NOTHING and self._address:
             return _IDLE_BACKOFF
         after_one_round = self._attempts - len(self.endpoints.addresses())
@@ -252,7 +255,8 @@ class Planner:
             return inf
         # A gateway that cannot serve will say when it can, and its network is best left to the replicas.
         doublings = _MOST_DOUBLINGS if self._stream.unavailable else self._stream.empty_frames
-        return self._stream.waiting_since + _doubled(self._keepalive_timeout / 2, doublings, _SLOWEST_PING)
+        interval = _doubled(self._keepalive_timeout / 2, doublings, _SLOWEST_PING)
+        return self._stream.waiting_since + max(interval, self._stream.ping_after)
 
     def _silent_at(self) -> float:
         if self._stream is None:

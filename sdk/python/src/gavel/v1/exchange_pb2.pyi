@@ -14,10 +14,12 @@ class Requests(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ("items",)
+    __slots__ = ("items", "ping_after_ms")
     ITEMS_FIELD_NUMBER: _ClassVar[int]
+    PING_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     items: _containers.RepeatedCompositeFieldContainer[Reply]
-    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ...) -> None: ...
+    ping_after_ms: int
+    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., ping_after_ms: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory")
