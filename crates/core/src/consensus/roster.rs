@@ -63,7 +63,7 @@ impl Roster {
         roster
     }
 
-    pub(super) fn encode(&self) -> Bytes {
+    pub(crate) fn encode(&self) -> Bytes {
         postcard::to_extend(self, vec![MARK]).expect("rosters always encode").into()
     }
 

@@ -356,3 +356,98 @@ fn a_shard_may_be_ahead_of_the_backup_while_an_earlier_list_is_discarded() {
     log.finish_due_work();
     assert!(log.state.wants_inventory(shard_id(first)));
 }
+
+#[test]
+fn an_error_that_is_replaced_or_finished_gives_back_its_share() {
+    const ERROR_BYTES: usize = 4096;
+    let mut log = Log::new();
+    log.configure(|settings| settings.job_error_bytes = ERROR_BYTES);
+    let session = log.worker("w", &["q"], 1);
+    for (key, dispatches) in [("first", [1, 2]), ("second", [4, 5])] {
+        log.enqueue(key, job_in("q"));
+        for dispatch in dispatches {
+            log.end(session, dispatch, Ending::Failed { error: "e".repeat(ERROR_BYTES).into(), permanent: false });
+            assert_eq!(log.job_status(key).unwrap().error.unwrap().len(), ERROR_BYTES);
+            log.wait(seconds(60));
+        }
+        log.cancel(key);
+    }
+}
+
+#[test]
+fn every_payload_and_key_counts_as_backlog() {
+    let long_key = "k".repeat(200);
+    let mut log = Log::new();
+    log.shard("a");
+    log.begin("t", across(&["a", "a"]));
+    assert_eq!(log.state.transaction_bytes(), 2 * (ROW_BYTES + "part".len()));
+    log.enqueue("job", JobSpec { retry_of: Some(Box::new(long_key.as_str().into())), ..job_in("q") });
+    assert_eq!(log.state.job_bytes(), ROW_BYTES + "job".len() + 200);
+
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    report(&mut log, "a", 1, &[(1, &long_key, true)]);
+    assert_eq!(log.state.transaction_bytes(), ROW_BYTES + 200);
+}
+
+#[test]
+fn a_decision_costs_a_step_for_each_part_and_job() {
+    let mut log = with_small_budget();
+    let shard = log.shard("a");
+    let jobs = |n| Vec::from_iter((0..3).map(|job| keyed(&format!("job-{n}-{job}"), job_in("q"))));
+    begin_many(&mut log, |n| TransactionSpec { jobs: jobs(n), ..across(&["a", "a"]) });
+    log.run(votes(shard, 1..=2, b""));
+    assert_eq!(log.steps, 5);
+    log.wait(VOTE_TIMEOUT);
+    assert_eq!(log.state.tally().timed_out, 2);
+    assert_eq!(log.steps, 10);
+}
+
+#[test]
+fn forgetting_a_pool_costs_a_step_for_each_queue() {
+    let mut log = Log::new();
+    let session = log.worker("w", &["p", "q", "r"], 1);
+    log.direct(Directive::ExpireWorker(session));
+    assert_eq!(log.steps, 1 + 3);
+}
+
+#[test]
+fn a_queue_is_forgotten_with_its_last_job_and_worker() {
+    let mut log = Log::new();
+    log.enqueue("job", job_in("q"));
+    let sessions = ["v", "w"].map(|name| log.worker(name, &["q"], 1));
+    assert_eq!(queue(&log).workers, 2);
+    assert_eq!(log.state.open_jobs(), 1);
+    log.cancel("job");
+    for session in sessions {
+        log.direct(Directive::ExpireWorker(session));
+    }
+    assert!(log.state.queues().is_empty());
+}
+
+#[test]
+fn assigning_costs_a_step_for_each_check_job_and_queue() {
+    let mut log = Log::new();
+    log.worker("w", &["p", "q", "r"], 1);
+    log.enqueue("job", job_in("q"));
+    assert_eq!(log.steps, 1 + 1 + 3);
+    log.worker("no job is ready for it", &["q"], 1);
+    assert_eq!(log.steps, 0);
+}
+
+#[test]
+fn a_restore_in_the_middle_of_a_write_off_does_not_leave_the_shard_recovering() {
+    let mut log = with_small_budget();
+    let old = log.shard("a");
+    begin_many(&mut log, |_| across(&["a"]));
+    log.run(votes(old, 0..0, b""));
+    let claim = claim("a", 2, 1, Intent::Replace(old.session));
+    log.run(Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: true }));
+    assert!(log.state.has_due_work());
+
+    log.restore(plan(&log));
+    let last = MANY as u64;
+    let shard = report(&mut log, "a", last, &[]);
+    log.finish_due_work();
+    assert_eq!(log.effects, [Effect::Dismiss(shard.session, Dismissal::Challenged)]);
+}

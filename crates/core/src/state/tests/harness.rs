@@ -14,6 +14,7 @@ pub(super) struct Log {
     /// Those of the latest entry.
     pub(super) effects: Vec<Effect>,
     pub(super) steps: usize,
+    pub(super) successor: Option<ReplicaId>,
     pub(super) disk: BTreeMap<KeyId, Record>,
     pub(super) wall: UnixMillis,
     /// Whether the twin is restored afresh before each entry, or carries on from the last time it was.
@@ -33,6 +34,7 @@ impl Log {
             state: State::default(),
             effects: Vec::new(),
             steps: 0,
+            successor: None,
             disk: BTreeMap::new(),
             wall: START,
             keeps_restoring: true,
@@ -61,6 +63,7 @@ impl Log {
         }
         self.effects = ours.effects;
         self.steps = ours.steps;
+        self.successor = ours.successor;
         ours.verdicts.into_iter().flat_map(|(_, verdicts)| verdicts).collect()
     }
 
@@ -81,6 +84,10 @@ impl Log {
 
     pub(super) fn direct(&mut self, directive: Directive) {
         self.entry(vec![directive], &[]);
+    }
+
+    pub(super) fn change_roster(&mut self, roster: &Roster) {
+        self.apply(self.state.epoch(), roster.encode().into());
     }
 
     /// Puts the tests' usual settings in force, with a change.

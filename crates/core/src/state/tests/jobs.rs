@@ -146,3 +146,65 @@ fn cancelling_revokes_the_attempt_but_never_changes_a_final_state() {
     let expected = [JobState::Succeeded("by worker".into()), JobState::Cancelled, JobState::Cancelled];
     assert_eq!(["done", "running", "waiting"].map(|key| log.job(key).unwrap()), expected);
 }
+
+#[test]
+fn a_job_is_underway_from_its_first_attempt_on() {
+    let mut log = Log::new();
+    let milestone = |log: &Log| log.state.open(KeyId::new(Kind::Job, "job")).unwrap().milestone;
+    log.enqueue("job", job_in("q"));
+    assert_eq!(milestone(&log), Milestone::Saved);
+    let worker = log.worker("w", &["q"], 1);
+    assert_eq!(milestone(&log), Milestone::Underway);
+    log.end(worker, 1, failure());
+    assert_eq!(milestone(&log), Milestone::Underway);
+}
+
+#[test]
+fn jobs_that_fail_together_do_not_return_together() {
+    let mut log = Log::new();
+    let worker = log.worker("w", &["q"], 20);
+    for dispatch in 1..=20 {
+        log.enqueue(&format!("job-{dispatch}"), job_in("q"));
+        log.end(worker, dispatch, failure());
+    }
+    log.wait(seconds(11));
+    assert!((1..20).contains(&log.started().len()));
+}
+
+#[test]
+fn a_worker_never_runs_more_jobs_than_it_has_slots() {
+    for slots in 1..=16 {
+        let mut log = Log::new();
+        for n in 0..20 {
+            log.enqueue(&format!("job-{n}"), job_in("q"));
+        }
+        log.worker("w", &["q"], slots);
+        assert_eq!(log.started().len(), slots as usize);
+    }
+}
+
+#[test]
+fn a_burst_goes_out_in_runs_that_lengthen_as_the_workers_get_busy() {
+    let mut log = Log::new();
+    for name in ["v", "w"] {
+        log.worker(name, &["q"], 100);
+    }
+    let burst = (0..34).map(|n| Command::Enqueue(keyed(&format!("job-{n}"), job_in("q")), log.check(&[])));
+    log.entry(Vec::new(), &Vec::from_iter(burst));
+    let receivers = Vec::from_iter(log.effects.iter().filter_map(|effect| match effect {
+        Effect::Dispatch(session, _) => Some(session),
+        _ => None,
+    }));
+    let runs = Vec::from_iter(receivers.chunk_by(|a, b| a == b).map(<[_]>::len));
+    assert_eq!(runs, [1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 3, 3, 4, 4, 4, 4]);
+}
+
+#[test]
+fn idle_workers_take_turns() {
+    let mut log = Log::new();
+    let [first, second] = ["v", "w"].map(|name| log.worker(name, &["q"], 1));
+    log.enqueue("a", job_in("q"));
+    log.end(first, 1, success());
+    log.enqueue("b", job_in("q"));
+    assert_eq!(log.effects[0], Effect::Dispatch(second, Sequence(1)));
+}

@@ -128,3 +128,55 @@ fn two_jobs_whose_keys_share_a_digest_are_refused() {
     let jobs = vec![Keyed { key: "another".into(), ..job.clone() }, job];
     assert_eq!(refused(log.begin("order", TransactionSpec { jobs, ..across(&["a"]) })), Code::KeyReused);
 }
+
+#[test]
+fn a_fresh_check_is_enough_even_if_no_recent_key_is_kept_from_its_entry() {
+    let mut log = Log::new();
+    log.configure(|settings| settings.recent_keys = 1);
+    for key in ["a", "b"] {
+        log.enqueue(key, job_in("q"));
+    }
+    log.entry(Vec::new(), &["a", "b"].map(|key| Command::Cancel(KeyId::new(Kind::Job, key))));
+    assert_eq!(log.enqueue("fresh", job_in("q")), Verdict::Accepted);
+}
+
+fn finish_a_timed_key(log: &mut Log) -> Record {
+    let key = key_made_at(log.wall);
+    log.enqueue(&key, job_in("q"));
+    log.cancel(&key);
+    log.disk[&KeyId::new(Kind::Job, &key)].clone()
+}
+
+#[test]
+fn a_later_finish_does_not_expose_an_earlier_one_to_a_fast_clock() {
+    let mut log = Log::new();
+    let earlier = finish_a_timed_key(&mut log);
+    log.wait(RETENTION / 2);
+    finish_a_timed_key(&mut log);
+    log.wall.0 *= 2;
+    log.wait(RETENTION / 2);
+    assert!(!earlier.has_expired(log.state.horizon()));
+}
+
+#[test]
+fn the_horizon_keeps_up_while_keys_keep_finishing() {
+    let mut log = Log::new();
+    for _ in 0..30 {
+        finish_a_timed_key(&mut log);
+        log.wait(RETENTION / 10);
+    }
+    assert_eq!(log.state.horizon().0, log.wall.0 - RETENTION.as_millis() as u64);
+}
+
+#[test]
+fn keys_that_finish_close_together_share_one_note_of_their_expiry() {
+    let mut log = Log::new();
+    let size_after = |log: &mut Log, finishes| {
+        for _ in 0..finishes {
+            log.stall(Duration::from_millis(1));
+            finish_a_timed_key(log);
+        }
+        postcard::to_stdvec(&log.state.head.retention).unwrap().len()
+    };
+    assert_eq!(size_after(&mut log, 20), size_after(&mut log, 50));
+}

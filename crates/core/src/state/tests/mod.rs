@@ -1,9 +1,12 @@
 //! Stories told to the state machine through one [`Log`], and properties of arbitrary logs.
 
 mod bounds;
+mod entries;
 mod harness;
 mod jobs;
 mod keys;
+mod measures;
+mod orders;
 mod pins;
 mod properties;
 mod recoveries;

@@ -75,3 +75,21 @@ fn only_an_attempts_own_worker_can_complete_it() {
     log.vote(shard, 1, true);
     assert_eq!(log.job("job"), Some(JobState::Succeeded("by transaction".into())));
 }
+
+#[test]
+fn after_an_abort_the_workers_own_success_counts_before_a_cancellation() {
+    let (mut log, shard, worker) = pinned();
+    log.cancel("job");
+    log.end(worker, 1, success());
+    log.vote(shard, 1, false);
+    assert_eq!(log.job("job"), Some(JobState::Succeeded("by worker".into())));
+}
+
+#[test]
+fn an_attempt_that_outlives_its_deadline_and_its_worker_leaves_no_work_due() {
+    let (mut log, _, worker) = pinned();
+    log.wait(seconds(6));
+    assert!(!log.state.has_due_work());
+    log.direct(Directive::ExpireWorker(worker));
+    assert!(!log.state.has_due_work());
+}

@@ -230,3 +230,120 @@ fn a_waiting_job_with_one_attempt_left_is_not_rerun() {
     log.restore(RestorePlan { rerun_jobs: true, ..plan(&log) });
     assert!(matches!(log.job("last try"), Some(JobState::Lost(_))), "that attempt may have been made");
 }
+
+#[test]
+fn a_delay_that_may_have_ended_since_the_backup_loses_its_job() {
+    let mut log = Log::new();
+    // The backup is 600 s old, and the lost cluster's clock may have been 60 s ahead.
+    for delay in [660, 661] {
+        log.enqueue(&delay.to_string(), JobSpec { delay: seconds(delay), ..job_in("q") });
+    }
+    log.restore(plan(&log));
+    assert!(matches!(log.job("660"), Some(JobState::Lost(_))));
+    assert_eq!(log.job("661"), Some(JobState::Waiting));
+}
+
+#[test]
+fn a_running_job_is_rerun_as_its_next_attempt() {
+    let mut log = Log::new();
+    let old = log.worker("w", &["q"], 1);
+    log.enqueue("job", job_in("q"));
+    log.restore(RestorePlan { rerun_jobs: true, ..plan(&log) });
+    let new = log.worker("w", &["q"], 1);
+    assert_eq!(log.dispatched()[0].attempt, 2);
+    assert!(new.0 > old.0 + (1 << 50), "the lost cluster went on numbering sessions");
+}
+
+#[test]
+fn a_restore_under_a_slow_clock_still_raises_the_epoch() {
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    let (snapshot, _) = log.state.image().restore_from_backup(RestorePlan { now: START, ..plan(&log) });
+    assert!(snapshot.term > log.state.epoch());
+}
+
+#[test]
+fn a_restore_keeps_the_horizon_to_which_its_keys_were_swept() {
+    let mut log = Log::new();
+    log.restore(RestorePlan { horizon: START, ..plan(&log) });
+    assert_eq!([log.state.horizon(), log.state.image().horizon()], [START, START]);
+}
+
+#[test]
+fn a_no_that_is_held_proves_an_abort_although_another_shard_has_finished() {
+    let mut log = restored_with_one_open();
+    report(&mut log, "a", 2, &[]);
+    let b = report(&mut log, "b", 1, &[(1, "t", false)]);
+    assert_eq!(log.transaction("t").decision, Some(Decision::Abort(AbortCause::Restored)));
+    assert_eq!(log.owed(b), [(2, 1, Step::Abort)]);
+}
+
+#[test]
+fn a_shard_that_voted_no_is_never_told_to_commit() {
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    report(&mut log, "a", 1, &[(1, "stray", true)]);
+    assert_eq!(settle(&mut log, "stray", true), Verdict::Done);
+    let late = report(&mut log, "late", 1, &[(1, "stray", false)]);
+    assert_eq!(log.owed(late), [(2, 1, Step::Abort)]);
+}
+
+#[test]
+fn a_vote_in_the_backup_keeps_its_result() {
+    let mut log = Log::new();
+    let a = log.shard("a");
+    log.shard("b");
+    log.begin("t", across(&["a", "b"]));
+    let vote = Vote { yes: true, detail: b"result"[..].into() };
+    let votes = smallvec![(Sequence(1), vote.clone())];
+    log.run(Command::ShardReport(
+        shard_id(a),
+        a.session,
+        ShardReport { position: Sequence(1), votes, applied: Few::new() },
+    ));
+    log.restore(plan(&log));
+    report(&mut log, "a", 1, &[(1, "t", true)]);
+    assert_eq!(log.transaction("t").parts[0].1, Some(vote));
+}
+
+#[test]
+fn an_operator_is_shown_what_a_restore_has_lost_and_left_in_doubt() {
+    let mut log = restored_with_one_open();
+    let progress = log.state.progress(KeyId::new(Kind::Transaction, "t")).unwrap();
+    assert_eq!(progress.waits_for, Awaited::Settlement);
+    report(&mut log, "a", 40, &[(40, "u", true)]);
+    assert_eq!(Vec::from_iter(log.state.shards_owing_inventories()), ["b"]);
+    report(&mut log, "b", 7, &[]);
+    assert_eq!(log.state.shards_owing_inventories().count(), 0);
+    assert_eq!(log.state.lost_deliveries(), 39 + 6);
+    assert_eq!(Vec::from_iter(log.state.doubts_after("t".into()).map(|doubt| doubt.key)), ["u"]);
+    log.restore(plan(&log));
+    assert_eq!(log.state.lost_deliveries(), 0, "each restore counts its own");
+}
+
+#[test]
+fn a_transaction_in_doubt_holds_its_jobs_keys_until_it_aborts() {
+    let mut log = restored_with_one_open();
+    _ = ["a", "b"].map(|name| report(&mut log, name, 1, &[(1, "t", true)]));
+    assert_eq!(refused(log.enqueue("ship", job_in("q"))), Code::Conflict);
+    settle(&mut log, "t", false);
+    assert_eq!(log.enqueue("ship", job_in("q")), Verdict::Accepted);
+}
+
+#[test]
+fn a_job_is_lost_at_the_time_of_the_restore() {
+    let mut log = Log::new();
+    log.enqueue("job", job_in("q"));
+    log.restore(plan(&log));
+    assert_eq!(log.disk[&KeyId::new(Kind::Job, "job")].times().finished, log.wall);
+}
+
+#[test]
+fn a_report_of_the_lost_clusters_deliveries_shows_no_new_fence() {
+    let mut log = restored_with_one_open();
+    let a = report(&mut log, "a", 40, &[]);
+    log.acknowledge(a, 40);
+    let review = log.state.review_shards().remove(0);
+    assert_eq!(review.fence, Epoch(0));
+    assert_eq!(review.reported, Some(log.wall));
+}

@@ -133,3 +133,44 @@ fn a_session_keeps_the_lease_that_it_started_with() {
     let new = log.worker("new", &["q"], 1);
     assert_eq!([old, new].map(|session| log.state.worker_lease(session)), [Some(seconds(30)), Some(seconds(4))]);
 }
+
+#[test]
+fn a_process_cannot_resume_its_earlier_session_once_it_has_a_new_one() {
+    let mut log = Log::new();
+    let earlier = log.worker("w", &["q"], 1);
+    log.direct(Directive::ExpireWorker(earlier));
+    granted(log.run(open_worker(claim("w", 1, 2, Intent::StartIfFree), &["q"], 1)));
+    let resumed = log.run(open_worker(claim("w", 1, 3, Intent::Resume(earlier)), &["q"], 1));
+    assert_eq!(resumed, Verdict::Dismissed(Dismissal::Expired(earlier)));
+}
+
+#[test]
+fn a_new_claim_takes_the_session_from_its_earlier_stream() {
+    let claims: [fn(Claim) -> Command; 2] = [|claim| open_shard(claim, 0), |claim| open_worker(claim, &["q"], 1)];
+    for open in claims {
+        let mut log = Log::new();
+        let earlier = granted(log.run(open(claim("a", 1, 1, Intent::StartIfFree))));
+        let later = granted(log.run(open(claim("a", 1, 2, Intent::Resume(earlier.session)))));
+        assert_eq!(log.effects, [Effect::SessionMoved(earlier.session)]);
+        assert_eq!([earlier, later].map(|grant| log.state.check_grant(grant)), [Err(None), Ok(())]);
+    }
+}
+
+#[test]
+fn a_doubtful_newcomer_makes_the_holder_claim_again() {
+    let (mut log, holder) = voted();
+    assert!(is_quarantined(restart(&mut log, 2, 0, false)));
+    assert_eq!(log.effects, [Effect::Dismiss(holder.session, Dismissal::Challenged)]);
+    assert_eq!(log.state.check_grant(holder), Err(Some(Dismissal::Challenged)));
+    let holder = granted(log.run(open_shard(claim("a", 1, 2, Intent::Resume(holder.session)), 1)));
+    assert_eq!(log.state.check_grant(holder), Ok(()));
+}
+
+#[test]
+fn a_goodbye_ends_the_session_and_frees_its_name() {
+    let mut log = Log::new();
+    let worker = log.worker("w", &["q"], 1);
+    log.run(Command::WorkerReport(worker, WorkerReport { endings: Few::new(), goodbye: true }));
+    assert_eq!(log.effects, [Effect::Dismiss(worker, Dismissal::Expired(worker))]);
+    assert_eq!(log.state.worker_count(), 0);
+}

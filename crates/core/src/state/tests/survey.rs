@@ -115,3 +115,31 @@ fn a_second_dead_shard_is_not_hidden_by_what_waits_for_the_first() {
     let owing: Vec<_> = log.state.review_shards().into_iter().map(|shard| shard.owes_since).collect();
     assert_eq!(owing, [Some(after(300)), Some(after(10))]);
 }
+
+#[test]
+fn the_tally_counts_each_way_of_ending() {
+    let mut log = Log::new();
+    log.direct(Directive::Introduce("leader".into()));
+    log.shard("a");
+    let worker = log.worker("w", &["q"], 2);
+    for key in ["fails", "is cancelled"] {
+        log.enqueue(key, job_in("q"));
+    }
+    log.end(worker, 1, Ending::Failed { error: "hopeless".into(), permanent: true });
+    log.cancel("is cancelled");
+    log.begin("stale", TransactionSpec { completes: completing("fails", Token(1)), ..across(&["a"]) });
+    for _ in 0..2 {
+        log.direct(Directive::ExpireWorker(worker));
+    }
+    let expected = Tally { failed: 1, cancelled: 1, stale_attempt: 1, workers_lost: 1, reigns: 1, ..Tally::default() };
+    assert_eq!(log.state.tally(), expected);
+}
+
+#[test]
+fn a_transaction_shows_the_shards_that_it_waits_for() {
+    let mut log = Log::new();
+    log.shard("a");
+    log.begin("t", across(&["a"]));
+    let progress = log.state.progress(KeyId::new(Kind::Transaction, "t")).unwrap();
+    assert_eq!(progress.waits_for, Awaited::Shards(smallvec!["a".into()]));
+}

@@ -95,3 +95,20 @@ fn a_shard_that_has_never_joined_is_refused_without_using_the_key() {
     assert_eq!(log.begin("order", across(&["a", "b"])), Verdict::Accepted);
     assert_eq!(log.owed(a), [(1, 1, prepare())]);
 }
+
+#[test]
+fn silence_still_aborts_it_after_a_failover() {
+    let (mut log, ..) = begun();
+    log.stall(10 * VOTE_TIMEOUT);
+    log.elect();
+    assert_eq!(log.state.next_timer(), Some(log.state.time() + VOTE_TIMEOUT));
+    log.wait(VOTE_TIMEOUT);
+    assert_eq!(log.transaction("order").decision, Some(Decision::Abort(AbortCause::TimedOut)));
+}
+
+#[test]
+fn its_client_is_told_of_the_decision_before_any_shard_has_applied_it() {
+    let (mut log, a, _) = begun();
+    log.vote(a, 1, false);
+    assert!(log.effects.contains(&Effect::Underway(KeyId::new(Kind::Transaction, "order"))));
+}
