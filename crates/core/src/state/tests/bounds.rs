@@ -436,6 +436,30 @@ fn assigning_costs_a_step_for_each_check_job_and_queue() {
 }
 
 #[test]
+fn a_pool_is_checked_once_for_a_burst_and_not_at_all_for_a_job_that_has_gone() {
+    let mut log = Log::new();
+    log.enqueue("unserved", job_in("elsewhere"));
+    log.worker("w", &["q"], 10);
+    let check = log.check(&[]);
+    let enqueue = |key| Command::Enqueue(keyed(key, job_in("q")), check);
+    log.entry(Vec::new(), &["a", "b", "c"].map(enqueue));
+    assert_eq!(log.steps, 1 + 3 + 1, "one check, three jobs and one queue");
+    log.entry(Vec::new(), &[enqueue("gone"), Command::Cancel(KeyId::new(Kind::Job, "gone"))]);
+    assert_eq!(log.steps, 1);
+}
+
+#[test]
+fn the_workers_of_a_pool_share_one_list_of_queues() {
+    let mut log = Log::new();
+    for name in ["v", "w"] {
+        log.worker(name, &["q"], 1);
+    }
+    let workers = log.state.review_workers();
+    assert_eq!(log.state.worker_count(), 2);
+    assert!(Arc::ptr_eq(&workers[0].queues, &workers[1].queues));
+}
+
+#[test]
 fn a_restore_in_the_middle_of_a_write_off_does_not_leave_the_shard_recovering() {
     let mut log = with_small_budget();
     let old = log.shard("a");

@@ -13,10 +13,12 @@ fn the_digest_changes_with_the_work_and_not_with_time() {
 }
 
 #[test]
-fn reading_a_row_is_counted() {
+fn reading_or_writing_a_row_is_counted() {
     let mut log = Log::new();
     log.enqueue("job", job_in("q"));
     let before = State::row_accesses();
     log.job("job");
     assert_eq!(State::row_accesses(), before + 1);
+    table::Table::default().insert(());
+    assert_eq!(State::row_accesses(), before + 2);
 }
