@@ -1,4 +1,4 @@
-# Mutation testing of consensus and the key store
+# Mutation testing of consensus, the key store and the state machine
 
 **The problem.** A review planted 16 bugs by hand. Five passed the core's tests, every scenario and 3,000 seeds, and two of those allow two leaders in one epoch.
 The code was right, but nothing would have noticed if somebody had removed it. Consensus had no tests of its own, and every planted bug until then had been
@@ -55,8 +55,44 @@ a finished write acknowledges later ones. Two did nothing, and are deleted. Nine
 
 No bug was found in the code itself.
 
+## The state machine
+
+Every file of `core/src/state` was mutated later, and judged by the core's own tests alone. The simulator was not run on any of these mutants,
+so it may already have caught some of those that survived at first.
+
+| | mutants | do not compile | survived at first | now fail the crate's tests | hang | survive |
+| --- | --: | --: | --: | --: | --: | --: |
+| from cargo-mutants | 939 | 159 | 125 of the 754 that were tried then | 756 | 16 | 8 |
+| a one-line statement deleted | 363 | 6 | 63 | 351 | 6 | 0 |
+
+One build for each mutant looked too slow for the time that we had. So a throwaway program compiled them all into one test program, each as a copy of its
+function that an environment variable selects. That took 23 s to build and about four minutes to run on 7 cores. A hang was judged by processor time, which a busy machine does not add to.
+`scripts/mutants` then ran the 197 that had survived or that could not be built that way. No statement was deleted from a function that returns `impl Iterator` or whose body is one line.
+
+The survivors led to 56 tests. The core's tests had not noticed any of these:
+
+| kind | what could be broken |
+| --- | --- |
+| A wrong answer | Nearly all of `orders.rs`, such as removing the last voter, using a name again, or ignoring a revocation. Another replica's commands were not applied. A cancellation overrode a worker's success once a pin was lifted. A worker got more jobs than it had slots. A process resumed a session that had ended. |
+| A wrong answer after a restore | A shard that had voted no was told to commit. A job whose delay may have ended was run again. The epoch did not rise under a slow clock. Session numbers were used again. The horizon fell behind the keys that had been swept. The job keys of a transaction in doubt were free. |
+| Progress | A transaction never timed out after a failover. A pinned attempt kept work due for ever, once its deadline had passed or its worker had gone. The horizon stood still while keys kept finishing. |
+| Bounds | Empty queues, old epochs and notes of expiry were kept for ever. A decision cost one step however large it was. |
+| The checks themselves | The digest and the count of row accesses could be constants, and whatever compares them would pass. |
+
+| the 8 survivors | why they are left |
+| --- | --- |
+| 2 in `Batch::encode` | They change only a buffer's first capacity. |
+| 2 in `take_vote` and `review_shards`: `> 0` becomes `>= 0` | The test only skips work that would change nothing. |
+| 1 in `retry_later`: `>` becomes `>=` | It differs only for an error of exactly 128 bytes, which is then shortened too. |
+| 1 in `issued_from`: `<` becomes `<=` | A prepare and a decision never share a number. |
+| 1 in `wish_to_remove`: `\|` becomes `^` | A replica that has been removed has no wish. |
+| 1 in `EvidenceCounts::count`: finished parts are counted downwards | That count is only compared with zero. |
+
+No bug was found here either, and no code proved unnecessary.
+
 ## Wrong guesses
 
 - We expected `--copy-target` to spare each job from compiling the dependencies. It does not keep the files' times, so each job took up to three minutes to start. The script copies them itself.
 - A timeout of 20 s seemed ample for tests that take 5. On a busy machine four survivors ran out of time, and were counted as caught. It is now 120 s, and the table counts those four by their later results.
 - The first test of a roster that is cut from the log looked only at the end. A mutant that kept the roster until the next commit passed it.
+- A newcomer that was called off just before its roster was applied seemed to stay in the group for good, and a test of the state alone showed it. No log has that order: the sequencer proposes a roster only when all before it has been applied. The fix was dropped.
