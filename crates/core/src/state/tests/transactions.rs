@@ -95,3 +95,30 @@ fn a_shard_that_has_never_joined_is_refused_without_using_the_key() {
     assert_eq!(log.begin("order", across(&["a", "b"])), Verdict::Accepted);
     assert_eq!(log.owed(a), [(1, 1, prepare())]);
 }
+
+#[test]
+fn silence_still_aborts_it_after_a_failover() {
+    let (mut log, ..) = begun();
+    log.stall(10 * VOTE_TIMEOUT);
+    log.elect();
+    assert_eq!(log.state.next_timer(), Some(log.state.time() + VOTE_TIMEOUT));
+    log.wait(VOTE_TIMEOUT);
+    assert_eq!(log.transaction("order").decision, Some(Decision::Abort(AbortCause::TimedOut)));
+}
+
+#[test]
+fn its_client_is_told_of_the_decision_before_any_shard_has_applied_it() {
+    let (mut log, a, _) = begun();
+    log.vote(a, 1, false);
+    assert!(log.effects.contains(&Effect::Underway(KeyId::new(Kind::Transaction, "order"))));
+}
+
+#[test]
+fn a_vote_decides_it_before_the_next_command_of_the_entry() {
+    let (mut log, a, _) = begun();
+    let votes = smallvec![(Sequence(1), Vote { yes: false, detail: Default::default() })];
+    let report = ShardReport { position: Sequence(1), votes, applied: Few::new() };
+    let reuse = Command::Enqueue(keyed("ship", job_in("q")), log.check(&[]));
+    let verdicts = log.entry(Vec::new(), &[Command::ShardReport(shard_id(a), a.session, report), reuse]);
+    assert_eq!(verdicts[1], Verdict::Accepted);
+}
