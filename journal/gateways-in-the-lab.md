@@ -14,7 +14,7 @@ All runs were on one 32-core machine that other work kept over 90% busy. Each fi
    Now it does not leave for a gateway that says `recovering`, and a gateway says that in preference to "cannot reach any replica". Refusing every unavailable greeting is simpler, but a call at a paused gateway
    would then wait over 2 s for its error in any outage. It still does if all the others are recovering.
    With the old and the new code side by side on the same two cores, three times, reconnects fell from 64, 170 and 270 to 41, 34 and 0. All that remain came over 2 s after the return,
-   so a machine as starved as that still moves streams.
+   so a machine as starved as that still moves streams. Many of the old code's came that late too, so not all of the fall is the fix's.
 
 A connection with one fixed address also dialled it throughout an outage, because passing an address over only put it last. Now it waits, if that address is listed once among others.
 Replicas no longer remove repeats from the list of gateways, or a balancer's address would look like one gateway's own, and nobody behind it would leave a gateway that was cut off.
