@@ -15,6 +15,8 @@ use crate::{
 const ENTRIES_IN_FLIGHT: u64 = 2;
 /// An entry this big does not wait.
 const FULL_ENTRY_BYTES: usize = 128 << 10;
+/// No more parcels join an entry whose commands change this many rows, however few bytes they are.
+const MOST_ENTRY_STEPS: u32 = 8192;
 /// An entry is appended at least this often. Fronts take it as proof that the cluster still commits.
 const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(200);
 const CHECK_EVERY: Duration = Duration::from_millis(25);
@@ -154,11 +156,14 @@ impl Sequencer {
 
     fn take_parcels(&mut self) -> Vec<Parcel> {
         let mut bytes = 0;
+        let mut steps = 0;
         let mut taken = Vec::new();
         while bytes < 2 * FULL_ENTRY_BYTES
+            && steps < MOST_ENTRY_STEPS
             && let Some(parcel) = self.parcels.pop_front()
         {
             bytes += parcel.commands.len();
+            steps += parcel.steps;
             taken.push(parcel);
         }
         self.parcel_bytes -= bytes;

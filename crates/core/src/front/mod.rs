@@ -191,7 +191,7 @@ impl Front {
                 match waiter {
                     Waiter::Nobody => {}
                     Waiter::Call(ticket) => self.take_call_verdict(ticket, verdict, state),
-                    Waiter::Claim(from) => self.take_claim_verdict(from, verdict, state),
+                    Waiter::Claim(from) => self.take_claim_verdict(from, verdict),
                     Waiter::Order(from) => self.answer_order(from, verdict),
                 }
             }

@@ -17,6 +17,7 @@ use crate::{
 const PARCELS_IN_FLIGHT: usize = 4;
 /// A parcel this big does not wait.
 const FULL_PARCEL_BYTES: usize = 64 << 10;
+pub(super) const FULL_PARCEL_STEPS: usize = 2048;
 /// How long a parcel may go unapplied before the leader is asked whether it has it.
 const REMIND_AFTER: Duration = Duration::from_millis(50);
 
@@ -35,6 +36,7 @@ struct Draft {
     commands: Vec<u8>,
     waiters: Vec<Waiter>,
     operations: u32,
+    steps: usize,
 }
 
 pub(super) struct Outbox {
@@ -97,7 +99,8 @@ impl Outbox {
         draft.waiters.push(waiter);
         draft.operations +=
             u32::from(matches!(command, Outgoing::Begin(..) | Outgoing::BeginFor(..) | Outgoing::Enqueue(..)));
-        if draft.commands.len() >= FULL_PARCEL_BYTES {
+        draft.steps += command.steps();
+        if draft.commands.len() >= FULL_PARCEL_BYTES || draft.steps >= FULL_PARCEL_STEPS {
             self.seal();
         }
     }
@@ -107,10 +110,11 @@ impl Outbox {
         let commands = Bytes::copy_from_slice(&self.draft.commands);
         self.draft.commands.clear();
         self.draft.commands.shrink_to(2 * FULL_PARCEL_BYTES);
-        let (waiters, operations) =
-            (self.draft.waiters.drain(..).collect(), std::mem::take(&mut self.draft.operations));
+        let waiters = self.draft.waiters.drain(..).collect();
+        let operations = std::mem::take(&mut self.draft.operations);
+        let steps = std::mem::take(&mut self.draft.steps) as u32;
         self.sealed_bytes += commands.len();
-        let parcel = Parcel { origin: self.origin, number: self.next_number, operations, commands };
+        let parcel = Parcel { origin: self.origin, number: self.next_number, operations, steps, commands };
         self.sealed.push_back(Sealed { since: self.now, parcel, waiters });
         self.next_number += 1;
     }

@@ -3,9 +3,13 @@
 //! Attaching goes through the log, so it starts from everything committed until then. From there on, each message
 //! is stamped with the epoch of the state that it came from.
 
-use std::{collections::hash_map::Entry, mem, time::Duration};
+use std::{
+    collections::{VecDeque, hash_map::Entry},
+    mem,
+    time::Duration,
+};
 
-use super::{Address, Assignments, Front, Reply, Waiter, streams::Presence};
+use super::{Address, Assignments, Front, Reply, Waiter, outbox::FULL_PARCEL_STEPS, streams::Presence};
 use crate::{
     ClientKeyedMap, HashMap, HashSet, Sequence, SessionId,
     state::{
@@ -20,6 +24,8 @@ const ITEM_OVERHEAD_BYTES: usize = 300;
 /// One flush reads about this much from the state for all shards together. A shard that attaches may be owed a million
 /// deliveries, and building them all at once would silence the replica.
 const DELIVERY_BYTES_PER_FLUSH: usize = 16 * MESSAGE_BYTES;
+/// Likewise for workers that attach, each of which may be running 10,000 jobs.
+const ATTACHED_DISPATCHES_PER_FLUSH: usize = 4096;
 /// A front that sends its participants more messages than this between two sweeps is busy. A decision then waits
 /// for the next prepare or the next sweep but one, which saves a packet each way and one of the shard's syncs.
 const BUSY_MESSAGES: usize = 50;
@@ -57,6 +63,8 @@ pub(super) struct Participants {
     by_shard: HashMap<ShardId, SessionId>,
     /// The session that each worker has asked to resume. It shows life while its claim is still in the log.
     resuming: ClientKeyedMap<Address, SessionId>,
+    /// Claims that the log has granted, and that have yet to be attached.
+    granted: VecDeque<(Address, Grant)>,
     due: Vec<SessionId>,
     messages_since_sweep: usize,
     is_busy: bool,
@@ -179,7 +187,14 @@ impl Front {
 
     /// A report from a shard that is not attached is dropped: attaching repeats every question without an answer.
     pub(super) fn take_shard_report(&mut self, from: Address, report: ShardReport) {
-        if let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from) {
+        let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from) else {
+            return;
+        };
+        // A report may acknowledge 65,536 parts, which is too much for one entry.
+        let ShardReport { position, mut votes, applied } = report;
+        let first_chunk = applied.is_empty().then_some(&[][..]);
+        for chunk in first_chunk.into_iter().chain(applied.chunks(FULL_PARCEL_STEPS)) {
+            let report = ShardReport { position, votes: mem::take(&mut votes), applied: chunk.into() };
             self.outbox.push(&Outgoing::ShardReport(shard, session, report), Waiter::Nobody);
         }
     }
@@ -201,21 +216,30 @@ impl Front {
         }
     }
 
-    pub(super) fn take_claim_verdict(&mut self, from: Address, verdict: Verdict, state: &State) {
-        let grant = match verdict {
-            Verdict::Opened(grant) => grant,
-            Verdict::Dismissed(why) => return self.streams.send(from, Reply::Dismissed(why)),
-            _ => return,
-        };
-        match state.check_grant(grant) {
-            Ok(()) if self.streams.is_open(from.stream) => self.attach(from, grant, state),
-            Ok(()) => self.report_detached(grant),
-            Err(Some(why)) => self.streams.send(from, Reply::Dismissed(why)),
-            Err(None) => {}
+    pub(super) fn take_claim_verdict(&mut self, from: Address, verdict: Verdict) {
+        match verdict {
+            Verdict::Opened(grant) => self.participants.granted.push_back((from, grant)),
+            Verdict::Dismissed(why) => self.streams.send(from, Reply::Dismissed(why)),
+            _ => {}
         }
     }
 
-    fn attach(&mut self, address: Address, grant: Grant, state: &State) {
+    fn attach_granted(&mut self, state: &State) {
+        let mut dispatches = 0;
+        while dispatches < ATTACHED_DISPATCHES_PER_FLUSH
+            && let Some((from, grant)) = self.participants.granted.pop_front()
+        {
+            match state.check_grant(grant) {
+                Ok(()) if self.streams.is_open(from.stream) => dispatches += self.attach(from, grant, state),
+                Ok(()) => self.report_detached(grant),
+                Err(Some(why)) => self.streams.send(from, Reply::Dismissed(why)),
+                Err(None) => {}
+            }
+        }
+    }
+
+    /// Returns how many dispatches it has read from the state.
+    fn attach(&mut self, address: Address, grant: Grant, state: &State) -> usize {
         let Grant { session, participant, .. } = grant;
         self.hang_up(address);
         let mut floors = None;
@@ -234,6 +258,7 @@ impl Front {
                 (issued, !dispatches.is_empty(), dispatches)
             }
         };
+        let read = dispatches.len();
         let running = dispatches.iter().map(|dispatch| dispatch.number).collect();
         let lease = state.worker_lease(session).unwrap_or_default();
         let wants_inventory = matches!(participant, Participant::Shard(shard) if state.wants_inventory(shard));
@@ -261,6 +286,7 @@ impl Front {
         if has_work {
             self.participants.wake(session);
         }
+        read
     }
 
     /// Detaches whoever is at `address`.
@@ -318,6 +344,7 @@ impl Front {
     }
 
     pub(super) fn flush_participants(&mut self, state: &State) {
+        self.attach_granted(state);
         let (epoch, pace) = (state.epoch(), self.streams.pace.for_shards());
         let mut resting = Vec::new();
         let mut unfinished = Vec::new();

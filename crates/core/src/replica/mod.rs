@@ -27,8 +27,8 @@ use crate::{
 const LONGEST_STEP: Duration = Duration::from_millis(50);
 /// One step applies about this much, so that catching up does not silence the replica.
 const APPLY_BYTES_PER_STEP: usize = 256 << 10;
-/// A step of due work takes about as long as applying this much log. An entry that is nearly empty can cause thousands.
-const BYTES_PER_DUE_STEP: usize = 64;
+/// A step of work counts as this much log. An entry that is nearly empty can cause thousands.
+const BYTES_PER_WORK_STEP: usize = 32;
 /// Applying pauses while this many records are waiting for the disk.
 const UNSTORED_KEYS: usize = 1 << 19;
 
@@ -235,7 +235,7 @@ impl Replica {
             && let Some(entry) = self.consensus.next_committed()
         {
             self.state.apply(&entry, self.boot, &mut self.applied);
-            bytes += entry.bytes().max(std::mem::take(&mut self.applied.steps) * BYTES_PER_DUE_STEP);
+            bytes += entry.bytes().max(std::mem::take(&mut self.applied.steps) * BYTES_PER_WORK_STEP);
             self.front.take_applied(&mut self.applied, &self.state);
             if !self.applied.finished.is_empty() {
                 let room = Vec::with_capacity(self.applied.finished.len() * 3 / 2);

@@ -59,6 +59,8 @@ pub struct Parcel {
     pub number: u64,
     /// How many of the commands submit a transaction or a job.
     pub operations: u32,
+    /// The commands' [`steps`](CommandOf::steps) together.
+    pub steps: u32,
     pub commands: Bytes,
 }
 
@@ -98,6 +100,19 @@ pub enum CommandOf<T, J> {
     Inventory(ShardId, SessionId, Inventory),
     /// A `Begin` that may complete only an attempt of one of these workers.
     BeginFor(T, KeyCheck, Names),
+}
+
+impl<T, J> CommandOf<T, J> {
+    /// How many rows it may change, where its size does not show that: a listed part is two bytes.
+    pub(crate) fn steps(&self) -> usize {
+        match self {
+            Self::ShardReport(_, _, report) => report.votes.len() + report.applied.len(),
+            Self::WorkerReport(_, report) => report.endings.len(),
+            Self::Inventory(_, _, inventory) => inventory.held.len(),
+            _ => 0,
+        }
+        .max(1)
+    }
 }
 
 /// What an operator asks for.

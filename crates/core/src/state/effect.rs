@@ -15,7 +15,7 @@ pub struct Applied {
     pub verdicts: Vec<(u64, Vec<Verdict>)>,
     /// The replica that an operator wants to lead.
     pub successor: Option<ReplicaId>,
-    /// How many steps of due work were taken. An entry's size does not show that cost.
+    /// How many steps the commands and the due work took. An entry's size does not show that cost.
     pub steps: usize,
 }
 

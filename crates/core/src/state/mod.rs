@@ -148,6 +148,7 @@ impl State {
 
         self.decision_budget = budget::Budget::new(self.head.settings.steps_per_entry);
         for parcel in batch.parcels {
+            self.out.steps += parcel.steps as usize;
             let commands = parcel.commands().map(|command| command.expect("a committed parcel is readable"));
             let verdicts = commands.map(|command| self.execute(command));
             if parcel.origin == listener {

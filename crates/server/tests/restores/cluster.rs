@@ -63,7 +63,7 @@ impl Cluster {
             time: self.time,
             wall: self.wall,
             directives: vec![Directive::Configure(ClusterSettings { recent_keys: 8, ..Default::default() })],
-            parcels: vec![Parcel { origin: FRONT, number: 0, operations: 0, commands }],
+            parcels: vec![Parcel { origin: FRONT, number: 0, operations: 0, steps: 0, commands }],
         };
         let mut applied = self.apply(self.state.epoch(), batch.encode().into());
         for effect in &applied.effects {

@@ -63,7 +63,7 @@ pub fn parcel() -> Parcel {
         Command::Enqueue(job("ship"), check),
     ];
     let bytes: Vec<u8> = commands.iter().flat_map(|command| postcard::to_stdvec(command).unwrap()).collect();
-    Parcel { origin: BootId(1), number: 0, operations: 2, commands: bytes.into() }
+    Parcel { origin: BootId(1), number: 0, operations: 2, steps: 0, commands: bytes.into() }
 }
 
 fn job(key: &str) -> Keyed<JobSpec> {

@@ -73,7 +73,7 @@ impl Log {
             time: self.time,
             wall: self.wall,
             directives,
-            parcels: vec![Parcel { origin: FRONT, number: 0, operations: 0, commands }],
+            parcels: vec![Parcel { origin: FRONT, number: 0, operations: 0, steps: 0, commands }],
         };
         self.apply(self.state.epoch(), batch.encode().into())
     }
