@@ -52,15 +52,18 @@ The fixes do not touch these:
 | 280 KB of cancellations while a snapshot is saved | 476 |
 | A front reading the dispatches of 100 workers that attach in one entry | 596 |
 
+## Fixed afterwards
+
+**An entry was limited in bytes, and two bytes can finish a transaction.** So 131,000 acknowledgements fitted in one
+entry, which then outlasted the 200 ms failure timeout. During a snapshot, 16,384 scattered writes copied a table of a
+million. Deferring them in the state would need a queue that nothing limits. Instead, long reports are split, parcels
+count the rows that they change, and the sequencer closes an entry at 8,192.
+
+**All of a worker's dispatches were read when it attached,** for every worker in an entry at once. Attaching now stops
+for the moment after 4,096 dispatches. The last table above was not measured again after these two changes.
+
 ## Found and not fixed
 
-- **An entry is limited in bytes, and two bytes can finish a transaction.** So 131,000 acknowledgements fit in one
-  entry, which then outlasts the 200 ms failure timeout. It happens once, and does not feed itself. Deferring them in
-  the state would need a queue that nothing limits. Fronts should split long reports, and parcels should carry a count
-  of their items, for the sequencer to close an entry by.
-- **The first write to a page after a snapshot copies 64 rows.** So 16,384 scattered writes copy a table of a million.
-  The same count of items would limit that.
-- **A front reads all of a worker's dispatches when it attaches,** where it reads a shard's deliveries by cursor.
 - **A paced front now sends a shard one message in each interval,** where it used to send all that was owed. At the
   slowest pace that is 2.6 MB, or 8,700 deliveries, a second. This comes from reading, and was not measured.
 - **Hash tables grow all at once.** That is the likely cause of the 36 and 92 ms above.

@@ -197,3 +197,17 @@ impl Sequencer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_is_limited_by_the_rows_that_it_changes_however_few_bytes_it_has() {
+        let mut sequencer = Sequencer::new(Epoch(1), (LogTime(0), Duration::ZERO), &Settings::default());
+        let steps = MOST_ENTRY_STEPS / 4;
+        let parcel = |number| Parcel { origin: BootId(1), number, operations: 0, steps, commands: Default::default() };
+        sequencer.parcels.extend((0..10).map(parcel));
+        assert_eq!([(); 3].map(|()| sequencer.take_parcels().len()), [4, 4, 2]);
+    }
+}

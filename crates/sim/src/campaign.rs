@@ -13,7 +13,9 @@ use std::{
     time::Duration,
 };
 
-use crate::{clock::ms, fault::Fault, group, party::Role, profile::Profile, referee::WORK_LEFT_UNDONE, world::World};
+use crate::{
+    clock::ms, fault::Fault, group, party::Role, profile::Profile, referee::SINGLE_STEP_ENTRIES, world::World,
+};
 
 /// From this seed on, an operator also changes the group.
 pub const REGROUPING_SEEDS: u64 = 1_000_000_000;
@@ -24,6 +26,8 @@ pub const RESTORING_SEEDS: u64 = 3_000_000_000;
 
 const FAULTS_FOR: Duration = ms(8000);
 const BURSTS: u32 = 2;
+/// The due work that each transaction or job of a burst is allowed.
+const STEPS_PER_BURST_ITEM: u32 = 5;
 const RESUME_WITHIN: Duration = ms(5000);
 const FINISH_WITHIN: Duration = ms(60_000);
 
@@ -160,7 +164,7 @@ impl World {
             self.inject(Fault::Partition(chosen));
         }
         let healed_at = self.env.now;
-        let undone_before = self.count(WORK_LEFT_UNDONE);
+        let undone_before = self.count(SINGLE_STEP_ENTRIES);
         let unfinished = self.env.referee.open_transactions();
         let has_resumed = self.run_until(RESUME_WITHIN, |world| world.env.referee.last_new_work > healed_at);
         assert!(has_resumed, "with a majority, service must resume within 5 s: {}", self.describe());
@@ -169,7 +173,8 @@ impl World {
         let have_finished = |world: &Self| !unfinished.iter().any(|id| is_open(world, id));
         // With a budget of one step, a burst needs a thousand entries in a row, which can take over 5 s by itself.
         let is_late = |world: &Self| {
-            let extra_entries = (world.count(WORK_LEFT_UNDONE) - undone_before) as u32;
+            let most_entries = BURSTS * STEPS_PER_BURST_ITEM * world.env.profile.burst_size as u32;
+            let extra_entries = most_entries.min((world.count(SINGLE_STEP_ENTRIES) - undone_before) as u32);
             world.env.now >= healed_at + RESUME_WITHIN + world.env.profile.commit_time() * extra_entries
         };
         self.run_until(FINISH_WITHIN, |world| have_finished(world) || is_late(world));

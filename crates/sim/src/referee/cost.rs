@@ -19,8 +19,8 @@ const FIXED_BYTES: usize = 8 << 10;
 const BYTES_PER_FINISHED_KEY: usize = 18;
 /// An inventory of this many parts is counted as big.
 const BIG_INVENTORY_PARTS: usize = 40;
-/// The name under which the entries that used up a step budget are counted.
-pub(crate) const WORK_LEFT_UNDONE: &str = "entries that left work undone";
+/// The name under which the entries that used up a budget of one step are counted.
+pub(crate) const SINGLE_STEP_ENTRIES: &str = "entries that had one step for more work";
 
 #[derive(Default)]
 pub(super) struct CostReferee {
@@ -67,7 +67,10 @@ impl Referee {
             }
         }
         if self.log.model.has_due_work() {
-            self.count(WORK_LEFT_UNDONE);
+            self.count("entries that left work undone");
+            if self.cost.epoch_budgets[&applied.position.epoch] == 1 {
+                self.count(SINGLE_STEP_ENTRIES);
+            }
         }
         self.check_work(applied, entry_items);
         self.check_memory();

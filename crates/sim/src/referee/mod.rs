@@ -15,7 +15,7 @@ use gavel_core::{Epoch, KeyId, Kind, SessionId, Settings, consensus::Entry, stat
 use gavel_proto::{AbortCause, Code, Dispatch, Problem, SessionOpened, Transaction, reply::Body};
 use gavel_sdk::Bytes;
 
-pub(crate) use cost::WORK_LEFT_UNDONE;
+pub(crate) use cost::SINGLE_STEP_ENTRIES;
 pub(crate) use keys::Sent;
 
 use crate::{
