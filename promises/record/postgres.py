@@ -8,6 +8,7 @@ import shutil
 import signal
 from pathlib import Path
 
+from ..plan import FOUNDERS
 from .nodes import Node
 from .site import command
 
@@ -76,9 +77,5 @@ class Server(Node):
         await self.sql(shard, SCHEMA)
         mode = shard.split("-")[0]
         argv = [self.site.options.gavel, "shard", "postgres", "--name", shard, "--schema", "api", "--connections", 4]
-        argv += [
-            "--url",
-            f"postgres:///{shard}?user=postgres&host={self.data}",
-            *self.site.reach(mode, self.site.endpoints),
-        ]
+        argv += ["--url", f"postgres:///{shard}?user=postgres&host={self.data}", *self.site.reach(mode, FOUNDERS)]
         return Node(self.site, shard, argv + (["--mode", mode] if mode == "reserve" else []))

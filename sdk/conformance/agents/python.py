@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 import json
-import os
 import signal
 import sys
 import threading
@@ -18,8 +17,6 @@ import gavel
 Json = dict[str, Any]
 
 _output = threading.Lock()
-_keepalive_timeout_ms = os.environ.get("KEEPALIVE_TIMEOUT_MS")
-OPTIONS: Json = {"keepalive_timeout": int(_keepalive_timeout_ms) / 1000} if _keepalive_timeout_ms else {}
 
 
 def say(**event: object) -> None:
@@ -55,7 +52,7 @@ async def answer(client: gavel.Client | gavel.AsyncClient, call: Json) -> None:
 
 
 async def answer_calls(new_client: type[gavel.Client | gavel.AsyncClient]) -> None:
-    clients = defaultdict(lambda: new_client(**OPTIONS), {0: new_client(**OPTIONS)})
+    clients = defaultdict(new_client, {0: new_client()})
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(256))
     calls = []
     while line := await asyncio.to_thread(sys.stdin.readline):
@@ -115,7 +112,7 @@ async def serve(worker: gavel.Worker) -> None:
 
 
 def work(style: str, name: str, queue: str) -> None:
-    worker = gavel.Worker(name=name, slots=16, **OPTIONS)
+    worker = gavel.Worker(name=name, slots=16)
     try:
         if style == "asyncio":
             worker.handler(queue)(asyncio_handler)

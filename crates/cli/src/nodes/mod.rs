@@ -1,6 +1,5 @@
 //! The processes that run until they are told to stop.
 
-pub mod gateway;
 mod postgres;
 mod program;
 pub mod server;
@@ -27,7 +26,7 @@ fn join(endpoints: &Endpoints) -> anyhow::Result<Connection> {
                 watched.endpoints().join(",")
             );
         }
-        if let Some(replica) = watched.gateway() {
+        if let Some(replica) = watched.replica() {
             tracing::info!("connected to {replica}");
         }
     });

@@ -11,7 +11,6 @@ mod dev;
 mod disaster;
 mod disks;
 mod failover;
-mod gateways;
 mod grpc;
 mod harness;
 mod http;

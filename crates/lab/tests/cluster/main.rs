@@ -2,7 +2,6 @@
 
 mod across;
 mod faults;
-mod gateways;
 mod lab;
 mod secured;
 mod slow;

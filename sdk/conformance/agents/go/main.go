@@ -29,13 +29,6 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func options() (o gavel.Options) {
-	if millis := os.Getenv("KEEPALIVE_TIMEOUT_MS"); millis != "" {
-		o.KeepaliveTimeout = must(time.ParseDuration(millis + "ms"))
-	}
-	return o
-}
-
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
@@ -44,12 +37,12 @@ func main() {
 	case "client":
 		answerCalls()
 	case "worker":
-		w := &worker.Worker{Options: options(), Name: args[1], Slots: 16}
+		w := &worker.Worker{Name: args[1], Slots: 16}
 		worker.Handle(w, args[2], work)
 		err = w.Run(ctx)
 	case "shard":
 		disk := must(shard.OpenDisk(filepath.Join(args[2], "data")))
-		server := shard.Server{Options: options(), Name: args[1], Shard: counter{}, Backend: disk}
+		server := shard.Server{Name: args[1], Shard: counter{}, Backend: disk}
 		server.AcceptDataLoss = slices.Contains(args, "accept-data-loss")
 		err = server.Run(ctx)
 	}
@@ -104,14 +97,14 @@ func (o order) transaction() gavel.TransactionSpec {
 }
 
 func answerCalls() {
-	clients := map[int]*gavel.Client{0: must(gavel.NewClient(options()))}
+	clients := map[int]*gavel.Client{0: must(gavel.NewClient(gavel.Options{}))}
 	for input := json.NewDecoder(os.Stdin); ; {
 		var call order
 		if input.Decode(&call) != nil {
 			return
 		}
 		if clients[call.Client] == nil {
-			clients[call.Client] = must(gavel.NewClient(options()))
+			clients[call.Client] = must(gavel.NewClient(gavel.Options{}))
 		}
 		client := clients[call.Client]
 		go func() {
