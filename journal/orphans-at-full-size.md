@@ -55,7 +55,8 @@ Each row is one pass on an otherwise idle 32-core virtual machine. The last colu
 | d3a4659 | passed: 12,449 | passed: 20,000 | passed: 28 ms | 19 s in 240 |
 | 8627923 | passed: 13,035 | passed: 20,000 | **failed:** 420 ms | 185 s in 243 |
 | 8627923 | passed: 12,426 | passed: 20,000 | **failed:** 2,735 ms, and promises broken | 3,435 s in 348 |
+| 53eb880 | passed | passed: 20,000 | **failed:** 363 ms | 36 s in 232 |
 
-In the last, the host withheld three tenths of the machine, and the cluster did not carry the load: 769,515 operations were acknowledged where two million were due.
+In the third, the host withheld three tenths of the machine, and the cluster did not carry the load: 769,515 operations were acknowledged where two million were due.
 `work_finishes` was broken 684,606 times, `every_call_is_answered` 1,116,449 times and `service_resumes` once. No promise of safety was. The run's records were not kept,
 so we cannot say whether the starved machine alone explains it.

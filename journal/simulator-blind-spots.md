@@ -61,7 +61,7 @@ delayed job which survives a restore starts late by the backup's age, as it does
 | 1000610761 | Keys were compared before every replica had applied all that had finished. | A run ends only when every replica has applied and stored them. |
 | 3000003303 | Two entries at one index. A restored replica was rolled back to a formatted, empty disk, which a real restore never leaves. | Its oldest copy is unformatted. |
 | 1000003571 | A burst's job had the default backoff, which doubled past the 60 s allowed for finishing. | Bursts use the short backoff that other jobs do. |
-| 3000008160 | With a budget of one step, 200 transactions in doubt needed about 1,000 entries, at 10 ms each, and missed the 5 s for open transactions. | Those 5 s grow by one commit's time for each entry that used up a budget. With no such entry the limit is as before, and the 5 s for new work never grow. |
+| 3000008160 | With a budget of one step, 200 transactions in doubt needed about 1,000 entries, at 10 ms each, and missed the 5 s for open transactions. | Those 5 s grow by one commit's time for each entry that used up a budget of one step, up to five entries for each item of a burst. With no such entry the limit is as before, and the 5 s for new work never grow. |
 
 The first counts of expired leases (97) and big inventories fell short of the 100 that `seeds.rs` demands, so workers now also fall silent for longer than a lease, and restores have more bursts.
 
