@@ -66,7 +66,9 @@ Cores in use, sampled over 4 s of those runs with gateways:
 | the same, with 1 ms between frames and 2 ms between entries | 59 / 146 |
 
 One failover run of such a build had no reconnects and no broken promise. Its p99 in the 5 s after a kill, pause, isolation, split and deafening was 95, 145, 190, 193 and 165 ms.
-That is about half of today's, and it is why the design is worth finishing. The aim is 150.
+It was a tuning run and was not alternated with a control, so it only suggests that the design is worth finishing. The aim is 150.
+
+**The figure to beat** is the worst of those five in `tallowbrook-failover`. In alternated runs it was 573, 400 and 434 ms for d3a4659, and 503, 429 and 449 for 53eb880, which has the fixes since then and no gateways.
 
 **Safety held** in about 34,000 new simulator seeds, and in every run on real processes. The check of promises did find that a caller's only try could come back as a `duplicate`, because a gateway had sent it twice. Answers gained `resent` for that; the check has not been run since.
 
