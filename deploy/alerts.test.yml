@@ -51,3 +51,61 @@ tests:
           - {labels: '{instance="a", severity="warning"}', value: 1}
           - {labels: '{instance="b", severity="warning"}', value: 1}
           - {labels: '{instance="b", severity="page"}', value: 1}
+
+  - name: a dead gateway and a cut-off one each warn, and neither is taken for a replica
+    interval: 15s
+    input_series:
+      - {series: 'gavel_serving{job="gavel", instance="a"}', values: 1x12}
+      - {series: 'up{job="gavel", instance="g1", role="gateway"}', values: 0x12}
+      - {series: 'up{job="gavel", instance="g2", role="gateway"}', values: 1x12}
+      - {series: 'up{job="gavel", instance="g3", role="gateway"}', values: 1x12}
+      - {series: 'gavel_gateway_serving{job="gavel", instance="g2", role="gateway"}', values: 0x12}
+      - {series: 'gavel_gateway_serving{job="gavel", instance="g3", role="gateway"}', values: 1x12}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="GavelGatewayDown", instance="g1"}', value: 1}
+          - {labels: '{alertname="GavelGatewayCutOff", instance="g2"}', value: 1}
+
+  - name: losing every gateway pages, although the replicas' own still serve
+    interval: 15s
+    input_series:
+      - {series: 'gavel_serving{job="gavel", instance="a"}', values: 1x6}
+      - {series: 'gavel_gateway_serving{job="gavel", instance="a"}', values: 1x6}
+      - {series: 'up{job="gavel", instance="g1", role="gateway"}', values: 0x6}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="GavelNoGatewayServing"}', value: 1}]
+
+  - name: gateways that are up do not hide the loss of every replica, and are not blamed for it
+    interval: 15s
+    input_series:
+      - {series: 'up{job="gavel", instance="a"}', values: 0x12}
+      - {series: 'up{job="gavel", instance="g1", role="gateway"}', values: 1x12}
+      - {series: 'gavel_gateway_serving{job="gavel", instance="g1", role="gateway"}', values: 0x12}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="GavelNotTakingWrites"}', value: 1}
+          - {labels: '{alertname="GavelReplicaDown"}', value: 1}
+
+  - name: a slow gateway and a nearly full one warn, and so do replicas with too many streams, but not gateways
+    interval: 1m
+    input_series:
+      - {series: 'gavel_gateway_delay_seconds{job="gavel", instance="g1", role="gateway"}', values: 0.05x40}
+      - {series: 'gavel_gateway_delay_seconds{job="gavel", instance="g2", role="gateway"}', values: 0.001x40}
+      - {series: 'gavel_connections{job="gavel", instance="g2", role="gateway"}', values: 15000x40}
+      - {series: 'gavel_connection_limit{job="gavel", instance="g2", role="gateway"}', values: 16384x40}
+      - {series: 'gavel_gateway_streams{job="gavel", instance="g2", role="gateway"}', values: 15000x40}
+      - {series: 'gavel_gateway_streams{job="gavel-2", instance="a"}', values: 600x40}
+      - {series: 'gavel_gateway_streams{job="gavel-2", instance="b"}', values: 600x40}
+    promql_expr_test:
+      - eval_time: 35m
+        expr: count by (alertname, job, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="GavelGatewaySlow", job="gavel", instance="g1"}', value: 1}
+          - {labels: '{alertname="GavelConnectionsRunningOut", job="gavel", instance="g2"}', value: 1}
+          - {labels: '{alertname="GavelReplicasHoldTooManyStreams", job="gavel-2"}', value: 1}

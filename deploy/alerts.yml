@@ -1,12 +1,12 @@
 # Prometheus alert rules for Gavel. docs/monitoring.md says how to scrape it.
-# They take each cluster to be one scrape job, whose name starts with "gavel".
+# They take each cluster to be one scrape job, whose name starts with "gavel", and its gateways to have role="gateway".
 # To make each runbook_url a link, put the address of your copy of the repository before it.
 groups:
   - name: gavel-cluster
     rules:
       - alert: GavelNotTakingWrites
         # The second part holds when no replica can be scraped at all.
-        expr: max by (job) (gavel_serving) == 0 or max by (job) (up{job=~"gavel.*"}) == 0
+        expr: max by (job) (gavel_serving) == 0 or max by (job) (up{job=~"gavel.*", role!="gateway"}) == 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -15,7 +15,7 @@ groups:
           runbook_url: docs/operations.md#writes-are-refused
 
       - alert: GavelReplicaDown
-        expr: up{job=~"gavel.*"} == 0
+        expr: up{job=~"gavel.*", role!="gateway"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -56,6 +56,66 @@ groups:
         annotations:
           summary: "{{ $labels.job }} keeps changing its leader"
           description: "`gavel cluster epochs` lists the leaders, and each one's log says why it went."
+          runbook_url: docs/operations.md#it-is-slow-or-overloaded
+
+  - name: gavel-gateways
+    rules:
+      - alert: GavelNoGatewayServing
+        # If the replicas are not serving either, GavelNotTakingWrites says so.
+        expr: |
+          count by (job) (up{job=~"gavel.*", role="gateway"})
+          and on (job) gavel_serving == 1
+          unless on (job) gavel_gateway_serving{role="gateway"} == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of {{ $labels.job }} are serving, and none of its gateways is"
+          description: "They are all down, or cannot reach the replicas. A gateway's log says why it has no link."
+          runbook_url: docs/operations.md#a-gateway-is-dead-slow-or-cut-off
+
+      - alert: GavelGatewayDown
+        expr: up{job=~"gavel.*", role="gateway"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} cannot be scraped"
+          description: "Start it again, or start another. Nothing has been lost, but the rest have less room to spare."
+          runbook_url: docs/operations.md#a-gateway-is-dead-slow-or-cut-off
+
+      - alert: GavelGatewayCutOff
+        expr: gavel_gateway_serving{role="gateway"} == 0 and on (job) gavel_serving == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} reaches no replica that is serving"
+          description: "Its log says whether the network, its token or its CA file is to blame."
+          runbook_url: docs/operations.md#a-gateway-is-dead-slow-or-cut-off
+
+      - alert: GavelGatewaySlow
+        expr: avg_over_time(gavel_gateway_delay_seconds{role="gateway"}[2m]) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} delays its traffic by {{ $value | humanizeDuration }}"
+          description: "Its processor or its network is full. If all the gateways are slow, add more."
+          runbook_url: docs/operations.md#a-gateway-is-dead-slow-or-cut-off
+
+      - alert: GavelConnectionsRunningOut
+        expr: gavel_connections / gavel_connection_limit > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds {{ $value | humanizePercentage }} of the connections that it takes"
+          description: "Add gateways. At its --max-connections, it turns newcomers away."
+          runbook_url: docs/operations.md#it-is-slow-or-overloaded
+
+      - alert: GavelReplicasHoldTooManyStreams
+        expr: sum by (job) (gavel_gateway_streams{role!="gateway"}) > 1000
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} streams are connected straight to the replicas of {{ $labels.job }}"
+          description: "Run gateways, and give programs their addresses, so that a replica's failure moves no connection."
           runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
   - name: gavel-work
@@ -170,7 +230,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its open files"
-          description: "It must have room for the connections of a replica that fails. Raise its limit."
+          description: "It must have room for the connections of a node that fails. Raise its limit."
           runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
       - alert: GavelCertificateExpiring
@@ -178,7 +238,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} runs out in {{ $value | humanizeDuration }}"
-          description: "Run `gavel certs renew`, and copy each replica's folder to it."
+          description: "Run `gavel certs renew`, and copy each node's folder to it."
           runbook_url: docs/operations.md#a-certificate-is-running-out
 
       - alert: GavelCertificateAboutToExpire
@@ -186,5 +246,5 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Nobody will be able to connect to {{ $labels.instance }} in {{ $value | humanizeDuration }}"
-          description: "Run `gavel certs renew`, and copy each replica's folder to it."
+          description: "Run `gavel certs renew`, and copy each node's folder to it."
           runbook_url: docs/operations.md#a-certificate-is-running-out

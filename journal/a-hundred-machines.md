@@ -1,5 +1,7 @@
 # A hundred machines
 
+*Partly superseded:* [gateways](gateways.md) replaced the pace, the refusals that wait, and the gathering of streams by machine.
+
 **The problem.** With its load on a hundred machines, the peak [collapsed in every run](surviving-a-failover.md#7-a-hundred-machines), although 32 machines with the same connections and requests had
 carried it. We had blamed redialling, and planned to make closed fronts cheaper. That would only have softened the end of the story. There were two causes, and it took the cure of both.
 

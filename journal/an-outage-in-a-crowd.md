@@ -1,5 +1,7 @@
 # An outage in a crowd
 
+*Partly superseded:* [gateways](gateways.md) replaced the waiting at closed fronts, the pace and the rules for dialling in a crowd.
+
 [The outside check](release-check.md#with-a-crowd) gave each replica 2,000 packets a second, a quarter of what its 2,100 streams would like, and then broke things. The cluster stayed down for 44 s, and errors took 6 s.
 We thought that redialling during a lost majority was the whole cause. It was one of about eight. With what is here, the check passed in roughly half of its runs. [Ignoring dials](ignoring-dials.md) did the rest. No run of it has given a wrong answer.
 

@@ -1,5 +1,7 @@
 # Ignoring dials
 
+*Superseded:* [gateways](gateways.md) replaced the filter on dials, so nothing needs `CAP_NET_ADMIN` now.
+
 **The problem.** After [everything else that we tried](an-outage-in-a-crowd.md), the outside check's `crowd` still missed the 5 s or the 2 s in half of its runs. We had been judging changes by three to six runs, which
 told us little. So this time each design got 6 to 24 runs, each on a virtual machine of its own with a different seed, and counters on each replica's queue for every kind of packet.
 
@@ -43,7 +45,7 @@ The two designs that lost are in `02d24a0`, and were removed by `dd125f9`.
 - **The filter** lets those finish, and can ignore any share, so the queue stays near 100 ms and does not swing. It also balances for nothing: an overfull front has a long queue, and so gets no more.
 
 **Its price is a privilege.** Since the middle of 2026, Linux allows a filter on a TCP socket only with `CAP_NET_ADMIN`. A replica that is refused says so once, and carries on as in the last row.
-Our systemd unit does not grant it, since it would also let an intruder change the machine's firewall. [The operator chooses.](../docs/operations.md#a-network-that-may-fill)
+Our systemd unit does not grant it, since it would also let an intruder change the machine's firewall. The operator chooses.
 
 It acts only while some replica has had a firm pace or a waiting crowd. When one follower fails, the rush is over in less than the second that an ignored dial takes to be repeated.
 

@@ -1,5 +1,7 @@
 # Learning addresses
 
+*Partly superseded:* with [gateways](gateways.md), streams are not moved for balance, and [simpler rules](thin-sdks.md) replaced first choices and spares.
+
 **The problem.** Replicas can be replaced, and a process that knows only the addresses it started with is stranded once the last of those has gone.
 Each `Welcome` lists the current ones. But a list cannot simply be added to what was given: it may be out of reach behind a proxy, or spell the same machines
 another way. And every address that stays silent costs a search its head start, which doubles: 125, 250, 500, 1,000 ms.

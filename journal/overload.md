@@ -1,5 +1,7 @@
 # Overload
 
+*Partly superseded:* [gateways](gateways.md) replaced the fronts' rule for refusing work and the SDKs' rules for dialling, and the failure timeout now starts at 80 ms. The retry budget was [replaced too](retry-budget.md).
+
 **The problem.** The baseline carried 112,000 operations a second. Offered twice that, it completed 2,000, and did not recover when the load
 ended. With 22,600 connections on a full machine it also elected leaders that it did not need. Each cause was a remedy that added to the load.
 

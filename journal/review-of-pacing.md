@@ -1,5 +1,7 @@
 # Review of pacing and balance
 
+*Partly superseded:* [gateways](gateways.md) replaced the pacing, balancing and longer holds that are reviewed here. Decoding and unread replies are still bounded.
+
 Somebody who had not written them tried to break the pacing of streams, their gathering by machine, the longer holds of crowded fronts, and the bounds on decoding
 and on unread replies. Nothing gave a wrong answer, lost a reply or panicked. What was found costs time.
 

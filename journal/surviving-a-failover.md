@@ -1,5 +1,7 @@
 # Carrying the peak through a failover
 
+*Partly superseded:* [gateways](gateways.md) replaced patience, the moving of streams between fronts, and the holding of requests under strain. Replicas still ask for Reno.
+
 **The problem.** On separate machines, `tallowbrook-failover` [collapsed](real-machines.md): waits of over a minute, and healthy workers losing their leases.
 We blamed clients that redial too eagerly. That was one cause of five, and not the largest.
 

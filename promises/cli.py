@@ -5,6 +5,7 @@ Exits with 0 if all were kept, 1 if safety was breached, 2 if a run or the check
 
 import argparse
 import asyncio
+import gc
 import os
 import shutil
 import socket
@@ -17,9 +18,11 @@ from pathlib import Path
 from . import plan
 from .check import verdict
 from .record import credentials, fences, local, postgres
+from .record.gateway_machine import GatewayMachine
 from .record.machine import Machine
 
 ROOT = Path(__file__).parents[1]
+ROUTES = ["standalone", "embedded"]
 BY_SEVERITY = [0, 3, 2, 1]
 
 
@@ -36,22 +39,38 @@ def _addresses(text):
     return addresses
 
 
+def _gateways(text):
+    if (count := int(text)) < 0 or count == 1:
+        raise argparse.ArgumentTypeError("give 0, or at least 2")
+    return count
+
+
 def _parser():
     gavel = argparse.ArgumentParser(add_help=False)
     gavel.add_argument(
         "--gavel", type=_path, help="the binary; by default, `all` builds target/debug/gavel and the rest use it"
     )
-    load = argparse.ArgumentParser(add_help=False, parents=[gavel])
+    pool = argparse.ArgumentParser(add_help=False, parents=[gavel])
+    pool.add_argument(
+        "--gateways",
+        type=_gateways,
+        default=plan.GATEWAYS,
+        help="how many run by themselves, each on a machine of its own",
+    )
+    load = argparse.ArgumentParser(add_help=False, parents=[pool])
     load.add_argument("--seed", type=int, default=1, help="chooses the order of the faults, and their victims")
     load.add_argument(
         "--rate", type=int, default=40, help="new keys a second on each machine; six times that around each fault"
     )
-    load.add_argument("--packets", type=int, default=2000, help="in `crowd`, how many a replica may send in a second")
+    load.add_argument(
+        "--packets", type=int, default=2000, help="in `crowd`, how many a replica or gateway may send in a second"
+    )
     parser = argparse.ArgumentParser(prog="promises/run", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
 
     every = commands.add_parser("all", parents=[load], help="record and check every scenario on this machine, as root")
     every.add_argument("--only", nargs="+", choices=[*plan.SCENARIOS, "fences"], default=[*plan.SCENARIOS, "fences"])
+    every.add_argument("--through", nargs="+", choices=ROUTES, default=ROUTES, help="which gateways the programs use")
     every.add_argument("--machines", type=int, default=6)
     every.add_argument("--out", type=_path, help="a new folder for the records; by default, a temporary one")
 
@@ -59,7 +78,10 @@ def _parser():
     machine.add_argument("--scenario", choices=plan.SCENARIOS, required=True)
     machine.add_argument("--index", type=int, required=True, help="this machine's place in --addresses, from 0")
     machine.add_argument(
-        "--addresses", type=_addresses, required=True, help="every machine's name or IPv4 address, with commas"
+        "--addresses",
+        type=_addresses,
+        required=True,
+        help="every machine's name or IPv4 address, with commas; the gateways' come last",
     )
     machine.add_argument("--data", type=_path, required=True, help="a new folder for the nodes' disks")
     machine.add_argument("--out", type=_path, required=True, help="a new folder for the record and the logs")
@@ -67,14 +89,15 @@ def _parser():
     machine.add_argument("--postgres", action="store_true", help="machine 0 also runs two PostgreSQL shards")
 
     for name, help_ in {"credentials": "make certificates and tokens", "fences": "record the fences' trials"}.items():
-        commands.add_parser(name, parents=[gavel], help=help_).add_argument("folder", type=_path)
+        commands.add_parser(name, parents=[pool], help=help_).add_argument("folder", type=_path)
     check = commands.add_parser("check", help="check the record of one run")
     check.add_argument("folders", nargs="+", type=_path, help="every machine's --out, or a folder that holds them")
     return parser
 
 
-def _record(options, name):
-    folder, arguments = options.out / name, ["--gavel", options.gavel]
+def _record(options, name, route):
+    folder, gateways = options.out / f"{name}-{route}", options.gateways if route == "standalone" else 0
+    arguments = ["--gavel", options.gavel, "--gateways", str(gateways)]
     if name == "fences":
         return subprocess.run([*local.RUN, "fences", folder / "record", *arguments])
     arguments += ["--scenario", name, "--seed", str(options.seed), "--rate", str(options.rate)]
@@ -82,10 +105,10 @@ def _record(options, name):
     arguments += ["--postgres"] if postgres.programs() else []
     if name in ("members", "restore"):
         folder.mkdir()
-        credentials.make(options.gavel, folder / "credentials")
+        credentials.make(options.gavel, folder / "credentials", gateways)
         arguments += ["--credentials", folder / "credentials"]
     machines = len(plan.FOUNDERS) + plan.CROWD_MACHINES if name == "crowd" else options.machines
-    subprocess.run([*local.UNSHARE, *local.RUN, "namespaces", str(machines), folder, *arguments])
+    subprocess.run([*local.UNSHARE, *local.RUN, "namespaces", str(machines + gateways), folder, *arguments])
 
 
 def _all(options):
@@ -100,24 +123,26 @@ def _all(options):
         flush=True,
     )
 
-    def lane(names):
+    def lane(runs):
         codes = []
-        for name in names:
-            _record(options, name)
-            checked = subprocess.run(
-                [*local.RUN, "check", options.out / name / "record"], stdout=subprocess.PIPE, text=True
-            )
+        for name, route in runs:
+            _record(options, name, route)
+            folder = options.out / f"{name}-{route}"
+            checked = subprocess.run([*local.RUN, "check", folder / "record"], stdout=subprocess.PIPE, text=True)
             print(checked.stdout, flush=True)
             codes.append(checked.returncode)
             if checked.returncode in (0, 3):
-                shutil.rmtree(options.out / name / "data", ignore_errors=True)
+                shutil.rmtree(folder / "data", ignore_errors=True)
         return codes
 
-    # The first scenario is as long as the other light ones together. The crowd needs the machine to itself.
-    light = [name for name in options.only if name != "crowd"]
+    def runs(names, routes):
+        return [(name, route) for name in names if name in options.only for route in routes]
+
+    # The lanes take about as long as each other. The crowd needs the machine to itself.
+    light = ["faults", "fences"], ["members", "restore", "overload"]
     with ThreadPoolExecutor() as pool:
-        lanes = list(pool.map(lane, [light[:1], light[1:]]))
-    lanes.append(lane(["crowd"] if "crowd" in options.only else []))
+        lanes = list(pool.map(lane, [runs(names, [route]) for names in light for route in options.through]))
+    lanes.append(lane(runs(["crowd"], options.through)))
     worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index)
     print(
         ["every promise was kept", "SAFETY WAS BREACHED", "THE CHECK DID NOT FINISH", "safe, but TIMING WAS MISSED"][
@@ -145,11 +170,16 @@ def main():
         return 2
     if options.command == "all":
         return _all(options)
-    if options.command == "machine" and options.scenario == "crowd" and len(options.addresses) == len(plan.FOUNDERS):
-        print("the crowd needs machines of its own: give more than five addresses", file=sys.stderr)
+    if options.command == "machine" and len(options.addresses) - options.gateways < len(plan.FOUNDERS) + (
+        options.scenario == "crowd"
+    ):
+        print("give five addresses, one more for each gateway, and in `crowd` some for the crowd", file=sys.stderr)
         return 2
     if options.command == "credentials":
-        return credentials.make(options.gavel, options.folder)
-    return asyncio.run(
-        Machine(options).run() if options.command == "machine" else fences.record(options.gavel, options.folder)
-    )
+        return credentials.make(options.gavel, options.folder, options.gateways)
+    if options.command == "fences":
+        return asyncio.run(fences.record(options.gavel, options.folder, options.gateways))
+    # Frequent collections would stall a recorder, and so look like slow answers.
+    gc.set_threshold(100_000, 50, 100)
+    has_gateway = options.index >= len(options.addresses) - options.gateways
+    return asyncio.run((GatewayMachine if has_gateway else Machine)(options).run())

@@ -1,5 +1,6 @@
 """What every machine, and later the checker, works out alike from the seed: who runs where, and the timetable of faults."""
 
+import math
 import random
 from dataclasses import dataclass, field
 
@@ -7,11 +8,19 @@ FOUNDERS = [f"replica-{n}" for n in range(5)]
 REPLICAS = [*FOUNDERS, "replica-5", "replica-6"]
 POSTGRES_SHARDS = ["prepared-0", "reserve-0"]
 KEY_RETENTION_S = 30
-SCENARIOS = ["faults", "members", "restore", "crowd"]
+SCENARIOS = ["faults", "members", "restore", "overload", "crowd"]
 # How many streams that is, and how many machines it has to itself when they are namespaces.
 CROWD, CROWD_MACHINES = 2100, 7
 # Between steps: time to recover, and then to move the leadership to the next victim.
 CALM_S, LEAD_S = 4, 1.5
+# How long the load goes on after the last step.
+LAST_CALM_S = 10
+# What docs/operations.md asks for at the crowd's size, which is also the fewest that it ever asks for.
+GATEWAYS = max(2, math.ceil(CROWD / 3000)) + 1
+
+
+def gateway_names(count):
+    return [f"gateway-{n}" for n in range(count)]
 
 
 def number(node):
@@ -31,7 +40,7 @@ class Act:
     begin: float
     end: float
     options: dict = field(default_factory=dict)
-    # While all such acts of a step are in force, the step's stranded replicas have no majority.
+    # While all such acts of a step are in force, the step's stranded replicas and gateways reach no majority.
     strands: bool = False
 
 
@@ -47,6 +56,17 @@ class Step:
     @property
     def end(self):
         return self.at + max(act.end for act in self.acts)
+
+    @property
+    def is_outage(self):
+        return set(self.members) <= set(self.stranded)
+
+    def strands(self, endpoint):
+        return self.is_outage or endpoint in self.stranded
+
+    def stops(self, node):
+        """Whether the node's process is down or paused at some time in this step."""
+        return any(act.node == node and act.verb not in ("cut", "unlink") for act in self.acts)
 
 
 def _cut(node, others, end, strands=False, **options):
@@ -125,6 +145,56 @@ def _storm(rng, a, b, c, d, e):
     return Step("a storm", acts)
 
 
+def _unlink(gateway, replicas, end, begin=0, strands=False, **options):
+    return Act("unlink", gateway, begin, end, {"replicas": replicas, **options}, strands)
+
+
+def _gateway_faults(rng, gateways):
+    def drawn(index):
+        (a, b, c, d, e), (g, h) = rng.sample(FOUNDERS, 5), rng.sample(gateways, 2)
+        minority = [_cut(node, [c, d, e], 6, True) for node in (a, b)]
+        return [
+            Step("kill a gateway and the leader", [Act("kill", g, 0, 2), Act("kill", a, 0, 2)], a),
+            Step("pause a gateway", [Act("pause", g, 0, 6)]),
+            Step("stop a gateway", [Act("terminate", g, 0, 5)]),
+            Step("cut a gateway off from every replica", [_unlink(g, REPLICAS, 6, strands=True)], None, [g]),
+            Step(
+                "leave a gateway with the minority",
+                [*minority, _unlink(g, [c, d, e], 6, strands=True)],
+                a,
+                [a, b, g],
+            ),
+            Step(
+                "deafen two gateways", [_unlink(g, REPLICAS, 4, one_way=True), _unlink(h, [a, b, c], 4, one_way=True)]
+            ),
+        ][index]
+
+    return [drawn(index) for index in range(6)]
+
+
+def _changes_of_home(rng, gateways):
+    """Each gateway keeps losing three replicas, often only their answers, so it changes home with calls on their way."""
+    acts = []
+    for gateway in gateways:
+        at = 0
+        while at < 8:
+            end = at + rng.uniform(0.4, 0.9)
+            acts.append(_unlink(gateway, rng.sample(FOUNDERS, 3), end, at, one_way=rng.random() < 0.6))
+            at = end + 0.2
+    return Step("gateways keep changing home", acts)
+
+
+def _overloaded(rng, gateways):
+    """Shards are stopped throughout, so that work is being refused while homes fail."""
+    names = "pause the leader", "cut off two", "kill three"
+    steps = [step for step in _leader_faults(*rng.sample(FOUNDERS, 5)) if step.name in names]
+    steps.append(_storm(rng, *rng.sample(FOUNDERS, 5)))
+    steps += [_changes_of_home(rng, gateways) for _ in range(2 if gateways else 0)]
+    for step in steps:
+        step.acts.append(Act("pause", f"shard-{rng.randrange(len(FOUNDERS))}", 0, step.end))
+    return steps
+
+
 def _blackout(members, machines):
     acts = [Act("power", f"machine-{n}", 0, 2, strands=True) for n in range(machines)]
     return Step("power off everything", acts, None, members, members)
@@ -174,8 +244,23 @@ def _crowded(rng, machines):
     return [*steps, next(step for step in _disk_faults(*rng.sample(FOUNDERS, 5)) if step.name == "wipe two")]
 
 
-def timetable(scenario, seed, machines):
-    """The steps in order, and who is a member after the last."""
+def _add_gateways(steps, scenario, seed, gateways):
+    """Leaves the other steps, their victims and their order as they are without gateways."""
+    rng = random.Random(f"gateways {seed}")
+    for act in (act for step in steps for act in step.acts if act.options.get("whole_machine")):
+        act.options["others"] = act.options["others"] + gateways
+    if scenario == "overload":
+        return
+    added = [*_gateway_faults(rng, gateways), _changes_of_home(rng, gateways)]
+    # Only the founders are named, so in `members` and `restore` these come before the group changes or is lost.
+    places = {"members": 5, "restore": 0}.get(scenario, len(steps) - 1)
+    for step in added if scenario in ("faults", "crowd") else rng.sample(added, 2):
+        steps.insert(rng.randint(0, places), step)
+
+
+def timetable(scenario, seed, machines, gateway_count):
+    """The steps in order, and who is a member after the last. `machines` leaves out the gateways' own."""
+    gateways = gateway_names(gateway_count)
     rng = random.Random(seed)
 
     def drawn(family):
@@ -187,10 +272,14 @@ def timetable(scenario, seed, machines):
     if scenario == "members":
         members, changes = _changes_of_members()
         steps = steps[:5] + changes
+    if scenario == "overload":
+        steps = _overloaded(rng, gateways)
     # The blackout is last so that no request is still in a socket when the final reads begin.
-    steps = _disaster() if scenario == "restore" else [*steps, _blackout(members, machines)]
+    steps = _disaster() if scenario == "restore" else [*steps, _blackout(members, machines + gateway_count)]
     if scenario == "crowd":
         steps = _crowded(rng, machines)
+    if gateways:
+        _add_gateways(steps, scenario, seed, gateways)
     at = 8 if scenario == "crowd" else 5
     for step in steps:
         step.at = at

@@ -11,7 +11,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;
     let mut messages = tonic_prost_build::Config::new();
     messages.enable_type_names();
+    // Only a failed job has its `spec`, so that is boxed, which halves the size of every reply in memory.
     // The server generates its side itself, around a codec of its own.
-    tonic_prost_build::configure().bytes(".").build_server(false).compile_fds_with_config(descriptors, messages)?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        .boxed(".gavel.v1.Job.spec")
+        .build_server(false)
+        .compile_fds_with_config(descriptors, messages)?;
     Ok(())
 }

@@ -6,7 +6,7 @@ A forgery yields lists of (event, changes) to try. Changes of None remove the ev
 import zlib
 
 from . import crowd, effects, keys, timing
-from .history import FINISHED, SKEW_S, History
+from .history import FINISHED, REFUSALS, SKEW_S, History
 
 FORGERIES = []
 
@@ -67,6 +67,65 @@ def a_key_is_forgotten(h):
 @forges(keys.a_refusal_has_no_effect)
 def a_refused_write_commits(h):
     return ([(call, {"code": "no_quorum"}) for call in key.submissions] for key in _firm(h.transactions, "committed"))
+
+
+def _refused_try_takes_effect(code):
+    def forgery(h):
+        """A later try of the same key succeeds, which hides it from a check by key."""
+        for event, key in h.traced_effects():
+            saved = [call for call in key.submissions if call["code"] == "ok"]
+            if len(saved) > 1 and not key.shaken:
+                yield [(call, {"code": code}) for call in saved if call["trace"] == event["trace"]]
+
+    forgery.__name__ = f"a_try_takes_effect_after_{code}"
+    return forgery
+
+
+for _code in "no_quorum", "recovering", "overloaded", "conflict", "shard_unavailable":
+    forges(keys.only_a_try_that_was_not_refused_takes_effect)(_refused_try_takes_effect(_code))
+
+
+def _saved_at_first_try(h):
+    return (key for key in _firm(h.transactions, "committed") if key.submissions[0].get("duplicate") is False)
+
+
+@forges(keys.a_duplicate_has_an_original)
+def a_first_try_is_called_a_duplicate(h):
+    return ([(key.submissions[0], {"duplicate": True})] for key in _saved_at_first_try(h) if len(key.submissions) == 1)
+
+
+@forges(keys.the_first_try_to_be_saved_stands)
+def a_retry_replaces_the_trace(h):
+    for event, key in h.traced_effects():
+        if not key.shaken and key.submissions[0].get("duplicate") is False and len(key.submissions) > 1:
+            yield [(event, {"trace": key.submissions[-1]["trace"]})]
+
+
+def _retry_is_taken_for_another_request(field):
+    def forgery(h):
+        for first, call in keys.respelt_retries(h):
+            if first[field] != call[field] and call["code"] not in REFUSALS:
+                yield [(call, {"code": "key_reused"})]
+
+    forgery.__name__ = f"another_{field}_is_another_request"
+    return forgery
+
+
+for _field in "trace", "extra_ms", "spelling":
+    forges(keys.a_retry_may_differ_in_trace_delay_and_spelling)(_retry_is_taken_for_another_request(_field))
+
+
+@forges(keys.a_cancellation_is_final)
+def a_cancelled_job_succeeds(h):
+    for job, cancel in keys.cancellations(h):
+        if cancel["state"] == "cancelled":
+            yield [(call, {"state": "succeeded"}) for call in job.finals]
+
+
+@forges(keys.a_cancellation_is_final)
+def a_cancelled_job_starts_again(h):
+    for job, cancel in keys.cancellations(h):
+        yield [(start, {"again": True, "attempt": cancel["attempts"] + 1}) for start in job.starts[:1]]
 
 
 @forges(keys.nothing_is_saved_without_a_majority)
@@ -145,6 +204,25 @@ def an_old_leader_contradicts_the_new(h):
     return ([(event, {"again": True, "step": "abort"})] for event in h.events["delivery"] if event["step"] == "commit")
 
 
+def _relayed(h, what):
+    return (event for event in h.events["relayed"] if event["what"] == what)
+
+
+@forges(effects.a_gateway_relays_in_order)
+def a_gateway_reorders(h):
+    return ([(e, {"numbers": e["numbers"][::-1]})] for e in _relayed(h, "work") if len(e["numbers"]) > 1)
+
+
+@forges(effects.a_gateway_relays_in_order)
+def a_gateway_relays_from_a_link_that_it_has_left(h):
+    return ([(event, {"again": True, "what": "work", "epoch": 0, "numbers": []})] for event in _relayed(h, "welcome"))
+
+
+@forges(effects.a_gateway_relays_in_order)
+def a_gateway_claims_by_itself(h):
+    yield [(event, None) for event in _relayed(h, "claim")]
+
+
 @forges(effects.fences_never_fall)
 def a_shard_forgets_its_fence(h):
     return ([(view, {"again": True, "epoch": view["epoch"] - 1})] for view in h.events["fence"])
@@ -167,7 +245,11 @@ def a_parcel_ships_twice(h):
 
 @forges(effects.no_job_starts_before_its_delay)
 def a_delay_is_ignored(h):
-    return ([(job.starts[0], {"at": job.work["at"]})] for job in _firm(h.jobs, "succeeded") if "delay_ms" in job.work)
+    return (
+        [(job.starts[0], {"at": job.work["at"]})]
+        for job in _firm(h.jobs, "succeeded")
+        if job.work.get("delay_ms", 0) > 1000 * SKEW_S
+    )
 
 
 @forges(effects.a_forgetful_shard_stops_and_nothing_else_does)
@@ -205,26 +287,30 @@ def a_write_hangs(h):
     return ([(call, {"at": call["began"] + 2.1})] for seconds, call in timing.refusal_times(h) if seconds < 2)
 
 
+@forges(timing.a_gateway_stops_within_5_s)
+def a_gateway_lingers(h):
+    for fault, exit_ in timing.terminations(h):
+        if exit_ and exit_["code"] == 0 and exit_["at"] - fault["began"] <= timing.STOP_S:
+            yield [(exit_, {"at": fault["began"] + 5.1})]
+
+
 @forges(timing.elections_rerun_nothing)
 def an_election_reruns_jobs(h):
     yield [(call, {"attempts": call["attempts"] + 1}) for job in _firm(h.jobs, "succeeded") for call in job.answers]
 
 
-@forges(crowd.the_crowd_made_fronts_pace)
-def no_front_paces(h):
-    yield [(event, None) for event in h.events["crowd"] if "pace_ms" in event]
+@forges(crowd.the_crowd_was_short_of_packets)
+def one_endpoint_has_packets_to_spare(h):
+    for endpoint in crowd.holders(h) if h.events["packets"] else []:
+        if crowd.mostly_waited(seconds := crowd.crowded_seconds(h, endpoint)):
+            yield [(queue, {"overlimits": 0}) for queue in seconds]
 
 
-@forges(crowd.the_crowd_made_fronts_pace)
-def one_replica_has_packets_to_spare(h):
-    machines = (queue["machine"] for queue in h.events["packets"])
-    return ([(queue, {"overlimits": 0}) for queue in crowd.crowded_seconds(h, machine)] for machine in machines)
-
-
-@forges(crowd.the_crowd_made_fronts_pace)
-def one_replicas_shortage_is_brief(h):
-    short = (queue for queue in h.events["packets"] if queue["overlimits"] > queue["sent"] / 2)
-    return ([(queue, {"sent": 2 * queue["overlimits"]})] for queue in short)
+@forges(crowd.the_crowd_was_short_of_packets)
+def one_endpoints_shortage_is_brief(h):
+    for queue in h.events["packets"]:
+        if queue["machine"] in crowd.holders(h).values() and crowd.mostly_waited([queue]):
+            yield [(queue, {"sent": 2 * queue["overlimits"]})]
 
 
 @forges(crowd.the_crowd_waited)
@@ -232,40 +318,48 @@ def no_waiting_stream_is_welcomed(h):
     yield [(wait, {"how": "refused"}) for wait in h.events["wait"] if wait["how"] == "welcomed"]
 
 
-@forges(crowd.a_stream_is_told_to_wait_in_due_form)
-def a_reply_follows_the_word_to_wait(h):
-    return ([(leave, {"ends_frame": False})] for leave in h.events["stalled"] if leave["ends_frame"])
+@forges(crowd.greetings_are_in_due_form)
+def a_word_to_wait_has_no_reason(h):
+    return ([(word, {"again": True, "problem": None})] for word in h.events["unavailable"])
+
+
+@forges(crowd.greetings_are_in_due_form)
+def a_stranger_is_listed(h):
+    return ([(listing, {"again": True, "nodes": ["192.0.2.200:1"]})] for listing in h.events["listing"])
 
 
 @forges(crowd.survivors_tell_streams_to_wait)
 def a_survivor_sends_its_streams_dialling(h):
-    return ([(leave, None) for leave in leaves] for _, leaves in crowd.lists_in_outages(h))
+    return ([(word, None) for word in words] for _, words in crowd.words_in_outages(h))
 
 
-@forges(crowd.a_minority_hides_none_of_the_majority)
-def a_minority_lists_everybody(h):
-    for step, leave in crowd.lists_of_minorities(h):
-        if set(leave["stalled"]) <= set(step.stranded):
-            yield [(leave, {"stalled": step.members})]
+@forges(crowd.most_streams_leave_a_minority_within_5_s)
+def a_minority_keeps_its_streams(h):
+    for endpoint, begin, had, left in crowd.streams_left_behind(h):
+        if left <= had / 2:
+            kept = {"again": True, "endpoint": endpoint, "began": begin + 1, "at": begin + 6}
+            yield [(wait, kept) for wait in h.events["wait"]] if len(h.events["wait"]) > had else []
 
 
-@forges(crowd.a_restarted_replica_listens_in_time)
-def a_restarted_replica_stays_shut(h):
+@forges(crowd.a_restarted_node_listens_in_time)
+def a_restarted_node_stays_shut(h):
     sent = (call for call in crowd.calls_after_restarts(h) if call["code"] != "unsent")
     return ([(call, {"code": "unsent", "at": call["began"]})] for call in sent)
 
 
 @forges(crowd.waiting_streams_mostly_hear_within_2_s)
-def a_replica_forgets_its_waiting_streams(h):
-    for replica, silences in crowd.silences_in_waits(h).items():
-        waits = [wait for wait in h.events["wait"] if wait["replica"] == replica]
-        if len(waits) >= crowd.CROWDED and sum(s > crowd.REPEAT_S for s in silences) < len(silences) / 2:
-            yield [(wait, {"leaves_at": [wait["at"] - 4], "how": "silent"}) for wait in waits]
+def an_endpoint_forgets_its_waiting_streams(h):
+    for endpoint, prompt, late in crowd.pings_in_waits(h):
+        if prompt > late:
+            report = next(event for event in h.events["crowd"] if event["endpoint"] == endpoint)
+            yield [(report, {"late_pings_in_waits": prompt + crowd.CROWDED})]
 
 
-@forges(crowd.a_pace_is_at_most_1_s)
-def a_pace_is_too_slow(h):
-    return ([(event, {"pace_ms": 1001})] for event in h.events["crowd"] if 0 < event.get("pace_ms", 0) <= 1000)
+@forges(crowd.most_calls_are_answered_within_1_s)
+def an_endpoint_is_slow(h):
+    for calls in crowd.calls_that_need_no_shard(h).values():
+        if sum(map(crowd.is_prompt, calls)) > len(calls) / 2:
+            yield [(call, {"began": call["at"] - 1.1}) for call in calls]
 
 
 @forges(crowd.the_crowd_is_served_within_5_s)

@@ -88,6 +88,32 @@ def every_leader_tells_the_same_story(history, expect):
         expect(len(told) == 1, "one token, two dispatches", *same)
 
 
+def relayed_streams(history):
+    return grouped(history.events["relayed"], "probe", "stream").values()
+
+
+def a_gateway_relays_in_order(history, expect):
+    """After a standalone gateway's Welcome, work must come from a newer claim, and not from the link that it has left.
+    An embedded one never leaves its replica, so its order must hold across a Welcome."""
+    for events in relayed_streams(history):
+        claims, last, number = 0, None, 0
+        for event in events:
+            if event["what"] == "claim":
+                claims += 1
+            elif event["what"] == "welcome":
+                last = None if history.gateways else last
+            elif event["what"] == "opened":
+                claims -= 1
+                expect(claims >= 0, "a session opened that nobody claimed", event)
+                last, number = event, 0
+            else:
+                expect(last, "work came between a Welcome and the claim's answer", event)
+                expect(not last or last["epoch"] <= event["epoch"], "the epoch fell", last, event)
+                numbers = [number, *event["numbers"]]
+                expect(all(a < b for a, b in pairwise(numbers)), "out of order", number, event)
+                last, number = last and event, numbers[-1]
+
+
 def fences_never_fall(history, expect):
     for views in grouped(history.events["fence"], "node").values():
         for earlier, later in pairwise(views):
@@ -119,7 +145,9 @@ def a_job_ends_as_its_last_attempt_did(history, expect):
                 "succeeded": ran and (shard != "-" or job.last["result"] == result),
                 "failed": attempts == (1 if job.work.get("at_most_once") else job.work.get("max_attempts", 10)),
                 "lost": job.work.get("at_most_once") or job.shaken,
-                "cancelled": any(call["verb"] == "cancel" and call["code"] not in REFUSALS for call in job.calls),
+                "cancelled": any(
+                    call["verb"] == "cancel" and call["code"] not in REFUSALS | {"not_found"} for call in job.calls
+                ),
             }
             expect(justified[job.outcome], f"{job.outcome} without cause", job.work, job.last, *job.starts)
 
@@ -162,6 +190,9 @@ def _trials(promise, name):
 
 TRIALS = {
     "fences": _trials("fences", "participants_reject_old_epochs_and_repeats"),
+    "relaying": _trials("relaying", "a_gateway_keeps_the_rules_for_relaying"),
+    "leases": _trials("leases", "only_a_heartbeat_renews_a_lease"),
+    "privileges": _trials("privileges", "replicas_and_gateways_need_no_privilege"),
     "leftovers": _trials("leftovers", "nothing_stays_prepared"),
     "errors": _trials("errors", "bad_requests_get_their_codes"),
     "roles": _trials("roles", "tokens_allow_only_their_roles"),
@@ -173,6 +204,7 @@ CHECKS = [
     jobs_are_enqueued_only_by_a_commit,
     participants_see_only_committed_work,
     every_leader_tells_the_same_story,
+    a_gateway_relays_in_order,
     fences_never_fall,
     attempts_start_once_with_rising_tokens,
     a_job_ends_as_its_last_attempt_did,

@@ -65,6 +65,10 @@ class Key:
             ]
         )
 
+    def possible_tries(self, moment):
+        """The submissions that had begun by then, and were not refused."""
+        return [call for call in self.submissions if call["code"] not in REFUSALS and call["began"] < moment]
+
     def may_be_forgotten(self, moment):
         open_at = [call["began"] for call in self.answers if call["state"] not in FINISHED]
         return self.time is not None and moment + SKEW_S > max([self.time, *open_at]) + plan.KEY_RETENTION_S
@@ -75,8 +79,11 @@ class History:
         self.events = grouped(events, "kind")
         self.run = self.events["run"][0]
         self.steps, self.members = [], []
+        self.gateways = plan.gateway_names(self.run["gateways"])
         if self.run["scenario"] in plan.SCENARIOS:
-            self.steps, self.members = plan.timetable(self.run["scenario"], self.run["seed"], self.run["machines"])
+            self.steps, self.members = plan.timetable(
+                self.run["scenario"], self.run["seed"], self.run["machines"], self.run["gateways"]
+            )
         calls, stock, starts = (grouped(self.events[kind], "key") for kind in ("call", "stock", "start"))
         self.keys = {w["key"]: Key(w, calls[w["key"]], stock[w["key"]], starts[w["key"]]) for w in self.events["work"]}
         self.transactions = [key for key in self.keys.values() if not key.is_job]
@@ -97,18 +104,25 @@ class History:
                 ):
                     key.shake(backup_at, lost_at)
 
+    def traced_effects(self):
+        """Each delivery, dispatch or start that has a trace, with the key whose submission gave it that trace."""
+        for event in self.events["delivery"] + self.events["dispatch"] + self.events["start"]:
+            key = self.keys.get(event["key"])
+            if key and "trace" in event and event.get("step") != "skip":
+                yield event, self.keys.get(key.work.get("parent"), key)
+
     def counts(self, key):
         """The last word of each of the key's shards on its item. None where a shard was not heard."""
         found = {stock["shard"]: stock["count"] for stock in key.stock if stock.get("final")}
         return {shard: found.get(shard, 0 if shard in self.dumped else None) for shard in key.work.get("shards", [])}
 
     def strandings(self):
-        """For each step that takes the majority from some replicas: the step, and the faults that together do so."""
+        """For each step that takes the majority from some replicas or gateways: the step, and the faults that together do so."""
         faults = grouped((fault for fault in self.events["fault"] if fault["strands"]), "step")
         return [(step, faults[index]) for index, step in enumerate(self.steps) if faults[index]]
 
     def stranded_writes(self):
-        """Attempts at new keys on a replica that surely had no majority, each with the step and when that ended."""
+        """Attempts at new keys at an endpoint that surely reached no majority, each with the step and when that ended."""
         for step, faults in self.strandings():
             begin, end = max(f["began"] for f in faults) + SKEW_S, min(f["ended"] for f in faults) - SKEW_S
             for key in self.keys.values():
@@ -116,5 +130,5 @@ class History:
                     yield from (
                         (call, step, end)
                         for call in key.submissions
-                        if call["replica"] in step.stranded and call["began"] < end
+                        if step.strands(call["endpoint"]) and call["began"] < end
                     )

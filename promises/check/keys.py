@@ -63,6 +63,71 @@ def a_refusal_has_no_effect(history, expect):
             expect(not traces, "every attempt was refused, yet it exists", *key.submissions, *traces[:1])
 
 
+def only_a_try_that_was_not_refused_takes_effect(history, expect):
+    """Unlike the last check, this holds a refusal to its word when other tries of the key succeed."""
+    for event, key in history.traced_effects():
+        tries = [call for call in key.submissions if call["trace"] == event["trace"]]
+        if not key.shaken:
+            expect(tries, "the trace of no try", event)
+            expect(all(call["code"] not in REFUSALS for call in tries), "a refused try took effect", *tries, event)
+    for key in history.keys.values():
+        for first in key.answers[:1] if key.submissions and not key.shaken else []:
+            expect(key.possible_tries(first["at"]), "on record before any try that was not refused", *key.calls[:9])
+
+
+def first_duplicates(history):
+    for key in history.keys.values():
+        saved = [call for call in key.submissions if call["code"] == "ok"]
+        if saved and not key.shaken and all(call["duplicate"] for call in saved):
+            yield key, saved[0]
+
+
+def a_duplicate_has_an_original(history, expect):
+    """Otherwise a refused try was saved, or a caller is told that its own work was somebody else's."""
+    for key, call in first_duplicates(history):
+        copies = len(key.possible_tries(call["at"])) + bool(call.get("resent"))
+        expect(copies > 1, "a duplicate of nothing", *key.submissions[:8])
+
+
+def the_first_try_to_be_saved_stands(history, expect):
+    for event, key in history.traced_effects():
+        for call in key.submissions if not key.shaken else []:
+            if call["code"] == "ok" and not call["duplicate"]:
+                expect(call["trace"] == event["trace"], "another try's trace", call, event)
+
+
+def respelt_retries(history):
+    """Each answered retry of a key that was on record, with the try that was first answered."""
+    for key in history.keys.values():
+        first = next((call for call in key.submissions if call["code"] == "ok"), None)
+        for call in key.submissions if first and not key.shaken else []:
+            is_repeat = call["began"] > first["at"] and call["amount"] == first["amount"]
+            if is_repeat and call["code"] in ("ok", "key_reused", "invalid"):
+                yield first, call
+
+
+def a_retry_may_differ_in_trace_delay_and_spelling(history, expect):
+    for first, call in respelt_retries(history):
+        expect(call["code"] == "ok" and call["duplicate"], "not a duplicate", first, call)
+
+
+def cancellations(history):
+    for job in history.jobs:
+        yield from ((job, call) for call in job.answers if call["verb"] == "cancel" and not job.shaken)
+
+
+def a_cancellation_is_final(history, expect):
+    dispatches = grouped(history.events["dispatch"], "key")
+    for job, cancel in cancellations(history):
+        expect(cancel["state"] in FINISHED, "answered with a state that is not final", cancel)
+        for call in job.answers:
+            if call["began"] > cancel["at"]:
+                same = (call["state"], call["attempts"]) == (cancel["state"], cancel["attempts"])
+                expect(same, "the job moved on afterwards", cancel, call)
+        for event in job.starts + dispatches[job.name]:
+            expect(event["attempt"] <= cancel["attempts"], "another attempt began afterwards", cancel, event)
+
+
 def nothing_is_saved_without_a_majority(history, expect):
     for call, step, end in history.stranded_writes():
         if call["at"] < end:
@@ -107,7 +172,12 @@ CHECKS = [
     each_key_has_one_outcome,
     reads_never_go_back,
     a_repeat_is_a_duplicate,
+    a_retry_may_differ_in_trace_delay_and_spelling,
+    the_first_try_to_be_saved_stands,
+    a_duplicate_has_an_original,
     a_refusal_has_no_effect,
+    only_a_try_that_was_not_refused_takes_effect,
+    a_cancellation_is_final,
     nothing_is_saved_without_a_majority,
     replicas_converge,
     all_work_finishes,

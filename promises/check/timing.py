@@ -5,7 +5,7 @@ from itertools import pairwise
 from ..plan import number
 from .history import grouped
 
-RESUME_S, REFUSE_S, LEASE_S = 5, 2, 4
+RESUME_S, REFUSE_S, LEASE_S, STOP_S = 5, 2, 4, 5
 
 
 def outages(history):
@@ -13,7 +13,7 @@ def outages(history):
     return [
         (min(f["asked"] for f in faults), max(f["at"] for f in faults))
         for step, faults in history.strandings()
-        if step.stranded == step.members
+        if step.is_outage
     ]
 
 
@@ -38,10 +38,9 @@ def gaps(history, via=None):
 
 
 def refusal_times(history):
-    """(seconds, call) for each write to a running replica that had no majority for the next 2 s."""
+    """(seconds, call) for each write to a running endpoint that reached no majority for the next 2 s."""
     for call, step, end in history.stranded_writes():
-        running = not any(act.node == call["replica"] and act.verb != "cut" for act in step.acts)
-        if running and call["code"] != "unsent" and call["began"] + REFUSE_S < end:
+        if not step.stops(call["endpoint"]) and call["code"] != "unsent" and call["began"] + REFUSE_S < end:
             yield call["at"] - call["began"], call
 
 
@@ -58,6 +57,17 @@ def writes_are_refused_within_2_s(history, expect):
 def elections_rerun_nothing(history, expect):
     """An attempt that would have succeeded is followed by another only if its own worker or machine was hit."""
     hits = grouped((f for f in history.events["fault"] if f["whole_machine"] or "worker" in f["node"]), "machine")
+    # Tokens rise with the log, so these show which attempts had been sent by the end of each fault.
+    sent_by = {
+        f["at"]: max((start["token"] for start in history.events["start"] if start["at"] < f["at"]), default=0)
+        for faults in hits.values()
+        for f in faults
+    }
+
+    def was_hit(start, fault):
+        sent_by_its_end = start["at"] < fault["at"] + 1 or start["token"] < sent_by[fault["at"]]
+        return fault["asked"] - LEASE_S < start["at"] and sent_by_its_end
+
     for job in history.jobs:
         _, failures, shard = job.work["payload"].split()
         for start in (
@@ -65,8 +75,26 @@ def elections_rerun_nothing(history, expect):
         ):
             if start["attempt"] > int(failures):
                 rerun = start["attempt"] < job.last["attempts"] or job.outcome in ("lost", "failed")
-                hit = any(f["asked"] - LEASE_S < start["at"] < f["at"] + 1 for f in hits[number(start["worker"])])
+                hit = any(was_hit(start, f) for f in hits[number(start["worker"])])
                 expect(hit or not rerun, "a healthy worker lost its job", start, job.last)
 
 
-CHECKS = [service_resumes_within_5_s, writes_are_refused_within_2_s, elections_rerun_nothing]
+def a_gateway_stops_within_5_s(history, expect):
+    """operations.md says about 4 s."""
+    for fault, exit_ in terminations(history):
+        expect(exit_ and exit_["at"] - fault["began"] <= STOP_S and exit_["code"] == 0, "no clean exit", fault, exit_)
+
+
+def terminations(history):
+    for fault in history.events["fault"]:
+        if fault["verb"] == "terminate":
+            exits = (e for e in history.events["exit"] if e["node"] == fault["node"] and e["at"] > fault["asked"])
+            yield fault, next(exits, None)
+
+
+CHECKS = [
+    a_gateway_stops_within_5_s,
+    service_resumes_within_5_s,
+    writes_are_refused_within_2_s,
+    elections_rerun_nothing,
+]

@@ -3,7 +3,9 @@
 import gc
 import json
 from collections import Counter
+from statistics import fmean, median
 
+from ..plan import FOUNDERS
 from . import crowd, doctor, effects, keys, timing
 from .history import History, grouped, read
 
@@ -27,9 +29,13 @@ def _run(check, history):
 def the_record_is_whole(history, expect):
     """Silence must not pass for success."""
     done = {event["machine"] for event in history.events["done"]}
-    expect(done == set(range(history.run["machines"])), "only these machines finished", sorted(done))
+    expect(
+        done == set(range(history.run["machines"] + history.run["gateways"])),
+        "only these machines finished",
+        sorted(done),
+    )
     for key in history.keys.values():
-        heard = {call["replica"] for call in key.finals} == set(history.members) and None not in history.counts(
+        heard = {call["endpoint"] for call in key.finals} == set(history.members) and None not in history.counts(
             key
         ).values()
         expect(heard, "not read back from every replica and shard", key.name)
@@ -43,6 +49,14 @@ def the_record_is_whole(history, expect):
             sum(key.outcome == "committed" for key in history.transactions) > len(history.transactions) / 4,
             "few commits",
         )
+
+
+def every_kind_of_refusal_was_given(history, expect):
+    """No `recovering` is demanded, since a gateway passes over a replica that is."""
+    if history.run["scenario"] == "overload":
+        codes = {call["code"] for call in history.events["call"] if call["verb"] == "submit"}
+        for code in "no_quorum", "overloaded", "conflict", "shard_unavailable":
+            expect(code in codes, "never given", code)
 
 
 def _tally(items):
@@ -86,8 +100,24 @@ def _describe(history):
     )
     yield "longest gap", f"{gap:.2f} s, at '{step}'"
     yield "slowest refusal", f"{refusal:.2f} s"
+    yield "this machine", _describe_load(events["load"], history)
     if events["crowd"]:
         yield from _describe_crowd(history)
+
+
+def _describe_load(loads, history):
+    until = max((event["until"] for event in history.events["load_ended"]), default=0)
+    start = min((event["start"] for event in history.events["began"]), default=0)
+    if not (loads := [load for load in loads if start < load["at"] < until]):
+        return "not measured"
+    averages, machines = sorted(load["average"] for load in loads), grouped(loads, "machine").values()
+    usual_stall_s = max(median(load["stall_s"] for load in own) for own in machines)
+    starved = max(fmean(load.get("starved", 0) for load in own) for own in machines)
+    return (
+        f"load average {averages[0]:.0f} to {averages[-1]:.0f} on {loads[0]['cores']} cores; the worst recorder waited "
+        f"for a core {starved:.0%} of the time, and stalled for {usual_stall_s:.2f} s in a usual second; "
+        f"longest stall {max(load['stall_s'] for load in loads):.2f} s"
+    )
 
 
 def _describe_crowd(history):
@@ -96,17 +126,12 @@ def _describe_crowd(history):
 
     gap, step = max(timing.gaps(history, via="crowd"), default=(0, "none"))
     yield "most streams", ", ".join(f"{n} on {name}" for name, n in sorted(crowd.most_streams(history).items()))
-    yield "packets", ", ".join(f"{sum(e[n] for e in history.events['packets']):,} {n}" for n in ("sent", "drops"))
-    yield (
-        "the crowd heard",
-        f"{totals('frames', 'crowded', 'firm', 'paced_workers', 'paced_clients')}; "
-        f"longest pace {crowd.longest_pace_ms(history)} ms",
-    )
-    yield "the crowd's streams", totals("dials", "moved", "sent_away", "silences", "silent", "broken")
-    yield "the crowd's restraint", totals("first_pauses", "covered")
+    for machine, [queue] in sorted(grouped(history.events["packets"], "machine").items()):
+        name = FOUNDERS[machine] if machine < len(FOUNDERS) else history.gateways[machine - history.run["machines"]]
+        yield f"packets of {name}", f"{queue['sent']:,} sent, {queue['overlimits']:,} waits, {queue['drops']:,} dropped"
+    yield "the crowd's streams", totals("frames", "pings", "dials", "moved", "silent", "broken")
     yield "the crowd's waits", _tally(wait["how"] for wait in history.events["wait"])
-    silences = [seconds for each in crowd.silences_in_waits(history).values() for seconds in each]
-    yield "silences in those waits", _over(crowd.REPEAT_S, silences)
+    yield "pings in those waits", totals("prompt_pings_in_waits", "late_pings_in_waits")
     yield "searches, given a majority", _over(timing.RESUME_S, list(crowd.times_without_a_stream(history)))
     yield "the crowd's longest gap", f"{gap:.2f} s, at '{step}'"
 
@@ -115,17 +140,31 @@ def judge(folders):
     # Nothing here is garbage, and looking for some is slow.
     gc.disable()
     events = [event for folder in folders for event in read(folder)]
-    if len(runs := {(e["scenario"], e["seed"], e["machines"], e["secure"]) for e in events if e["kind"] == "run"}) != 1:
+    if (
+        len(
+            runs := {
+                (e["scenario"], e["seed"], e["machines"], e["gateways"], e["secure"])
+                for e in events
+                if e["kind"] == "run"
+            }
+        )
+        != 1
+    ):
         print(f"found the records of {len(runs)} runs; give the folders of one")
         return 2
     history = History(events)
-    print("== {}, seed {}, {} machines, TLS and tokens: {}".format(*runs.pop()))
+    print("== {}, seed {}, {} machines, {} standalone gateways, TLS and tokens: {}".format(*runs.pop()))
     for label, text in _describe(history) if history.steps else []:
         print(f"{label}: {text}")
     found = {}
     for group, checks in {
-        "record": [the_record_is_whole, crowd.the_crowd_made_fronts_pace, crowd.the_crowd_waited],
-        "safety": keys.CHECKS + effects.CHECKS + [crowd.a_stream_is_told_to_wait_in_due_form],
+        "record": [
+            the_record_is_whole,
+            every_kind_of_refusal_was_given,
+            crowd.the_crowd_was_short_of_packets,
+            crowd.the_crowd_waited,
+        ],
+        "safety": keys.CHECKS + effects.CHECKS + [crowd.greetings_are_in_due_form],
         "timing": timing.CHECKS + crowd.CHECKS,
     }.items():
         for check in checks:
@@ -144,4 +183,6 @@ def judge(folders):
     if found:
         (folders[0] / "breaches.json").write_text(json.dumps(found, indent=1))
         print(f"every breach is in {folders[0]}/breaches.json")
+    if history.run["scenario"] == "crowd" and not history.gateways and found.pop("timing", None):
+        print("that timing is not promised: the documents ask for standalone gateways for so many connections")
     return 1 if "safety" in found else 2 if "record" in found or missed else 3 if found else 0

@@ -17,7 +17,8 @@ class Crowd(Load):
 
     def __init__(self, site, client):
         super().__init__(site, client)
-        self.replica_at = {site.listen(replica): replica for replica in FOUNDERS}
+        self.node_at = {site.listen(node): node for node in FOUNDERS + site.gateways}
+        self.listings = set()
         self.counts, self.members = {}, []
 
     async def run(self, until, bursts):
@@ -36,10 +37,8 @@ class Crowd(Load):
         if not self.members:
             return await super().route()
         member = self.rng.choice(self.members)
-        while not (member.found.is_set() and member.stream.usable):
-            await asyncio.sleep(0.1)
-            await member.found.wait()
-        return member.replica, "crowd", member.stream
+        stream = await member.serving_stream()
+        return member.endpoint, "crowd", stream
 
     async def _chatter(self, until):
         calls, last = set(), time.time()
@@ -54,16 +53,20 @@ class Crowd(Load):
                     calls.add(call := group.create_task(self.attempt(verb, work, "saved")))
                     call.add_done_callback(calls.discard)
 
-    def count(self, replica, what):
-        self.counts.setdefault(replica, Counter())[what] += 1
-        return self.counts[replica]
+    def note_addresses(self, endpoint, addresses):
+        if (listing := (endpoint, *sorted(addresses))) not in self.listings:
+            self.listings.add(listing)
+            self.site.note("listing", endpoint=endpoint, nodes=[self.node_at.get(each, each) for each in addresses])
+
+    def count(self, endpoint, what):
+        self.counts.setdefault(endpoint, Counter())[what] += 1
 
     async def _report(self):
         while True:
             await asyncio.sleep(1 - time.time() % 1)
             for member in self.members:
-                if member.found.is_set():
-                    self.count(member.replica, "streams")
+                if member.serving.is_set():
+                    self.count(member.endpoint, "streams")
             counts, self.counts = self.counts, {}
-            for replica, counted in counts.items():
-                self.site.note("crowd", replica=replica, second=round(time.time()), **counted)
+            for endpoint, counted in counts.items():
+                self.site.note("crowd", endpoint=endpoint, second=round(time.time()), **counted)

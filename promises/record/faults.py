@@ -51,7 +51,7 @@ class Faults:
             facts["began"] = time.time()
             await sleep_until(at + act.end)
             facts["ended"] = time.time()
-        verb = "reboot" if verb == "power" and not self.disk.can_lose_power else verb
+        verb = "reboot" if verb == "power" and self.disk.path.exists() and not self.disk.can_lose_power else verb
         self.site.note("fault", verb=verb, whole_machine=act.verb == "power" or "whole_machine" in options, **facts)
 
     @asynccontextmanager
@@ -67,12 +67,28 @@ class Faults:
         node.signal(signal.SIGCONT)
 
     @asynccontextmanager
-    async def cut(self, node, others, **options):
-        await host.cut(
-            {self.site.hosts[self.site.home(other)] for other in others if not self.site.is_mine(other)}, **options
-        )
+    async def terminate(self, node):
+        node.is_stopping = True
+        node.signal(signal.SIGTERM)
+        yield
+        await asyncio.wait([node.watcher], timeout=10)
+        await node.kill()
+        node.is_stopping = False
+        await node.start()
+
+    @asynccontextmanager
+    async def _dropping(self, others, ports, one_way):
+        hosts = {self.site.addresses[self.site.home(other)] for other in others if not self.site.is_mine(other)}
+        await host.cut(hosts, ports, one_way)
         yield
         await host.heal()
+
+    def cut(self, _, others, one_way=False, whole_machine=False):
+        return self._dropping(others, host.ALL_PORTS if whole_machine else host.PEER_PORTS, one_way)
+
+    def unlink(self, _, replicas, one_way=False):
+        """Cuts a gateway off from those replicas, and not from its clients."""
+        return self._dropping(replicas, host.LINK_PORTS, one_way)
 
     @asynccontextmanager
     async def power(self, _):

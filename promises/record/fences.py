@@ -1,4 +1,4 @@
-"""Plays a replica that misbehaves to a real stock shard and a real worker, since a sound cluster seldom tests their fences."""
+"""Plays a gateway that misbehaves to a real stock shard and a real worker, since a sound cluster seldom tests their fences."""
 
 import asyncio
 import json
@@ -9,6 +9,7 @@ from pathlib import Path
 
 from ..wire.grpc import Call
 from ..wire.http import Http
+from . import relaying
 
 
 class Impostor:
@@ -32,26 +33,27 @@ class Impostor:
             await self.process.wait()
 
     def send(self, kind, epoch, cluster="a", **body):
-        self.call.send(
-            {"items": [{"id": self.id, kind: {"cluster": cluster, "epoch": epoch, **body}}], "patience_ms": 2000}
-        )
+        self.call.send({"items": [{"id": self.id, kind: {"cluster": cluster, "epoch": epoch, **body}}]})
 
     async def _serve(self, reader, writer):
         call, listening = await Call.accept(reader, writer), None
+        greeted = False
         while True:
             listening = listening or asyncio.create_task(call.receive())
             await asyncio.wait([listening], timeout=0.05)
-            call.send({"patience_ms": 2000})
+            if greeted:
+                call.send({})
             if listening.done():
                 if listening.exception():
                     return
                 for item in listening.result()["items"]:
                     self._answer(call, item)
+                greeted = True
                 listening = None
 
     def _answer(self, call, item):
         if "hello" in item:
-            call.send({"items": [{"id": 0, "welcome": {"cluster": "a", "replica": "impostor"}}], "patience_ms": 2000})
+            call.send({"items": [{"id": 0, "welcome": {"cluster": "a", "gateway": "impostor"}}]})
         elif "open_shard" in item or "open_worker" in item:
             self.call, self.id = call, item["id"]
             self.send("session_opened", self.epoch, session=1, lease_ms=60000)
@@ -130,16 +132,23 @@ async def _worker(impostor, gavel, folder):
     yield "a worker is sent another cluster's work", [0, 1], await outcome("foreign", 5)
 
 
-async def record(gavel, out):
-    events = [{"kind": "run", "scenario": "fences", "seed": 0, "machines": 1, "secure": False}]
+async def _trials(gavel):
     for victim in _shard, _worker:
         impostor = Impostor()
         with tempfile.TemporaryDirectory() as folder:
             try:
                 async for what, wanted, got in victim(impostor, gavel, Path(folder)):
-                    events.append({"kind": "trial", "promise": "fences", "what": what, "wanted": [wanted], "got": got})
+                    yield what, [wanted], got
             finally:
                 await impostor.stop()
+
+
+async def record(gavel, out, gateways):
+    """With gateways, a gateway is the one that is tried."""
+    scenario, trials = ("relaying", relaying.trials) if gateways else ("fences", _trials)
+    events = [{"kind": "run", "scenario": scenario, "seed": 0, "machines": 1, "gateways": 0, "secure": False}]
+    async for what, wanted, got in trials(gavel):
+        events.append({"kind": "trial", "promise": scenario, "what": what, "wanted": wanted, "got": got})
     out.mkdir(parents=True)
     lines = [json.dumps(event | {"machine": 0, "at": time.time()}) + "\n" for event in [*events, {"kind": "done"}]]
     (out / "record.jsonl").write_text("".join(lines))

@@ -7,11 +7,14 @@ import os
 import struct
 import time
 from contextlib import asynccontextmanager
+from pathlib import Path
 
-from .site import API_PORT, PEER_PORT, SHARD_PORT, command
+from .site import API_PORT, GATEWAY_PORT, PEER_PORT, SHARD_PORT, command
 
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 TABLE, SHAPING_TABLE = "inet gavel_promises", "inet gavel_promises_shaping"
+LINK_PORTS, PEER_PORTS = f"{API_PORT}-{GATEWAY_PORT - 1}", f"{PEER_PORT}-{SHARD_PORT - 1}"
+ALL_PORTS = f"{API_PORT}-{SHARD_PORT}"
 # Every packet is charged as if it were this large.
 PACKET_BYTES, QUEUE_S = 60000, 0.25
 
@@ -44,9 +47,8 @@ class Disk:
         return (await command("mount", "-o", "loop,noinit_itable", self.image, self.path, check=check))[0]
 
 
-async def cut(hosts, one_way=False, whole_machine=False):
-    """Drops what goes between here and those hosts on the replicas' ports for each other, or on all of this run's ports."""
-    ports = f"{API_PORT}-{SHARD_PORT}" if whole_machine else f"{PEER_PORT}-{SHARD_PORT - 1}"
+async def cut(hosts, ports, one_way=False):
+    """Drops what goes between here and those hosts on those ports, or only what comes in."""
     chains = ""
     for hook, side in [("input", "saddr")] + ([] if one_way else [("output", "daddr")]):
         rules = "".join(f"ip {side} {{ {', '.join(hosts)} }} tcp {end} {ports} drop\n" for end in ("sport", "dport"))
@@ -56,6 +58,23 @@ async def cut(hosts, one_way=False, whole_machine=False):
 
 async def heal():
     await command("nft", "-f", "-", stdin=f"table {TABLE}\ndelete table {TABLE}\n")
+
+
+def _seconds_queued():
+    """How long this process has been ready to run with no core to run on."""
+    return int(Path("/proc/self/schedstat").read_text().split()[1]) / 1e9
+
+
+async def watch_load(site):
+    """Notes the load average about once a second, with how late this recorder ran, and how much of that was for want of a core."""
+    while True:
+        began, queued_s, stall_s = time.time(), _seconds_queued(), 0
+        while time.time() < began + 1:
+            due = time.time() + 0.05
+            await asyncio.sleep(0.05)
+            stall_s = max(stall_s, time.time() - due)
+        starved = (_seconds_queued() - queued_s) / (time.time() - began)
+        site.note("load", average=os.getloadavg()[0], cores=os.cpu_count(), stall_s=stall_s, starved=starved)
 
 
 async def _queue_counts(device):
@@ -75,10 +94,11 @@ async def _watch_queue(site, device):
 
 @asynccontextmanager
 async def short_of_packets(site):
-    """Lets this machine's replica send only so many packets a second, whatever their size, through a queue that drops."""
-    links = json.loads((await command("ip", "-json", "address", "show", "to", site.hosts[site.index]))[1])
+    """Lets this machine's replica or gateway send only so many packets a second, whatever their size, through a queue that drops."""
+    links = json.loads((await command("ip", "-json", "address", "show", "to", site.addresses[site.index]))[1])
     device, rate = next(link["ifname"] for link in links if link), site.options.packets
-    ports = f"tcp sport {API_PORT}-{SHARD_PORT - 1}", f"tcp dport {PEER_PORT}-{SHARD_PORT - 1}"
+    dialled = PEER_PORTS if site.index < len(site.hosts) else LINK_PORTS
+    ports = f"tcp sport {API_PORT}-{SHARD_PORT - 1}", f"tcp dport {dialled}"
     rules = "".join(f"{match} meta priority set 1:1\n" for match in ports)
     limit = f"rate {rate * PACKET_BYTES}bps mpu {PACKET_BYTES} burst {8 * PACKET_BYTES} cburst {8 * PACKET_BYTES}"
     await command("tc", "qdisc", "add", "dev", device, "root", "handle", "1:", "htb")

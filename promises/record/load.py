@@ -8,9 +8,10 @@ import time
 import uuid
 from dataclasses import dataclass, field
 
-from ..plan import FOUNDERS, POSTGRES_SHARDS, is_timed
+from ..plan import POSTGRES_SHARDS, is_timed
 
 MOST_IN_FLIGHT, BURST, RIVAL_AMOUNT = 3000, 6, 1000
+CONTESTS_PER_S, PADDING = 4, 16_000
 FINAL_CODES = {"ok", "key_reused", "key_expired", "invalid"}
 
 
@@ -43,23 +44,32 @@ class Load:
         self.site, self.client = site, client
         self.rng = random.Random(f"{site.options.seed} {site.index}")
         self.serials, self.tasks, self.works, self.saved = itertools.count(), set(), [], []
-        self.replicas = FOUNDERS
+        self.endpoints = site.endpoints
         # A restore forgets keys, so those from between these two moments are sent after the second only if they carry their time.
         self.backup_at = self.disaster_at = math.inf
 
     async def run(self, until, bursts):
-        stories, shares = [self._transaction, self._job, self._rivals, self._old_key], [55, 35, 3, 7]
+        usual = {self._transaction: 55, self._job: 35, self._rivals: 3, self._old_key: 7}
+        contests = {self._cancel_in_a_race: 1}
+        contests |= {self._conflict: 1} if self.site.probe_shards else {}
+        contests |= {self._large_job: 2} if self.site.options.scenario == "overload" else {}
+        await asyncio.gather(
+            self._begin(usual, self.site.options.rate, until, bursts),
+            self._begin(contests, CONTESTS_PER_S, until, bursts),
+        )
+
+    async def _begin(self, shares, rate, until, bursts):
         owed, last = 0, time.time()
         async with asyncio.TaskGroup() as group:
             while last < until:
                 await asyncio.sleep(0.01)
                 now = time.time()
                 factor = BURST if any(abs(now - at) < 0.4 for at in bursts) else 1
-                owed, last = owed + min(now - last, 0.5) * self.site.options.rate * factor, now
+                owed, last = owed + min(now - last, 0.5) * rate * factor, now
                 while owed >= 1:
                     owed -= 1
                     if len(self.tasks) < MOST_IN_FLIGHT:
-                        task = group.create_task(self.rng.choices(stories, shares)[0]())
+                        task = group.create_task(self.rng.choices(list(shares), list(shares.values()))[0]())
                         self.tasks.add(task)
                         task.add_done_callback(self.tasks.discard)
 
@@ -75,15 +85,15 @@ class Load:
         return work.began < self.disaster_at < time.time() and work.saved_at > self.backup_at and not is_timed(work.key)
 
     async def route(self):
-        """The replica for an attempt, the way there, and the stream if that is not the client's own."""
-        return self.rng.choice(self.replicas), self.rng.choice(["http", "grpc"]), None
+        """The endpoint for an attempt, the way there, and the stream if that is not the client's own."""
+        return self.rng.choice(self.endpoints), self.rng.choice(["http", "grpc"]), None
 
     async def attempt(self, verb, work, wait=None):
-        replica, via, stream = await self.route()
+        endpoint, via, stream = await self.route()
         if verb != "submit":
-            return await self.client.call(verb, work.noun, work.key, replica, via, stream=stream)
+            return await self.client.call(verb, work.noun, work.key, endpoint, via, stream=stream)
         answer = await self.client.call(
-            verb, work.noun, work.key, replica, via, work.body, wait, stream=stream, amount=work.amount
+            verb, work.noun, work.key, endpoint, via, work.body, wait, stream=stream, amount=work.amount
         )
         if answer["code"] == "ok" and work.saved_at == math.inf:
             work.saved_at = time.time()
@@ -149,6 +159,35 @@ class Load:
         await self._follow(work, ["saved", "saved", "started", "finished"])
         if rng.random() < 0.08:
             await self.attempt("cancel", work)
+
+    def _new_job(self, payload, **options):
+        body = {"queue": "probes", "payload": payload} | options
+        return self.declare(Work("job", self.new_key(), body), shards=[], **body)
+
+    async def _cancel_in_a_race(self):
+        """A cancellation races with the job's submission, its start and its end. Afterwards the job is submitted again."""
+        work = self._new_job(f"{self.rng.choice([0, 0.05, 1.5])} 0 -", delay_ms=self.rng.choice([0, 50, 2000]))
+
+        async def cancel():
+            await asyncio.sleep(self.rng.uniform(0, 0.15))
+            await self.attempt("cancel", work)
+
+        await asyncio.gather(self.submit(work, "saved"), cancel())
+        await self.submit(work, "saved", 1)
+
+    async def _conflict(self):
+        """A job is submitted while a transaction holds its key. One shard never votes, so that one must abort."""
+        job, key, shard = self._new_job("0 0 -"), self.new_key(), self.rng.choice(self.site.probe_shards)
+        parts = [{"shard": shard, "payload": {"item": key, "add": -1, "withhold_vote": True}}]
+        body = {"parts": parts, "jobs": [job.body | {"key": job.key}], "vote_timeout_ms": 300}
+        holder = self.declare(Work("transaction", key, body), shards=[shard], doomed=True, vote_timeout_ms=300)
+        if (await self.submit(holder, "saved"))["code"] == "ok":
+            await self.submit(job, "saved", self.rng.choice([1, 8]))
+
+    async def _large_job(self):
+        """These fill their queue."""
+        work = self._new_job("0 0 -" + " " * PADDING, delay_ms=2000)
+        await self.submit(work, "saved", self.rng.choice([1, 3]))
 
     async def _old_key(self):
         if self.saved:

@@ -13,6 +13,7 @@ from .faults import Faults
 from .load import Load
 from .probes import ProbeShard, ProbeWorker
 from .refusals import Refusals
+from .signals import Signals
 from .site import Site, command, sleep_until
 
 SET_UP_S, FINISH_S = 120, 270
@@ -21,24 +22,23 @@ SET_UP_S, FINISH_S = 120, 270
 class Machine:
     def __init__(self, options):
         site = self.site = Site(options)
-        self.steps, self.members = plan.timetable(options.scenario, options.seed, len(site.hosts))
+        self.steps, self.members = site.timetable()
         self.client, self.disk, self.nodes = Client(site), host.Disk(site), {}
         # The replicas' machines are short of packets, and the others hold the crowd.
         is_crowd, has_replica = options.scenario == "crowd", site.index < len(plan.FOUNDERS)
         self.network = host.short_of_packets(site) if is_crowd and has_replica else contextlib.nullcontext()
         self.load = (Crowd if is_crowd and not has_replica else Load)(site, self.client)
         self.probe_shard = ProbeShard(site, self.load)
+        self.signals = Signals(site, self.client, plan.FOUNDERS)
 
     async def run(self):
-        site, options = self.site, self.site.options
+        site = self.site
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
-        site.note(
-            "run", scenario=options.scenario, seed=options.seed, machines=len(site.hosts), secure=bool(site.credentials)
-        )
+        site.note_run()
         try:
             await self._start_nodes()
             async with asyncio.TaskGroup() as group:
-                watchers = [self._watch(), ProbeWorker(site, self.load).run()]
+                watchers = [self._watch(), host.watch_load(site), ProbeWorker(site, self.load).run()]
                 watchers = [
                     group.create_task(each)
                     for each in watchers + ([self.probe_shard.run()] if site.probe_shards else [])
@@ -65,40 +65,18 @@ class Machine:
             if name in plan.FOUNDERS or name not in plan.REPLICAS:
                 await node.start()
 
-    async def _post(self, key, text="-"):
-        """Leaves a word for the other machines, as a job's result."""
-        for _ in range(100):
-            body = {"queue": "probes", "payload": f"0 0 {text}"}
-            answer = await self.client.call(
-                "submit", "job", key, self.load.rng.choice(self.load.replicas), "http", body
-            )
-            if answer["code"] == "ok":
-                return
-            await asyncio.sleep(0.2)
-
-    async def _posted(self, key):
-        job = await self.client.look(self.load.rng.choice(self.load.replicas), f"/v1/jobs/{key}")
-        return job and job["result"] and job["result"]["payload"].split()[2]
-
-    async def _meet(self, name, patience_s):
-        await self._post(f"signal-{name}-{self.site.index}")
-        deadline = time.time() + patience_s
-        for other in range(len(self.site.hosts)):
-            while not await self._posted(f"signal-{name}-{other}") and time.time() < deadline:
-                await asyncio.sleep(0.2)
-
     async def _agree_on_start(self):
         site = self.site
         shards = len(site.stock_shards + site.probe_shards + site.postgres_shards)
         while ((await self.client.look(plan.FOUNDERS[0], "/v1/status")) or {}).get("shards", 0) < shards:
             await asyncio.sleep(0.2)
+        for name in set(self.nodes) & set(plan.FOUNDERS):
+            self.nodes[name].note_privileges()
         await Refusals(site, self.client, self.load).run()
-        await self._meet("ready", SET_UP_S)
+        await self.signals.meet("ready", SET_UP_S)
         if site.index == 0:
-            await self._post("signal-start", time.time() + 1)
-        while not (start := await self._posted("signal-start")):
-            await asyncio.sleep(0.1)
-        return float(start)
+            await self.signals.post("start", time.time() + 1)
+        return float(await self.signals.wait_for("start"))
 
     async def _load_and_break(self, start):
         self.site.note("began", start=start)
@@ -110,12 +88,12 @@ class Machine:
         async def inject():
             for index, step in enumerate(self.steps):
                 joining = [act.node for act in step.acts if act.verb == "join"]
-                self.load.replicas = step.members + joining
+                self.load.endpoints = self.site.gateways or step.members + joining
                 await faults.perform(step, index, start)
                 await sleep_until(start + step.end)
 
         await sleep_until(start)
-        until = start + self.steps[-1].end + 10
+        until = start + self.steps[-1].end + plan.LAST_CALM_S
         bursts = [start + step.at + act.begin for step in self.steps for act in step.acts[:6]]
         async with self.network, asyncio.TaskGroup() as group:
             group.create_task(inject())
@@ -124,9 +102,10 @@ class Machine:
 
     async def _finish(self):
         site, client = self.site, self.client
-        self.load.replicas = self.members
+        self.load.endpoints = site.gateways or self.members
+        self.signals.replicas = self.members
         await ending.repeat_keys(self.load)
-        await self._meet("quiet", 60)
+        await self.signals.meet("quiet", 60)
         await ending.drain(site, client, self.members)
         await ending.read_everything(client, self.load, self.members)
         if site.probe_shards:
@@ -144,12 +123,12 @@ class Machine:
             wanted=[0],
             got=held and held["prepared"],
         )
-        await self._meet("read", 130)
+        await self.signals.meet("read", 130)
         if site.index == 0:
             await ending.audit(site, client, self.members)
         site.note("done")
         # No machine may take its replica away while another still needs it.
-        await self._meet("done", 30)
+        await self.signals.meet("done", 30)
         await asyncio.sleep(2)
 
     async def _watch(self):

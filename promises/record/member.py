@@ -1,179 +1,239 @@
-"""One process of the crowd, and its stream: "Silence" and "Leaving" in docs/protocol.md."""
+"""One process of the crowd, and its stream: "The stream" in docs/protocol.md. It does not learn addresses."""
 
 import asyncio
 import contextlib
+import itertools
 import math
 import random
 import time
-from weakref import WeakKeyDictionary
+from collections import Counter
 
-from ..plan import FOUNDERS
-from ..wire.grpc import Call
-from ..wire.paced import PacedExchange
-from .search import Search
+from ..wire.exchange import GREETING, Exchange
 
-HEARTBEAT_S, LINGER_S, MOVE_S = 0.8, 30, 0.3
-PATIENCE_S, MOST_DOUBLINGS, HALVE_AFTER_S, FORGET_AFTER_S = 0.25, 3, 4, 2
-GIVE_UP_S, CROWDED_GIVE_UP_S = 0.5, 3
+HEARTBEAT_S, LINGER_S = 0.8, 30
+PING_S, LONGEST_PING_S, KEEPALIVE_S, GIVE_UP_S = 0.125, 1, 0.25, 2
+LONGEST_ATTEMPT_S, FIRST_BACKOFF_S, LONGEST_BACKOFF_S, IDLE_BACKOFF_S = 2, 0.05, 1, 2
 
 
 class Member:
     def __init__(self, crowd, worker):
         self.crowd, self.site, self.worker = crowd, crowd.site, worker
-        self.round = random.sample(FOUNDERS, len(FOUNDERS))
-        self.replica = self.stream = self.search = None
-        self.found, self.news = asyncio.Event(), asyncio.Event()
-        self.hello = {"protocol_version": 1, "movable": True}
-        self.doublings = self.silent_at = 0
-        # When each stream heard each Leave of its present wait.
-        self.leaves_at = WeakKeyDictionary()
+        self.round = random.sample(crowd.endpoints, len(crowd.endpoints))
+        self.endpoint = self.stream = self.search = self.timer = None
+        self.serving, self.wanted = asyncio.Event(), asyncio.Event()
+        self.held_calls, self.running = 0, False
+        self.hello, self.failures, self.answer_s = {}, Counter(), 0
+        self.attempts, self.opened_at, self.listed = 0, 0, []
+        self.ping_s, self.round_trip_s = PING_S, 0
+        self.waiting_since = self.unavailable_since = self.unserved_since = None
+        self.pinged_at, self.silent_at = None, math.inf
+        self.due = self.heartbeat_at = math.inf
 
     async def run(self):
         await asyncio.sleep(random.uniform(0, 2))
         try:
-            found = None
-            while True:
-                self.replica, self.stream = found or await self._find()
-                self._stop_searching()
-                why, found = await self._use(self.stream)
-                self.crowd.count(self.replica, why)
-                if self.stream.usable and why == "sent_away":
-                    # It was told to wait and welcomed again, in frames that came together.
-                    self.note_wait(self.replica, self.stream, "welcomed")
-                else:
-                    self._give_up(self.stream, why)
+            self.running = True
+            self._step()
+            await asyncio.Future()
         finally:
-            self._stop_searching()
+            self.running = False
+            for each in filter(None, [self.search, self.timer]):
+                each.cancel()
             if self.stream:
-                self.stream.close()
+                self._leave("stopped")
 
-    def dial(self, replica):
-        self.crowd.count(replica, "dials")
-        self._go_last(replica)
-        connecting = asyncio.create_task(self._connect(replica))
-        connecting.add_done_callback(lambda _: self.news.set())
-        return connecting
-
-    def note_wait(self, replica, stream, how):
-        if leaves_at := self.leaves_at.pop(stream, None):
-            self.site.note("wait", replica=replica, leaves_at=leaves_at, how=how)
-
-    async def _connect(self, replica):
-        token = self.site.token("worker" if self.worker else "client")
+    async def serving_stream(self):
+        """Holds a call until there has been a Welcome."""
+        self.held_calls += 1
         try:
-            call = await Call.dial(
-                self.site.address(replica), "Exchange", "Requests", "Replies", self.crowd.client.tls, token
-            )
-        except OSError:
-            return None
-        listener = self.worker and self.worker.hear
-        return PacedExchange(call, self.hello, listener, lambda stream, frame: self._hear(replica, stream, frame))
+            if not self.serving.is_set():
+                self.wanted.set()
+                self._step()
+            while not self.serving.is_set():
+                await self.serving.wait()
+        finally:
+            self.held_calls -= 1
+        return self.stream
 
-    def _hear(self, replica, stream, frame):
-        if self.search or not stream.usable:
-            self.news.set()
-        if not frame:
+    @property
+    def _is_waiting(self):
+        return bool(self.worker or self.held_calls or (self.stream and self.stream.has_calls))
+
+    def _on_timer(self):
+        now = time.time()
+        if self.due == self.silent_at and now - self.due > KEEPALIVE_S / 8:
+            self.silent_at = now + KEEPALIVE_S / 8
+        self.timer, self.due = None, math.inf
+        self._step()
+
+    def _on_change(self, what):
+        if what == "call":
+            self.ping_s = PING_S
+        elif what == "frame":
+            self._take_frame()
+        self._step()
+
+    def _take_frame(self):
+        self.crowd.count(self.endpoint, "frames")
+        self.waiting_since = None
+        is_idle = self.stream.last_frame_was_empty and not self.worker
+        self.ping_s = min(2 * self.ping_s, LONGEST_PING_S) if is_idle else PING_S
+        if self.pinged_at is not None:
+            self.round_trip_s += (time.time() - self.pinged_at - self.round_trip_s) / 8
+            self._end_ping()
+
+    def _end_ping(self, cut_short=False):
+        """A ping that the stream itself cut short says nothing, unless it was late already."""
+        late = time.time() - self.pinged_at >= GIVE_UP_S
+        if self.unavailable_since and (late or not cut_short):
+            self.crowd.count(self.endpoint, "late_pings_in_waits" if late else "prompt_pings_in_waits")
+        self.pinged_at, self.silent_at = None, math.inf
+
+    def _hear(self, stream, reply):
+        if self.worker:
+            self.worker.hear(stream, reply)
+        if stream is self.stream and reply["id"] == GREETING:
+            self._note_greeting(reply)
+
+    def _note_greeting(self, reply):
+        if "welcome" in reply:
+            self.hello.setdefault("cluster", reply["welcome"]["cluster"])
+            self._end_wait("welcomed")
+        elif "unavailable" in reply:
+            self.unavailable_since = self.unavailable_since or time.time()
+            self.site.note("unavailable", endpoint=self.endpoint, problem=reply["unavailable"].get("problem"))
+        if listing := reply.get("welcome") or reply.get("addresses"):
+            self.listed = listing["addresses"]
+            self.crowd.note_addresses(self.endpoint, listing["addresses"])
+
+    def _end_wait(self, how):
+        if self.unavailable_since:
+            self.site.note("wait", endpoint=self.endpoint, began=self.unavailable_since, how=how)
+        self.unavailable_since = None
+
+    def _step(self):
+        """Does whatever is due, and sets the timer for what comes next."""
+        if not self.running:
             return
-        counts = self.crowd.count(replica, "frames")
-        counts["crowded"] += frame["crowded"]
-        counts["firm"] += frame["firm_pace"]
-        if frame["pace_ms"]:
-            counts["paced_workers" if self.worker else "paced_clients"] += 1
-            counts["pace_ms"] = max(counts["pace_ms"], frame["pace_ms"])
-        for reply in frame["items"]:
-            if "welcome" in reply:
-                self.hello.setdefault("cluster", reply["welcome"]["cluster"])
-            elif stalled := reply.get("leave", {}).get("stalled"):
-                self.leaves_at.setdefault(stream, []).append(time.time())
-                facts = {"problem": "problem" in reply["leave"], "ends_frame": reply is frame["items"][-1]}
-                names = [self.crowd.replica_at.get(address, address) for address in stalled]
-                self.site.note("stalled", replica=replica, stalled=names, **facts)
+        now = time.time()
+        if self.stream and (self.stream.ended or now >= (self.pinged_at or math.inf) + GIVE_UP_S):
+            self._leave("broken" if self.stream.ended else "silent")
+        self._set_serving(now)
+        due = self._keep_alive(now) if self.stream else math.inf
+        must_look = not self.serving.is_set() or self.stream.go_away_at or now >= self.silent_at
+        if must_look and not self.search:
+            self.search = asyncio.create_task(self._look())
+        elif self.search and not must_look:
+            self.search.cancel()
+            self.search = None
+        if due < self.due:
+            if self.timer:
+                self.timer.cancel()
+            self.timer = asyncio.get_running_loop().call_later(due - now, self._on_timer)
+            self.due = due
 
-    def _go_last(self, replica):
-        self.round.sort(key=lambda each: each == replica)
+    def _set_serving(self, now):
+        if self.stream and self.stream.welcome:
+            self.serving.set()
+            if self.unserved_since:
+                self.site.note("search", began=self.unserved_since, endpoint=self.endpoint)
+            self.unserved_since = None
+        else:
+            self.serving.clear()
+            self.unserved_since = self.unserved_since or now
 
-    async def _news_or(self, moment):
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(None if moment == math.inf else moment - time.time()):
-                await self.news.wait()
-        self.news.clear()
+    def _keep_alive(self, now):
+        """Sends the heartbeat and the ping that are due, and says when to look again."""
+        if now >= self.heartbeat_at:
+            self.heartbeat_at = now + HEARTBEAT_S
+            if self.stream.welcome:
+                self.worker.tick()
+        if self._is_waiting:
+            self.waiting_since = self.waiting_since or now
+        if self.pinged_at is None:
+            interval_s = LONGEST_PING_S if self.stream.unavailable else self.ping_s
+            ping_at = (self.waiting_since or math.inf) + interval_s
+            if now < ping_at:
+                return min(ping_at, self.heartbeat_at)
+            self.stream.ping()
+            self.crowd.count(self.endpoint, "pings")
+            self.pinged_at, self.silent_at = now, now + KEEPALIVE_S / 2 + 2 * self.round_trip_s
+            if self.stream.unavailable:
+                self.silent_at = math.inf
+        return min(self.silent_at if now < self.silent_at else math.inf, self.pinged_at + GIVE_UP_S, self.heartbeat_at)
 
-    def _doublings(self):
-        return max(0, self.doublings - int((time.time() - self.silent_at) / HALVE_AFTER_S))
+    def _is_listed(self, endpoint):
+        return self.site.listen(endpoint) in self.listed
 
-    def _own_patience_s(self):
-        return PATIENCE_S * 2 ** self._doublings()
+    def _backoff_limit_s(self):
+        stream = self.stream
+        if stream and stream.unavailable and not stream.go_away_at:
+            retry_after_s = stream.unavailable.get("problem", {}).get("retry_after_ms", 0) / 1000
+            return max(retry_after_s, FIRST_BACKOFF_S) * 2 ** min(self.attempts, 3)
+        if self.attempts < len(self.round):
+            return 0
+        return min(FIRST_BACKOFF_S * 2 ** min(self.attempts - len(self.round), 8), LONGEST_BACKOFF_S)
 
-    def _start_searching(self):
-        if not self.search:
-            self._go_last(self.replica)
-            granted_s, crowded = (self.stream.patience_s, self.stream.crowded) if self.stream else (0, False)
-            self.search = Search(self, max(self._own_patience_s(), granted_s), crowded)
+    async def _back_off(self):
+        if self.endpoint and not self.stream and not self._is_waiting:
+            self.wanted.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(random.uniform(0, IDLE_BACKOFF_S)):
+                    await self.wanted.wait()
+        else:
+            await asyncio.sleep(random.uniform(0, self._backoff_limit_s()))
 
-    def _stop_searching(self):
-        if self.search:
-            self.search.close()
-        self.search = None
+    async def _look(self):
+        if time.time() - self.opened_at >= 1:
+            self.attempts = 0
+        order = sorted(self.round, key=lambda e: (e == self.endpoint, self.failures[e] > 0, not self._is_listed(e)))
+        for endpoint in itertools.cycle(order):
+            if endpoint == self.endpoint and self.stream and self._is_listed(endpoint):
+                continue
+            await self._back_off()
+            self.attempts += 1
+            if found := await self._connect(endpoint):
+                if self._is_better(found):
+                    self.search = None
+                    return self._move(endpoint, found)
+                found.close()
 
-    async def _find(self):
-        self._start_searching()
-        began = time.time()
-        while not (found := self.search.step()):
-            await self._news_or(self.search.due)
-        self.site.note("search", began=began, replica=found[0])
+    async def _connect(self, endpoint):
+        self.crowd.count(endpoint, "dials")
+        timeout = min(max(KEEPALIVE_S, 3 * self.answer_s) * 2 ** min(self.failures[endpoint], 3), LONGEST_ATTEMPT_S)
+        began, token = time.time(), self.site.token("worker" if self.worker else "client")
+        found = await Exchange.open(self.site.address(endpoint), self.crowd.client.tls, token, timeout, **self.hello)
+        if found:
+            self.answer_s = time.time() - began
+        self.failures[endpoint] = 0 if found else self.failures[endpoint] + 1
         return found
 
-    def _patience_ends(self, stream, now):
-        """While nothing is owed, the soonest that it could."""
-        since = stream.heard_at if self.worker else max(stream.heard_at, stream.owed_since) if stream.waiting else now
-        granted_s = stream.patience_s if since - stream.heard_at < FORGET_AFTER_S else 0
-        return since + max(self._own_patience_s(), granted_s)
+    def _is_better(self, found):
+        if not self.stream or time.time() >= self.silent_at:
+            return True
+        return found.welcome and found.welcome["gateway"] != self.stream.gateway
 
-    async def _use(self, stream):
-        """Why the stream is to be given up, and what has been found in its place, if anything."""
-        self.found.set()
+    def _move(self, endpoint, found):
+        if self.stream:
+            self._leave("silent" if time.time() >= self.silent_at else "moved")
+        self.endpoint, self.stream = endpoint, found
+        self.opened_at, self.waiting_since = time.time(), None
+        found.listener, found.on_change = self._hear, self._on_change
+        self._note_greeting({"welcome": found.welcome} if found.welcome else {"unavailable": found.unavailable})
         if self.worker:
-            self.worker.adopt(stream)
-        beat_at, welcomes = 0 if self.worker else math.inf, stream.welcomes
-        while stream.usable:
-            if stream.welcomes > welcomes:
-                return "sent_away", (self.replica, stream)
-            now = time.time()
-            if now >= beat_at:
-                beat_at = now + HEARTBEAT_S
-                self.worker.tick()
-            if self.search and stream.heard_at > self.silent_at:
-                self._stop_searching()
-            if not self.search and now >= (due := self._patience_ends(stream, now)):
-                self.crowd.count(self.replica, "silences")
-                self._start_searching()
-                self.doublings, self.silent_at = min(self._doublings() + 1, MOST_DOUBLINGS), now
-            if self.search:
-                end = self.silent_at + max(CROWDED_GIVE_UP_S if stream.crowded else GIVE_UP_S, 2 * stream.patience_s)
-                if (found := self.search.step()) or now >= end:
-                    return "silent", found
-                due = min(end, self.search.due)
-            await self._news_or(min(due, beat_at, now + PATIENCE_S))
-        self.found.clear()
-        if not stream.leave:
-            return "broken", None
-        deadline = time.time() + MOVE_S
-        while not stream.refused and stream.waiting and time.time() < deadline:
-            await asyncio.sleep(0.02)
-        return "sent_away" if stream.refused else "moved", None
+            self.worker.adopt(found)
+            self.heartbeat_at = time.time() + HEARTBEAT_S
+        self._step()
 
-    def _give_up(self, stream, why):
-        self.found.clear()
-        stream.give_up()
-        self._start_searching()
-        if stream.firm and why in ("broken", "sent_away"):
-            self.crowd.count(self.replica, "first_pauses")
-            self.search.pause_first(stream.pace_s)
-        if suggested := self.crowd.replica_at.get((stream.leave or {}).get("address")):
-            self.round.sort(key=lambda replica: replica != suggested)
-        if stream.stalled:
-            self.search.wait_on(self.replica, stream)
-        elif self.worker and why != "moved":
+    def _leave(self, why):
+        self.crowd.count(self.endpoint, why)
+        if self.pinged_at is not None:
+            self._end_ping(cut_short=True)
+        self._end_wait(why)
+        stream, self.stream = self.stream, None
+        stream.on_change = None
+        stream.abandon_calls()
+        if self.worker and why == "silent":
             asyncio.get_running_loop().call_later(LINGER_S, stream.close)
         else:
             stream.close()

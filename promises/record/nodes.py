@@ -3,11 +3,15 @@
 import asyncio
 import contextlib
 import os
+import re
 import signal
 from pathlib import Path
 
 from ..plan import FOUNDERS, KEY_RETENTION_S, REPLICAS
 from .site import CLUSTER, command
+
+# Takes every capability away, for good, and then becomes the program.
+UNPRIVILEGED = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", "--no-new-privs"]
 
 
 class Node:
@@ -15,7 +19,7 @@ class Node:
         self.site, self.name, self.argv, self.options = site, name, argv, options
         self.data, self.witness = site.disk / name, site.data / f"{name}.witness"
         self.process = self.watcher = None
-        self.may_exit = False
+        self.may_exit = self.is_stopping = False
 
     @property
     def running(self):
@@ -38,10 +42,14 @@ class Node:
             self.signal(signal.SIGKILL)
             await self.process.wait()
 
+    def note_privileges(self):
+        held = re.search(r"CapPrm:\s*(\w+)", Path(f"/proc/{self.process.pid}/status").read_text())[1]
+        self.site.note("trial", promise="privileges", what=self.name, wanted=[0], got=int(held, 16))
+
     async def _watch(self, process):
         code = await process.wait()
         if code != -signal.SIGKILL:
-            self.site.note("exit", node=self.name, code=code, expected=self.may_exit)
+            self.site.note("exit", node=self.name, code=code, expected=self.may_exit or self.is_stopping)
 
 
 def replica(site, name):
@@ -50,19 +58,31 @@ def replica(site, name):
     node.argv += ["--data", node.data, "--witness", node.witness, "--listen", site.listen(name)]
     # Small, so that a short run sees keys expire and snapshots made.
     node.argv += ["--key-retention", f"{KEY_RETENTION_S}s", "--snapshot-every-mib", 1, "--log-mib", 2]
-    node.argv += ["--certs", site.credentials / name] if site.credentials else ["--insecure"]
+    node.argv += ["--shard-backlog", 100, "--backlog-mib", 1] if site.options.scenario == "overload" else []
+    node.argv = [*UNPRIVILEGED, *node.argv, *_security(site, name)]
     return node
+
+
+def _security(site, name):
+    return ["--certs", site.credentials / name] if site.credentials else ["--insecure"]
+
+
+def gateway(site, name):
+    argv = [site.options.gavel, "gateway", "--name", name, "--cluster", CLUSTER, "--listen", site.listen(name)]
+    argv += ["--replicas", ",".join(map(site.listen, FOUNDERS)), *_security(site, name)]
+    argv += ["--token-file", site.credentials / "gateway.token"] if site.credentials else []
+    return Node(site, name, [*UNPRIVILEGED, *argv])
 
 
 def stock_shard(site, name):
     argv = [site.options.gavel, "shard", "--name", name, "--data", site.disk / name, "--http", site.listen(name)]
-    return Node(site, name, [*argv, "--insecure", *site.reach("shard", FOUNDERS)])
+    return Node(site, name, [*argv, "--insecure", *site.reach("shard", site.endpoints)])
 
 
 def worker(site, name):
     argv = [site.options.gavel, "worker", "--name", name, "--queue", "programs", "--slots", 64]
     program = ["sh", Path(__file__).with_name("job.sh"), site.options.gavel, site.out / "effects.jsonl", name]
-    return Node(site, name, [*argv, *site.reach("worker", FOUNDERS), "--", *program])
+    return Node(site, name, [*argv, *site.reach("worker", site.endpoints), "--", *program])
 
 
 async def create(site):

@@ -8,7 +8,6 @@ import shutil
 import signal
 from pathlib import Path
 
-from ..plan import FOUNDERS
 from .nodes import Node
 from .site import command
 
@@ -77,5 +76,9 @@ class Server(Node):
         await self.sql(shard, SCHEMA)
         mode = shard.split("-")[0]
         argv = [self.site.options.gavel, "shard", "postgres", "--name", shard, "--schema", "api", "--connections", 4]
-        argv += ["--url", f"postgres:///{shard}?user=postgres&host={self.data}", *self.site.reach(mode, FOUNDERS)]
+        argv += [
+            "--url",
+            f"postgres:///{shard}?user=postgres&host={self.data}",
+            *self.site.reach(mode, self.site.endpoints),
+        ]
         return Node(self.site, shard, argv + (["--mode", mode] if mode == "reserve" else []))

@@ -1,6 +1,6 @@
 """A shard and a worker written from docs/protocol.md, which record everything that they are sent, fenced or not.
 
-They keep listening to the replicas that they have left, since that is where a deposed leader would speak.
+They keep listening to the gateways that they have left, since that is where a deposed leader would speak.
 """
 
 import asyncio
@@ -8,10 +8,12 @@ import json
 import random
 import time
 from collections import Counter
+from weakref import WeakKeyDictionary
 
-from ..wire.exchange import Exchange
+from ..wire.exchange import GREETING, Exchange
+from .spelling import trace_of
 
-SILENCE_S, LINGER_S = 0.7, 20
+SILENCE_S, UNAVAILABLE_S, LINGER_S = 0.7, 1, 20
 
 
 class Probe:
@@ -20,30 +22,57 @@ class Probe:
         self.incarnation, self.serial, self.intent = random.getrandbits(63), 0, {}
         self.stream = self.session = None
         self.fence = self.position = 0
-        # For each claim that is unanswered on this stream, no epoch below this can be current.
-        self.fence_at_dial = 0
+        # No session that opens on this stream from now on can be in an epoch below this.
+        self.least_epoch, self.claim_is_out = 0, False
+        self.stream_numbers, self.streams_used = WeakKeyDictionary(), 0
 
     async def run(self):
         tls, token = self.site.tls("h2"), self.site.token(self.name.split("-")[0])
         while True:
-            replica, leader_only = random.choice(self.load.replicas), random.random() < 0.8
-            stream = await Exchange.open(self.site.address(replica), tls, token, self.hear, leader_only)
-            if not stream:
+            address = self.site.address(random.choice(self.load.endpoints))
+            leader_only = not self.site.gateways and random.random() < 0.8
+            stream = await Exchange.open(address, tls, token, leader_only=leader_only)
+            if stream and stream.welcome:
+                stream.listener = self.hear
+                self.adopt(stream)
+                await self._use(stream)
+                asyncio.get_running_loop().call_later(LINGER_S, stream.close)
+            else:
+                if stream:
+                    stream.close()
                 await asyncio.sleep(0.05)
-                continue
-            self.adopt(stream)
-            move_at = time.time() + random.uniform(5, 20)
-            while stream.usable and time.time() < min(stream.heard_at + SILENCE_S, move_at):
-                await asyncio.sleep(0.2)
+
+    async def _use(self, stream):
+        """Stays through a short Unavailable, to see what follows the next Welcome."""
+        move_at, served_at = time.time() + random.uniform(5, 20), time.time()
+        while not (stream.ended or stream.go_away_at):
+            if time.time() > min(stream.heard_at + SILENCE_S, served_at + UNAVAILABLE_S, move_at):
+                return
+            stream.ping()
+            if stream.welcome:
+                served_at = time.time()
                 self.tick()
-            asyncio.get_running_loop().call_later(LINGER_S, stream.close)
+            await asyncio.sleep(0.2)
 
     def adopt(self, stream):
-        self.stream, self.fence_at_dial = stream, self.fence
+        self.streams_used += 1
+        self.stream_numbers[stream] = self.streams_used
+        self.stream, self.claim_is_out = stream, False
+        if stream.welcome:
+            self._claim_after_welcome()
+
+    def _claim_after_welcome(self):
+        if not self.claim_is_out:
+            self.least_epoch = self.fence
         self.claim()
+
+    def _note_relayed(self, stream, what, **facts):
+        self.site.note("relayed", probe=self.name, stream=self.stream_numbers[stream], what=what, **facts)
 
     def claim(self):
         self.serial += 1
+        self.claim_is_out = True
+        self._note_relayed(self.stream, "claim")
         self.stream.tell(
             self.opening({"name": self.name, "incarnation": self.incarnation, "serial": self.serial} | self.intent)
         )
@@ -55,7 +84,16 @@ class Probe:
         pass
 
     def hear(self, stream, reply):
-        if work := reply.get("deliveries") or reply.get("assignments"):
+        if "session_opened" in reply:
+            self._note_relayed(stream, "opened", epoch=reply["session_opened"]["epoch"])
+        if reply["id"] == GREETING:
+            if "welcome" in reply:
+                self._note_relayed(stream, "welcome")
+                if stream is self.stream:
+                    self._claim_after_welcome()
+        elif work := reply.get("deliveries") or reply.get("assignments"):
+            numbers = [each["number"] for each in work.get("items") or work.get("dispatches", [])]
+            self._note_relayed(stream, "work", epoch=work["epoch"], numbers=numbers)
             self.record(work)
             if work["epoch"] >= self.fence:
                 self.fence = work["epoch"]
@@ -65,7 +103,8 @@ class Probe:
         elif stream is not self.stream:
             return
         elif opened := reply.get("session_opened"):
-            self.site.note("session", probe=self.name, epoch=opened["epoch"], seen_before=self.fence_at_dial)
+            self.site.note("session", probe=self.name, epoch=opened["epoch"], seen_before=self.least_epoch)
+            self.claim_is_out = False
             if opened["session"] != self.session:
                 self.end_session()
             self.fence, self.session = max(self.fence, opened["epoch"]), opened["session"]
@@ -116,7 +155,9 @@ class ProbeShard(Probe):
                 else "abort"
             )
             facts = {"key": item["transaction_key"], "number": item["number"], "part": item["part"], "step": step}
-            self.site.note("delivery", shard=self.name, epoch=deliveries["epoch"], **facts)
+            self.site.note(
+                "delivery", shard=self.name, epoch=deliveries["epoch"], trace=trace_of(item["traceparent"]), **facts
+            )
 
     def take(self, deliveries):
         votes, applied = [], []
@@ -129,7 +170,8 @@ class ProbeShard(Probe):
                 if "prepare" in item:
                     self.voted[item["part"]] = json.loads(item["prepare"])
             if "prepare" in item and item["part"] in self.voted:
-                votes.append({"part": item["part"], "vote": {"yes": self.voted[item["part"]]["add"] > 0}})
+                if "withhold_vote" not in self.voted[item["part"]]:
+                    votes.append({"part": item["part"], "vote": {"yes": self.voted[item["part"]]["add"] > 0}})
             elif "commit" in item:
                 if (payload := self.voted.pop(item["part"], None)) and item["commit"]:
                     self.counts[payload["item"]] += payload["add"]
@@ -175,6 +217,7 @@ class ProbeWorker(Probe):
                 "attempt": each["attempt"],
                 "token": each["token"],
                 "epoch": assignments["epoch"],
+                "trace": trace_of(each["traceparent"]),
             }
             self.site.note("dispatch", worker=self.name, place=[assignments["session"], each["number"]], **facts)
 

@@ -4,24 +4,31 @@ import asyncio
 import json
 import time
 
-from ..plan import FOUNDERS, KEY_RETENTION_S
+from ..plan import KEY_RETENTION_S
 from ..wire.exchange import PARTICIPANT, Exchange
 from ..wire.http import Http
 from .load import Work, part, timed_key
 from .site import command
 
+# Each election grants a fresh lease.
+MUTE_LEASES = 4
+PASSING_CODES = "unsent", "unanswered", "outcome_unknown", "no_quorum", "recovering", "overloaded", "conflict"
+
 
 class Refusals:
     def __init__(self, site, client, load):
-        self.site, self.client, self.load, self.replica = site, client, load, FOUNDERS[site.index % len(FOUNDERS)]
+        self.site, self.client, self.load = site, client, load
+        self.endpoint = site.endpoints[site.index % len(site.endpoints)]
 
     async def run(self):
+        (await self._stream("client")).close()
         await self._submit("errors", "a shard that has never joined", "invalid", parts=[part("nobody-0", "x", 1)])
         await self._submit("errors", "65 parts", "invalid too_large", parts=[part("shard-0", "x", 1)] * 65)
         await self._submit("errors", "over 1 MiB", "too_large", jobs=[{"queue": "probes", "payload": "x" * 1_100_000}])
         old = timed_key(time.time() - 10 * KEY_RETENTION_S, self.load.rng)
         await self._submit("errors", "a key that is too old", "key_expired", key=old)
         await self._list_too_much()
+        await self._lose_lease()
         if self.site.credentials:
             await self._security()
 
@@ -36,16 +43,42 @@ class Refusals:
             ("the next request on that stream", "not_found", "get", None),
         ):
             answer = await self.client.call(
-                verb, "transaction", key, self.replica, "grpc", sent, stream=stream, amount=1
+                verb, "transaction", key, self.endpoint, "grpc", sent, stream=stream, amount=1
             )
             self._note("errors", what, wanted, answer["code"])
         stream.close()
 
     async def _stream(self, holder):
         site = self.site
-        while not (stream := await Exchange.open(site.address(self.replica), site.tls("h2"), site.token(holder))):
+        while True:
+            if stream := await Exchange.open(site.address(self.endpoint), site.tls("h2"), site.token(holder)):
+                if stream.welcome:
+                    return stream
+                stream.close()
             await asyncio.sleep(0.2)
-        return stream
+
+    async def _lose_lease(self):
+        """A worker keeps its stream alive with pings, and sends no heartbeat."""
+        stream, endings = await self._stream("worker"), []
+        name = f"worker-mute-{self.site.index}"
+        opening = {"claim": {"name": name, "incarnation": 1, "serial": 1}, "queues": ["unused"], "slots": 1}
+        opened = (await asyncio.wait_for(stream.ask({"open_worker": opening}, PARTICIPANT), 10))["session_opened"]
+
+        def hear(_, reply):
+            if "session_refused" in reply:
+                endings.append(reply["session_refused"]["reason"])
+
+        stream.listener = hear
+        deadline = time.time() + MUTE_LEASES * opened["lease_ms"] / 1000
+        while not endings and time.time() < deadline:
+            stream.ping()
+            await asyncio.sleep(0.1)
+        if not endings:
+            # After a change of home, it is told only when it asks.
+            opening["claim"] |= {"serial": 2, "resume": opened["session"]}
+            hear(stream, await asyncio.wait_for(stream.ask({"open_worker": opening}, PARTICIPANT), 10))
+        stream.close()
+        self._note("leases", "a worker that only pings", "expired", endings[0] if endings else "kept")
 
     async def _security(self):
         token = self.site.token
@@ -61,7 +94,7 @@ class Refusals:
             ("worker", "worker", "other"),
         ):
             await self._claim(holder, role, name)
-        plain = await Http(self.site.address(self.replica)).get("/v1/status", token("admin"))
+        plain = await Http(self.site.address(self.endpoint)).get("/v1/status", token("admin"))
         self._note("roles", "a request without TLS", "unanswered", "ok" if plain else "unanswered")
         if self.site.index == 0:
             await self._revoke()
@@ -73,7 +106,7 @@ class Refusals:
         )
         await site.admin("token", "revoke", next(each["id"] for each in listed["tokens"] if each["name"] == "revoked"))
         await asyncio.sleep(1)
-        for self.replica in FOUNDERS:
+        for self.endpoint in site.endpoints:
             await self._submit("roles", "a revoked token", "unauthenticated", token=site.token("revoked"))
 
     def _note(self, promise, what, wanted, got):
@@ -85,9 +118,9 @@ class Refusals:
         self.load.declare(work, shards=["shard-0"], doomed=False, vote_timeout_ms=30000)
         for _ in range(10):
             answer = await self.client.call(
-                "submit", work.noun, key, self.replica, "http", work.body, "saved", token, amount=1
+                "submit", work.noun, key, self.endpoint, "http", work.body, "saved", token, amount=1
             )
-            if answer["code"] not in ("unsent", "unanswered", "no_quorum", "recovering", "overloaded", "conflict"):
+            if answer["code"] not in PASSING_CODES:
                 break
             await asyncio.sleep(0.5)
         self._note(promise, what, wanted, answer["code"])

@@ -6,10 +6,11 @@ import json
 import ssl
 import time
 
-from ..plan import POSTGRES_SHARDS, REPLICAS, number
+from .. import plan
+from ..plan import FOUNDERS, POSTGRES_SHARDS, REPLICAS, number
 
 CLUSTER = "promises"
-API_PORT, PEER_PORT, SHARD_PORT = 7700, 7720, 7740
+API_PORT, GATEWAY_PORT, PEER_PORT, SHARD_PORT = 7700, 7719, 7720, 7740
 
 
 async def sleep_until(moment):
@@ -28,7 +29,11 @@ async def command(*argv, stdin="", check=True, **options):
 
 class Site:
     def __init__(self, options):
-        self.options, self.index, self.hosts = options, options.index, options.addresses
+        self.options, self.index, self.addresses = options, options.index, options.addresses
+        # The last machines have a gateway each, and nothing else.
+        self.hosts = self.addresses[: len(self.addresses) - options.gateways]
+        self.gateways = plan.gateway_names(options.gateways)
+        self.endpoints = self.gateways or FOUNDERS
         self.data, self.out, self.credentials = options.data, options.out, options.credentials
         self.disk = self.data / "disk"
         self.stock_shards = [f"shard-{n}" for n in range(len(self.hosts))]
@@ -39,17 +44,30 @@ class Site:
         self.file = gzip.open(self.out / "record.jsonl.gz", "xt", compresslevel=1)  # noqa: SIM115
 
     def note(self, kind, **facts):
-        self.file.write(json.dumps({"kind": kind, "machine": self.index, "at": time.time()} | facts) + "\n")
+        # Streams that were left open go on hearing until the process ends.
+        if not self.file.closed:
+            self.file.write(json.dumps({"kind": kind, "machine": self.index, "at": time.time()} | facts) + "\n")
+
+    def note_run(self):
+        facts = {"machines": len(self.hosts), "gateways": len(self.gateways), "secure": bool(self.credentials)}
+        self.note("run", scenario=self.options.scenario, seed=self.options.seed, **facts)
+
+    def timetable(self):
+        return plan.timetable(self.options.scenario, self.options.seed, len(self.hosts), len(self.gateways))
 
     def home(self, node):
+        if node.startswith("machine"):
+            return number(node)
+        if node in self.gateways:
+            return len(self.hosts) + number(node)
         return number(node) % len(self.hosts)
 
     def is_mine(self, node):
         return self.home(node) == self.index
 
     def address(self, node):
-        port = API_PORT + number(node) if node in REPLICAS else SHARD_PORT
-        return self.hosts[self.home(node)], port
+        port = API_PORT + number(node) if node in REPLICAS else GATEWAY_PORT if node in self.gateways else SHARD_PORT
+        return self.addresses[self.home(node)], port
 
     def listen(self, node):
         return "{}:{}".format(*self.address(node))
@@ -67,9 +85,9 @@ class Site:
     def token(self, holder):
         return (self.credentials / f"{holder}.token").read_text().strip() if self.credentials else None
 
-    def reach(self, holder, replicas):
+    def reach(self, holder, endpoints):
         """The options with which a `gavel` command reaches the cluster."""
-        flags = ["--endpoints", ",".join(map(self.listen, replicas))]
+        flags = ["--endpoints", ",".join(map(self.listen, endpoints))]
         if self.credentials:
             flags += ["--ca-file", self.credentials / "ca.pem", "--token-file", self.credentials / f"{holder}.token"]
         return flags

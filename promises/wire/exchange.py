@@ -1,4 +1,4 @@
-"""The Exchange stream to one replica: calls, and the messages of a shard or worker."""
+"""The Exchange stream to one gateway, in version 2: calls, and the messages of a shard or worker."""
 
 import asyncio
 import itertools
@@ -6,48 +6,64 @@ import time
 
 from .grpc import Call
 
-PARTICIPANT = 1
+GREETING, PARTICIPANT = 0, 1
 # The event loop holds its tasks only weakly.
 _reading = set()
 
 
 class Exchange:
-    def __init__(self, call, listener):
-        self.call, self.listener = call, listener
+    """Its `listener` hears each reply that is not a call's, and `on_change` is told of each frame, each call and the end."""
+
+    def __init__(self, call):
+        self.call = call
+        self.listener = self.on_change = None
         self.ids = itertools.count(PARTICIPANT + 1)
         self.waiting, self.queued = {}, []
-        self.heard_at, self.usable = time.time(), True
-        self.reading = asyncio.create_task(self._read())
-        _reading.add(self.reading)
-        self.reading.add_done_callback(_reading.discard)
+        self.greeted = asyncio.Event()
+        # What the gateway last said of itself. Exactly one of the first two is set on a stream that is open.
+        self.welcome = self.unavailable = self.go_away_at = None
+        self.gateway = None
+        self.heard_at = time.time()
+        self.last_frame_was_empty = self.ended = False
+        reading = asyncio.create_task(self._read())
+        _reading.add(reading)
+        reading.add_done_callback(_reading.discard)
 
     @classmethod
-    async def open(cls, address, tls=None, token=None, listener=None, leader_only=False):
-        """A stream that has been welcomed, or None. The listener hears the replies to PARTICIPANT."""
+    async def open(cls, address, tls=None, token=None, timeout=1, **hello):
+        """A stream whose Hello has had a Welcome or an Unavailable, or None."""
         stream = None
         try:
-            async with asyncio.timeout(1):
-                stream = cls(await Call.dial(address, "Exchange", "Requests", "Replies", tls, token), listener)
-                reply = await stream.ask({"hello": {"protocol_version": 1, "leader_only": leader_only}}, id_=0)
-                if "welcome" in reply and stream.usable:
-                    return stream
-        except (OSError, EOFError):
-            pass
-        if stream:
-            stream.close()
-        return None
+            async with asyncio.timeout(timeout):
+                stream = cls(await Call.dial(address, "Exchange", "Requests", "Replies", tls, token))
+                stream.tell({"hello": {"protocol_version": 2} | hello}, GREETING)
+                await stream.greeted.wait()
+        except BaseException as error:
+            if stream:
+                stream.close()
+            if not isinstance(error, OSError | EOFError):
+                raise
+        return stream if stream and not stream.ended else None
+
+    @property
+    def has_calls(self):
+        return any(not waiter.done() for waiter in self.waiting.values())
 
     def tell(self, body, id_=PARTICIPANT):
         if not self.queued:
             asyncio.get_running_loop().call_soon(self._flush)
         self.queued.append({"id": id_} | body)
 
+    def ping(self):
+        self.call.send({})
+
     async def ask(self, body, id_=None):
-        if self.reading.done():
+        if self.ended:
             raise EOFError
         id_ = next(self.ids) if id_ is None else id_
         self.waiting[id_] = asyncio.get_running_loop().create_future()
         self.tell(body, id_)
+        self._changed("call")
         try:
             reply = await self.waiting[id_]
         finally:
@@ -56,9 +72,17 @@ class Exchange:
             raise EOFError
         return reply
 
+    def abandon_calls(self):
+        for waiter in self.waiting.values():
+            self._answer(waiter, None)
+
     def close(self):
-        self.usable = False
+        self.ended = True
         self.call.close()
+
+    def _changed(self, what):
+        if self.on_change:
+            self.on_change(what)
 
     def _flush(self):
         items, self.queued = self.queued, []
@@ -69,16 +93,27 @@ class Exchange:
         if waiter and not waiter.done():
             waiter.set_result(reply)
 
+    def _take_greeting(self, reply):
+        if "welcome" in reply or "unavailable" in reply:
+            self.welcome, self.unavailable = reply.get("welcome"), reply.get("unavailable")
+        elif "go_away" in reply:
+            self.go_away_at = self.go_away_at or self.heard_at
+        elif "problem" in reply:
+            self.close()
+        if self.welcome:
+            self.gateway = self.welcome["gateway"]
+        if self.welcome or self.unavailable or self.ended:
+            self.greeted.set()
+
     def _take(self, frame):
-        self.heard_at = time.time()
+        self.heard_at, self.last_frame_was_empty = time.time(), not frame["items"]
         for reply in frame["items"]:
+            if reply["id"] == GREETING:
+                self._take_greeting(reply)
             self._answer(self.waiting.get(reply["id"]), reply)
-            if "leave" in reply:
-                self.usable = False
-                if not self.listener:
-                    self.close()
-            elif reply["id"] == PARTICIPANT and self.listener:
+            if reply["id"] in (GREETING, PARTICIPANT) and self.listener:
                 self.listener(self, reply)
+        self._changed("frame")
 
     async def _read(self):
         try:
@@ -86,5 +121,6 @@ class Exchange:
                 self._take(await self.call.receive())
         except (OSError, EOFError):
             self.close()
-            for waiter in self.waiting.values():
-                self._answer(waiter, None)
+            self.greeted.set()
+            self.abandon_calls()
+            self._changed("end")

@@ -45,10 +45,10 @@ class Call:
         return call
 
     @classmethod
-    async def accept(cls, reader, writer):
-        """Plays the replica's end of an Exchange."""
+    async def accept(cls, reader, writer, sends="Replies", receives="Requests"):
+        """Plays the server's end of a stream."""
         await reader.readexactly(len(PREFACE))
-        call = cls(reader, writer, "Replies", "Requests")
+        call = cls(reader, writer, sends, receives)
         while await call._read_frame() != HEADERS:
             pass
         call._headers({":status": "200"})

@@ -15,12 +15,13 @@ class Http:
     def __init__(self, address, tls=None):
         self.address, self.tls, self.idle = address, tls, []
 
-    async def request(self, method, path, body=None, token=None, timeout=5):
+    async def request(self, method, path, body=None, token=None, timeout=5, traceparent=None):
         """The status and the JSON of the answer. Raises Unsent, or another OSError or EOFError if it may have arrived."""
         reader, writer = await self._connection()
-        content = b"" if body is None else json.dumps(body).encode()
+        content = body or b""
         head = f"{method} {path} HTTP/1.1\r\nhost: gavel\r\ncontent-length: {len(content)}\r\n"
         head += f"authorization: Bearer {token}\r\n" if token else ""
+        head += f"traceparent: {traceparent}\r\n" if traceparent else ""
         writer.write(head.encode() + b"\r\n" + content)
         try:
             async with asyncio.timeout(timeout):

@@ -30,7 +30,7 @@ def _define(path):
 
 
 # Nested names are flattened, so the files that matter most come last and win.
-for _name in "gavel", "types", "exchange":
+for _name in "gavel", "link", "types", "exchange":
     _define(Path(__file__).parents[2] / f"proto/gavel/v1/{_name}.proto")
 BY_NAME = {message: {field.name: field for field in fields.values()} for message, fields in FIELDS.items()}
 

@@ -1,12 +1,16 @@
-"""When a stream moves to another replica, and when it stays."""
+"""When a stream moves to another gateway, and when it stays.
 
+A busy machine can delay any one trial, so a tight limit on time is for the median of several, and a loose one for each.
+"""
+
+import statistics
 import time
 
 import pytest
 
+import gavel
 from gavel.v1 import exchange_pb2 as pb
-from gavel.v1 import types_pb2 as types
-from rig import Agent, Cluster, Proxy, Sdk, Stream, until
+from rig import GO_AWAY, Agent, Cluster, Proxy, Sdk, Stream, unavailable, until
 
 
 def connect(sdk: Sdk, proxy: Proxy, name: str) -> tuple[Agent, Stream]:
@@ -16,15 +20,49 @@ def connect(sdk: Sdk, proxy: Proxy, name: str) -> tuple[Agent, Stream]:
 
 
 def test_it_leaves_a_paused_replica(sdk: Sdk, cluster: Cluster, proxy: Proxy, name: str) -> None:
-    proxy.patience_ms = 250
+    sdk.keepalive_timeout = None
     client, first = connect(sdk, proxy, name)
-    with cluster.paused(first.replica):
+    with cluster.paused(first.gateway):
         began = time.monotonic()
         assert client.call("enqueue", queue=name, payload=1)["state"] == "waiting"
         assert time.monotonic() - began < 5
 
 
-def test_it_is_as_patient_as_the_replica_asks(sdk: Sdk, proxy: Proxy, name: str) -> None:
+@pytest.mark.parametrize("fault", ["silent", "unavailable", "cut"])
+def test_it_soon_leaves_a_gateway_for_one_that_serves(sdk: Sdk, proxy: Proxy, fault: str) -> None:
+    sdk.keepalive_timeout = None
+    process = sdk.client()
+
+    def time_to_move(client: int) -> float:
+        old = proxy.stream_that_read(process.call("get_job", key=gavel.new_key(), client=client)["key"])
+        proxy.on_request = lambda stream, request: stream is not old or refuse(request)
+
+        def refuse(request: pb.Request) -> bool:
+            if fault == "silent":
+                old.flowing.clear()
+            elif fault == "unavailable":
+                old.inject(unavailable(), pb.Reply(id=request.id, problem=unavailable().unavailable.problem))
+            else:
+                old.cut()
+            return False
+
+        began = time.monotonic()
+        assert process.call("get_job", key=gavel.new_key(), client=client)["code"] == "not_found"
+        return time.monotonic() - began
+
+    times = [time_to_move(client) for client in range(7)]
+    assert statistics.median(times) < 0.5 and max(times) < 5, times
+
+
+def test_calls_with_short_deadlines_do_not_hide_a_silence(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    sdk.keepalive_timeout = 1
+    client, old = connect(sdk, proxy, name)
+    old.flowing.clear()
+    assert client.call("get_job", key=name, deadline_ms=100)["kind"] == "unknown"
+    proxy.until_stream_with("welcome", other_than=old)
+
+
+def test_it_bears_a_silence_that_is_shorter_than_its_keepalive_timeout(sdk: Sdk, proxy: Proxy, name: str) -> None:
     client, stream = connect(sdk, proxy, name)
     streams = len(proxy.streams)
     stream.flowing.clear()
@@ -36,7 +74,7 @@ def test_it_is_as_patient_as_the_replica_asks(sdk: Sdk, proxy: Proxy, name: str)
 
 
 def test_it_stays_if_the_old_stream_speaks_before_a_new_one_is_welcomed(sdk: Sdk, proxy: Proxy, name: str) -> None:
-    proxy.patience_ms = 250
+    sdk.keepalive_timeout = None
     client, old = connect(sdk, proxy, name)
 
     def wake_the_old_stream(stream: Stream, request: pb.Request) -> bool:
@@ -52,38 +90,96 @@ def test_it_stays_if_the_old_stream_speaks_before_a_new_one_is_welcomed(sdk: Sdk
     assert client.call("get_job", key=name)["state"] == "waiting"
 
 
-@pytest.mark.parametrize("why", [None, types.Problem(code=types.CODE_NO_QUORUM)], ids=["balance", "trouble"])
-def test_a_waiting_call_follows_when_it_is_sent_away(
-    sdk: Sdk, proxy: Proxy, name: str, why: types.Problem | None
-) -> None:
+def test_with_nowhere_to_go_it_gives_up_a_silent_stream_after_two_seconds(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    sdk.keepalive_timeout = None
+    client, old = connect(sdk, proxy, name)
+    proxy.on_request = lambda stream, request: False
+    old.flowing.clear()
+    began = time.monotonic()
+    call = client.send("get_job", key=name)
+    until("it has given up", lambda: old.is_cut)
+    # A ping from before may have been the one that went unanswered.
+    assert 1.5 < time.monotonic() - began < 6
+    proxy.on_request = lambda stream, request: True
+    assert client.answer(call)["state"] == "waiting"
+
+
+def test_a_long_wait_pings_less_and_less(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    sdk.keepalive_timeout = 0.5
+    client, _ = connect(sdk, proxy, name)
+
+    def pings() -> int:
+        return sum(stream.pings for stream in proxy.streams)
+
+    before = pings()
+    assert client.call("get_job", key=name, wait="finished", deadline_ms=4000)["key"] == name
+    # They come after 0.25, 0.75, 1.75, 2.75 and 3.75 s. At a steady rate there would be 15.
+    assert 1 <= pings() - before <= 8
+
+
+def test_a_client_whose_calls_are_answered_does_not_ping(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    sdk.keepalive_timeout = 1
     client, stream = connect(sdk, proxy, name)
+    before = stream.pings
+    for _ in range(3):
+        client.call("get_job", key=name)
+        time.sleep(0.8)
+    # On a busy machine, one call may be slow enough to earn a ping.
+    assert stream.pings - before <= 1
+
+
+def test_after_go_away_it_is_served_until_it_has_moved_and_no_call_fails(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    client, old = connect(sdk, proxy, name)
     waiting = client.send("get_job", key=name, wait="finished")
-    until("the call is waiting", lambda: proxy.sent("get_job"))
-    stream.inject(pb.Reply(leave=pb.Leave(problem=why)))
-    until("the call is sent again", lambda: len(proxy.sent("get_job")) > 1)
+    until("the call is waiting", lambda: old.sent("get_job"))
+
+    proxy.on_reply = lambda stream, reply: [unavailable() if reply.HasField("welcome") else reply]
+    streams = len(proxy.streams)
+    old.inject(GO_AWAY)
+    until("it has tried the others", lambda: len(proxy.streams) >= streams + 2)
+    assert client.call("enqueue", queue=name, payload=1)["state"] == "waiting"
+    assert not old.is_cut and len(old.sent("submit_job")) == 2
+
+    # This one takes effect, and its answer is lost in the move.
+    proxy.on_reply = lambda stream, reply: [] if stream is old else [unavailable()]
+    unanswered = client.send("enqueue", key=f"{name}-unanswered", queue=name, payload=1)
+    until("it is saved", lambda: any(reply.job.key == f"{name}-unanswered" for reply in old.replies))
+    proxy.on_reply = lambda stream, reply: [reply]
+    assert (client.answer(unanswered)["state"], client.answer(unanswered)["duplicate"]) == ("waiting", True)
+    until("it has left", lambda: old.is_cut)
     client.call("cancel_job", key=name)
     assert client.answer(waiting)["state"] == "cancelled"
+    assert proxy.stream_that_read(name).gateway != old.gateway
 
 
-def test_it_goes_where_it_is_told_that_there_is_room(sdk: Sdk, cluster: Cluster, proxy: Proxy, name: str) -> None:
-    # Left to itself, it would try the replica that it has just left last of all.
-    client, stream = connect(sdk, proxy, name)
-    stream.inject(pb.Reply(leave=pb.Leave(address=proxy.endpoints[cluster.endpoints.index(stream.replica)])))
-    until("it has left", lambda: stream.is_cut)
-    client.call("get_job", key=name)
-    assert proxy.until_stream_with("job", other_than=stream).replica == stream.replica
+def test_behind_one_address_it_moves_only_when_another_gateway_answers(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    sdk.learns = False
+    client = sdk.client(proxy.endpoints[:1])
+    client.call("enqueue", key=name, queue=name, payload=1)
+    old = proxy.until_stream_with("job")
+    old.inject(GO_AWAY)
+    until("it has tried twice", lambda: len(proxy.received("welcome")) >= 3)
+    assert not old.is_cut
+
+    proxy.gateways = proxy.gateways[1:]
+    until("it has left", lambda: old.is_cut)
+    assert client.call("get_job", key=name)["state"] == "waiting"
 
 
-def test_it_stops_offering_to_move_if_it_never_gets_where_it_is_sent(sdk: Sdk, proxy: Proxy, name: str) -> None:
-    client, stream = connect(sdk, proxy, name)
+@pytest.mark.parametrize("fault", ["refuse", "cut", "go_away"])
+def test_it_backs_off_from_gateways_that_keep_no_stream(sdk: Sdk, proxy: Proxy, fault: str) -> None:
+    def drop(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+        if fault == "go_away":
+            return [reply, GO_AWAY] if reply.HasField("welcome") else [reply]
+        if fault == "cut":
+            stream.inject(reply)
+        stream.cut()
+        return []
 
-    def is_movable_after(leave: pb.Leave) -> bool:
-        nonlocal stream
-        stream.inject(pb.Reply(leave=leave))
-        until("it has left", lambda: stream.is_cut)
-        client.call("get_job", key=name)
-        stream = proxy.until_stream_with("job", other_than=stream)
-        return stream.requests[0].hello.movable
-
-    assert [is_movable_after(pb.Leave(address="unknown:1")) for _ in range(3)] == [True, True, False]
-    assert is_movable_after(pb.Leave(problem=types.Problem(code=types.CODE_NO_QUORUM)))
+    proxy.on_reply = drop
+    sdk.worker()
+    until("it has gone round twice", lambda: len(proxy.streams) >= 6)
+    time.sleep(max(proxy.streams[0].opened_at + 3 - time.monotonic(), 0))
+    # Three are free, five more have limits under a second, and chance passes the rest once in a million runs.
+    attempts = len(proxy.streams)
+    assert attempts <= 8 + 6 * (time.monotonic() - proxy.streams[0].opened_at)

@@ -7,8 +7,7 @@ from pathlib import Path
 
 import gavel
 from gavel.v1 import exchange_pb2 as pb
-from gavel.v1 import types_pb2 as types
-from rig import LEASE, Cluster, Json, Proxy, Sdk, Stream, until
+from rig import GO_AWAY, LEASE, Cluster, Json, Proxy, Sdk, Stream, until
 
 
 def run(control: gavel.Client, queue: str, order: Json) -> gavel.Job:
@@ -68,20 +67,24 @@ def test_a_stale_epoch_is_rejected_on_the_current_stream_and_on_an_abandoned_one
         return [forged, reply]
 
     proxy.on_reply = lambda stream, reply: after_a_forgery(reply)
+    sdk.keepalive_timeout = 2
     worker = sdk.worker()
     first = run(control, name, {"text": ""})
 
     old = proxy.until_stream_with("session_opened")
-    old.inject(pb.Reply(leave=pb.Leave(problem=types.Problem(code=types.CODE_NO_QUORUM))))
+    old.flowing.clear()
     proxy.until_stream_with("session_opened", other_than=old)
+    old.flowing.set()
 
-    def divert(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+    def repeat_on_the_old_stream(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
         if not reply.assignments.dispatches:
             return [reply]
+        # An SDK need not read the old stream. One that does hears of the job there first.
         old.inject(*after_a_forgery(reply))
-        return []
+        time.sleep(0.3)
+        return [reply]
 
-    proxy.on_reply = divert
+    proxy.on_reply = repeat_on_the_old_stream
     second = run(control, name, {"text": ""})
     assert worker.said("started") == [first.key, second.key]
 
@@ -234,7 +237,7 @@ def test_shutting_down_does_not_take_an_earlier_grant_for_its_last(
     assert worker.exit() == "shutdown"
 
 
-def test_a_move_for_balance_neither_stops_a_job_nor_starts_it_again(
+def test_a_move_neither_stops_a_job_nor_starts_it_again(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
 ) -> None:
     worker = sdk.worker()
@@ -245,7 +248,7 @@ def test_a_move_for_balance_neither_stops_a_job_nor_starts_it_again(
     old = proxy.until_stream_with("session_opened")
     proxy.on_reply = lambda stream, reply: [] if stream is old else [reply]
     unseen = control.enqueue(name, {"text": "unseen"}, wait="started").key
-    old.inject(pb.Reply(leave=pb.Leave()))
+    old.inject(GO_AWAY)
     until("it has left", lambda: old.is_cut)
     worker.until_said("started", unseen)
     (tmp_path / "gate").touch()

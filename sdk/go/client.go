@@ -17,9 +17,9 @@ import (
 
 // Options say how to reach a cluster. The zero value reaches that of `gavel dev`.
 type Options struct {
-	// Endpoints are the replicas' addresses, as host:port. The default is $GAVEL_ENDPOINTS, separated by commas.
+	// Endpoints are the addresses of gateways or replicas, as host:port. The default is $GAVEL_ENDPOINTS, separated by commas.
 	Endpoints []string
-	// FixedEndpoints uses only those, as does GAVEL_FIXED_ENDPOINTS=true. Otherwise the addresses that the replicas list
+	// FixedEndpoints uses only those, as does GAVEL_FIXED_ENDPOINTS=true. Otherwise the addresses that the gateways list
 	// are dialled too, so that the cluster is still found when they have been replaced.
 	FixedEndpoints bool
 	// Cluster is the only cluster to accept. The default is $GAVEL_CLUSTER, or else the first that is reached.
@@ -29,15 +29,16 @@ type Options struct {
 	// TokenFile is from `gavel token create`. The default is $GAVEL_TOKEN_FILE, or else the token in $GAVEL_TOKEN.
 	// Both files are read again at each connection, so they can be replaced while the program runs.
 	TokenFile string
-	// Patience is how long a replica that owes an answer may be silent before others are tried. The default is 250 ms.
-	Patience time.Duration
+	// KeepaliveTimeout is how long a gateway that owes an answer may be silent before another is sought.
+	// The default is 250 ms. It grows on a slow network.
+	KeepaliveTimeout time.Duration
 	// Logger defaults to slog's.
 	Logger *slog.Logger
 }
 
 // A Client submits and reads transactions and jobs. Any number of goroutines may share one.
 //
-// Each call is sent again, with the same key and to whichever replica is alive, until it has an answer or its context
+// Each call is sent again, with the same key and to whichever gateway serves, until it has an answer or its context
 // ends. A context without a deadline gets 40 s. A call whose work is saved by the deadline returns the state so far.
 // All the clients in a process share one budget for retries after [Overloaded].
 // The errors that come of a call are of type [*Error].

@@ -38,6 +38,7 @@ func call[T any](ctx context.Context, c *Client, key string, answerIn func(*pb.R
 	}
 
 	inDoubt := false
+	hasFreeRetry := true
 	backoff := firstBackoff
 	for {
 		reply, problem := c.link.Call(ctx, request)
@@ -48,8 +49,12 @@ func call[T any](ctx context.Context, c *Client, key string, answerIn func(*pb.R
 			}
 			return nil, &Error{Code: OutcomeUnknown, Detail: "the replica's answer was of the wrong kind", Key: key}
 		}
-		inDoubt = inDoubt || problem.Code == pb.Code_CODE_OUTCOME_UNKNOWN
-		if !problem.IsRetryable() || !backOff(ctx, problem, &backoff) {
+		isUnknown := problem.Code == pb.Code_CODE_OUTCOME_UNKNOWN
+		inDoubt = inDoubt || isUnknown
+		if hasFreeRetry && isUnknown && problem.RetryAfterMs == 0 && ctx.Err() == nil {
+			// The first time that a stream is lost, the wait for the next one is backoff enough.
+			hasFreeRetry = false
+		} else if !problem.IsRetryable() || !backOff(ctx, problem, &backoff) {
 			return nil, failure(ctx, key, problem, inDoubt)
 		}
 	}

@@ -10,12 +10,12 @@ pub const DEV_ENDPOINTS: &str = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,12
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Reaching the cluster")]
 pub struct Endpoints {
-    /// The replicas' addresses, separated by commas [default: those of `gavel dev`]
+    /// The addresses of gateways or replicas, separated by commas [default: those of `gavel dev`]
     #[arg(long = "endpoints", env = "GAVEL_ENDPOINTS", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(default_value = DEV_ENDPOINTS, hide_default_value = true)]
     pub addresses: Vec<String>,
 
-    /// Use only those, and not the addresses that the replicas list
+    /// Use only those, and not the addresses that the cluster lists
     #[arg(long, env = "GAVEL_FIXED_ENDPOINTS")]
     pub fixed_endpoints: bool,
 

@@ -48,6 +48,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one replica
     Server(Box<nodes::server::Args>),
+    /// Run a gateway, which holds the connections of clients, shards and workers for the replicas
+    Gateway(Box<nodes::gateway::Args>),
     /// Run a shard that counts stock, or make a PostgreSQL database a shard
     Shard(Box<nodes::shard::Command>),
     /// Run a program for each job
@@ -64,10 +66,10 @@ enum Command {
     /// Create, inspect and repair a cluster
     #[command(subcommand)]
     Cluster(client::cluster::Command),
-    /// Make, renew and rotate the replicas' certificates
+    /// Make, renew and rotate the certificates of replicas and gateways
     #[command(subcommand)]
     Certs(trust::certs::Command),
-    /// Make, list and revoke the tokens of clients, shards, workers and people
+    /// Make, list and revoke the tokens of clients, shards, workers, gateways and people
     #[command(subcommand)]
     Token(trust::token::Command),
     /// Print a script that completes these commands in your shell
@@ -83,6 +85,7 @@ impl Command {
         match self {
             Self::Dev(args) => dev::run(args).await?,
             Self::Server(args) => nodes::server::run(*args).await?,
+            Self::Gateway(args) => nodes::gateway::run(*args).await?,
             Self::Shard(command) => command.run().await?,
             Self::Worker(args) => nodes::worker::run(args).await?,
             Self::Txn(command) => return command.run().await,
@@ -101,33 +104,42 @@ impl Command {
     }
 }
 
+/// The commands that take `--config`.
+const CONFIGURABLE: [&str; 2] = ["server", "gateway"];
+
 fn grammar() -> clap::Command {
     // One by one, so that they keep their order.
-    Cli::command().mut_subcommands(|it| if it.get_name() == "server" { settings::with_variables(it) } else { it })
+    Cli::command()
+        .mut_subcommands(|it| if CONFIGURABLE.contains(&it.get_name()) { settings::with_variables(it) } else { it })
 }
 
 fn parse() -> Result<Cli, clap::Error> {
     // Leniently at first, since what is missing may be in the file.
     let lenient = grammar().ignore_errors(true).try_get_matches()?;
-    let Some(("server", given)) = lenient.subcommand() else {
+    let Some((name, given)) = lenient.subcommand().filter(|(name, _)| CONFIGURABLE.contains(name)) else {
         return Cli::from_arg_matches(&grammar().try_get_matches()?);
     };
     let mut grammar = grammar();
     grammar.build();
-    let server = grammar.find_subcommand("server").expect("it has matched").clone();
-    let matches = grammar.try_get_matches_from(env::args_os().chain(settings::flags_from_file(&server, given)?))?;
-    let all = matches.subcommand_matches("server").expect("it has matched before");
-    let mut args = nodes::server::Args::from_arg_matches(all)?;
-    args.sources = settings::describe(&server, given, all);
-    Ok(Cli { command: Command::Server(Box::new(args)), ..Cli::from_arg_matches(&matches)? })
+    let command = grammar.find_subcommand(name).expect("it has matched").clone();
+    let matches = grammar.try_get_matches_from(env::args_os().chain(settings::flags_from_file(&command, given)?))?;
+    let all = matches.subcommand_matches(name).expect("it has matched before");
+    let mut cli = Cli::from_arg_matches(&matches)?;
+    let file = match &mut cli.command {
+        Command::Server(args) => &mut args.file,
+        Command::Gateway(args) => &mut args.file,
+        _ => unreachable!("no other command takes --config"),
+    };
+    file.sources = settings::describe(&command, given, all);
+    Ok(cli)
 }
 
 fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
     process::abort_on_panic();
     process::die_with_parent_if_asked()?;
-    logging::start(log_format, matches!(command, Command::Server(_)))?;
+    logging::start(log_format, matches!(command, Command::Server(_) | Command::Gateway(_)))?;
     let mut runtime = match command {
-        Command::Server(_) => runtime::Builder::new_multi_thread(),
+        Command::Server(_) | Command::Gateway(_) => runtime::Builder::new_multi_thread(),
         Command::Shard(ref shard) if shard.is_concurrent() => runtime::Builder::new_multi_thread(),
         _ => runtime::Builder::new_current_thread(),
     };
@@ -136,6 +148,10 @@ fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
     if matches!(command, Command::Server(_)) {
         // Or it starts another whenever work arrives just before the last one is idle.
         runtime.max_blocking_threads(16);
+    }
+    if matches!(command, Command::Server(_) | Command::Gateway(_)) {
+        // Every caller waits for these threads, and callers that share the machine retry when they are late.
+        gavel_server::hurry();
     }
     let runtime = runtime.enable_all().build()?;
     let exit = runtime.block_on(command.run());

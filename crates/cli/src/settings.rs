@@ -12,9 +12,33 @@ use std::{
 use clap::{Arg, ArgAction, ArgMatches, Command, ValueHint, error::ErrorKind, parser::ValueSource};
 use toml::de::{DeTable, DeValue};
 
+use crate::output;
+
 /// The id of the argument that names the file.
 const FILE: &str = "file";
 const NOT_SETTINGS: [&str; 3] = [FILE, "check", "help"];
+
+/// The arguments that make a command's flags its settings.
+#[derive(clap::Args)]
+pub struct FileArgs {
+    /// A TOML file, whose keys are the flags below. A flag overrules the environment, and that overrules the file
+    #[arg(long = "config", env = "GAVEL_CONFIG", value_name = "FILE")]
+    file: Option<PathBuf>,
+
+    /// Check the settings, print each with where it came from, and exit. It touches no port and no data
+    #[arg(long)]
+    pub check: bool,
+
+    /// From [`describe`].
+    #[arg(skip)]
+    pub sources: Vec<String>,
+}
+
+impl FileArgs {
+    pub fn print_sources(self) {
+        output::say(output::table(std::iter::once("SETTING\tFROM\tVALUE".into()).chain(self.sources)));
+    }
+}
 
 fn is_setting(arg: &Arg) -> bool {
     !NOT_SETTINGS.contains(&arg.get_id().as_str())

@@ -9,7 +9,7 @@ use crate::{
     Epoch, Index, KeyId, LogTime, Name, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis,
     WriteNumber,
     consensus::{Entry, Header, Member, Pulse, RaftMessage, Roster, Write},
-    front::{Census, Reply, Request, Terms},
+    handler::{Frame, Request},
     state::{Image, Parcel},
 };
 
@@ -58,7 +58,7 @@ pub enum Output {
     Adopt(Roster),
     /// Where to find a replica that is in no roster of this one's.
     Introduce(Member),
-    Reply(StreamId, Terms, Vec<(u64, Reply)>),
+    Reply(StreamId, Frame),
     Write(WriteNumber, Write),
     /// Read back a run of committed entries of one epoch. Any number from one up will do.
     ReadLog {
@@ -121,11 +121,11 @@ pub struct Envelope {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Pulse(Pulse, Gossip),
+    Pulse(Pulse, PeerReport),
     Raft(RaftMessage),
-    /// From a front to the leader of an epoch, and good for no other.
+    /// From a handler to the leader of an epoch, and good for no other.
     ToLeader(Epoch, Relay),
-    /// From the leader of an epoch to a front: your parcels from this number on have not arrived.
+    /// From the leader of an epoch to a handler: your parcels from this number on have not arrived.
     Resend(Epoch, u64),
     /// Your removal from the group is committed.
     Removed,
@@ -133,31 +133,19 @@ pub enum Message {
     Bulletin(Bytes),
 }
 
-/// What fronts tell each other.
+/// What a replica tells the others of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Gossip {
+pub struct PeerReport {
     /// Where clients reach it.
     pub address: Name,
     /// The time of the last entry applied.
     pub time: LogTime,
     /// A replica that has applied fewer operations than this would catch up sooner by copying the sender's snapshot.
     pub shortcut_below: u64,
-    /// How many streams it has, if it is serving.
-    pub streams: Option<usize>,
-    pub census: Census,
-    /// It has more to do than its network can carry, so it may not be hearing its workers.
-    pub is_strained: bool,
-    /// It is so far past that that its messages may be very late.
-    pub is_swamped: bool,
-    /// That has lasted, or a crowd is waiting there.
-    pub is_mobbed: bool,
-    /// It refuses requests, or is getting none of them committed.
-    pub is_stalled: bool,
-    /// How many streams are waiting there for a replica to serve.
-    pub waiting: usize,
+    pub is_serving: bool,
 }
 
-/// In each, `oldest` is the number of the oldest parcel that the front still cares about.
+/// In each, `oldest` is the number of the oldest parcel that the handler still cares about.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Relay {
     Parcel {

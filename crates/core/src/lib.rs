@@ -4,13 +4,13 @@
 //!
 //! - [`consensus`] keeps the log the same everywhere, and knows nothing of what is in it but the rosters;
 //! - [`state`] turns the log into transactions, jobs and sessions, identically on every replica;
-//! - `sequencer` runs on the leader, and packs what the fronts send into log entries, and any roster that `steward` chooses;
-//! - [`front`] talks to clients, shards and workers.
+//! - `sequencer` runs on the leader, and packs what the handlers send into log entries, and any roster that `steward` chooses;
+//! - [`handler`] takes the requests that gateways relay from clients, shards and workers.
 
 pub mod consensus;
 mod detail;
 mod fingerprint;
-pub mod front;
+pub mod handler;
 mod ids;
 mod io;
 mod key;
@@ -21,6 +21,7 @@ mod settings;
 pub mod state;
 mod steward;
 mod times;
+mod tuning;
 
 pub use detail::Detail;
 pub use fingerprint::{Fingerprint, Fingerprinted};
@@ -28,7 +29,7 @@ pub use ids::*;
 pub use io::*;
 pub use key::*;
 pub use model::*;
-pub use replica::{Bulletin, Load, Replica, ReplicaStatus, Role};
+pub use replica::{Bulletin, Load, PeerTiming, Replica, ReplicaStatus, Role};
 pub use settings::{ClusterSettings, Settings};
 pub use times::{PackedTimes, Times};
 

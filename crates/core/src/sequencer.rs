@@ -1,4 +1,4 @@
-//! The leader's own work: put the fronts' parcels in order, stamp them with the time, and watch the workers' leases.
+//! The leader's own work: put the handlers' parcels in order, stamp them with the time, and watch the workers' leases.
 //!
 //! It opens no parcel and counts no vote, and nothing here needs to outlive the epoch.
 
@@ -17,13 +17,11 @@ const ENTRIES_IN_FLIGHT: u64 = 2;
 const FULL_ENTRY_BYTES: usize = 128 << 10;
 /// No more parcels join an entry whose commands change this many rows, however few bytes they are.
 const MOST_ENTRY_STEPS: u32 = 8192;
-/// An entry is appended at least this often. Fronts take it as proof that the cluster still commits.
+/// An entry is appended at least this often. Handlers take it as proof that the cluster still commits.
 const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(200);
 const CHECK_EVERY: Duration = Duration::from_millis(25);
 /// After this long without a commit, silence is no fault of a shard's or a worker's.
 const STALL: Duration = Duration::from_millis(750);
-/// While a front is under strain, a lease lasts this many times as long, so that an overload costs only time.
-const LENIENCY: u32 = 4;
 
 pub(crate) struct Sequencer {
     epoch: Epoch,
@@ -31,12 +29,11 @@ pub(crate) struct Sequencer {
     origin: (LogTime, Duration),
     parcels: VecDeque<Parcel>,
     parcel_bytes: usize,
-    /// For each front, the number of the parcel that it should send next.
+    /// For each handler, the number of the parcel that it should send next.
     expected: HashMap<BootId, u64>,
     directives: Vec<Directive>,
     last_entry: LogTime,
     last_check: LogTime,
-    strained_at: Option<LogTime>,
     /// The run of each replica that was last proposed for admission.
     admitting: HashMap<ReplicaId, BootId>,
     /// When each worker was last heard from, or `None` once its expiry has been proposed.
@@ -60,7 +57,6 @@ impl Sequencer {
             ],
             last_entry: origin.0,
             last_check: LogTime(0),
-            strained_at: None,
             admitting: HashMap::default(),
             leases: HashMap::default(),
         }
@@ -76,17 +72,13 @@ impl Sequencer {
         self.origin.0 + now.monotonic.saturating_sub(self.origin.1).max(Duration::from_micros(1))
     }
 
-    pub(crate) fn note_strain(&mut self, now: Now) {
-        self.strained_at = Some(self.time(now));
-    }
-
-    /// Takes each parcel once, and in order. Returns the number from which the front must send again, if any.
+    /// Takes each parcel once, and in order. Returns the number from which the handler must send again, if any.
     ///
-    /// Each front limits what it has outstanding, which bounds the queue here.
-    pub(crate) fn take(&mut self, front: BootId, relay: Relay, now: Now) -> Option<u64> {
+    /// Each handler limits what it has outstanding, which bounds the queue here.
+    pub(crate) fn take(&mut self, handler: BootId, relay: Relay, now: Now) -> Option<u64> {
         match relay {
             Relay::Parcel { oldest, parcel } => {
-                let expected = self.expected(front, oldest);
+                let expected = self.expected(handler, oldest);
                 if parcel.number == *expected {
                     *expected += 1;
                     self.parcel_bytes += parcel.commands.len();
@@ -94,7 +86,7 @@ impl Sequencer {
                 }
                 None
             }
-            Relay::Sent { oldest, next } => Some(*self.expected(front, oldest)).filter(|&expected| expected < next),
+            Relay::Sent { oldest, next } => Some(*self.expected(handler, oldest)).filter(|&expected| expected < next),
             Relay::Alive(sessions) => {
                 let time = self.time(now);
                 for session in sessions {
@@ -107,8 +99,8 @@ impl Sequencer {
         }
     }
 
-    fn expected(&mut self, front: BootId, oldest: u64) -> &mut u64 {
-        let expected = self.expected.entry(front).or_default();
+    fn expected(&mut self, handler: BootId, oldest: u64) -> &mut u64 {
+        let expected = self.expected.entry(handler).or_default();
         *expected = oldest.max(*expected);
         expected
     }
@@ -175,8 +167,6 @@ impl Sequencer {
         let mut renewed = HashMap::with_capacity_and_hasher(self.leases.len(), Default::default());
         for session in state.worker_sessions() {
             let lease = state.worker_lease(session).expect("the session is open");
-            let is_strained = self.strained_at.is_some_and(|at| time.since(at) < lease / 2);
-            let lease = if is_strained { lease * LENIENCY } else { lease };
             let mut heard = self.leases.get(&session).copied().unwrap_or(Some(time));
             let has_room = self.directives.len() < state.settings().steps_per_entry;
             if has_room && heard.take_if(|heard| time.since(*heard) > lease).is_some() {

@@ -13,7 +13,7 @@ pub struct Settings {
     pub name: Name,
     /// Where clients reach this replica, for the others to send them here.
     pub address: Name,
-    /// How long a replica may be silent before the others act without it.
+    /// How long a leader may be silent before the others replace it, at least. It grows while heartbeats come late.
     pub failure_timeout: Duration,
     /// How long a worker may be silent before its jobs are taken away.
     pub worker_lease: Duration,
@@ -35,8 +35,9 @@ pub struct Settings {
     pub backlog_bytes: usize,
     /// The most requests that this replica works on at once.
     pub max_calls: usize,
-    /// The most streams that may wait here while no replica serves. Operators must still be able to connect.
-    pub most_waiting: usize,
+    /// How much of their calls all gateways together may have on its way to the log through this replica. It must
+    /// cover what arrives during one commit; whatever is beyond that only waits here, where it cannot be shed.
+    pub window_bytes: usize,
 }
 
 /// The settings that applying an entry depends on. They are the leader's, from its first batch on.
@@ -69,7 +70,7 @@ impl Default for Settings {
         Self {
             name: Name::default(),
             address: Name::default(),
-            failure_timeout: Duration::from_millis(200),
+            failure_timeout: Duration::from_millis(80),
             worker_lease: Duration::from_secs(4),
             key_retention: Duration::from_secs(24 * 3600),
             recent_keys: 100_000,
@@ -80,7 +81,7 @@ impl Default for Settings {
             shard_backlog: 50_000,
             backlog_bytes: 512 << 20,
             max_calls: 100_000,
-            most_waiting: 100_000,
+            window_bytes: 4 << 20,
         }
     }
 }

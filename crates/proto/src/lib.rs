@@ -5,10 +5,12 @@
 mod builders;
 pub mod json;
 pub mod limits;
+mod outline;
 mod problem;
 mod words;
 
 pub use generated::*;
+pub use outline::{EncodedRequest, RequestKind};
 
 #[allow(clippy::large_enum_variant)]
 mod generated {
@@ -16,7 +18,11 @@ mod generated {
 }
 
 /// Sent in every [`Hello`], and raised when an old peer could misread a message.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
+
+/// The versions of the link between a gateway and a replica that this build speaks. A new one is needed only for a
+/// change that an older peer could misread; an added field or kind of item is ignored.
+pub const LINK_VERSIONS: std::ops::RangeInclusive<u32> = 1..=1;
 
 /// Every replica's certificate is made out to this name. Checking it, and not the address, works for any address.
 pub const TLS_NAME: &str = "replica.gavel.internal";

@@ -20,6 +20,8 @@ pub const WORKER_SLOTS: u32 = 10_000;
 pub const INVENTORY_PARTS: usize = 1 << 20;
 /// One gRPC message or HTTP body.
 pub const FRAME_BYTES: usize = 4 << 20;
+/// One frame from a gateway, which may add the largest request to a frame that is nearly full.
+pub const LINK_FRAME_BYTES: usize = FRAME_BYTES + 2 * FRAME_TARGET_BYTES;
 /// The most requests in one frame.
 pub const FRAME_ITEMS: usize = 4096;
 /// The most entries in all the lists of one request on a stream, numbers aside. More are refused without being decoded.
@@ -31,5 +33,7 @@ pub const LISTED_NUMBERS: usize = 1 << 16;
 /// A sender stops adding items to a frame once it is this big.
 pub const FRAME_TARGET_BYTES: usize = 256 << 10;
 
+/// How long a request waits if it does not say.
+pub const DEFAULT_WAIT_MS: u64 = 30_000;
 /// A transaction that has been open for this long counts as stuck.
 pub const STUCK_AFTER_MS: u64 = 5000;

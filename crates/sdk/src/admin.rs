@@ -11,7 +11,7 @@ use gavel_proto::{
 };
 use tonic::Streaming;
 
-use crate::{Credentials, Grpc, connection::Endpoint};
+use crate::{Credentials, Grpc, Options, connection::Endpoint};
 
 /// Talks to one replica, and does not retry.
 #[derive(Clone, Debug)]
@@ -36,6 +36,11 @@ impl Admin {
     /// The same, for a cluster that may be secured.
     pub fn with_credentials(address: &str, timeout: Duration, credentials: &Credentials) -> Result<Self, Problem> {
         Ok(Self(Endpoint::new(address, None, credentials)?.connect_lazily(timeout)))
+    }
+
+    /// The same, with the credentials and the local address of `options`.
+    pub fn with_options(address: &str, timeout: Duration, options: &Options) -> Result<Self, Problem> {
+        options.grpc(address, timeout).map(Self)
     }
 
     /// Has every replica refuse the token with this id, for good, and end its streams.

@@ -177,7 +177,8 @@ impl Client {
             }
             // The first time that a stream is lost, the wait for the next one is backoff enough.
             let is_throttled = problem.code() == Code::Overloaded || problem.retry_after_ms > 0;
-            if has_free_move && !is_throttled && !self.connection.is_up() {
+            let has_moved = problem.code() == Code::OutcomeUnknown || !self.connection.is_up();
+            if has_free_move && !is_throttled && has_moved {
                 has_free_move = false;
             } else if !self.back_off(&problem, &mut backoff, give_up_at).await {
                 break doubt.qualify(problem);
@@ -220,7 +221,7 @@ impl Client {
         let unknown = |why| Problem::new(Code::OutcomeUnknown, format!("{why}; try again with the same key"));
         match timeout_at(deadline, call).await {
             Ok(Some(answer)) => Ok(answer),
-            Ok(None) => Err(unknown("the replica was lost before it answered")),
+            Ok(None) => Err(unknown("the gateway was lost before it answered")),
             Err(_) => Err(unknown("the deadline passed with no answer")),
         }
     }

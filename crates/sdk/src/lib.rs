@@ -40,7 +40,7 @@ pub mod worker;
 pub use admin::{Admin, Backup};
 pub use bytes::Bytes;
 pub use client::{Client, Error, new_key};
-pub use connection::{Connection, Grpc, Options, Tap};
+pub use connection::{Connection, Grpc, Options, StreamEvent, StreamTap, Tap, planner};
 pub use credentials::Credentials;
 pub use gavel_proto as proto;
 pub use gavel_proto::{

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 /// What a participant hears from its connection.
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub enum Event {
     /// There is a new stream, which knows nothing of the participant.
     Connected,

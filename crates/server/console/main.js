@@ -59,7 +59,7 @@ async function checkCluster() {
   const error = await refreshCluster().catch((error) => error);
   main.classList.toggle("stale", error != null);
   if (!error) return showCluster();
-  if (error.code !== "unauthenticated" && error.code !== "forbidden") return showUnreachable();
+  if (error.code !== "unauthenticated" && error.code !== "forbidden") return showUnreachable(error);
   showLocked(() => askForToken(error.message));
   if (!hasAskedForToken) await askForToken(error.message);
 }

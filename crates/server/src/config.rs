@@ -9,6 +9,7 @@ use gavel_core::{
     consensus::{Member, Roster},
 };
 use gavel_storage::log::Limits;
+use gavel_trust::Holder;
 
 use crate::{
     group::{self, Group},
@@ -77,7 +78,7 @@ pub struct Tuning {
     #[arg(long, default_value_t = Settings::default().worker_lease.into(), value_parser = at_least("1s"))]
     pub worker_lease: humantime::Duration,
 
-    /// How long a replica may be silent before the others act without it
+    /// How long a leader may be silent before the others replace it, at least. It grows while heartbeats come late
     #[arg(long, default_value_t = Settings::default().failure_timeout.into(), value_parser = at_least("50ms"))]
     pub failure_timeout: humantime::Duration,
 
@@ -88,6 +89,14 @@ pub struct Tuning {
     /// The memory that open transactions may take, and likewise open jobs
     #[arg(long, default_value_t = Settings::default().backlog_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=1 << 20))]
     pub backlog_mib: u64,
+
+    /// How much of their calls all gateways together may have on its way to the log through this replica
+    #[arg(long, default_value_t = Settings::default().window_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=64))]
+    pub window_mib: u64,
+
+    /// The most connections that this replica's own gateway takes. Run `gavel gateway` long before that is reached
+    #[arg(long, default_value_t = 8192, value_parser = value_parser!(u32).range(1..))]
+    pub max_connections: u32,
 
     /// How much log is applied between snapshots
     #[arg(long, default_value_t = Settings::default().snapshot_every_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=1 << 20))]
@@ -115,7 +124,7 @@ pub fn check_name(name: &str) -> Result<String, String> {
     (is_plain && fits).then(|| name.to_owned()).ok_or_else(|| "must be 1 to 64 letters, digits, '-', '_' or '.'".into())
 }
 
-fn check_address(address: &str) -> Result<String, &'static str> {
+pub(crate) fn check_address(address: &str) -> Result<String, &'static str> {
     let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
     let is_plain = address.len() <= 260 && !address.contains('/');
     (has_port && is_plain).then(|| address.to_owned()).ok_or("write the address as HOST:PORT")
@@ -169,7 +178,7 @@ impl Config {
             !std::path::absolute(self.witness())?.starts_with(std::path::absolute(&self.data)?),
             "--witness is inside --data, where it would be restored along with it; put it elsewhere, such as /dev/shm"
         );
-        Ok(Group::new(self.cluster.clone(), own, listed, self.security.watch(&self.name)?))
+        Ok(Group::new(self.cluster.clone(), own, listed, self.security.watch(Holder::Replica, &self.name)?))
     }
 
     pub(crate) fn settings(&self, group: &Group) -> Settings {
@@ -194,6 +203,7 @@ impl Tuning {
             failure_timeout: *self.failure_timeout,
             shard_backlog: self.shard_backlog as usize,
             backlog_bytes: (self.backlog_mib * MIB) as usize,
+            window_bytes: (self.window_mib * MIB) as usize,
             snapshot_every_bytes: (self.snapshot_every_mib * MIB) as usize,
             ..Settings::default()
         }

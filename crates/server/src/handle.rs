@@ -11,7 +11,7 @@ use std::{
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{
     Input, Name, Replica, StreamId,
-    front::{Reply, Request, Terms},
+    handler::{Directory, LinkStatus, Reply, Request},
 };
 use gavel_storage::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -44,12 +44,13 @@ pub(crate) struct Handle {
 #[derive(Default)]
 pub(crate) struct Replies {
     pub(crate) items: VecDeque<(u64, Reply)>,
-    pub(crate) terms: Terms,
+    pub(crate) status: Option<LinkStatus>,
+    pub(crate) directory: Option<Arc<Directory>>,
     /// Of the allowance for large answers, until they have been sent.
     pub(crate) shares: Vec<OwnedSemaphorePermit>,
 }
 
-/// The sending half of a connection to the front. Dropping it closes the connection.
+/// The sending half of a connection to the handler. Dropping it closes the connection.
 pub(crate) struct Stream {
     handle: Handle,
     id: StreamId,
@@ -126,7 +127,7 @@ impl Stream {
         self.handle.allowance.clone().acquire_many_owned(cost).await.expect("it is never closed")
     }
 
-    /// Returns false if the front has closed the stream.
+    /// Returns false if the replica has closed the stream.
     pub(crate) fn send(&self, requests: Vec<(u64, Request)>, share: OwnedSemaphorePermit) -> bool {
         self.handle.post(Event::Input(Input::Requests(self.id, requests), Some(share)));
         self.replies.strong_count() > 0

@@ -2,7 +2,8 @@
 //!
 //! - `host` runs the [`gavel_core::Replica`] on one thread, which everything else reaches through its `handle`;
 //! - `disk` does its disk work on others;
-//! - `peers` connects it to the other replicas, on threads of their own, so no crowd of clients can delay a heartbeat;
+//! - `peers` connects it to the other replicas, on threads of their own, so that no number of clients can delay a heartbeat;
+//! - `gateway` runs a [`gavel_gateway::Gateway`], in a replica or `standalone`;
 //! - `api` serves gRPC and HTTP on the caller's Tokio runtime;
 //! - `trust` holds the certificate and the keys that those two check others by;
 //! - `meters` holds what the process counts and times;
@@ -11,6 +12,7 @@
 mod api;
 mod config;
 mod disk;
+mod gateway;
 mod group;
 mod handle;
 mod host;
@@ -18,6 +20,7 @@ mod machine;
 mod meters;
 mod peers;
 mod restore;
+mod standalone;
 mod tcp;
 mod trust;
 pub mod wire;
@@ -33,7 +36,9 @@ use gavel_storage::{DataDirectory, Error, Opened, Owner};
 
 pub use config::{Config, Peer, Tuning, check_name};
 use group::Group;
+pub use machine::hurry;
 pub use restore::{Contents, Restore, verify_backup};
+pub use standalone::{GatewayConfig, check_gateway, run_gateway};
 pub use trust::Security;
 
 /// An id that no other cluster has, so that its data and its participants cannot be mistaken for another's.
@@ -86,7 +91,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
         );
     }
     let keys = opened.keys.clone();
-    let settings = gavel_core::Settings { most_waiting: api::most_connections() * 3 / 4, ..config.settings(&group) };
+    let settings = config.settings(&group);
     let address = settings.address.to_string();
     let (replica, mut ended) = host::start(&directory, opened, settings, group.clone(), peer_listener)?;
     let stop = async {
@@ -107,7 +112,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     }
     outcome.context("the replica has stopped, because its disk cannot be relied on; mend that, and start it again")?;
     // The last answers are still on their way out.
-    tokio::time::timeout(std::time::Duration::from_millis(50), serve).await.unwrap_or(Ok(()))
+    tokio::time::timeout(api::LAST_ANSWERS, serve).await.unwrap_or(Ok(()))
 }
 
 /// The log says who is in the group. Only a founder whose log does not yet goes by `--peers`.

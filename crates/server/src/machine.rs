@@ -15,8 +15,8 @@ pub(crate) fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
     thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started");
 }
 
-/// For a thread that consensus waits for: lets it run ahead of the machine's other work, if that is allowed.
-pub(crate) fn hurry() {
+/// Lets this thread, and those that it starts, run ahead of the machine's other work, if that is allowed.
+pub fn hurry() {
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), URGENT_NICENESS);
 }
 

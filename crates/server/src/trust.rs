@@ -1,4 +1,4 @@
-//! Whom this replica trusts, kept in step with its files.
+//! Whom this replica or gateway trusts, kept in step with its files.
 
 use std::{
     fs,
@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use gavel_trust::{Files, Identity, REPLICA_FILE};
+use gavel_trust::{Files, Holder, Identity};
 
 use crate::machine::spawn;
 
@@ -23,7 +23,7 @@ const WARN_EVERY: Duration = Duration::from_secs(6 * 3600);
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Security")]
 pub struct Security {
-    /// This replica's folder from `gavel certs`. With it, both ports use TLS, and callers need tokens. Changes to its
+    /// This node's folder from `gavel certs`. With it, every port uses TLS, and callers need tokens. Changes to its
     /// files take effect within a second
     #[arg(long, env = "GAVEL_CERTS", value_name = "DIR")]
     pub certs: Option<PathBuf>,
@@ -46,17 +46,21 @@ impl Security {
         Ok(())
     }
 
-    /// Absent if this replica runs without security.
-    pub(crate) fn watch(&self, replica: &str) -> anyhow::Result<Option<Trust>> {
+    /// Absent if this node runs without security.
+    pub(crate) fn watch(&self, holder: Holder, name: &str) -> anyhow::Result<Option<Trust>> {
         let Some(folder) = self.certs.clone() else { return Ok(None) };
-        let unusable = || format!("cannot use --certs {}; `gavel certs issue` makes such a folder", folder.display());
-        let files = Files::read(&folder).with_context(unusable)?;
-        let trust = Trust(Arc::new(RwLock::new(Arc::new(Identity::new(&files, replica).with_context(unusable)?))));
-        let key = folder.join(REPLICA_FILE);
+        let command = match holder {
+            Holder::Replica => "gavel certs issue",
+            Holder::Gateway => "gavel certs issue --gateway",
+        };
+        let unusable = || format!("cannot use --certs {}; `{command}` makes such a folder", folder.display());
+        let files = Files::read_for(holder, &folder).with_context(unusable)?;
+        let trust = Trust(Arc::new(RwLock::new(Arc::new(Identity::new(&files, name).with_context(unusable)?))));
+        let key = folder.join(holder.file());
         if fs::metadata(&key).is_ok_and(|file| file.permissions().mode() & 0o004 != 0) {
-            tracing::warn!(file = %key.display(), "every user may read this replica's private key; make it mode 600");
+            tracing::warn!(file = %key.display(), "every user may read this {holder}'s private key; make it mode 600");
         }
-        let watcher = Watcher { trust: trust.clone(), folder, replica: replica.into(), files, complaint: None };
+        let watcher = Watcher { trust: trust.clone(), folder, holder, name: name.into(), files, complaint: None };
         spawn("certs", move || watcher.run());
         Ok(Some(trust))
     }
@@ -76,7 +80,8 @@ impl Trust {
 struct Watcher {
     trust: Trust,
     folder: PathBuf,
-    replica: String,
+    holder: Holder,
+    name: String,
     /// Those in use.
     files: Files,
     complaint: Option<String>,
@@ -87,7 +92,8 @@ impl Watcher {
         let mut warn_at = Instant::now();
         loop {
             if Instant::now() >= warn_at && self.trust.current().expires_within(WARN_AHEAD) {
-                tracing::warn!("this replica's certificate has less than 30 days left; run `gavel certs renew`");
+                let holder = self.holder;
+                tracing::warn!("this {holder}'s certificate has less than 30 days left; run `gavel certs renew`");
                 warn_at = Instant::now() + WARN_EVERY;
             }
             thread::sleep(LOOK_EVERY);
@@ -100,9 +106,9 @@ impl Watcher {
     }
 
     fn reload(&mut self) -> anyhow::Result<()> {
-        let files = Files::read(&self.folder)?;
+        let files = Files::read_for(self.holder, &self.folder)?;
         if files != self.files {
-            let identity = Arc::new(Identity::new(&files, &self.replica)?);
+            let identity = Arc::new(Identity::new(&files, &self.name)?);
             *self.trust.0.write().expect("nothing panics under this lock") = identity;
             self.files = files;
             tracing::info!("reloaded the files in --certs");

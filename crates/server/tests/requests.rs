@@ -7,7 +7,7 @@ use bytes::Bytes;
 use gavel_core::{
     BootId, ClusterSettings, Epoch, Fingerprint, Index, LogTime, Position, UnixMillis,
     consensus::Entry,
-    front::{self, Action},
+    handler::{self, Action},
     state::{Batch, Command, Directive, KeyCheck, Parcel, State},
 };
 use gavel_proto::{request::Body, *};
@@ -96,18 +96,18 @@ fn frame() -> impl Strategy<Value = Vec<u8>> {
     })
 }
 
-/// What a front with an empty disk would send to the log, if anything.
-fn command(request: front::Request) -> Option<Command> {
+/// What a handler with an empty disk would send to the log, if anything.
+fn command(request: handler::Request) -> Option<Command> {
     let check = KeyCheck { through: Index(0), taken_job: None };
     match request {
-        front::Request::Call(call) => Some(match call.action {
+        handler::Request::Call(call) => Some(match call.action {
             Action::Begin(transaction) => Command::Begin(*transaction, check),
             Action::Enqueue(job) => Command::Enqueue(*job, check),
             Action::Cancel => Command::Cancel(call.id),
             Action::Read => Command::Barrier,
         }),
-        front::Request::OpenShard(open) => Some(Command::OpenShard(open)),
-        front::Request::OpenWorker(open) => Some(Command::OpenWorker(open)),
+        handler::Request::OpenShard(open) => Some(Command::OpenShard(open)),
+        handler::Request::OpenWorker(open) => Some(Command::OpenWorker(open)),
         _ => None,
     }
 }

@@ -19,8 +19,8 @@ use crate::{
 
 /// From this seed on, an operator also changes the group.
 pub const REGROUPING_SEEDS: u64 = 1_000_000_000;
-/// From this seed on, the fronts are crowded instead.
-pub const CROWDED_SEEDS: u64 = 2_000_000_000;
+/// From this seed on, there are always standalone gateways instead, and they are congested.
+pub const GATEWAY_SEEDS: u64 = 2_000_000_000;
 /// From this seed on, the whole cluster is instead lost, and restored from a backup.
 pub const RESTORING_SEEDS: u64 = 3_000_000_000;
 
@@ -65,10 +65,13 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
     let mut profile = Profile::draw(&mut random);
     if seed >= RESTORING_SEEDS {
         profile.add_restores(&mut random);
-    } else if seed >= CROWDED_SEEDS {
-        profile.crowd = [120, 400, 1500][random.usize(..3)];
+    } else if seed >= GATEWAY_SEEDS {
+        profile.add_congestion(&mut random);
     } else if seed >= REGROUPING_SEEDS {
         profile.add_regrouping(&mut random);
+    }
+    if (GATEWAY_SEEDS..RESTORING_SEEDS).contains(&seed) || random.bool() {
+        profile.add_gateways(random.usize(1..=3), &mut random);
     }
     tracing::info!(?profile);
     catch_unwind(AssertUnwindSafe(|| World::new(random, profile).campaign())).map_err(|panic| {
@@ -140,6 +143,11 @@ impl World {
         self.env.cut.clear();
         self.env.held_until.fill(Duration::ZERO);
         self.parties.iter_mut().for_each(|party| party.paused_until = Duration::ZERO);
+        (0..self.env.profile.nodes()).for_each(|node| self.speed_up(node));
+        for gateway in &mut self.gateways {
+            gateway.paused_until = Duration::ZERO;
+            gateway.start(&mut self.env);
+        }
         for machine in &mut self.machines {
             machine.fuse.set(None);
             machine.wall_error_ms = 0;
@@ -234,6 +242,13 @@ impl World {
         let replicas =
             self.machines.iter().map(|machine| machine.replica().map(|replica| (replica.status(), replica.refusal())));
         let (transactions, jobs) = (model.open_transactions(), model.open_jobs());
-        format!("{transactions} transactions and {jobs} jobs are open; replicas: {:?}", replicas.collect::<Vec<_>>())
+        let waiting = Vec::from_iter((0..self.parties.len()).filter(|&party| !self.parties[party].is_done()));
+        let streams = Vec::from_iter(self.parties.iter().map(|party| party.gateway()));
+        let homes = Vec::from_iter((0..self.env.profile.nodes()).map(|node| self.home_of(node)));
+        format!(
+            "{transactions} transactions and {jobs} jobs are open; parties {waiting:?} are waiting; the parties' \
+             gateways: {streams:?}; the gateways' homes: {homes:?}; replicas: {:?}",
+            replicas.collect::<Vec<_>>()
+        )
     }
 }

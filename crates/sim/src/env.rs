@@ -6,9 +6,14 @@ use std::{
 };
 
 use gavel_core::{Envelope, Index, StreamId};
-use gavel_proto::{Reply, Request};
 
-use crate::{clock::ms, fault::Fault, profile::Profile, referee::Referee};
+use crate::{
+    clock::ms,
+    fault::Fault,
+    network::{Connection, Interface, Packet},
+    profile::Profile,
+    referee::Referee,
+};
 
 pub(crate) enum Event {
     Peer {
@@ -19,21 +24,8 @@ pub(crate) enum Event {
         to: usize,
         lost: usize,
     },
-    /// From a party to a replica. `None` closes the stream.
-    Up {
-        machine: usize,
-        run: u64,
-        party: usize,
-        stream: StreamId,
-        requests: Option<Vec<Request>>,
-    },
-    /// From a replica to a party. `None` closes the stream.
-    Down {
-        party: usize,
-        stream: StreamId,
-        replies: Option<Vec<Reply>>,
-        patience: Duration,
-    },
+    Arrive(Packet),
+    Retransmit(Packet),
     Fetch {
         to: usize,
         run: u64,
@@ -58,20 +50,28 @@ pub(crate) struct Env {
     pub(crate) referee: Referee,
     agenda: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
-    /// Links between replicas that lose everything, as (from, to).
+    /// The paths between nodes that lose everything, as (from, to).
     pub(crate) cut: BTreeSet<(usize, usize)>,
     /// A replica whose messages keep turning up again long afterwards.
     pub(crate) echoing: Option<usize>,
-    /// For each replica, until when traffic between it and the parties is held back.
+    /// For each node, until when the connections that were opened to it are held back.
     pub(crate) held_until: Vec<Duration>,
-    /// For each replica, which run of its process new streams reach.
+    /// For each node, which run of its process new connections reach.
     pub(crate) runs: Vec<u64>,
+    /// The nodes that have lost power, and have not been started since.
+    pub(crate) powered_off: BTreeSet<usize>,
+    pub(crate) connections: Vec<Connection>,
+    pub(crate) interfaces: Vec<Interface>,
     link_clear_at: BTreeMap<(usize, usize), Duration>,
+    /// When the last message between replicas that was given a long delay arrives.
+    held_up_until: Duration,
     streams: u64,
 }
 
 impl Env {
     pub(crate) fn new(random: fastrand::Rng, profile: Profile) -> Self {
+        let mut interface = Interface::default();
+        interface.set_packet_limit(profile.packets_per_second);
         Self {
             now: Duration::ZERO,
             random,
@@ -80,9 +80,13 @@ impl Env {
             scheduled: 0,
             cut: BTreeSet::new(),
             echoing: None,
-            held_until: vec![Duration::ZERO; profile.machines()],
-            runs: vec![0; profile.machines()],
+            held_until: vec![Duration::ZERO; profile.nodes()],
+            runs: vec![0; profile.nodes()],
+            powered_off: BTreeSet::new(),
+            connections: Vec::new(),
+            interfaces: vec![interface; profile.nodes()],
             link_clear_at: BTreeMap::new(),
+            held_up_until: Duration::ZERO,
             streams: 0,
             profile,
         }
@@ -141,11 +145,21 @@ impl Env {
     pub(crate) fn drop_peer_messages(&mut self) {
         self.agenda.retain(|_, event| !matches!(event, Event::Peer { .. }));
         self.link_clear_at.clear();
+        self.held_up_until = Duration::ZERO;
+    }
+
+    /// The messages share one packet.
+    pub(crate) fn send_to_peer(&mut self, from: usize, to: usize, envelopes: Vec<Envelope>) {
+        if !self.cut.contains(&(from, to))
+            && let Some(delay) = self.pass_interfaces([from, to])
+        {
+            envelopes.into_iter().for_each(|envelope| self.send_envelope(from, to, envelope, delay));
+        }
     }
 
     /// Between replicas anything goes: loss, repeats, overtaking, and copies that turn up seconds later.
-    pub(crate) fn send_to_peer(&mut self, from: usize, to: usize, envelope: Envelope) {
-        if self.cut.contains(&(from, to)) || self.chance(self.profile.loss) {
+    fn send_envelope(&mut self, from: usize, to: usize, envelope: Envelope, delay: Duration) {
+        if self.chance(self.profile.loss) {
             return;
         }
         if self.chance(self.profile.repeats) {
@@ -158,24 +172,21 @@ impl Env {
                 self.schedule(self.now + late, Event::Peer { to, envelope: envelope.clone() });
             }
         }
-        let mut at = self.now + self.latency(self.profile.network);
+        let latency = self.latency(self.profile.network);
+        let mut at = self.now + delay + latency;
         if !self.profile.reorders {
             let clear_at = self.link_clear_at.entry((from, to)).or_default();
             at = at.max(*clear_at);
             *clear_at = at;
+            if latency > self.profile.network * 2 {
+                self.held_up_until = self.held_up_until.max(at);
+            }
         }
         self.schedule(at, Event::Peer { to, envelope });
     }
 
     /// Whether a link between replicas is still held up behind a message that was given a long delay.
     pub(crate) fn is_a_link_held_up(&self) -> bool {
-        self.link_clear_at.values().any(|&at| at > self.now + self.profile.network * 2)
-    }
-
-    /// A stream keeps its order, as TCP does. `clear_at` is when its previous message arrives.
-    pub(crate) fn send_on_stream(&mut self, machine: usize, clear_at: &mut Duration, event: Event) {
-        let at = self.now + self.latency(self.profile.network);
-        *clear_at = at.max(*clear_at).max(self.held_until[machine]);
-        self.schedule(*clear_at, event);
+        self.held_up_until > self.now
     }
 }

@@ -16,7 +16,21 @@ pub enum Loss {
     Bit,
 }
 
-/// Replicas are numbered from 0. So are parties: the shards, then the workers, then the clients.
+/// How a node is slow.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Slowness {
+    /// It runs for 20 ms in every 100.
+    Processor,
+    /// Each disk operation takes about this much longer.
+    Disk(Duration),
+    /// Each packet, in or out, takes this much longer.
+    Link(Duration),
+    /// It passes only this many packets a second, in and out together.
+    Packets(u32),
+}
+
+/// Nodes are numbered from 0: the replicas' machines, then the standalone gateways. So are parties: the shards, then
+/// the workers, then the clients. A fault of a process or a network may strike either kind of node.
 #[derive(Clone, Debug)]
 pub enum Fault {
     Crash(usize, Loss),
@@ -41,8 +55,15 @@ pub enum Fault {
     /// Until the next partition, each message that it sends to a replica is repeated ten times a second for 8 s.
     Echo(usize),
     Heal,
-    /// Traffic between a replica and its parties is held back.
+    /// Traffic on the streams and links that were opened to a node is held back.
     Strand(usize, Duration),
+    SlowDown(usize, Slowness),
+    /// Ends every slowness of a node.
+    SpeedUp(usize),
+    /// Resets a gateway's link to a replica. What is on its way still arrives.
+    BreakLink(usize, usize),
+    /// What is sent on that link's present connection arrives only after this long.
+    HangLink(usize, usize, Duration),
     CrashParty(usize, Duration),
     PauseParty(usize, Duration),
     BreakStream(usize),
@@ -55,7 +76,7 @@ pub enum Fault {
 macro_rules! kinds {
     ($($kind:ident)*) => {
         #[derive(Clone, Copy, Debug, PartialEq)]
-        pub(crate) enum Kind { $($kind,)* Regroup }
+        pub(crate) enum Kind { $($kind,)* Regroup, Gateway, Link }
 
         impl Kind {
             /// Those that any seed may draw.
@@ -66,5 +87,5 @@ macro_rules! kinds {
 
 kinds! {
     Kill PowerLoss Blackout Amnesia AmnesiaAcrossPartition Stop Pause DiskOperation StallLog StallKeys JumpClock
-    SlowClock    Partition OneWay Strand Participant SilentWorker Repeat ShardDisk
+    SlowClock Partition OneWay Strand Participant SilentWorker Repeat ShardDisk SlowNode
 }

@@ -6,6 +6,8 @@ use gavel_core::{
     state::Order,
 };
 
+pub(crate) const CLUSTER: &str = "sim";
+
 pub(crate) fn id(machine: usize) -> ReplicaId {
     ReplicaId(machine as u64 + 1)
 }

@@ -1,15 +1,15 @@
 //! A whole cluster in one thread, where one seed decides everything.
 //!
-//! It runs the production core, log format, recovery, request validation, shard ledger and worker desk. What it
-//! replaces is sockets, threads, clocks, the file system and the key store. A `referee` checks the promises after
-//! every step, and panics at the first that is broken.
+//! It runs the production core, gateway, log format, recovery, request validation, connection planner, shard ledger and
+//! worker desk. What it replaces is sockets, threads, clocks, the file system and the key store. A `referee` checks the
+//! promises after every step, and panics at the first that is broken.
 //!
 //! [`run_seed`] throws random faults at a [`World`]. The tests also drive one by hand, to tell particular stories.
 //!
 //! Each module uses only those before it: `clock`, `disk`, `group`, `work` and `fault` (the vocabulary), `profile` (a
-//! seed's settings), `referee`, `env` (the agenda and the network), `machine` and `party` (the actors), `world` (the
-//! loop), `saboteur` (which faults come), `burst` (load that comes all at once), `operator` and `restore` (going back
-//! to a backup) and `campaign` (one seed's run).
+//! seed's settings), `referee`, `env` (the agenda) and `network`, `gateway`, `machine` and `party` (the actors), `world`
+//! (the loop), `scripting` (for scenarios), `saboteur` (which faults come), `burst` (load that comes all at once),
+//! `operator` and `restore` (going back to a backup) and `campaign` (one seed's run).
 
 mod burst;
 mod campaign;
@@ -17,20 +17,24 @@ mod clock;
 mod disk;
 mod env;
 mod fault;
+mod gateway;
 mod group;
 mod machine;
+mod network;
 mod operator;
 mod party;
 mod profile;
 mod referee;
 mod restore;
 mod saboteur;
+mod scripting;
 mod work;
 mod world;
 
-pub use campaign::{CROWDED_SEEDS, Failure, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed, run_seeds};
+pub use campaign::{Failure, GATEWAY_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed, run_seeds};
 pub use clock::ms;
-pub use fault::{Fault, Loss};
+pub use fault::{Fault, Loss, Slowness};
 pub use group::Change;
+pub use party::Answer;
 pub use work::Order;
 pub use world::World;

@@ -1,8 +1,9 @@
 //! What kind of run a seed makes. Each has its own mix, since a steady blend of everything hides most bugs.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use gavel_core::Settings;
+use gavel_gateway::HomePolicy;
 use gavel_storage::log::Limits;
 
 use crate::{clock::ms, fault::Kind};
@@ -16,8 +17,17 @@ pub(crate) struct Profile {
     pub(crate) shards: usize,
     pub(crate) workers: usize,
     pub(crate) clients: usize,
-    /// Idle streams that each front gets whenever it serves, so that it behaves as a crowded one.
-    pub(crate) crowd: usize,
+    /// How many of the clients use HTTP, and not the SDK.
+    pub(crate) http_clients: usize,
+    /// Standalone gateways.
+    pub(crate) gateways: usize,
+    pub(crate) home_policy: HomePolicy,
+    /// The chance that a party is pointed at the replicas although there are standalone gateways.
+    pub(crate) embedded_share: f64,
+    /// The most that a replica grants a gateway. A small window makes a few calls queue as thousands would.
+    pub(crate) largest_window_bytes: u32,
+    /// The limit of each node, in and out together.
+    pub(crate) packets_per_second: Option<u32>,
     /// The settings that most replicas have.
     pub(crate) settings: Settings,
     /// The chance, for each setting at each start of a replica, that the setting is drawn afresh.
@@ -86,7 +96,12 @@ impl Profile {
             shards: 2,
             workers: 1,
             clients: 0,
-            crowd: 0,
+            http_clients: 0,
+            gateways: 0,
+            home_policy: HomePolicy::Follower,
+            embedded_share: 0.0,
+            largest_window_bytes: u32::MAX,
+            packets_per_second: None,
             settings: Settings { snapshot_every_bytes: 16 << 10, log_cache_bytes: 4 << 10, ..Settings::default() },
             settings_drift: 0.0,
             log: Limits { segment_bytes: 4 << 10, budget_bytes: 32 << 10 },
@@ -125,7 +140,12 @@ impl Profile {
             shards: random.usize(1..=3),
             workers: random.usize(1..=3),
             clients: random.usize(2..=4),
-            crowd: 0,
+            http_clients: random.usize(0..=1),
+            gateways: 0,
+            home_policy: pick(random, &[HomePolicy::Follower, HomePolicy::Leader]),
+            embedded_share: pick(random, &[0.0, 0.3]),
+            largest_window_bytes: pick(random, &[u32::MAX, u32::MAX, 4 << 10]),
+            packets_per_second: pick(random, &[None, Some(20_000)]),
             settings,
             settings_drift: pick(random, &[0.0, 0.3, 1.0]),
             log: Limits { segment_bytes, budget_bytes: segment_bytes * pick(random, &[1, 4, 64]) },
@@ -167,6 +187,24 @@ impl Profile {
         settings
     }
 
+    /// Adds standalone gateways, and the faults that strike them and their links.
+    pub(crate) fn add_gateways(&mut self, gateways: usize, random: &mut fastrand::Rng) {
+        self.gateways = gateways;
+        for kind in [Kind::Gateway, Kind::Link] {
+            self.faults.extend(vec![kind; 1 + self.faults.len() / random.usize(2..=8)]);
+        }
+    }
+
+    /// Many clients, small windows and few packets, so that calls queue and are shed.
+    pub(crate) fn add_congestion(&mut self, random: &mut fastrand::Rng) {
+        self.clients = random.usize(4..=12);
+        // The smallest window carries as few as 40 calls a second, and the backlog must be able to clear in the end.
+        self.think = pick(random, &[ms(150), ms(250)]);
+        self.largest_window_bytes = pick(random, &[600, 4 << 10]);
+        self.packets_per_second = Some(pick(random, &[4000, 10_000]));
+        self.faults.extend(vec![Kind::SlowNode; 1 + self.faults.len() / 4]);
+    }
+
     pub(crate) fn add_restores(&mut self, random: &mut fastrand::Rng) {
         self.restores = pick(random, &[1, 1, 2]);
         self.shards = pick(random, &[1, 2, 2, 3, 3]);
@@ -186,6 +224,15 @@ impl Profile {
 
     pub(crate) fn machines(&self) -> usize {
         self.replicas + self.spares
+    }
+
+    pub(crate) fn nodes(&self) -> usize {
+        self.machines() + self.gateways
+    }
+
+    /// All the replicas' machines, or all the standalone gateways.
+    pub(crate) fn nodes_like(&self, node: usize) -> Range<usize> {
+        if node < self.machines() { 0..self.machines() } else { self.machines()..self.nodes() }
     }
 
     /// How many replicas may be lost.

@@ -137,6 +137,11 @@ impl World {
 
     /// Clients hear no more from the lost cluster, and do not resend the keys that would run again.
     fn drop_lost_requests(&mut self) {
+        // A gateway may still hold such a request, and would pass it on.
+        for gateway in &mut self.gateways {
+            gateway.crash(Loss::Nothing, &mut self.env);
+            gateway.start(&mut self.env);
+        }
         for party in &mut self.parties {
             if party.client().is_some() {
                 party.give_up(&mut self.env);

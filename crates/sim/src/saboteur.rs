@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::{
     clock::ms,
     env::Event,
-    fault::{Fault, Kind, Loss},
+    fault::{Fault, Kind, Loss, Slowness},
     group::Change,
     world::World,
 };
@@ -114,8 +114,57 @@ impl World {
                     .collect()
             }
             Kind::ShardDisk => vec![(NOW, Fault::GiveShardOldDisk(party % shards))],
+            Kind::SlowNode => self.draw_slowness(target, a_while),
+            Kind::Gateway => self.draw_gateway_fault(a_while),
+            Kind::Link => self.draw_link_fault(a_while),
             Kind::Regroup => self.draw_change(target).into_iter().map(|fault| (NOW, fault)).collect(),
         }
+    }
+
+    fn draw_slowness(&mut self, replica: usize, a_while: Duration) -> Script {
+        let env = &mut self.env;
+        let node = if env.random.bool() { replica } else { env.random.usize(..env.profile.nodes()) };
+        let slowness = match env.random.u8(..4) {
+            0 => Slowness::Processor,
+            1 => Slowness::Disk(env.up_to(ms(100))),
+            2 => Slowness::Link(env.up_to(ms(60))),
+            _ => Slowness::Packets(env.random.u32(100..1000)),
+        };
+        vec![(NOW, Fault::SlowDown(node, slowness)), (2 * a_while, Fault::SpeedUp(node))]
+    }
+
+    fn draw_gateway(&mut self) -> usize {
+        self.env.random.usize(self.env.profile.machines()..self.env.profile.nodes())
+    }
+
+    fn draw_gateway_fault(&mut self, a_while: Duration) -> Script {
+        let gateway = self.draw_gateway();
+        match self.env.random.u8(..5) {
+            0 => vec![(NOW, Fault::Crash(gateway, Loss::Nothing)), (a_while, Fault::Start(gateway))],
+            1 => vec![(NOW, Fault::Crash(gateway, Loss::Power)), (a_while, Fault::Start(gateway))],
+            2 => vec![(NOW, Fault::Stop(gateway))],
+            3 => vec![(NOW, Fault::Pause(gateway, a_while))],
+            _ => vec![(NOW, Fault::Strand(gateway, a_while))],
+        }
+    }
+
+    /// Strikes a gateway's link to its home, and sometimes several or all of the others.
+    fn draw_link_fault(&mut self, a_while: Duration) -> Script {
+        let gateway = self.draw_gateway();
+        let home = self.home_of(gateway);
+        let env = &mut self.env;
+        let share = [0.0, 0.5, 1.0][env.random.usize(..3)];
+        let kind = env.random.u8(..5);
+        let strike = |machine| match kind {
+            0 => vec![Fault::BreakLink(gateway, machine)],
+            1 => vec![Fault::HangLink(gateway, machine, a_while)],
+            2 => vec![Fault::Cut(gateway, machine)],
+            3 => vec![Fault::Cut(machine, gateway)],
+            _ => vec![Fault::Cut(gateway, machine), Fault::Cut(machine, gateway)],
+        };
+        let struck = (0..env.profile.machines()).filter(|&machine| Some(machine) == home || env.chance(share));
+        let heal = (kind >= 2).then_some((a_while, Fault::Heal));
+        struck.flat_map(strike).map(|fault| (NOW, fault)).chain(heal).collect()
     }
 
     fn draw_amnesia(&mut self, target: usize, at: Duration, down_for: Duration) -> Script {

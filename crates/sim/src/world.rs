@@ -6,66 +6,57 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::{Index, Input, Replica, Settings, consensus::Standing, front::Request, state};
-use gavel_proto::reply;
-use gavel_storage::{log::Limits, snapshot};
+use gavel_core::{Index, Input, Replica, consensus::Standing, handler::Request, state};
+use gavel_storage::snapshot;
 
 use crate::{
     clock::ms,
     disk::Blow,
     env::{Env, Event},
-    fault::{Fault, Loss},
+    fault::{Fault, Loss, Slowness},
+    gateway::{GatewayMachine, GatewayProcess},
     group::{self, id},
     machine::Machine,
+    network::{Caller, ConnectionId, Direction, Packet, Payload},
     operator::Operator,
     party::{Client, Party, Role, ShardHost, WorkerHost},
     profile::Profile,
-    work::Order,
 };
+
+/// A node with a slow processor runs for the first part of each period.
+const SLOW_PERIOD: Duration = ms(100);
+const SLOW_RUNS_FOR: Duration = ms(20);
+/// How long a client waits for an answer over HTTP.
+const HTTP_TIMEOUT: Duration = ms(4000);
 
 pub struct World {
     pub(crate) env: Env,
     pub(crate) machines: Vec<Machine>,
+    pub(crate) gateways: Vec<GatewayMachine>,
+    /// The nodes whose processors are slow.
+    slow_processors: BTreeSet<usize>,
     pub(crate) parties: Vec<Party>,
     /// The machines that an operator has asked to add, and to remove, whether or not the order got through.
     pub(crate) invited: BTreeSet<usize>,
     pub(crate) doomed: BTreeSet<usize>,
     pub(crate) operator: Operator,
     pub(crate) next_fault_at: Duration,
-    transfers_hang_until: Duration,
+    pub(crate) transfers_hang_until: Duration,
     /// A hash of who did something when.
     pub(crate) trace: DefaultHasher,
 }
 
+/// The nodes that a party is pointed at.
+fn draw_endpoints(env: &mut Env) -> Vec<usize> {
+    let replicas = env.profile.machines();
+    if env.profile.gateways == 0 || env.chance(env.profile.embedded_share) {
+        (0..replicas).collect()
+    } else {
+        (replicas..env.profile.nodes()).collect()
+    }
+}
+
 impl World {
-    /// A cluster that is serving, with shards 0 and 1 and worker 2, where nothing happens unless it is asked for.
-    pub fn calm(replicas: usize, seed: u64) -> Self {
-        Self::calm_with_spares(replicas, 0, seed)
-    }
-
-    /// The spare machines come after the founders, and are not started.
-    pub fn calm_with_spares(replicas: usize, spares: usize, seed: u64) -> Self {
-        Self::settled(seed, Profile { spares, ..Profile::calm(replicas) })
-    }
-
-    /// A replica that returns after any snapshot copies it, although the log is still there.
-    pub fn calm_with_shortcuts(replicas: usize, seed: u64) -> Self {
-        let calm = Profile::calm(replicas);
-        let settings = Settings { shortcut_operations: 0, ..calm.settings.clone() };
-        Self::settled(seed, Profile { settings, log: Limits { budget_bytes: 1 << 30, ..calm.log }, ..calm })
-    }
-
-    /// Each front also has `crowd` idle streams, and a message takes about `network` to arrive.
-    pub fn calm_with_crowd(replicas: usize, crowd: usize, network: Duration, seed: u64) -> Self {
-        Self::settled(seed, Profile { crowd, network, ..Profile::calm(replicas) })
-    }
-
-    fn settled(seed: u64, profile: Profile) -> Self {
-        let mut world = Self::new(fastrand::Rng::with_seed(seed), profile);
-        world.run(ms(1000));
-        world
-    }
-
     pub(crate) fn new(random: fastrand::Rng, profile: Profile) -> Self {
         let mut env = Env::new(random, profile.clone());
         let mut roles = Vec::new();
@@ -74,14 +65,24 @@ impl World {
         roles.extend(
             (0..profile.workers).map(|n| Role::Worker(Box::new(WorkerHost::new(format!("worker-{n}"), &mut env)))),
         );
-        roles.extend((0..profile.clients).map(|_| Role::Client(Box::new(Client::busy()))));
+        roles.extend((profile.http_clients..profile.clients).map(|_| Role::Client(Box::new(Client::busy()))));
         let mut machines: Vec<_> = (0..profile.machines()).map(|at| Machine::new(at, at < profile.replicas)).collect();
         machines[..profile.replicas].iter_mut().for_each(|machine| machine.start(&mut env));
-        let parties = roles.into_iter().enumerate().map(|(index, role)| Party::new(index, role, None)).collect();
+        let mut gateways: Vec<_> = (profile.machines()..profile.nodes()).map(GatewayMachine::new).collect();
+        gateways.iter_mut().for_each(|gateway| gateway.start(&mut env));
+        let mut parties = Vec::new();
+        for role in roles {
+            parties.push(Party::with_sdk(parties.len(), role, draw_endpoints(&mut env), &mut env));
+        }
+        for _ in 0..profile.http_clients {
+            parties.push(Party::with_http(parties.len(), Client::busy(), draw_endpoints(&mut env), HTTP_TIMEOUT));
+        }
         let (invited, doomed, transfers_hang_until, trace) = Default::default();
         Self {
             env,
             machines,
+            gateways,
+            slow_processors: BTreeSet::new(),
             parties,
             invited,
             doomed,
@@ -95,8 +96,10 @@ impl World {
     pub fn run(&mut self, span: Duration) {
         let end = self.env.now + span;
         loop {
-            let machines = self.machines.iter().map(Machine::wake_at);
-            let due = machines.chain(self.parties.iter().map(Party::wake_at)).chain([self.env.next_event_at()]);
+            let nodes =
+                self.machines.iter().map(Machine::wake_at).chain(self.gateways.iter().map(GatewayMachine::wake_at));
+            let nodes = nodes.enumerate().map(|(node, at)| self.next_turn(node, at));
+            let due = nodes.chain(self.parties.iter().map(Party::wake_at)).chain([self.env.next_event_at()]);
             let (actor, at) = due.enumerate().min_by_key(|&(_, at)| at).expect("there are actors");
             self.env.now = self.env.now.max(at.min(end));
             if at > end {
@@ -106,12 +109,24 @@ impl World {
             let _span = tracing::info_span!("sim", at = ?self.env.now, actor).entered();
             if let Some(machine) = self.machines.get_mut(actor) {
                 machine.wake(&mut self.env);
-            } else if let Some(party) = self.parties.get_mut(actor - self.machines.len()) {
+            } else if let Some(gateway) = self.gateways.get_mut(actor - self.machines.len()) {
+                gateway.wake(&mut self.env);
+            } else if let Some(party) = self.parties.get_mut(actor - self.env.profile.nodes()) {
                 party.wake(&mut self.env);
             } else if let Some(event) = self.env.take_event() {
                 self.deliver(event);
             }
         }
+    }
+
+    /// When a node that wants to run at `at` gets its processor.
+    fn next_turn(&self, node: usize, at: Duration) -> Duration {
+        if at == Duration::MAX || !self.slow_processors.contains(&node) {
+            return at;
+        }
+        let at = at.max(self.env.now);
+        let into_period = Duration::from_nanos((at.as_nanos() % SLOW_PERIOD.as_nanos()) as u64);
+        if into_period < SLOW_RUNS_FOR { at } else { at - into_period + SLOW_PERIOD }
     }
 
     /// Runs until `is_done`, for at most `limit`. Returns whether it came true.
@@ -141,15 +156,8 @@ impl World {
         match event {
             Event::Peer { to, envelope } => self.post(to, Input::Peer(envelope)),
             Event::PeerLost { to, lost } => self.post(to, Input::PeerLost(id(lost))),
-            Event::Up { machine, run, party, stream, requests } => match &mut self.machines[machine].process {
-                Some(process) if env.runs[machine] == run => process.take_requests(party, stream, requests, env),
-                _ if env.random.bool() => self.parties[party].receive(stream, None, env),
-                _ => {}
-            },
-            Event::Down { party, stream, replies, patience } => {
-                self.parties[party].grant(stream, patience);
-                self.parties[party].receive(stream, replies, env)
-            }
+            Event::Arrive(packet) => self.take_arrival(packet),
+            Event::Retransmit(packet) => env.transmit(packet),
             Event::Fetch { to, run, from, since, give_up_at } if env.runs[to] == run => {
                 if env.now < give_up_at && (env.now < self.transfers_hang_until || self.is_silent(from, to)) {
                     self.env.schedule(self.env.now + ms(100), event);
@@ -164,6 +172,69 @@ impl World {
             Event::Fault(fault) => self.inject(fault),
             Event::ReviewDoubts => self.review_doubts(),
         }
+    }
+
+    fn take_arrival(&mut self, packet: Packet) {
+        let Packet { connection, direction, .. } = packet;
+        for payload in self.env.take_arrival(packet) {
+            match (direction, self.env.connection(connection).caller) {
+                (Direction::FromCaller, _) => self.deliver_to_node(connection, payload),
+                (Direction::ToCaller, Caller::Party(party)) => self.parties[party].receive(connection, payload),
+                (Direction::ToCaller, Caller::Gateway(node)) => {
+                    if let Some(gateway) = self.gateway_mut(node) {
+                        gateway.receive(connection, payload);
+                    }
+                }
+            }
+        }
+    }
+
+    fn deliver_to_node(&mut self, id: ConnectionId, payload: Payload) {
+        let connection = self.env.connection(id);
+        let (caller, node, run) = (connection.caller, connection.node, connection.run);
+        if self.gateway(node).is_none() || self.env.runs[node] != run {
+            if !self.env.powered_off.contains(&node) {
+                self.env.send(id, Direction::ToCaller, Payload::Close);
+            }
+        } else if let Caller::Party(_) = caller {
+            self.gateway_mut(node).expect("it is running").receive(id, payload);
+        } else {
+            self.machines[node].process.as_mut().expect("it is running").receive(id, payload, &mut self.env);
+        }
+    }
+
+    /// A node's gateway, embedded or not, if that is running.
+    pub(crate) fn gateway(&self, node: usize) -> Option<&GatewayProcess> {
+        match node.checked_sub(self.machines.len()) {
+            None => self.machines[node].process.as_ref().map(|process| &process.gateway),
+            Some(standalone) => self.gateways[standalone].process.as_ref(),
+        }
+    }
+
+    fn gateway_mut(&mut self, node: usize) -> Option<&mut GatewayProcess> {
+        match node.checked_sub(self.machines.len()) {
+            None => self.machines[node].process.as_mut().map(|process| &mut process.gateway),
+            Some(standalone) => self.gateways[standalone].process.as_mut(),
+        }
+    }
+
+    fn slow_down(&mut self, node: usize, slowness: Slowness) {
+        self.env.referee.count("nodes slowed");
+        match slowness {
+            Slowness::Processor => _ = self.slow_processors.insert(node),
+            Slowness::Disk(delay) => self.machines.get_mut(node).into_iter().for_each(|it| it.set_disk_delay(delay)),
+            Slowness::Link(delay) => self.env.interfaces[node].extra_delay = delay,
+            Slowness::Packets(limit) => self.env.interfaces[node].set_packet_limit(Some(limit)),
+        }
+    }
+
+    pub(crate) fn speed_up(&mut self, node: usize) {
+        self.slow_processors.remove(&node);
+        if let Some(machine) = self.machines.get_mut(node) {
+            machine.set_disk_delay(Duration::ZERO);
+        }
+        self.env.interfaces[node].extra_delay = Duration::ZERO;
+        self.env.interfaces[node].set_packet_limit(self.env.profile.packets_per_second);
     }
 
     /// Whether a connection between them would hang, rather than fail.
@@ -210,7 +281,12 @@ impl World {
         tracing::info!(?fault, "injecting");
         self.trace.write(format!("{fault:?}").as_bytes());
         let (now, env) = (self.env.now, &mut self.env);
+        let replicas = self.machines.len();
         match fault {
+            Fault::Crash(node, loss) if node >= replicas => self.gateways[node - replicas].crash(loss, env),
+            Fault::Start(node) if node >= replicas => self.gateways[node - replicas].start(env),
+            Fault::Stop(node) if node >= replicas => self.gateways[node - replicas].stop(),
+            Fault::Pause(node, span) if node >= replicas => self.gateways[node - replicas].paused_until = now + span,
             Fault::Crash(machine, loss) => {
                 let loss = self.limit_loss(machine, loss);
                 self.machines[machine].crash(loss, &mut self.env);
@@ -239,6 +315,19 @@ impl World {
             Fault::Cut(from, to) => _ = env.cut.insert((from, to)),
             Fault::Heal => env.cut.clear(),
             Fault::Strand(machine, span) => env.held_until[machine] = now + span,
+            Fault::SlowDown(node, slowness) => self.slow_down(node, slowness),
+            Fault::SpeedUp(node) => self.speed_up(node),
+            Fault::BreakLink(gateway, machine) => {
+                if let Some(link) = self.gateway(gateway).and_then(|gateway| gateway.link_to(machine)) {
+                    self.env.send(link, Direction::FromCaller, Payload::Close);
+                    self.env.send(link, Direction::ToCaller, Payload::Close);
+                }
+            }
+            Fault::HangLink(gateway, machine, span) => {
+                if let Some(link) = self.gateway(gateway).and_then(|gateway| gateway.link_to(machine)) {
+                    self.env.connection(link).hung_until = now + span;
+                }
+            }
             Fault::CrashParty(party, span) => self.parties[party].crash(span, env),
             Fault::PauseParty(party, span) => self.parties[party].paused_until = now + span,
             Fault::BreakStream(party) => self.parties[party].give_up(env),
@@ -281,55 +370,6 @@ impl World {
 
     pub fn is_confirmed(&self, machine: usize) -> bool {
         self.replica(machine).is_some_and(|replica| replica.status().standing == Standing::Confirmed)
-    }
-
-    /// Sends one request to one replica, once. Returns the party that asked.
-    pub fn send(&mut self, machine: usize, order: Order) -> usize {
-        self.parties.push(Party::new(
-            self.parties.len(),
-            Role::Client(Box::new(Client::asking_once(order))),
-            Some(machine),
-        ));
-        self.parties.len() - 1
-    }
-
-    pub fn answer(&self, party: usize) -> Option<&reply::Body> {
-        if let Role::Client(client) = &self.parties[party].role { client.last_answer.as_ref() } else { None }
-    }
-
-    /// Sends one request, and runs until it is answered, which must be within 2 s.
-    pub fn ask(&mut self, machine: usize, order: Order) -> reply::Body {
-        let party = self.send(machine, order);
-        assert!(self.run_until(ms(2000), |world| world.answer(party).is_some()), "a request must be answered in 2 s");
-        self.answer(party).expect("it has been").clone()
-    }
-
-    /// Has a shard or a worker try a replica, which may send it on.
-    pub fn steer(&mut self, party: usize, machine: usize) {
-        self.parties[party].move_to(machine, &mut self.env);
-        self.run(ms(100));
-    }
-
-    /// Moves a shard or a worker to a replica, and waits until it has arrived.
-    pub fn attach(&mut self, party: usize, machine: usize) {
-        // Crowded fronts would gather it to wherever the other participants are.
-        if self.env.profile.crowd > 0 {
-            self.parties[party].mean_to_stay();
-        }
-        self.steer(party, machine);
-        assert_eq!(self.parties[party].front(), Some(machine));
-    }
-
-    /// Keeps every fetch of a snapshot waiting, as a source with a stalled disk does.
-    pub fn hang_transfers(&mut self, span: Duration) {
-        self.transfers_hang_until = self.env.now + span;
-    }
-
-    /// Makes every job on a worker take this long, and succeed.
-    pub fn set_job_length(&mut self, party: usize, length: Duration) {
-        if let Role::Worker(worker) = &mut self.parties[party].role {
-            worker.steady = Some(length);
-        }
     }
 
     /// How often the referee has seen something, such as "stale messages fenced".

@@ -33,6 +33,8 @@ const SCHEDULES: Tests = Tests { target: "--lib", filter: "consensus::tests::rej
 const TWO_LEADERS: Tests = Tests { verdict: "an epoch must have one leader", ..SCHEDULES };
 const LOST_COMMIT: Tests = Tests { verdict: "an index must have one committed entry", ..SCHEDULES };
 
+const CALL: &str = "gateway/src/call.rs";
+const RELAY: &str = "gateway/src/relay.rs";
 const LEDGER: &str = "sdk/src/shard/ledger.rs";
 const CONSENSUS: &str = "core/src/consensus/mod.rs";
 const READY: &str = "core/src/consensus/ready.rs";
@@ -108,15 +110,15 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "reading without confirming leadership",
-        file: "core/src/front/calls.rs",
-        sound: "Action::Read => self.forward(",
-        broken: "Action::Read if PLANTED => self.take_call_verdict(ticket, Verdict::Done, state),
-            Action::Read => self.forward(",
+        file: "core/src/handler/calls.rs",
+        sound: "Action::Read => return self.forward(",
+        broken: "Action::Read if PLANTED => return self.take_call_verdict(ticket, Verdict::Done, state),
+            Action::Read => return self.forward(",
         caught_by: SEEDS,
     },
     Bug {
         name: "refusing what may yet commit",
-        file: "core/src/front/outbox.rs",
+        file: "core/src/handler/outbox.rs",
         sound: "sealed.parcel.number < self.in_doubt_below",
         broken: "!PLANTED && sealed.parcel.number < self.in_doubt_below",
         caught_by: SEEDS,
@@ -261,6 +263,31 @@ const BUGS: &[Bug] = &[
         broken: "if restarted > deadline && !PLANTED {",
         caught_by: SEEDS,
     },
+    Bug { name: "doubt that a change of home clears", file: RELAY, sound: "call.doubt();\n            self.release(link, id);", broken: "if !PLANTED { call.doubt(); } self.release(link, id);", caught_by: SEEDS },
+    Bug { name: "a new home's refusal that hides an earlier copy", file: RELAY, sound: "self.fail(call, why);\n        }", broken: "if PLANTED { self.answer(call, reply::Body::Problem(why)) } else { self.fail(call, why) }\n}", caught_by: Tests { filter: "by_the_next_home", verdict: "must", ..SCENARIOS } },
+    Bug { name: "doubt that shedding clears", file: CALL, sound: "if !self.is_in_doubt ||", broken: "if (PLANTED && problem.code() == Code::Overloaded) || !self.is_in_doubt ||", caught_by: Tests { filter: "being_shed", verdict: "must", ..SCENARIOS } },
+    Bug { name: "doubt that a deadline clears", file: CALL, sound: "|| covers_every_copy {", broken: "|| covers_every_copy || (PLANTED && problem.detail.contains(\"cannot reach any\")) {", caught_by: Tests { filter: "a_deadline", verdict: "must", ..SCENARIOS } },
+    Bug { name: "doubt that a stop clears", file: CALL, sound: "let covers_every_copy = ", broken: "let covers_every_copy = (PLANTED && problem.detail.contains(\"shutting down\")) || ", caught_by: Tests { filter: "a_graceful_stop", verdict: "must", ..SCENARIOS } },
+    Bug { name: "passing on the work of a home that was left", file: RELAY, sound: "self.participants.get(&id).filter(|_| self.home.link == Some(from))", broken: "self.participants.get(&id).or(self.participants.values().next().filter(|_| PLANTED))", caught_by: Tests { filter: "was_left", verdict: "only its home's work", ..SCENARIOS } },
+    Bug { name: "merging deliveries under the newer epoch", file: "gateway/src/streams.rs", sound: "        let bytes = body.encoded_len() + OVERHEAD_BYTES;", broken: "if let Some(Unread { reply: Reply { body: Some(Body::Deliveries(last)), .. }, .. }) = stream.unread.back_mut()
+                && let Body::Deliveries(next) = &body && PLANTED
+            { last.epoch = next.epoch; return last.items.extend(next.items.clone()); }
+            let bytes = body.encoded_len() + OVERHEAD_BYTES;", caught_by: Tests { filter: "pile_up", verdict: "only its home's work", ..SCENARIOS } },
+    Bug { name: "reordering deliveries", file: "gateway/src/streams.rs", sound: "        self.wake(to);", broken: "if PLANTED { stream.unread.rotate_right(1); } self.wake(to);", caught_by: Tests { filter: "pile_up", verdict: "must", ..SCENARIOS } },
+    Bug { name: "a gateway that claims for its participants", file: RELAY, sound: "        link.push_urgent(Outgoing { id, body: link_request::Body::Request(message), token });", broken: "thread_local!(static CLAIM: std::cell::RefCell<Option<Bytes>> = Default::default());
+            if let Some(old) = known.is_none().then(|| CLAIM.replace(Some(message.clone()))).flatten().filter(|_| PLANTED) {
+                link.push_urgent(Outgoing { id, body: link_request::Body::Request(old), token: None });
+            }
+            link.push_urgent(Outgoing { id, body: link_request::Body::Request(message), token });", caught_by: Tests { filter: "take_a_session_back", verdict: "must never speak", ..SCENARIOS } },
+    Bug { name: "not telling participants to claim at a new home", file: "gateway/src/notices.rs", sound: "let must_claim = has_new_home", broken: "let must_claim = !PLANTED && has_new_home", caught_by: Tests { filter: "claims_again", verdict: "must", ..SCENARIOS } },
+    Bug { name: "an old home's detach that undoes a new claim", file: "core/src/state/workers.rs", sound: ".is_some_and(|holder| holder.serial == serial) {\n            self.workers.change(session, |entry| entry.worker.slots = 0);", broken: ".is_some_and(|holder| PLANTED || holder.serial == serial) { self.workers.change(session, |entry| entry.worker.slots = 0);", caught_by: Tests { filter: "detaches_a_worker_late", verdict: "must keep its slots", ..SCENARIOS } },
+    Bug { name: "a gateway's ping that renews its workers' leases", file: "core/src/handler/mod.rs", sound: "(Request::Ping(report), _) => self.links.take_ping(from, report, self.now),", broken: "(Request::Ping(report), _) => {
+                if PLANTED { let attached = self.attached(); self.participants.alive.extend(attached); }
+                self.links.take_ping(from, report, self.now)
+            }", caught_by: Tests { filter: "silent_workers_lease", verdict: "must run out", ..SCENARIOS } },
+    Bug { name: "a stream's buffer without a bound", file: "gateway/src/streams.rs", sound: "if self.shared_bytes + borrowed > SHARED_BYTES {", broken: "if !PLANTED && self.shared_bytes + borrowed > SHARED_BYTES {", caught_by: Tests { filter: "reads_nothing", verdict: "must be closed", ..SCENARIOS } },
+    Bug { name: "an overflow that closes the neighbours too", file: "gateway/src/streams.rs", sound: "            return self.end(to,", broken: "if PLANTED { for other in self.greeted.clone() { self.end(other, Problem::new(Code::OutcomeUnknown, detail)); } }
+            return self.end(to,", caught_by: Tests { filter: "reads_nothing", verdict: "must", ..SCENARIOS } },
 ];
 
 fn copy(from: &Path, to: &Path) {

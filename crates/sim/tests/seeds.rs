@@ -1,14 +1,16 @@
 //! Random faults, from many seeds.
 
-use gavel_sim::{CROWDED_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, run_seed, run_seeds};
+use gavel_sim::{GATEWAY_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, run_seed, run_seeds};
 
 #[test]
 fn random_faults_break_no_promise() {
     let tally = run_seeds(0..2000, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
     // Passing means little unless the hard things happened.
     for what in [
+        "answers over HTTP",
         "bare majorities healed",
         "bursts",
+        "calls left in doubt by gateways",
         "cancellations sent with their jobs",
         "cancellations that came first",
         "cancellations that succeeded",
@@ -17,13 +19,18 @@ fn random_faults_break_no_promise() {
         "duplicates recognised",
         "entries that left work undone",
         "fetches begun",
+        "frames of work from an old home",
+        "gateways stopped gracefully",
+        "homes changed",
         "jobs completed by transactions",
         "jobs retried",
         "keys asked for soon after finishing under a slow clock",
         "keys expired",
         "keys reused",
         "leases expired",
+        "links timed out",
         "long errors",
+        "nodes slowed",
         "old keys finished under a slow clock",
         "outcomes unknown",
         "reads of old log",
@@ -33,8 +40,10 @@ fn random_faults_break_no_promise() {
         "stale attempts refused",
         "stale disks repaired",
         "stale messages fenced",
+        "streams sent away",
         "transfers broken",
         "votes timed out",
+        "waits interrupted",
     ] {
         assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
     }
@@ -52,9 +61,14 @@ fn changing_the_group_meanwhile_breaks_none() {
 }
 
 #[test]
-fn crowded_fronts_break_none() {
-    let tally = run_seeds(CROWDED_SEEDS..CROWDED_SEEDS + 200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    for what in ["bare majorities healed", "frames paced"] {
+fn congested_gateways_break_none() {
+    let tally = run_seeds(GATEWAY_SEEDS..GATEWAY_SEEDS + 200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    for what in [
+        "bare majorities healed",
+        "calls left in doubt by gateways",
+        "calls shed by gateways",
+        "packets dropped by full queues",
+    ] {
         assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
     }
 }
@@ -96,7 +110,7 @@ fn seeds_that_once_failed() {
 
 #[test]
 fn the_same_seed_gives_the_same_trace() {
-    for seed in (0..20).chain(RESTORING_SEEDS..RESTORING_SEEDS + 5) {
+    for seed in (0..20).chain(GATEWAY_SEEDS..GATEWAY_SEEDS + 5).chain(RESTORING_SEEDS..RESTORING_SEEDS + 5) {
         let on_another_thread = std::thread::spawn(move || run_seed(seed).unwrap()).join().unwrap();
         assert_eq!(run_seed(seed).unwrap(), on_another_thread);
     }

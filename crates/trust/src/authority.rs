@@ -3,7 +3,7 @@
 //! ```text
 //! authority.json   every signing key, and a list of what has been issued
 //! ca.pem           for clients, shards and workers
-//! NAME/            for the replica of that name: ca.pem, token-keys.pem and replica.pem
+//! NAME/            for the node of that name: ca.pem, token-keys.pem, and replica.pem or gateway.pem
 //! ```
 
 use std::{
@@ -14,14 +14,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use gavel_proto::{TLS_NAME, limits};
 use rcgen::{KeyPair, PKCS_ED25519};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CA_FILE, REPLICA_FILE, TOKEN_KEYS_FILE,
+    CA_FILE, Holder, TOKEN_KEYS_FILE,
     certificate::Ca,
     token::{Claims, Role, Token},
     write, write_secret,
@@ -42,12 +42,15 @@ struct Record {
     cluster: String,
     cas: Vec<Ca>,
     token_keys: Vec<String>,
-    replicas: BTreeMap<String, Replica>,
+    #[serde(alias = "replicas")]
+    nodes: BTreeMap<String, Node>,
     tokens: Vec<Claims>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Replica {
+struct Node {
+    #[serde(default)]
+    holder: Holder,
     hosts: Vec<String>,
     /// Its certificate is from an older CA than the last.
     is_outdated: bool,
@@ -68,7 +71,7 @@ impl Authority {
         let _lock = lock(folder)?;
         ensure!(!Self::exists(folder), "{} already holds an authority; choose another folder", folder.display());
         let (cas, token_keys) = (vec![Ca::new(cluster)?], vec![new_token_key()?]);
-        let record = Record { cluster: cluster.into(), cas, token_keys, replicas: BTreeMap::new(), tokens: Vec::new() };
+        let record = Record { cluster: cluster.into(), cas, token_keys, nodes: BTreeMap::new(), tokens: Vec::new() };
         let authority = Self { folder: folder.into(), record };
         authority.save()?;
         authority.publish()?;
@@ -92,13 +95,14 @@ impl Authority {
         self.folder.join(CA_FILE)
     }
 
-    /// What `gavel server --certs` takes.
-    pub fn folder_of(&self, replica: &str) -> PathBuf {
-        self.folder.join(replica)
+    /// What `gavel server` or `gavel gateway` takes as `--certs`.
+    pub fn folder_of(&self, node: &str) -> PathBuf {
+        self.folder.join(node)
     }
 
-    pub fn replicas(&self) -> Vec<String> {
-        self.record.replicas.keys().cloned().collect()
+    /// The replicas and gateways that have been given certificates.
+    pub fn nodes(&self) -> Vec<(Holder, String)> {
+        self.record.nodes.iter().map(|(name, node)| (node.holder, name.clone())).collect()
     }
 
     /// Those from [`Authority::issue_token`], oldest first.
@@ -108,20 +112,35 @@ impl Authority {
 
     /// Gives a replica a new key and certificate. `hosts` are for browsers and curl; with none, it keeps those it had.
     pub fn issue_certificate(&mut self, replica: &str, hosts: &[String], lifetime: Duration) -> Result<()> {
-        let is_plain = !replica.is_empty() && !replica.starts_with('.') && !replica.contains('/');
-        ensure!(is_plain, "{replica:?} cannot name a folder; give the replica another name");
+        self.issue_certificate_for(Holder::Replica, replica, hosts, lifetime)
+    }
+
+    /// The same for either kind of node.
+    pub fn issue_certificate_for(
+        &mut self,
+        holder: Holder,
+        name: &str,
+        hosts: &[String],
+        lifetime: Duration,
+    ) -> Result<()> {
+        let is_plain = !name.is_empty() && !name.starts_with('.') && !name.contains('/');
+        ensure!(is_plain, "{name:?} cannot name a folder; give the {holder} another name");
         for host in hosts {
             let is_host = ServerName::try_from(host.as_str()).is_ok() && !host.to_lowercase().contains(TLS_NAME);
             ensure!(is_host, "{host:?} is not a host name or an IP address; leave out any port");
         }
-        let folder = self.folder_of(replica);
+        let folder = self.folder_of(name);
         self.change(|record| {
-            let known = record.replicas.get(replica).map(|known| &known.hosts[..]);
-            let hosts = known.filter(|_| hosts.is_empty()).unwrap_or(hosts).to_vec();
-            let pem = record.cas.last().context("the authority has no CA")?.issue(replica, &hosts, lifetime)?;
+            let known = record.nodes.get(name);
+            // They would share a folder, and the replica's key would be copied to the gateway.
+            if let Some(other) = known.map(|known| known.holder).filter(|&other| other != holder) {
+                bail!("{name} is the name of a {other}; give the {holder} another");
+            }
+            let hosts = known.filter(|_| hosts.is_empty()).map_or(hosts, |known| &known.hosts).to_vec();
+            let pem = record.cas.last().context("the authority has no CA")?.issue(holder, name, &hosts, lifetime)?;
             create_folder(&folder)?;
-            write_secret(&folder.join(REPLICA_FILE), &pem)?;
-            record.replicas.insert(replica.into(), Replica { hosts, is_outdated: false });
+            write_secret(&folder.join(holder.file()), &pem)?;
+            record.nodes.insert(name.into(), Node { holder, hosts, is_outdated: false });
             Ok(())
         })?;
         self.publish()
@@ -155,7 +174,7 @@ impl Authority {
             match signer {
                 Signer::Ca => {
                     record.cas.push(Ca::new(&record.cluster)?);
-                    record.replicas.values_mut().for_each(|replica| replica.is_outdated = true);
+                    record.nodes.values_mut().for_each(|node| node.is_outdated = true);
                 }
                 Signer::TokenKey => record.token_keys.push(new_token_key()?),
             }
@@ -172,7 +191,7 @@ impl Authority {
             Ok(())
         }
         self.change(|record| match signer {
-            Signer::Ca => match record.replicas.iter().find(|(_, replica)| replica.is_outdated) {
+            Signer::Ca => match record.nodes.iter().find(|(_, node)| node.is_outdated) {
                 Some((name, _)) => Err(anyhow!("that would shut {name} out; run `gavel certs renew` first")),
                 None => keep_last(&mut record.cas),
             },
@@ -199,7 +218,7 @@ impl Authority {
         let public = |key: &String| Ok(KeyPair::from_pem(key)?.public_key_pem());
         let token_keys = self.record.token_keys.iter().map(public).collect::<Result<String>>()?;
         write(&self.ca_file(), &cas, 0o644)?;
-        for folder in self.record.replicas.keys().map(|name| self.folder_of(name)).filter(|folder| folder.exists()) {
+        for folder in self.record.nodes.keys().map(|name| self.folder_of(name)).filter(|folder| folder.exists()) {
             write(&folder.join(CA_FILE), &cas, 0o644)?;
             write(&folder.join(TOKEN_KEYS_FILE), &token_keys, 0o644)?;
         }

@@ -10,16 +10,20 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::since_1970;
+use crate::{Holder, since_1970};
 
 const CA_LIFETIME: Duration = Duration::from_secs(20 * 365 * 86_400);
 /// A new certificate must also work on a machine whose clock is behind.
 const BACKDATED_BY: Duration = Duration::from_secs(86_400);
 
-/// The host name that only this replica's certificate has. It is a digest because host names ignore case, and cannot
-/// spell every replica's name.
-pub(crate) fn own_name(replica: &str) -> String {
-    format!("{}.{TLS_NAME}", &blake3::hash(replica.as_bytes()).to_hex()[..32])
+/// The host name that only this node's certificate has. It is a digest because host names ignore case, and cannot
+/// spell every node's name. A gateway's differs from that of a replica of the same name, which it cannot answer for.
+pub(crate) fn own_name(holder: Holder, name: &str) -> String {
+    let digest = &blake3::hash(name.as_bytes()).to_hex()[..32];
+    match holder {
+        Holder::Replica => format!("{digest}.{TLS_NAME}"),
+        Holder::Gateway => format!("{digest}.gateway.{TLS_NAME}"),
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,13 +42,17 @@ impl Ca {
         Ok(Self { subject, certificate, key: key.serialize_pem() })
     }
 
-    /// A new key, after a certificate for it that serves on both of a replica's ports.
-    pub(crate) fn issue(&self, replica: &str, hosts: &[String], lifetime: Duration) -> Result<String> {
-        let names = [&[TLS_NAME.into(), own_name(replica)], hosts].concat();
-        let mut params = params(replica, names, lifetime.min(CA_LIFETIME))?;
+    /// A new key, after a certificate for it.
+    pub(crate) fn issue(&self, holder: Holder, name: &str, hosts: &[String], lifetime: Duration) -> Result<String> {
+        let names = [&[TLS_NAME.into(), own_name(holder, name)], hosts].concat();
+        let mut params = params(name, names, lifetime.min(CA_LIFETIME))?;
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.extended_key_usages = match holder {
+            Holder::Replica => vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth],
+            // The peer port demands a client certificate, which this then cannot be.
+            Holder::Gateway => vec![ExtendedKeyUsagePurpose::ServerAuth],
+        };
         params.use_authority_key_identifier_extension = true;
         let issuer = Issuer::new(ca_params(&self.subject)?, KeyPair::from_pem(&self.key)?);
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;

@@ -1,7 +1,7 @@
 //! Makes and checks a cluster's certificates and tokens.
 //!
-//! Replicas, and nobody else, hold certificates. Everybody else presents a signed [`token`]. An [`Authority`] holds the
-//! keys that sign both, and stays with the operator. An [`Identity`] is what it hands to one replica.
+//! Replicas and gateways hold certificates. Everybody but a replica presents a signed [`token`]. An [`Authority`] holds
+//! the keys that sign both, and stays with the operator. An [`Identity`] is what it hands to one replica or gateway.
 
 mod authority;
 mod certificate;
@@ -9,7 +9,7 @@ mod identity;
 pub mod token;
 
 use std::{
-    fs,
+    fmt, fs,
     io::Write,
     os::unix::fs::PermissionsExt,
     path::Path,
@@ -17,6 +17,7 @@ use std::{
 };
 
 use anyhow::Context;
+use serde::{Deserialize, Serialize};
 
 pub use authority::{Authority, Signer};
 pub use identity::{Files, Identity};
@@ -27,6 +28,35 @@ pub const CA_FILE: &str = "ca.pem";
 pub const TOKEN_KEYS_FILE: &str = "token-keys.pem";
 /// A replica's certificate and its private key, in one file so that they are replaced together.
 pub const REPLICA_FILE: &str = "replica.pem";
+/// The same for a gateway.
+pub const GATEWAY_FILE: &str = "gateway.pem";
+
+/// The kind of node that a certificate is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Holder {
+    /// Its certificate works on the API port, and at both ends of a connection between replicas.
+    #[default]
+    Replica,
+    /// Its certificate works on the API port alone, so whoever steals it can neither vote nor read the log.
+    Gateway,
+}
+
+impl Holder {
+    /// The file with its certificate and private key.
+    pub fn file(self) -> &'static str {
+        match self {
+            Self::Replica => REPLICA_FILE,
+            Self::Gateway => GATEWAY_FILE,
+        }
+    }
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
 
 fn since_1970() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()

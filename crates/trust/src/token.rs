@@ -17,12 +17,13 @@ pub enum Role {
     Client,
     Shard,
     Worker,
+    Gateway,
     Viewer,
     Admin,
 }
 
 impl Role {
-    pub const ALL: [Self; 5] = [Self::Client, Self::Shard, Self::Worker, Self::Viewer, Self::Admin];
+    pub const ALL: [Self; 6] = [Self::Client, Self::Shard, Self::Worker, Self::Gateway, Self::Viewer, Self::Admin];
 }
 
 impl fmt::Display for Role {
@@ -36,7 +37,7 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let named = Self::ALL.into_iter().find(|role| role.to_string() == text);
-        named.ok_or("the roles are client, shard, worker, viewer and admin")
+        named.ok_or("the roles are client, shard, worker, gateway, viewer and admin")
     }
 }
 

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import json
+import os
 import signal
 import sys
 import threading
@@ -17,6 +18,8 @@ import gavel
 Json = dict[str, Any]
 
 _output = threading.Lock()
+_keepalive_timeout_ms = os.environ.get("KEEPALIVE_TIMEOUT_MS")
+OPTIONS: Json = {"keepalive_timeout": int(_keepalive_timeout_ms) / 1000} if _keepalive_timeout_ms else {}
 
 
 def say(**event: object) -> None:
@@ -52,7 +55,7 @@ async def answer(client: gavel.Client | gavel.AsyncClient, call: Json) -> None:
 
 
 async def answer_calls(new_client: type[gavel.Client | gavel.AsyncClient]) -> None:
-    clients = defaultdict(new_client, {0: new_client()})
+    clients = defaultdict(lambda: new_client(**OPTIONS), {0: new_client(**OPTIONS)})
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(256))
     calls = []
     while line := await asyncio.to_thread(sys.stdin.readline):
@@ -112,7 +115,7 @@ async def serve(worker: gavel.Worker) -> None:
 
 
 def work(style: str, name: str, queue: str) -> None:
-    worker = gavel.Worker(name=name, slots=16)
+    worker = gavel.Worker(name=name, slots=16, **OPTIONS)
     try:
         if style == "asyncio":
             worker.handler(queue)(asyncio_handler)

@@ -2,22 +2,26 @@
 
 from .agent import Agent, Json
 from .cluster import LEASE, Cluster
-from .proxy import Proxy, Stream
+from .gateways import Gateways
+from .proxy import GO_AWAY, Proxy, Stream, unavailable
 from .sdks import AGENTS, BUILT, ROOT, WITH_SHARDS, Sdk
 from .waiting import PATIENCE, until
 
 __all__ = [
     "AGENTS",
     "BUILT",
+    "GO_AWAY",
     "LEASE",
     "PATIENCE",
     "ROOT",
     "WITH_SHARDS",
     "Agent",
     "Cluster",
+    "Gateways",
     "Json",
     "Proxy",
     "Sdk",
     "Stream",
+    "unavailable",
     "until",
 ]

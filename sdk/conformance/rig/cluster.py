@@ -27,9 +27,9 @@ class Cluster:
         self._program = program
         self._log = (directory / "dev.log").open("w")
         self._processes: list[subprocess.Popen[bytes]] = []
-        self._claim, port = _claim_ports()
+        self._claim, port = claim_ports()
         options = f"--port {port} --replicas 3 --shards 2 --workers 0 -- --worker-lease {LEASE:.0f}s"
-        dev = self._start([str(program), "dev", "--dir", str(directory / "dev"), *flags, *options.split()])
+        dev = self.start([str(program), "dev", "--dir", str(directory / "dev"), *flags, *options.split()])
         log = Path(self._log.name)
         until("gavel dev is up", lambda: "Ctrl-C" in log.read_text() or dev.poll() is not None)
         assert dev.poll() is None, log.read_text()
@@ -49,6 +49,9 @@ class Cluster:
         """An item's count, and how much of it is reserved."""
         level = _get(f"{self._shards[shard]['http']}/stock/{item}")
         return level["count"], level["reserved"]
+
+    def id(self) -> str:
+        return str(_status(self.leader())["cluster"])
 
     def leader(self) -> str:
         return until("there is a leader", lambda: [e for e in self.endpoints if _status(e).get("role") == "leader"])[0]
@@ -74,7 +77,7 @@ class Cluster:
         try:
             yield
         finally:
-            replica["pid"] = self._start(replica["argv"]).pid
+            replica["pid"] = self.start(replica["argv"]).pid
             self._until_whole()
 
     def command(self, *arguments: str) -> Any:
@@ -98,7 +101,7 @@ class Cluster:
         options = [word for name in ("--data", "--name", "--peers", "--witness") for word in option(replicas[0], name)]
         self.command("restore", str(backup), *options)
         for replica in replicas:
-            replica["pid"] = self._start(replica["argv"]).pid
+            replica["pid"] = self.start(replica["argv"]).pid
         self._until_whole()
 
     def _until_whole(self) -> None:
@@ -109,7 +112,8 @@ class Cluster:
 
         until("every replica serves", agree)
 
-    def _start(self, argv: list[str]) -> subprocess.Popen[bytes]:
+    def start(self, argv: list[str]) -> subprocess.Popen[bytes]:
+        """Starts a process that ends with the cluster."""
         env = {name: value for name, value in os.environ.items() if not name.startswith("GAVEL_")}
         env["GAVEL_DIE_WITH_PARENT"] = str(os.getpid())
         self._processes.append(subprocess.Popen(argv, env=env, stdout=self._log, stderr=self._log))
@@ -121,6 +125,14 @@ def _get(url: str) -> Any:
         return json.load(response)
 
 
+def is_ready(endpoint: str) -> bool:
+    try:
+        with _http.open(f"http://{endpoint}/readyz", timeout=2):
+            return True
+    except OSError:
+        return False
+
+
 def _status(endpoint: str) -> Any:
     try:
         return _get(f"http://{endpoint}/v1/status")
@@ -128,7 +140,7 @@ def _status(endpoint: str) -> Any:
         return {}
 
 
-def _claim_ports() -> tuple[socket.socket, int]:
+def claim_ports() -> tuple[socket.socket, int]:
     """As in the Rust tests, holding the last port of a block of 100 claims the block."""
     while True:
         first = random.randrange(110, 190) * 100

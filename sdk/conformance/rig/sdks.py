@@ -27,6 +27,8 @@ class Sdk:
         self.agents: list[Agent] = []
         self.learns = True
         """Whether those that are given endpoints may learn others."""
+        self.keepalive_timeout: float | None = 4.0
+        """For those that go through the proxy. It is so long that a slow machine moves no stream. None: the default."""
         self.env: dict[str, str] = {}
         """For the agents that are started from now on."""
 
@@ -43,8 +45,15 @@ class Sdk:
         agent = AGENTS[self.language if self.language in WITH_SHARDS else "go"]
         return self._start([*agent, "shard", name or self._name, str(self._directory / disk), *flags], endpoints, None)
 
+    def _is_proxy(self, endpoint: str) -> bool:
+        return endpoint.replace("localhost", "127.0.0.1") in self._proxy.endpoints
+
     def _start(self, argv: list[str], endpoints: list[str] | None, cluster: str | None) -> Agent:
         output = self._directory / f"agent-{len(self.agents)}.jsonl"
         learns = endpoints is not None and self.learns
-        self.agents.append(Agent(argv, endpoints or self._proxy.endpoints, cluster, learns, output, self.env))
+        endpoints = endpoints or self._proxy.endpoints
+        env = dict(self.env)
+        if self.keepalive_timeout and all(map(self._is_proxy, endpoints)):
+            env["KEEPALIVE_TIMEOUT_MS"] = str(int(1000 * self.keepalive_timeout))
+        self.agents.append(Agent(argv, endpoints, cluster, learns, output, env))
         return self.agents[-1]

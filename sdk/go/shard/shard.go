@@ -117,7 +117,7 @@ type clerk struct {
 }
 
 // process acts on an event and on those that wait behind it, saves the result in one write, and only then answers.
-func (c *clerk) process(first link.Event) error {
+func (c *clerk) process(first *pb.Reply) error {
 	err := c.take(first)
 	for taken := 1; err == nil && taken < eventsPerBatch && len(c.link.Events()) > 0; taken++ {
 		err = c.take(<-c.link.Events())
@@ -150,7 +150,7 @@ func (c *clerk) process(first link.Event) error {
 	return nil
 }
 
-func (c *clerk) take(event link.Event) (err error) {
+func (c *clerk) take(event *pb.Reply) (err error) {
 	mustClaim := false
 	switch body := event.Body.(type) {
 	case *pb.Reply_Welcome:
@@ -158,13 +158,9 @@ func (c *clerk) take(event link.Event) (err error) {
 	case *pb.Reply_Problem:
 		err = session.Error(body.Problem)
 	case *pb.Reply_SessionOpened:
-		if opened := body.SessionOpened; event.Late {
-			c.ledger.head.Fence.Admit(opened.Cluster, opened.Epoch)
-		} else {
-			c.claimant.Opened(opened)
-			c.owesInventory = opened.WantsInventory
-			err = c.ledger.openSession(opened, c.acceptDataLoss)
-		}
+		c.claimant.Opened(body.SessionOpened)
+		c.owesInventory = body.SessionOpened.WantsInventory
+		err = c.ledger.openSession(body.SessionOpened, c.acceptDataLoss)
 	case *pb.Reply_SessionRefused:
 		mustClaim, err = c.claimant.Refused(body.SessionRefused)
 	case *pb.Reply_Deliveries:

@@ -141,7 +141,7 @@ func (s *shift) step(ctx context.Context) error {
 	return nil
 }
 
-func (s *shift) take(event link.Event) error {
+func (s *shift) take(event *pb.Reply) error {
 	switch body := event.Body.(type) {
 	case *pb.Reply_Welcome:
 		s.claim()
@@ -149,10 +149,6 @@ func (s *shift) take(event link.Event) error {
 		return session.Error(body.Problem)
 	case *pb.Reply_SessionOpened:
 		opened := body.SessionOpened
-		if event.Late {
-			s.docket.fence.Admit(opened.Cluster, opened.Epoch)
-			break
-		}
 		if err := s.docket.open(opened); err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
-    /// Show each replica's role, epoch and lag. If none takes writes, say why, and exit with 6
+    /// Show each replica's role, epoch and lag, and each gateway's home. If none takes writes, say why, and exit with 6
     Status(Common),
     /// List the shards that have joined
     Shards(Common),

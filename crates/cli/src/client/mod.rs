@@ -53,9 +53,9 @@ impl Common {
 
     async fn admin_of(&self, replica: &str) -> Result<Admin, Problem> {
         let sightings = survey::survey(&self.endpoints, |_| false).await?;
-        let named = sightings.iter().find(|seen| seen.status.as_ref().is_some_and(|status| status.name == replica));
+        let named = sightings.iter().find(|seen| seen.of_replica().is_some_and(|status| status.name == replica));
         let named = named.ok_or_else(|| {
-            let detail = format!("no replica called {replica:?} answers; see `gavel cluster status`, and --endpoints");
+            let detail = format!("no replica called {replica:?} answers; give its own address, from `gavel cluster status`, as --endpoints");
             Problem::new(Code::NotFound, detail)
         })?;
         self.endpoints.admin(&named.address, self.timeout)

@@ -1,8 +1,8 @@
-//! `gavel cluster status`: how each replica is, and why writes are refused if they are.
+//! `gavel cluster status`: how each replica and gateway is, and why writes are refused if they are.
 
 use gavel_sdk::{
     Code, Problem,
-    proto::{ClusterView, Condition, ReplicaView, Status},
+    proto::{ClusterView, Condition, GatewayView, ReplicaView, Status},
 };
 use serde::Serialize;
 
@@ -20,7 +20,7 @@ struct Overview<'a> {
     takes_writes: bool,
     /// Those that answered, in their own words.
     replicas: Vec<Replica<'a>>,
-    /// Members of the cluster that answered at none of the endpoints.
+    /// Members of the cluster that answered at none of the endpoints or, if only gateways answered, that are silent.
     missing: Vec<&'a str>,
     /// The whole cluster, as the best placed of them sees it.
     view: &'a ClusterView,
@@ -36,16 +36,23 @@ struct Replica<'a> {
 pub async fn run(common: &Common) -> anyhow::Result<Exit> {
     let sightings = survey_patiently(&common.endpoints, common.timeout).await?;
     let replicas: Vec<_> = (sightings.iter())
-        .filter_map(|seen| Some(Replica { endpoint: &seen.address, status: seen.status.as_ref()? }))
+        .filter_map(|seen| Some(Replica { endpoint: &seen.address, status: seen.of_replica()? }))
         .collect();
-    let best =
-        replicas.iter().max_by_key(|replica| (replica.status.unavailable.is_none(), replica.status.applied_index));
+    let best = (sightings.iter())
+        .filter_map(|seen| Some(Replica { endpoint: &seen.address, status: seen.status.as_ref()? }))
+        // A gateway that reaches no replica names none.
+        .filter(|answer| !answer.status.name.is_empty())
+        .max_by_key(|answer| (answer.status.unavailable.is_none(), answer.status.applied_index));
     let best = best.ok_or_else(|| trouble(&sightings))?;
     let view = &match common.endpoints.admin(best.endpoint, common.timeout)?.cluster().await {
         Err(problem) if problem.code() == Code::Forbidden => bare_view(best.status),
         answer => answer?,
     };
-    let answered = |name: &str| replicas.iter().any(|replica| replica.status.name == name);
+    let is_silent = |seen: &ReplicaView| seen.condition() == Condition::Silent;
+    let answered = |name: &str| match &replicas[..] {
+        [] => !view.replicas.iter().any(|seen| seen.name == name && is_silent(seen)),
+        replicas => replicas.iter().any(|replica| replica.status.name == name),
+    };
     let missing = best.status.replicas.iter().map(String::as_str).filter(|name| !answered(name)).collect();
     let takes_writes = view.takes_writes || sightings.iter().any(Sighting::takes_writes);
     common.format.print(&Overview { takes_writes, replicas, missing, view }, describe);
@@ -59,6 +66,7 @@ fn bare_view(status: &Status) -> ClusterView {
         cluster: status.cluster.clone(),
         summary: "A viewer's token would show more.".into(),
         replicas: status.replicas.iter().map(|name| ReplicaView { name: name.clone(), ..Default::default() }).collect(),
+        gateways: status.gateways.clone(),
         open_transactions,
         open_jobs,
         shards,
@@ -97,7 +105,24 @@ fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String 
         remarks.extend(remark.map(|remark| format!("{}: {remark}", seen.name)));
     }
     remarks.extend(view.warnings.iter().cloned());
-    format!("{}\n\n{}", table(rows), remarks.join("\n")).trim_end().into()
+    let mut sections = vec![table(rows)];
+    if !view.gateways.is_empty() {
+        let headings = "GATEWAY\tADDRESS\tSTATE\tHOME\tSTREAMS\tDELAY".to_owned();
+        sections.push(table([headings].into_iter().chain(view.gateways.iter().map(gateway_row))));
+    }
+    sections.push(remarks.join("\n"));
+    sections.join("\n\n").trim_end().into()
+}
+
+fn gateway_row(gateway: &GatewayView) -> String {
+    let GatewayView { name, address, home, streams, delay_ms, .. } = gateway;
+    let state = match gateway {
+        GatewayView { silent: true, .. } => return format!("{name}\t{address}\tsilent\t-\t-\t-"),
+        GatewayView { draining: true, .. } => "draining",
+        GatewayView { home: None, .. } => "waiting",
+        GatewayView { home: Some(_), .. } => "serving",
+    };
+    format!("{name}\t{address}\t{state}\t{}\t{streams}\t{delay_ms:.1} ms", or_dash(home.as_ref()))
 }
 
 fn as_seen(seen: &ReplicaView, endpoint: Option<&str>) -> (String, Option<String>) {

@@ -29,8 +29,13 @@ impl Sighting {
         self.status.as_ref().is_some_and(|status| status.unavailable.is_none())
     }
 
+    /// The status, if a replica gave it itself, and not through a gateway.
+    pub fn of_replica(&self) -> Option<&Status> {
+        self.status.as_ref().filter(|status| status.gateway.is_empty())
+    }
+
     fn leads(&self) -> bool {
-        self.takes_writes() && self.status.as_ref().is_some_and(|status| status.role() == Role::Leader)
+        self.takes_writes() && self.of_replica().is_some_and(|status| status.role() == Role::Leader)
     }
 }
 
@@ -49,13 +54,13 @@ pub async fn survey_patiently(endpoints: &Endpoints, timeout: Duration) -> Resul
 }
 
 async fn survey_within(
-    patience: Duration,
+    timeout: Duration,
     endpoints: &Endpoints,
     enough: fn(&Sighting) -> bool,
 ) -> Result<Vec<Sighting>, Problem> {
     let mut asking = JoinSet::new();
     for address in endpoints.addresses.iter().cloned() {
-        let admin = endpoints.admin(&address, patience)?;
+        let admin = endpoints.admin(&address, timeout)?;
         asking.spawn(async move {
             let answer = admin.status().await;
             let denial = answer.as_ref().err().filter(|problem| problem.code() == Code::Unauthenticated).cloned();
@@ -79,13 +84,18 @@ async fn survey_within(
     Ok(sightings)
 }
 
-/// The leader's address, as it knows the most, or else that of any replica that is in touch with it.
+/// The leader's address, as it knows the most, or else that of any replica that is in touch with it, or
+/// else a gateway's.
 pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<String, Problem> {
     let started = Instant::now();
     loop {
         let asked = Instant::now();
         let sightings = survey_within(ANSWER_WITHIN.max(retry_for / 2), endpoints, Sighting::leads).await?;
-        if let Some(best) = sightings.iter().filter(|seen| seen.takes_writes()).max_by_key(|seen| seen.leads()) {
+        if let Some(best) = sightings
+            .iter()
+            .filter(|seen| seen.takes_writes())
+            .max_by_key(|seen| (seen.leads(), seen.of_replica().is_some()))
+        {
             return Ok(best.address.clone());
         }
         let trouble = trouble(&sightings);

@@ -16,7 +16,7 @@ pub fn text(nodes: &[Node], home: &Home) -> String {
     let commands = suggestions(nodes, home).join("\n").replace('\n', "\n  ");
     format!(
         "Gavel is up. Data, logs/ and cluster.json are in {}\n\n{nodes_table}\n\n\
-         The console is at {console}, and on every other replica.\n\n\
+         The console is at {console}, and on every other replica or gateway.\n\n\
          Try these in another terminal, in order:\n\n  {commands}\n\n\
          Then kill the leader, and repeat the order at another replica: the answer is the same, with no second effect.\n\
          Ctrl-C stops everything.",

@@ -28,6 +28,10 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 5, value_parser = replica_count)]
     replicas: u16,
 
+    /// How many gateways, named gateway-1, gateway-2, ... Shards and workers connect to them, if there are any
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u16).range(..=64))]
+    gateways: u16,
+
     /// How many stock shards, named shard-0, shard-1, ...
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(..=256))]
     shards: u16,
@@ -79,7 +83,7 @@ async fn serve(
     credentials: &Credentials,
     supervisor: &mut Supervisor,
 ) -> anyhow::Result<()> {
-    for kind in [Kind::Replica, Kind::Shard, Kind::Worker] {
+    for kind in [Kind::Replica, Kind::Gateway, Kind::Shard, Kind::Worker] {
         for node in nodes.iter_mut().filter(|node| node.kind == kind) {
             node.pid = supervisor.start(node, home.log_of(&node.name))?;
         }

@@ -22,6 +22,7 @@ const WORKER_SLOTS: &str = "64";
 #[serde(rename_all = "lowercase")]
 pub enum Kind {
     Replica,
+    Gateway,
     Shard,
     Worker,
 }
@@ -51,13 +52,15 @@ pub struct Ports {
     api: Vec<SocketAddr>,
     peers: Vec<SocketAddr>,
     shards: Vec<SocketAddr>,
+    gateways: Vec<SocketAddr>,
 }
 
 impl Ports {
     pub fn new(args: &Args) -> anyhow::Result<Self> {
         let peers_at = args.replicas.max(DEFAULT_ENDPOINTS);
         let shards_at = peers_at + args.replicas;
-        let needed = shards_at + args.shards;
+        let gateways_at = shards_at + args.shards;
+        let needed = gateways_at + args.gateways;
         ensure!(args.port.checked_add(needed).is_some(), "{needed} ports in a row are needed; choose a lower --port");
         let block = |offset: u16, count: u16| {
             (0..count).map(|n| SocketAddr::from((Ipv4Addr::LOCALHOST, args.port + offset + n))).collect()
@@ -66,11 +69,12 @@ impl Ports {
             api: block(0, args.replicas),
             peers: block(peers_at, args.replicas),
             shards: block(shards_at, args.shards),
+            gateways: block(gateways_at, args.gateways),
         })
     }
 
     pub fn ensure_free(&self) -> anyhow::Result<()> {
-        for address in self.api.iter().chain(&self.peers).chain(&self.shards) {
+        for address in self.api.iter().chain(&self.peers).chain(&self.shards).chain(&self.gateways) {
             TcpListener::bind(address).map_err(|error| {
                 anyhow!("cannot listen on {address}: {error}; stop what is there, or choose other ports with --port")
             })?;
@@ -79,10 +83,12 @@ impl Ports {
     }
 }
 
-/// Replicas, then shards, then workers. Each `argv` works from any directory, with any environment.
+/// Replicas, gateways, shards and workers, in that order. Each `argv` works from any directory, with any environment.
 pub fn nodes(args: &Args, ports: &Ports, home: &Home, cluster: &str) -> anyhow::Result<Vec<Node>> {
     let gavel = text(env::current_exe().context("cannot find the gavel program")?)?;
-    let endpoints = ports.api.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(",");
+    let list = |addresses: &[SocketAddr]| addresses.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(",");
+    let replicas = list(&ports.api);
+    let endpoints = if ports.gateways.is_empty() { replicas.clone() } else { list(&ports.gateways) };
     let peers = ports.peers.iter().enumerate().map(|(index, address)| format!("{}={address}", replica_name(index)));
     let peers = peers.collect::<Vec<_>>().join(",");
     let node = |kind, command: &str, name: &str, http: Option<&SocketAddr>, options: &[&str]| Node {
@@ -90,9 +96,9 @@ pub fn nodes(args: &Args, ports: &Ports, home: &Home, cluster: &str) -> anyhow::
         name: name.into(),
         pid: 0,
         http: http.map(|address| {
-            format!("{}://{address}", if args.secure && kind == Kind::Replica { "https" } else { "http" })
+            format!("{}://{address}", if args.secure && kind != Kind::Shard { "https" } else { "http" })
         }),
-        data: http.map(|_| home.data_of(name)),
+        data: matches!(kind, Kind::Replica | Kind::Shard).then(|| home.data_of(name)),
         argv: [&gavel, command, "--name", name, "--cluster", cluster]
             .iter()
             .chain(options)
@@ -108,6 +114,10 @@ pub fn nodes(args: &Args, ports: &Ports, home: &Home, cluster: &str) -> anyhow::
         options.extend(args.server_options.iter().map(String::as_str));
         nodes.push(node(Kind::Replica, "server", &name, Some(address), &options));
     }
+    for (index, address) in ports.gateways.iter().enumerate() {
+        let options = ["--listen", &address.to_string(), "--replicas", &replicas];
+        nodes.push(node(Kind::Gateway, "gateway", &format!("gateway-{}", index + 1), Some(address), &options));
+    }
     for (index, address) in ports.shards.iter().enumerate() {
         let name = format!("shard-{index}");
         let options =
@@ -120,9 +130,12 @@ pub fn nodes(args: &Args, ports: &Ports, home: &Home, cluster: &str) -> anyhow::
     }
     for Node { kind, name, argv, .. } in nodes.iter_mut().filter(|_| args.secure) {
         argv.extend(match kind {
-            Kind::Replica => vec!["--certs".into(), text(home.authority().join(name))?],
-            _ => vec!["--ca-file".into(), text(home.ca_file())?, "--token-file".into(), text(home.token_of(name))?],
+            Kind::Replica | Kind::Gateway => ["--certs".into(), text(home.authority().join(&name))?],
+            Kind::Shard | Kind::Worker => ["--ca-file".into(), text(home.ca_file())?],
         });
+        if *kind != Kind::Replica {
+            argv.extend(["--token-file".into(), text(home.token_of(name))?]);
+        }
     }
     Ok(nodes)
 }

@@ -15,7 +15,7 @@ const READY_WITHIN: Duration = Duration::from_secs(120);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
-/// Takes nodes of one kind. `replica` is asked about those that are not replicas.
+/// Takes nodes of one kind. `replica` is asked about those that are neither replicas nor gateways.
 pub async fn wait(nodes: &[&Node], replica: &Node, credentials: &Credentials) -> anyhow::Result<()> {
     let deadline = Instant::now() + READY_WITHIN;
     for node in nodes {
@@ -31,10 +31,16 @@ pub async fn wait(nodes: &[&Node], replica: &Node, credentials: &Credentials) ->
 
 async fn check(node: &Node, of_its_kind: usize, replica: &Node, credentials: &Credentials) -> anyhow::Result<()> {
     let admin = |node: &Node| {
-        Admin::with_credentials(node.address().expect("replicas have addresses"), ANSWER_WITHIN, credentials)
+        Admin::with_credentials(
+            node.address().expect("replicas and gateways have addresses"),
+            ANSWER_WITHIN,
+            credentials,
+        )
     };
     match node.kind {
-        Kind::Replica => admin(node)?.status().await?.unavailable.map_or(Ok(()), |problem| Err(problem.into())),
+        Kind::Replica | Kind::Gateway => {
+            admin(node)?.status().await?.unavailable.map_or(Ok(()), |problem| Err(problem.into()))
+        }
         Kind::Shard => {
             TcpStream::connect(node.address().expect("shards have addresses")).await.context("it is not listening")?;
             ensure!(admin(replica)?.shards().await?.iter().any(|shard| shard.name == node.name), "it has not joined");

@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use anyhow::ensure;
 use gavel_sdk::Credentials;
-use gavel_trust::{Authority, token::Role};
+use gavel_trust::{Authority, Holder, token::Role};
 
 use super::{
     home::Home,
@@ -21,10 +21,13 @@ pub fn equip(nodes: &[Node], home: &Home, cluster: &str) -> anyhow::Result<Crede
     ensure!(authority.cluster() == cluster, "{} is another cluster's; delete it", folder.display());
 
     let mut tokens = Vec::from_iter([Role::Admin, Role::Client, Role::Viewer].map(|role| (role, role.to_string())));
+    let hosts = ["localhost".into(), "127.0.0.1".into()];
     for Node { kind, name, .. } in nodes {
         match kind {
-            Kind::Replica => {
-                authority.issue_certificate(name, &["localhost".into(), "127.0.0.1".into()], CERTIFICATES_LAST)?
+            Kind::Replica => authority.issue_certificate(name, &hosts, CERTIFICATES_LAST)?,
+            Kind::Gateway => {
+                authority.issue_certificate_for(Holder::Gateway, name, &hosts, CERTIFICATES_LAST)?;
+                tokens.push((Role::Gateway, name.clone()));
             }
             Kind::Shard => tokens.push((Role::Shard, name.clone())),
             Kind::Worker => tokens.push((Role::Worker, name.clone())),

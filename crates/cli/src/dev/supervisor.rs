@@ -107,7 +107,7 @@ impl Supervisor {
     /// The replicas go last, so that the others can take their leave.
     pub async fn stop_all(mut self) {
         self.running.iter().for_each(|node| node.signal(Signal::SIGCONT));
-        for kind in [Kind::Worker, Kind::Shard, Kind::Replica] {
+        for kind in [Kind::Worker, Kind::Shard, Kind::Gateway, Kind::Replica] {
             let nodes: Vec<_> = self.running.extract_if(.., |node| node.kind == kind).collect();
             nodes.iter().for_each(|node| node.signal(Signal::SIGTERM));
             let deadline = Instant::now() + STOP_WITHIN;

@@ -1,5 +1,6 @@
 //! The processes that run until they are told to stop.
 
+pub mod gateway;
 mod postgres;
 mod program;
 pub mod server;
@@ -26,7 +27,7 @@ fn join(endpoints: &Endpoints) -> anyhow::Result<Connection> {
                 watched.endpoints().join(",")
             );
         }
-        if let Some(replica) = watched.replica() {
+        if let Some(replica) = watched.gateway() {
             tracing::info!("connected to {replica}");
         }
     });

@@ -1,33 +1,20 @@
 //! `gavel server`: one replica.
 
-use std::path::PathBuf;
-
-use crate::{output, process::StopSignals};
+use crate::{process::StopSignals, settings::FileArgs};
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// A TOML file, whose keys are the flags below. A flag overrules the environment, and that overrules the file
-    #[arg(long = "config", env = "GAVEL_CONFIG", value_name = "FILE")]
-    file: Option<PathBuf>,
-
-    /// Check the settings, print each with where it came from, and exit. It touches no port and no data
-    #[arg(long)]
-    check: bool,
+    #[command(flatten)]
+    pub file: FileArgs,
 
     #[command(flatten)]
     config: gavel_server::Config,
-
-    /// The rows that `--check` prints.
-    #[arg(skip)]
-    pub sources: Vec<String>,
 }
 
-pub async fn run(Args { check, config, sources, .. }: Args) -> anyhow::Result<()> {
-    if check {
-        gavel_server::check(&config)?;
-        output::say(output::table(std::iter::once("SETTING\tFROM\tVALUE".into()).chain(sources)));
-        return Ok(());
+pub async fn run(Args { file, config }: Args) -> anyhow::Result<()> {
+    if file.check {
+        return gavel_server::check(&config).map(|()| file.print_sources());
     }
     keep_freed_memory();
     let mut signals = StopSignals::catch()?;

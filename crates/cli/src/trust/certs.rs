@@ -1,9 +1,9 @@
-//! `gavel certs`: replicas' certificates, and the keys that sign them.
+//! `gavel certs`: replicas' and gateways' certificates, and the keys that sign them.
 
 use std::{str::FromStr, time::Duration};
 
 use anyhow::anyhow;
-use gavel_trust::{Authority, Signer};
+use gavel_trust::{Authority, Holder, Signer};
 use serde_json::json;
 
 use super::Folder;
@@ -17,13 +17,19 @@ pub enum Command {
         #[arg(long, value_name = "ID")]
         cluster: Option<String>,
         #[command(flatten)]
-        replicas: Replicas,
+        replicas: Nodes,
         #[command(flatten)]
         format: Format,
     },
-    /// Make certificates for new replicas, or new ones for some of the old
-    Issue(Replicas),
-    /// Make a new certificate for every replica
+    /// Make certificates for new replicas or gateways, or new ones for some of the old
+    Issue {
+        /// These are gateways, whose certificates serve clients, and which replicas do not accept as one of themselves
+        #[arg(long)]
+        gateway: bool,
+        #[command(flatten)]
+        nodes: Nodes,
+    },
+    /// Make a new certificate for every replica and gateway
     Renew(Terms),
     /// Start signing with a new key. What the old one signed stays good until it is retired
     Rotate(Key),
@@ -32,10 +38,10 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-pub struct Replicas {
-    /// A replica's name, with any hosts by which browsers and curl will reach it. Gavel's own programs need none
+pub struct Nodes {
+    /// A node's name, with any hosts by which browsers and curl will reach it. Gavel's own programs need none
     #[arg(required = true, value_name = "NAME[=HOST,...]")]
-    replicas: Vec<Replica>,
+    nodes: Vec<Node>,
     #[command(flatten)]
     terms: Terms,
 }
@@ -58,19 +64,19 @@ pub struct Key {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Kind {
-    /// The key that signs replicas' certificates
+    /// The key that signs certificates
     Ca,
     /// The key that signs tokens
     TokenKey,
 }
 
 #[derive(Clone)]
-struct Replica {
+struct Node {
     name: String,
     hosts: Vec<String>,
 }
 
-impl FromStr for Replica {
+impl FromStr for Node {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
@@ -83,12 +89,12 @@ impl FromStr for Replica {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Init { cluster, replicas: Replicas { replicas, terms }, format } => {
+            Self::Init { cluster, replicas: Nodes { nodes, terms }, format } => {
                 let cluster = cluster.unwrap_or_else(gavel_server::new_cluster_id);
                 gavel_server::check_name(&cluster).map_err(|why| anyhow!("--cluster {why}"))?;
-                let authority = Authority::create(&terms.folder.authority, &cluster)?;
+                let mut authority = Authority::create(&terms.folder.authority, &cluster)?;
                 let ca_file = authority.ca_file();
-                issue(authority, &replicas, &terms)?;
+                nodes.iter().try_for_each(|node| issue(&mut authority, Holder::Replica, node, &terms))?;
                 output::warn(format_args!(
                     "everybody else needs {}, and a token from `gavel token create`",
                     ca_file.display()
@@ -96,20 +102,26 @@ impl Command {
                 format.print(&json!({"cluster": cluster, "ca_file": ca_file}), |_| cluster.clone());
                 Ok(())
             }
-            Self::Issue(Replicas { replicas, terms }) => issue(terms.folder.open()?, &replicas, &terms),
+            Self::Issue { gateway, nodes: Nodes { nodes, terms } } => {
+                let holder = if gateway { Holder::Gateway } else { Holder::Replica };
+                let mut authority = terms.folder.open()?;
+                nodes.iter().try_for_each(|node| issue(&mut authority, holder, node, &terms))
+            }
             Self::Renew(terms) => {
-                let authority = terms.folder.open()?;
-                let replicas = authority.replicas().into_iter().map(|name| Replica { name, hosts: Vec::new() });
-                issue(authority, &Vec::from_iter(replicas), &terms)
+                let mut authority = terms.folder.open()?;
+                for (holder, name) in authority.nodes() {
+                    issue(&mut authority, holder, &Node { name, hosts: Vec::new() }, &terms)?;
+                }
+                Ok(())
             }
             Self::Rotate(Key { kind, folder }) => {
                 folder.open()?.rotate(kind.signer())?;
                 output::warn(match kind {
                     Kind::Ca => {
-                        "now copy each replica's folder to it, and ca.pem to everybody else; then `gavel certs renew`"
+                        "now copy each replica's and gateway's folder to it, and ca.pem to everybody else; then `gavel certs renew`"
                     }
                     Kind::TokenKey => {
-                        "now copy each replica's folder to it; then replace every token, and retire the old key"
+                        "now copy each replica's and gateway's folder to it; then replace every token, and retire the old key"
                     }
                 });
                 Ok(())
@@ -117,8 +129,8 @@ impl Command {
             Self::Retire(Key { kind, folder }) => {
                 folder.open()?.retire(kind.signer())?;
                 output::warn(match kind {
-                    Kind::Ca => "now copy each replica's folder to it, and ca.pem to everybody else",
-                    Kind::TokenKey => "now copy each replica's folder to it",
+                    Kind::Ca => "now copy each replica's and gateway's folder to it, and ca.pem to everybody else",
+                    Kind::TokenKey => "now copy each replica's and gateway's folder to it",
                 });
                 Ok(())
             }
@@ -135,10 +147,8 @@ impl Kind {
     }
 }
 
-fn issue(mut authority: Authority, replicas: &[Replica], terms: &Terms) -> anyhow::Result<()> {
-    for Replica { name, hosts } in replicas {
-        authority.issue_certificate(name, hosts, terms.valid_for)?;
-        output::warn(format_args!("copy {} to {name}, as its --certs", authority.folder_of(name).display()));
-    }
+fn issue(authority: &mut Authority, holder: Holder, Node { name, hosts }: &Node, terms: &Terms) -> anyhow::Result<()> {
+    authority.issue_certificate_for(holder, name, hosts, terms.valid_for)?;
+    output::warn(format_args!("copy {} to {name}, as its --certs", authority.folder_of(name).display()));
     Ok(())
 }

@@ -19,10 +19,10 @@ use crate::{
 pub enum Command {
     /// Write a new token to a file, and print its ID
     Create {
-        /// client, shard, worker, viewer or admin
+        /// client, shard, worker, gateway, viewer or admin
         #[arg(long)]
         role: Role,
-        /// Whose it is. A shard or worker can use only this name or, if it ends in *, one that starts with the rest
+        /// Whose it is. A shard, worker or gateway can use only this name or, if it ends in *, one that starts with the rest
         #[arg(long)]
         name: String,
         /// How long it lasts [default: until it is revoked]

@@ -1,17 +1,8 @@
 //! Clients that are far away, idle or stuck, and what they may not cost the others.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use gavel_sdk::{
-    Client, Connection, JobSpec, JobState, JobWait, Options, TransactionWait,
-    proto::{Leave, Reply, reply::Body},
-};
+use gavel_sdk::{Client, Connection, JobSpec, JobState, JobWait, TransactionWait};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -41,35 +32,18 @@ async fn idle_streams_give_back_their_share_of_large_answers() {
 }
 
 #[tokio::test]
-async fn streams_that_know_only_some_replicas_are_not_passed_to_and_fro_for_ever() {
-    let cluster = Cluster::start("--replicas 5 --shards 0 --workers 0").await;
-    let (_, followers) = cluster.roles().await;
-    let moves = Arc::new(AtomicUsize::new(0));
-    let connect = |_| {
-        let moves = moves.clone();
-        let count = move |reply: &Reply| {
-            let is_move = matches!(reply.body, Some(Body::Leave(Leave { problem: None, .. })));
-            moves.fetch_add(is_move.into(), Ordering::Relaxed);
-        };
-        let options = Options::new(followers[..2].iter().map(|name| cluster.http(name).0));
-        Connection::with_options(Options { tap: Some(Arc::new(count)), fixed_endpoints: true, ..options }).unwrap()
-    };
-    let _connections: Vec<_> = (0..40).map(connect).collect();
-    until("some have been asked to move", async || moves.load(Ordering::Relaxed) > 0).await;
-    until("they have come to rest", async || {
-        let before = moves.load(Ordering::Relaxed);
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        moves.load(Ordering::Relaxed) == before
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn streams_that_are_given_one_replica_spread_over_the_others() {
+async fn streams_that_are_given_every_replica_spread_over_them_and_stay() {
     let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
-    let connections = Vec::from_iter((0..30).map(|_| Connection::open([cluster.http("replica-1").0]).unwrap()));
-    let has_some = |name: &str| connections.iter().any(|connection| connection.replica().is_some_and(|at| at == name));
-    until("each replica has some", async || ["replica-1", "replica-2", "replica-3"].into_iter().all(has_some)).await;
+    let connections = Vec::from_iter((0..60).map(|_| cluster.connect()));
+    let places = || Vec::from_iter(connections.iter().map(Connection::gateway));
+    until("all are served", async || places().iter().all(Option::is_some)).await;
+
+    let settled = places();
+    for name in ["replica-1", "replica-2", "replica-3"] {
+        assert!(settled.contains(&Some(name.into())), "{name} has none");
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(places(), settled);
 }
 
 #[tokio::test]

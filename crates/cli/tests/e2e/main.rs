@@ -11,6 +11,7 @@ mod dev;
 mod disaster;
 mod disks;
 mod failover;
+mod gateways;
 mod grpc;
 mod harness;
 mod http;

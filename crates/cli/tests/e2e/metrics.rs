@@ -1,14 +1,16 @@
-//! The metrics, and the alert rules, dashboard and guide that name them.
+//! The metrics, and the alert rules, dashboard, guide and constants that name them.
 
 use std::{collections::BTreeSet, path::Path, process::Command};
 
-use gavel_sdk::{JobSpec, JobWait, TransactionWait};
+use gavel_sdk::{JobSpec, JobWait, TransactionWait, proto::AddReplicaRequest};
 
 use crate::harness::*;
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana.json");
 const GUIDE: &str = include_str!("../../../../docs/monitoring.md");
+const TUNING: &str =
+    concat!(include_str!("../../../gateway/src/tuning.rs"), include_str!("../../../core/src/tuning.rs"));
 
 async fn scrape(cluster: &Cluster, replica: &str) -> String {
     cluster.http(replica).get("/metrics").await.text
@@ -25,7 +27,7 @@ fn metrics_in(text: &str) -> BTreeSet<&str> {
 
 #[tokio::test]
 async fn they_count_and_time_what_happens_and_include_all_that_the_rules_dashboard_and_guide_name() {
-    let cluster = Cluster::start("--replicas 1 --shards 2 --workers 1").await;
+    let cluster = Cluster::start("--replicas 1 --gateways 1 --shards 2 --workers 1").await;
     let (client, http) = (cluster.client(), cluster.http("replica-1"));
     client.transact(movement("by-stream", &[(0, 1)])).await.unwrap();
     http.put("/v1/transactions/by-http", movement_json(&[(0, -5)])).await.with_status(200);
@@ -70,11 +72,18 @@ async fn they_count_and_time_what_happens_and_include_all_that_the_rules_dashboa
         assert!(value(&page, series) >= Some(least), "{series} in {page}");
     }
 
+    // Some metrics need a peer, and one is only a gateway's.
+    let newcomer =
+        AddReplicaRequest { name: "new".into(), peer_address: cluster.site.address(60), ..Default::default() };
+    cluster.admin("replica-1").add_replica(newcomer).await.unwrap();
+    let has_peer = async || Some(scrape(&cluster, "replica-1").await).filter(|it| it.contains(r#"peer="new""#));
+    let page = page + &until_some("it has a peer", has_peer).await + &scrape(&cluster, "gateway-1").await;
     let samples: String = page.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
     let families = metrics_in(&samples).into_iter().map(|name| name.trim_end_matches("_bucket"));
     let families: BTreeSet<_> = families.filter(|name| !name.ends_with("_sum") && !name.ends_with("_count")).collect();
-    assert_eq!(metrics_in(GUIDE), families, "the guide lists every metric, and no other");
-    for named in [ALERTS, DASHBOARD].map(metrics_in) {
+    let mismatched = Vec::from_iter(metrics_in(GUIDE).symmetric_difference(&families).copied());
+    assert_eq!(mismatched, [""; 0], "the guide lists every metric, and no other");
+    for named in [ALERTS, DASHBOARD, TUNING].map(metrics_in) {
         assert!(named.len() > 10);
         assert_eq!(Vec::from_iter(named.difference(&metrics_in(&samples))), Vec::<&&str>::new(), "no such metrics");
     }

@@ -76,7 +76,7 @@ impl Operator {
 
 impl Drop for Operator {
     fn drop(&mut self) {
-        let _ = self.shell("cut 1 2 3 4 5 6 || true").output();
+        let _ = self.shell("cut 1 2 3 4 5 6 7 8 9 || true").output();
     }
 }
 
@@ -122,9 +122,22 @@ async fn one_cluster_comes_through_every_runbook() {
     operator.types("gavel job submit afterwards --payload 1 --retry-for 40s").await;
 }
 
+#[tokio::test]
+async fn gateways_are_installed_and_come_through_their_runbook() {
+    let (_turn, operator) = (take_turn().await, Operator::new());
+    operator.follows_all(&section("Setting up")).await;
+    operator.follows_all(&section("Gateways")).await;
+
+    operator.types("cut 8").await;
+    operator.follows_all(&section("A gateway is dead, slow or cut off")).await;
+    operator.types("gavel job submit afterwards --payload 1 --endpoints 10.0.0.8:7400 --fixed-endpoints").await;
+}
+
 #[test]
 fn every_alert_points_at_a_runbook() {
-    let anchors = GUIDE.lines().filter_map(|line| Some(line.strip_prefix("### ")?.to_lowercase().replace(' ', "-")));
+    let anchors = GUIDE
+        .lines()
+        .filter_map(|line| Some(line.strip_prefix("### ")?.to_lowercase().replace(' ', "-").replace(',', "")));
     let links = Vec::from_iter(anchors.map(|anchor| format!("runbook_url: docs/operations.md#{anchor}\n")));
     for alert in ALERTS.split("- alert: ").skip(1) {
         assert!(links.iter().any(|link| alert.contains(link)), "{alert}");

@@ -116,7 +116,7 @@ async fn a_worker_and_a_client_sit_out_a_lost_majority_on_the_stream_that_they_h
     let held = worker.next().await;
 
     leave_only_the_first(&cluster).await;
-    until("it is told to wait", async || connection.replica().is_none()).await;
+    until("it is told to wait", async || connection.gateway().is_none()).await;
     let dials = *balancer.dials.borrow();
     held.succeed("1");
     // Longer than it would wait without a reminder.

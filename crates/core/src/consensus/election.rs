@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use super::{Consensus, Standing};
-use crate::{BootId, ReplicaId};
+use crate::{
+    BootId, ReplicaId,
+    tuning::{ELECTION_TIMEOUT, HEARTBEAT_EVERY},
+};
 
-const PULSES_PER_TIMEOUT: u32 = 8;
-/// After a leader is lost, the others campaign in turn, this many turns to a failure timeout.
-const TURNS_PER_TIMEOUT: u32 = 12;
+/// After a leader is lost, the others campaign one by one, this far apart.
+const STAGGER: Duration = ELECTION_TIMEOUT.checked_div(12).expect("twelve is not zero");
 /// On a full network, an election takes two round trips of half a second.
 const MOST_DOUBLINGS: u32 = 4;
 /// A leader whose own disk is this late makes way.
@@ -34,7 +36,7 @@ impl Timers {
         Self {
             failure_timeout,
             // Time enough to hear from a leader, if there is one.
-            campaign_at: failure_timeout.mul_f64(0.5 + random.f64() / 2.0),
+            campaign_at: ELECTION_TIMEOUT.mul_f64(1.0 + random.f64()),
             random,
             pulse_at: Duration::ZERO,
             campaigns: 0,
@@ -50,8 +52,8 @@ impl Timers {
     }
 
     fn wait_for_election(&mut self, now: Duration) {
-        let patience = self.failure_timeout / 2 * (1 << self.campaigns.saturating_sub(1).min(MOST_DOUBLINGS));
-        self.campaign_at = now + patience.mul_f64(0.5 + self.random.f64());
+        let timeout = ELECTION_TIMEOUT * (1 << self.campaigns.saturating_sub(1).min(MOST_DOUBLINGS));
+        self.campaign_at = now + timeout.mul_f64(0.5 + self.random.f64());
     }
 }
 
@@ -64,7 +66,7 @@ impl Consensus {
     pub(crate) fn tick(&mut self) -> bool {
         match self.leader() {
             Some(_) if self.is_leader() => self.check_fitness(),
-            Some(leader) if !self.hears(leader) => self.forget_leader(),
+            Some(leader) if self.has_failed(leader) => self.forget_leader(),
             _ => {}
         }
         if self.leader().is_none() && self.now >= self.timers.campaign_at {
@@ -72,7 +74,8 @@ impl Consensus {
         }
         let pulse_due = self.now >= self.timers.pulse_at;
         if pulse_due {
-            self.timers.pulse_at = self.now + self.timers.failure_timeout / PULSES_PER_TIMEOUT;
+            self.timers.pulse_at = self.now + HEARTBEAT_EVERY;
+            self.measure_delays();
             self.node.ping();
             self.free_read_back();
             self.tend_strangers();
@@ -89,8 +92,7 @@ impl Consensus {
             self.node.campaign().expect("a member may campaign");
         } else {
             // Several replicas may be waiting for the same thing, and must not all start at once when it comes.
-            let turn = self.timers.failure_timeout / TURNS_PER_TIMEOUT;
-            self.timers.campaign_at = self.now + turn.mul_f64(2.0 * self.timers.random.f64());
+            self.timers.campaign_at = self.now + STAGGER.mul_f64(4.0 * self.timers.random.f64());
         }
     }
 
@@ -109,8 +111,7 @@ impl Consensus {
         let place = |id: ReplicaId| id.0.wrapping_sub(leader.0);
         let ahead =
             self.roster().voters().filter(|&id| id != leader && self.hears(id) && place(id) < place(self.id)).count();
-        let turn = self.timers.failure_timeout / TURNS_PER_TIMEOUT;
-        self.timers.campaign_at = self.now + turn / 3 + turn * ahead as u32;
+        self.timers.campaign_at = self.now + STAGGER / 2 + STAGGER * ahead as u32;
         self.node.raft.become_follower(self.term().0, raft::INVALID_ID);
         self.timers.pulse_now();
     }
@@ -123,14 +124,18 @@ impl Consensus {
 
     fn check_fitness(&mut self) {
         let disk_stalled = self.is_disk_stalled();
-        if !self.has_majority() || (disk_stalled && !self.is_alone()) {
+        let has_quorum = self.roster().has_majority(|voter| self.is_present(voter) && !self.has_failed(voter));
+        if !has_quorum || (disk_stalled && !self.is_alone()) {
             let why = if disk_stalled { "its disk has stalled" } else { "it cannot reach a majority" };
             tracing::warn!(epoch = self.term().0, why, "stepping down");
             self.forget_leader();
             self.timers.wait_for_election(self.now);
         } else if self.now >= self.timers.handover_until {
             self.node.raft.abort_leader_transfer();
-            if let Some(successor) = self.timers.making_way.then(|| self.successor()).flatten() {
+            if (self.timers.making_way || self.is_too_slow_to_lead())
+                && let Some(successor) = self.successor()
+            {
+                tracing::info!(is_slow = self.is_too_slow_to_lead(), "handing over the leadership");
                 self.hand_over(successor);
             }
         }
@@ -142,7 +147,7 @@ impl Consensus {
 
     /// Nothing is appended meanwhile, so it is tried only for a moment.
     pub(crate) fn hand_over(&mut self, successor: ReplicaId) {
-        self.timers.handover_until = self.now + self.timers.failure_timeout;
+        self.timers.handover_until = self.now + 2 * ELECTION_TIMEOUT;
         self.node.transfer_leader(successor.0);
     }
 
@@ -152,7 +157,7 @@ impl Consensus {
         let mut candidates: Vec<_> = self.roster().voters().filter(fit).collect();
         // Among equals, a different one each time, in case the last choice is retiring too.
         self.timers.random.shuffle(&mut candidates);
-        candidates.into_iter().max_by_key(|&id| self.matched(id))
+        candidates.into_iter().max_by_key(|&id| (self.is_ready(id) && !self.is_slow(id), self.matched(id)))
     }
 
     /// Hands over the leadership whenever it has it. It still campaigns, since it may have the best log.

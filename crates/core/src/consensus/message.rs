@@ -41,6 +41,12 @@ pub struct Pulse {
     /// On its disk, so that it would not come back from a power cut as stale.
     pub confirmed: bool,
     pub hears_you: bool,
+    /// When the receiver wrote the newest message that the sender has, plus how long the sender has had it.
+    pub echo: Option<Duration>,
+    /// How long the sender's writes to its log take, on average.
+    pub write_delay: Duration,
+    /// The receiver leads, and is much slower than the sender's other peers.
+    pub finds_you_slow: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 //! - `rejoin` keeps a replica whose disk may be old out of every quorum;
 //! - `membership` changes the group, by rosters in the log;
 //! - `peers` knows who is alive, and which run of each process it is talking to;
+//! - `slow_leader` moves the leadership away from a replica that is alive but slow;
 //! - `log` serves entries from memory, or has them read back from the disk;
 //! - `ready` turns the library's output into [`Action`]s.
 //!
@@ -20,6 +21,7 @@ mod peers;
 mod ready;
 mod rejoin;
 mod roster;
+mod slow_leader;
 #[cfg(test)]
 mod tests;
 
@@ -96,6 +98,9 @@ pub(crate) struct Consensus {
     /// Set once the roll has been called: the worst log that this replica may help to elect.
     minimum: Option<Position>,
     timers: election::Timers,
+    reputation: slow_leader::Reputation,
+    write_delay: slow_leader::AverageDelay,
+    last_write_took: Duration,
     now: Duration,
     cache_bytes: usize,
 
@@ -155,6 +160,9 @@ impl Consensus {
             durable_standing: hard.standing,
             minimum: None,
             timers: election::Timers::new(settings.failure_timeout, identity.boot),
+            reputation: slow_leader::Reputation::Unproven { since: Duration::ZERO, quick_since: Duration::ZERO },
+            write_delay: Default::default(),
+            last_write_took: Duration::ZERO,
             now: Duration::ZERO,
             cache_bytes: settings.log_cache_bytes,
             actions: Vec::new(),

@@ -2,16 +2,12 @@
 
 use std::{collections::btree_map::Entry, time::Duration};
 
-use super::{Action, Consensus, Header, Pulse, Standing};
-use crate::{BootId, Index, ReplicaId};
+use super::{Action, Consensus, Header, Pulse, Standing, slow_leader::AverageDelay};
+use crate::{
+    BootId, Index, ReplicaId,
+    tuning::{LONGEST_FAILURE_TIMEOUT, OUT_OF_TOUCH_AFTER, TIMEOUT_DECAY_DIVISOR},
+};
 
-/// A peer that comes back from a silence shorter than this was only slow, and is given longer next time.
-const LONGEST_HICCUP: Duration = Duration::from_secs(1);
-const LONGEST_ALLOWANCE: Duration = Duration::from_millis(1100);
-/// The allowance wears off at one part in this many of the time that passes.
-const WEAR: u32 = 25;
-/// How long the backlog of an election may clog a crowded network.
-const SETTLING: Duration = Duration::from_secs(3);
 const FORGET_STRANGER_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
@@ -23,13 +19,15 @@ pub(super) struct Peer {
     has_hung_up: bool,
     /// When, by its own clock, it wrote the newest message that has arrived.
     newest: Option<Duration>,
-    /// How long a silence it is allowed, if that is more than the failure timeout.
-    allowance: Duration,
-    /// Until then it is allowed the longest hiccup.
-    excused_until: Duration,
+    /// Twice its longest recent silence, which is its failure timeout if that is more than the setting.
+    adaptive_timeout: Duration,
     /// The latest that was addressed to this run of ours.
     pub(super) pulse: Option<Pulse>,
     pulse_written_at: Duration,
+    pub(super) pulse_heard_at: Duration,
+    /// How long its latest heartbeat took to bring back word of a message of ours.
+    pub(super) round_trip: Duration,
+    pub(super) delay: AverageDelay,
     /// The commit index that it was last sent.
     pub(super) told_commit: Index,
 }
@@ -54,8 +52,10 @@ impl Consensus {
         // A repeat, or a message that was overtaken, does not show that the sender is still there.
         if Some(header.written_at) > peer.newest {
             let silence = self.now - peer.heard_at.replace(self.now).unwrap_or(self.now);
-            let earned = if silence < LONGEST_HICCUP { (2 * silence).min(LONGEST_ALLOWANCE) } else { Duration::ZERO };
-            peer.allowance = peer.allowance.saturating_sub(silence / WEAR).max(earned);
+            peer.adaptive_timeout = peer.adaptive_timeout.saturating_sub(silence / TIMEOUT_DECAY_DIVISOR);
+            if silence < LONGEST_FAILURE_TIMEOUT {
+                peer.adaptive_timeout = peer.adaptive_timeout.max((2 * silence).min(LONGEST_FAILURE_TIMEOUT));
+            }
             (peer.newest, peer.has_hung_up) = (Some(header.written_at), false);
         }
         header.to_boot == Some(self.boot)
@@ -103,6 +103,8 @@ impl Consensus {
             return;
         }
         let (term, leader) = (pulse.term, pulse.leader);
+        peer.pulse_heard_at = self.now;
+        peer.round_trip = pulse.echo.map_or(Duration::ZERO, |echo| self.now.saturating_sub(echo));
         (peer.pulse, peer.pulse_written_at, peer.counts) = (Some(pulse), written_at, counts);
         if self.leader() == Some(from) && term >= self.term() && leader != Some(from) {
             self.forget_leader();
@@ -119,6 +121,9 @@ impl Consensus {
             leader: self.leader(),
             confirmed: self.durable_standing == Standing::Confirmed,
             hears_you: self.hears(to),
+            echo: self.peers.get(&to).and_then(|peer| Some(peer.newest? + (self.now - peer.heard_at?))),
+            write_delay: self.write_delay.0,
+            finds_you_slow: self.leader() == Some(to) && self.is_slow(to),
         }
     }
 
@@ -126,41 +131,23 @@ impl Consensus {
         self.peers.keys().copied()
     }
 
-    /// While the network is full, as just after an election, a silence is far more often a queue than a failure.
-    pub(crate) fn excuse_the_living(&mut self) {
-        for id in self.peers().filter(|&id| self.hears(id)).collect::<Vec<_>>() {
-            self.peers.get_mut(&id).expect("it was heard").excused_until = self.now + SETTLING;
-        }
+    /// How long the peer may be silent before leadership moves away from it, or from this replica for want of it.
+    pub(super) fn failure_timeout_of(&self, id: ReplicaId) -> Duration {
+        // One whose connection has closed is not merely late.
+        let peer = self.peers.get(&id).filter(|peer| !peer.has_hung_up);
+        self.timers.failure_timeout.max(peer.map_or(Duration::ZERO, |peer| peer.adaptive_timeout))
     }
 
-    pub(super) fn hears(&self, id: ReplicaId) -> bool {
-        let Some(&Peer { heard_at, has_hung_up, allowance, excused_until, .. }) = self.peers.get(&id) else {
-            return false;
-        };
-        let allowance = match allowance {
-            _ if has_hung_up => Duration::ZERO,
-            _ if self.now < excused_until => allowance.max(LONGEST_HICCUP),
-            _ => allowance,
-        };
-        heard_at.is_some_and(|at| self.now < at + self.timers.failure_timeout.max(allowance))
-    }
-
-    pub(crate) fn has_heard_within(&self, id: ReplicaId, span: Duration) -> bool {
+    fn has_heard_within(&self, id: ReplicaId, span: Duration) -> bool {
         self.peers.get(&id).and_then(|peer| peer.heard_at).is_some_and(|at| self.now < at + span)
     }
 
-    /// A new run that cannot hear this replica is heard, but its pulses are dropped, so the last run's gossip remains.
-    pub(crate) fn has_news_within(&self, id: ReplicaId, span: Duration) -> bool {
-        self.pulse_of(id).is_some() && self.has_heard_within(id, span)
+    pub(super) fn has_failed(&self, id: ReplicaId) -> bool {
+        id != self.id && !self.has_heard_within(id, self.failure_timeout_of(id))
     }
 
-    pub(crate) fn has_heard_majority_within(&self, span: Duration) -> bool {
-        self.roster().has_majority(|voter| voter == self.id || self.has_heard_within(voter, span))
-    }
-
-    /// Whether too few are left for a quorum, without those whose connections have closed.
-    pub(crate) fn has_majority_hung_up(&self) -> bool {
-        !self.roster().has_majority(|voter| self.peers.get(&voter).is_none_or(|peer| !peer.has_hung_up))
+    pub(super) fn hears(&self, id: ReplicaId) -> bool {
+        self.has_heard_within(id, self.failure_timeout_of(id).max(OUT_OF_TOUCH_AFTER))
     }
 
     /// Whether messages have lately got through in both directions.

@@ -23,13 +23,10 @@ impl Consensus {
     pub(crate) fn written(&mut self, number: WriteNumber) {
         while let Some(write) = self.unwritten.pop_front_if(|write| write.number <= number) {
             self.node.on_persist_ready(write.ready);
+            self.last_write_took = self.now - write.since;
             self.durable_standing = write.standing;
             self.actions.extend(write.held);
         }
-    }
-
-    pub(crate) fn has_committed(&self) -> bool {
-        !self.committed.is_empty()
     }
 
     /// The next entry to apply. It is committed, and durable on this replica.

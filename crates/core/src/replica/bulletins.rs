@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Replica, gossip::in_touch};
-use crate::{Message, SessionId};
+use super::{Replica, reports::in_touch};
+use crate::{Message, Name, SessionId, handler::LinkedGateway};
 
 /// The latest that a peer's host has said. It means nothing to the core.
 #[derive(Clone, Debug)]
@@ -23,6 +23,8 @@ pub struct Load {
     /// Until it has, it may still be replaying what its last run had applied.
     pub has_served: bool,
     pub calls: usize,
+    /// The calls that count against the gateways' windows.
+    pub unsaved_bytes: usize,
     pub unstored_keys: usize,
     /// The memory that open transactions may take, and likewise open jobs.
     pub backlog_limit: usize,
@@ -30,7 +32,23 @@ pub struct Load {
     pub lag: Option<Duration>,
 }
 
+/// What the failure detector has measured of one peer.
+#[derive(Clone, Debug)]
+pub struct PeerTiming {
+    pub name: Name,
+    /// The average of its heartbeats' round trip plus its own writes.
+    pub delay: Duration,
+    pub failure_timeout: Duration,
+}
+
 impl Replica {
+    pub fn peer_timings(&self) -> Vec<PeerTiming> {
+        let timings = self.consensus.peer_timings().filter_map(|(id, delay, failure_timeout)| {
+            Some(PeerTiming { name: self.roster().member(id)?.name.clone(), delay, failure_timeout })
+        });
+        timings.collect()
+    }
+
     pub(super) fn announce(&mut self, contents: &Bytes) {
         let peers: Vec<_> = self.consensus.peers().collect();
         self.bulletins.retain(|from, _| peers.contains(from));
@@ -43,7 +61,7 @@ impl Replica {
         let latest = |from| {
             let contents = self.bulletins.get(&from)?.clone();
             let is_in_touch = self.consensus.is_in_touch(from);
-            let is_serving = is_in_touch && self.gossip.get(&from).is_some_and(|gossip| gossip.streams.is_some());
+            let is_serving = is_in_touch && self.reports.get(&from).is_some_and(|report| report.is_serving);
             Some(Bulletin { contents, is_in_touch, is_serving })
         };
         self.consensus.peers().filter_map(latest).collect()
@@ -51,16 +69,22 @@ impl Replica {
 
     /// The sessions of the shards and workers that are attached to this replica.
     pub fn attached(&self) -> Vec<SessionId> {
-        self.front.attached()
+        self.handler.attached()
+    }
+
+    /// The gateways that have links to this replica, its own included.
+    pub fn gateways(&self) -> Vec<LinkedGateway> {
+        self.handler.gateways().cloned().collect()
     }
 
     pub fn load(&self) -> Load {
-        let newest = in_touch(&self.gossip, &self.consensus).map(|(_, gossip)| gossip.time).max();
+        let newest = in_touch(&self.reports, &self.consensus).map(|(_, report)| report.time).max();
         let alone = self.consensus.peers().next().is_none().then_some(Duration::ZERO);
         let lag = newest.map(|time| time.since(self.state.time())).or(alone);
         Load {
             has_served: self.story.has_served,
-            calls: self.front.calls(),
+            calls: self.handler.calls(),
+            unsaved_bytes: self.handler.unsaved_bytes(),
             unstored_keys: self.unstored_keys,
             backlog_limit: self.settings.backlog_bytes,
             lag,

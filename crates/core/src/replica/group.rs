@@ -4,7 +4,7 @@ use super::Replica;
 use crate::{
     Code, Envelope, Message, Name, Refusal, ReplicaId,
     consensus::{Header, Member, Roster},
-    front::stopping,
+    handler::stopping,
 };
 
 impl Replica {
@@ -28,12 +28,11 @@ impl Replica {
     fn prepare_for_removal(&mut self) {
         let (leavers, staying): (Vec<_>, Vec<_>) = self.roster().voters().partition(|&id| self.state.is_leaving(id));
         self.consensus.make_way(leavers);
-        if !staying.into_iter().any(|id| self.consensus.is_present(id)) {
-            self.front.stay();
-        } else if !self.front.is_leaving() {
-            tracing::info!("this replica is to be removed; passing on its streams");
-            self.front.start_leaving();
+        let has_heir = staying.into_iter().any(|id| self.consensus.is_present(id));
+        if has_heir && self.handler.refusal().is_none() {
+            tracing::info!("this replica is to be removed; passing on its gateways and streams");
         }
+        self.handler.set_leaving(has_heir);
     }
 
     pub(super) fn has_removed(&self, id: ReplicaId) -> bool {
@@ -49,7 +48,7 @@ impl Replica {
     pub(super) fn take_removal(&mut self) {
         if !std::mem::replace(&mut self.is_removed, true) {
             self.stop();
-            self.close_front(stopping());
+            self.close_handler(stopping());
         }
     }
 
@@ -65,15 +64,13 @@ impl Replica {
 
     /// Where clients reach a replica, if it has been heard from.
     pub fn address_of(&self, id: ReplicaId) -> Option<&Name> {
-        if id == self.id { Some(&self.settings.address) } else { Some(&self.gossip.get(&id)?.address) }
+        if id == self.id { Some(&self.settings.address) } else { Some(&self.reports.get(&id)?.address) }
     }
 
-    /// Its own comes first, even while it is leaving, so that a client that knows it by another does not count it twice.
-    pub(super) fn announce_addresses(&mut self) {
+    /// Where clients reach the replicas that are staying, in the same order on every replica.
+    pub(super) fn addresses(&self) -> Vec<Name> {
         let staying = self.state.members().filter(|member| !self.state.is_leaving(member.id));
-        let others = staying.filter(|member| member.id != self.id).filter_map(|member| self.address_of(member.id));
-        let addresses: Vec<_> = [&self.settings.address].into_iter().chain(others).cloned().collect();
-        self.front.announce(&addresses);
+        staying.filter_map(|member| self.address_of(member.id)).cloned().collect()
     }
 
     /// Refuses a removal that would have to wait for replicas to come back.

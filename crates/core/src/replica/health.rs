@@ -1,49 +1,24 @@
 //! Whether this replica should be serving, and if not, why.
 //!
-//! Only liveness is at stake. A front that served when it should not would still say nothing untrue: it would only
+//! Only liveness is at stake. A replica that served when it should not would still say nothing untrue: it would only
 //! keep its clients waiting.
 
-use std::{mem, time::Duration};
+use std::time::Duration;
 
 use super::Replica;
 use crate::{
     Code, Epoch, Index, Refusal, ReplicaId,
     consensus::{Member, Standing},
-    front::stopping,
+    handler::stopping,
     state::Batch,
+    tuning::{CATCHING_UP_LAG, ELECTION_TIMEOUT, HOLD, LEAVE_WITHIN},
 };
-
-/// How long requests are held while nothing commits, as during an election.
-const HOLD: Duration = Duration::from_millis(1200);
-/// On a full network, it takes a second to miss a leader, and as long again to elect another.
-const SWAMPED_HOLD: Duration = Duration::from_millis(3200);
-/// A crowded front holds them for longer. Its streams would land on the others all at once, and make them late in turn.
-const HOLD_PER_STREAM: Duration = Duration::from_micros(600);
-const LONGEST_HOLD: Duration = Duration::from_secs(4);
-/// While the log still reaches it, a front with nowhere to send its streams may lag by this much more for each.
-const LAG_PER_STREAM: Duration = Duration::from_micros(1500);
-const LONGEST_GRACE: Duration = Duration::from_millis(750);
-/// Without a majority, refusals must arrive within 2 s, however long the peers' silence took to count, and a full
-/// network takes the rest.
-const NO_GRACE_AFTER: Duration = Duration::from_millis(1100);
-/// A replica whose state is older than the leader's by this much is catching up.
-const LAG: Duration = Duration::from_millis(500);
-const SLOW_LOOK_UP: Duration = Duration::from_millis(1500);
-/// How long a stopping replica waits for its streams to move, and in all for its calls to finish and for a successor.
-const LEAVE_WITHIN: Duration = Duration::from_millis(1500);
-const STOP_WITHIN: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(super) struct Health {
     /// When this replica last applied an entry that left it level with the current leader.
     fresh_at: Option<Duration>,
-    pub(super) applied_at: Duration,
-    pub(super) closed_on_crowd_at: Option<Duration>,
-    /// The latest that it has known a leader for.
-    led_term: Epoch,
-    lags: bool,
     cut_off_since: Option<Duration>,
-    pub(super) outnumbered_since: Option<Duration>,
     trouble: Option<Trouble>,
     pub(super) stopping_since: Option<Duration>,
 }
@@ -57,6 +32,7 @@ enum Trouble {
     NoLeader,
     Behind,
     SlowDisk,
+    Overloaded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +88,7 @@ impl Trouble {
             Self::NoLeader => (Code::NoQuorum, "no leader is committing entries; try again shortly".into()),
             Self::Behind => (Code::Recovering, "this replica is catching up; try another".into()),
             Self::SlowDisk => (Code::Recovering, "this replica's disk is not answering; try another".into()),
+            Self::Overloaded => (Code::Overloaded, "this replica has too much to pass on; try another".into()),
         };
         Refusal { code, detail }
     }
@@ -119,7 +96,6 @@ impl Trouble {
 
 impl Replica {
     pub(super) fn note_freshness(&mut self) {
-        self.health.applied_at = self.uptime;
         if self.settled_leader().is_some() && !self.is_behind() {
             self.health.fresh_at = Some(self.uptime);
         }
@@ -127,85 +103,71 @@ impl Replica {
 
     fn is_behind(&self) -> bool {
         let Some(leader) = self.consensus.leader().filter(|&leader| leader != self.id) else { return false };
-        self.gossip.get(&leader).is_none_or(|gossip| gossip.time.since(self.state.time()) > LAG)
+        self.reports.get(&leader).is_none_or(|report| report.time.since(self.state.time()) > CATCHING_UP_LAG)
     }
 
     /// Whether any other replica's state is newer than this one's by more than `span`.
     fn trails_by(&self, span: Duration) -> bool {
-        self.gossip.values().any(|gossip| gossip.time.since(self.state.time()) > span)
+        self.reports.values().any(|report| report.time.since(self.state.time()) > span)
+    }
+
+    /// Whether the others have gone on committing under a leader that this replica cannot reach.
+    fn is_left_behind(&mut self) -> bool {
+        let since = self.health.cut_off_since.unwrap_or(self.uptime);
+        self.health.cut_off_since = self.consensus.is_cut_off_from_leader().then_some(since);
+        // In an ordinary failover the others give up on the leader a moment after we do, and apply nothing meanwhile.
+        let moment = ELECTION_TIMEOUT;
+        self.health.cut_off_since.is_some() && self.uptime >= since + moment && self.trails_by(moment)
     }
 
     fn trouble(&mut self) -> Option<Trouble> {
-        let streams = self.front.streams() as u32;
-        let usual = if self.is_any_swamped() { SWAMPED_HOLD } else { HOLD };
-        let hold = (usual + HOLD_PER_STREAM * streams).min(LONGEST_HOLD);
-        let must_carry_on = self.uptime < self.health.applied_at + hold && !self.others_have_room();
-        let hold = if must_carry_on { hold + LAG_PER_STREAM * streams } else { hold };
-        let health = &mut self.health;
-        // Sending its streams away costs the others dearly, so a front that may only be congested is slow to do it.
-        let grace = self.front.strain().min(LONGEST_GRACE);
-        let has_lasted = |since: &mut Option<Duration>, holds: bool, span| {
-            *since = holds.then(|| since.unwrap_or(self.uptime));
-            since.is_some_and(|since| self.uptime >= since + span)
-        };
-        // In a minority, a follower that was behind goes on applying for a while.
-        let is_in_doubt = self.uptime < health.applied_at + NO_GRACE_AFTER
-            && self.consensus.has_heard_majority_within(NO_GRACE_AFTER)
-            && !self.consensus.has_majority_hung_up();
-        let spared = if is_in_doubt { grace } else { Duration::ZERO };
-        let is_outnumbered = has_lasted(&mut health.outnumbered_since, !self.consensus.has_majority(), spared);
-        // In an ordinary failover the others give up on the leader a moment after we do, and apply nothing meanwhile.
-        let moment = self.settings.failure_timeout / 2;
-        let is_cut_off = has_lasted(&mut health.cut_off_since, self.consensus.is_cut_off_from_leader(), moment + grace);
-        let is_fresh = health.fresh_at.is_some_and(|at| self.uptime < at + hold);
-        Some(match self.consensus.durable_standing() {
-            Standing::Stale => Trouble::StaleDisk,
-            Standing::Unvouched => Trouble::UnvouchedDisk { absent: self.consensus.absent() },
-            _ if is_outnumbered => Trouble::NoMajority,
-            _ if is_cut_off && self.trails_by(moment) => Trouble::CutOffFromLeader,
-            // After a pause it still seems fresh, because its own timers stood still.
-            _ if self.trails_by(LAG + hold) => Trouble::Behind,
-            _ if !is_fresh && self.is_behind() => Trouble::Behind,
-            _ if !is_fresh => Trouble::NoLeader,
-            _ if self.front.look_up_delay() > SLOW_LOOK_UP => Trouble::SlowDisk,
-            _ => return None,
-        })
+        let is_left_behind = self.is_left_behind();
+        match self.consensus.durable_standing() {
+            Standing::Stale => return Some(Trouble::StaleDisk),
+            Standing::Unvouched => return Some(Trouble::UnvouchedDisk { absent: self.consensus.absent() }),
+            Standing::Confirmed => {}
+        }
+        if !self.consensus.has_majority() {
+            return Some(Trouble::NoMajority);
+        }
+        if is_left_behind {
+            return Some(Trouble::CutOffFromLeader);
+        }
+        // After a pause it still seems fresh, because its own timers stood still.
+        if self.trails_by(CATCHING_UP_LAG + HOLD) {
+            return Some(Trouble::Behind);
+        }
+        if self.health.fresh_at.is_none_or(|at| self.uptime >= at + HOLD) {
+            return Some(if self.is_behind() { Trouble::Behind } else { Trouble::NoLeader });
+        }
+        if self.handler.look_up_delay() > HOLD {
+            return Some(Trouble::SlowDisk);
+        }
+        self.handler.is_overloaded().then_some(Trouble::Overloaded)
     }
 
     pub(super) fn check_health(&mut self) {
-        self.front.set_following(self.consensus.leader().is_some_and(|leader| leader != self.id));
-        let term = self.consensus.term();
-        let has_new_leader = self.consensus.leader().is_some() && mem::replace(&mut self.health.led_term, term) != term;
-        if self.is_any_swamped() || (has_new_leader && self.front.is_strained()) {
-            self.consensus.excuse_the_living();
-        }
-        // A crowded front is slow to close, but its shards are few, and every other front's clients wait for them.
-        let lags = self.trails_by(HOLD);
-        if !mem::replace(&mut self.health.lags, lags) && lags && self.front.is_crowded() {
-            self.front.send_shards_away(Trouble::Behind.refusal());
-        } else if !lags {
-            self.front.take_shards_again();
-        }
         let trouble = self.trouble();
         if let Some(since) = self.health.stopping_since {
-            let must_end = trouble.is_some() || self.uptime >= since + STOP_WITHIN;
-            if must_end && (self.front.is_open() || self.front.calls() > 0) {
-                self.close_front(stopping());
-            } else if self.front.is_open() && (self.front.streams() == 0 || self.uptime >= since + LEAVE_WITHIN) {
-                self.front.wind_down(stopping());
+            let must_end = trouble.is_some() || self.uptime >= since + 2 * LEAVE_WITHIN;
+            let has_passed_on = self.handler.streams() == 0 || !self.is_another_serving();
+            if must_end && (self.handler.is_open() || self.handler.calls() > 0) {
+                self.close_handler(stopping());
+            } else if self.handler.is_open() && (has_passed_on || self.uptime >= since + LEAVE_WITHIN) {
+                self.handler.wind_down(stopping());
             }
             return;
         }
         match &trouble {
-            None if !self.front.is_open() => {
+            None if !self.handler.is_open() => {
                 tracing::info!(epoch = self.state.epoch().0, "serving");
-                self.front.open();
+                self.handler.open();
             }
             Some(trouble) if Some(trouble) != self.health.trouble.as_ref() => {
-                if self.front.is_open() {
+                if self.handler.is_open() {
                     tracing::warn!(why = trouble.refusal().detail, "refusing requests");
                 }
-                self.close_front(trouble.refusal());
+                self.close_handler(trouble.refusal());
             }
             _ => {}
         }
@@ -213,25 +175,22 @@ impl Replica {
     }
 
     /// It opens again only after it has applied a further entry of the current leader's.
-    pub(super) fn close_front(&mut self, why: Refusal) {
+    pub(super) fn close_handler(&mut self, why: Refusal) {
         self.health.fresh_at = None;
-        if self.front.is_open() && self.front.is_crowded() {
-            self.health.closed_on_crowd_at = Some(self.uptime);
-        }
-        self.look_for_service();
-        self.front.close(why, &self.state);
+        self.handler.close(why, &self.state);
     }
 
     pub(super) fn stop(&mut self) {
         self.health.stopping_since.get_or_insert(self.uptime);
         self.consensus.retire();
-        self.front.start_leaving();
+        self.handler.set_leaving(true);
     }
 
     /// Whether a replica that was told to stop has finished what it could.
     pub fn has_stopped(&self) -> bool {
-        let has_retired = |since| self.is_removed || self.consensus.has_retired() || self.uptime >= since + STOP_WITHIN;
-        self.health.stopping_since.is_some_and(has_retired) && self.front.has_finished()
+        let has_retired =
+            |since| self.is_removed || self.consensus.has_retired() || self.uptime >= since + 2 * LEAVE_WITHIN;
+        self.health.stopping_since.is_some_and(has_retired) && self.handler.has_finished()
     }
 
     /// The epoch that it believes itself to lead.
@@ -241,7 +200,7 @@ impl Replica {
 
     /// Why requests are being refused, if they are.
     pub fn refusal(&self) -> Option<Refusal> {
-        self.front.refusal()
+        self.handler.refusal()
     }
 
     pub fn status(&self) -> ReplicaStatus {
@@ -262,7 +221,7 @@ impl Replica {
             snapshot: self.snapshots.saved,
             uncommitted_operations: self.consensus.uncommitted().map(|entry| Batch::operations_in(&entry.data)).sum(),
             truncated_operations: self.truncated_operations,
-            streams: self.front.streams(),
+            streams: self.handler.streams(),
         }
     }
 }

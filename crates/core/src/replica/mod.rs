@@ -1,10 +1,9 @@
-//! One replica: consensus, the state, the front and, while it leads, the sequencer.
+//! One replica: consensus, the state, the handler and, while it leads, the sequencer.
 
 mod bulletins;
-mod gossip;
 mod group;
 mod health;
-mod outlook;
+mod reports;
 mod snapshots;
 mod story;
 
@@ -12,19 +11,20 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 
-pub use bulletins::{Bulletin, Load};
+pub use bulletins::{Bulletin, Load, PeerTiming};
 pub use health::{ReplicaStatus, Role};
 
 use crate::{
-    BootId, Envelope, Gossip, Input, LogTime, Message, Need, Now, Output, ReplicaId, Settings, Snapshot,
+    BootId, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, ReplicaId, Settings, Snapshot,
     consensus::{Action, Consensus, Identity, RaftBody, RaftMessage, RecoveredLog},
-    front::Front,
+    handler::{Handler, Leadership},
     sequencer::Sequencer,
     state::{Applied, Batch, State},
+    tuning::HEARTBEAT_EVERY,
 };
 
 /// A longer gap between two steps means that this process was not running, which says nothing about anybody else.
-const LONGEST_STEP: Duration = Duration::from_millis(50);
+const LONGEST_STEP: Duration = HEARTBEAT_EVERY;
 /// One step applies about this much, so that catching up does not silence the replica.
 const APPLY_BYTES_PER_STEP: usize = 256 << 10;
 /// A step of work counts as this much log. An entry that is nearly empty can cause thousands.
@@ -40,10 +40,10 @@ pub struct Replica {
     settings: Settings,
     consensus: Consensus,
     state: State,
-    front: Front,
+    handler: Handler,
     sequencer: Option<Sequencer>,
     /// The latest from each peer.
-    gossip: BTreeMap<ReplicaId, Gossip>,
+    reports: BTreeMap<ReplicaId, PeerReport>,
     health: health::Health,
     snapshots: snapshots::Snapshots,
     story: story::Story,
@@ -78,9 +78,9 @@ impl Replica {
             boot: identity.boot,
             snapshots: snapshots::Snapshots::new(state.applied(), identity.id, consensus.roster(), &settings),
             consensus,
-            front: Front::new(identity.boot, settings.clone()),
+            handler: Handler::new(identity.boot, settings.clone()),
             sequencer: None,
-            gossip: BTreeMap::new(),
+            reports: BTreeMap::new(),
             health: health::Health::default(),
             story: story::Story::default(),
             bulletins: BTreeMap::new(),
@@ -106,11 +106,16 @@ impl Replica {
         self.has_more
     }
 
+    /// Whether a frame is waiting for its time, which is a fraction of a millisecond away.
+    pub fn holds_frames(&self) -> bool {
+        self.handler.holds_frames()
+    }
+
     pub fn advance(&mut self, now: Now) {
         self.uptime += now.monotonic.saturating_sub(self.now.monotonic).min(LONGEST_STEP);
         self.now = now;
         self.consensus.set_time(self.uptime);
-        self.front.set_time(self.uptime);
+        self.handler.set_time(self.uptime);
     }
 
     pub fn handle(&mut self, input: Input) {
@@ -120,13 +125,13 @@ impl Replica {
                 self.story.hung_up = Some(peer);
                 self.consensus.lose(peer);
             }
-            Input::Requests(stream, requests) => self.front.take_requests(stream, requests, &self.state),
-            Input::StreamClosed(stream) => self.front.close_stream(stream),
+            Input::Requests(stream, requests) => self.handler.take_requests(stream, requests, &self.state),
+            Input::StreamClosed(stream) => self.handler.close_stream(stream),
             Input::Written(number) => self.consensus.written(number),
             Input::LogRead(entries) => self.consensus.log_read(entries),
             Input::Trimmed(base) => self.consensus.trimmed(base),
             Input::KeysStored(count) => self.unstored_keys -= count,
-            Input::Found(found) => found.into_iter().for_each(|found| self.front.take_found(found, &self.state)),
+            Input::Found(found) => found.into_iter().for_each(|found| self.handler.take_found(found, &self.state)),
             Input::SnapshotSaved(index) => self.snapshot_saved(index),
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
             Input::Announce(contents) => self.announce(&contents),
@@ -147,9 +152,9 @@ impl Replica {
         match message {
             Message::Raft(RaftMessage { body: RaftBody::Append { .. }, .. }) if self.can_do_without_log() => {}
             Message::Raft(message) => self.consensus.step(header, message),
-            Message::Pulse(pulse, gossip) => {
+            Message::Pulse(pulse, report) => {
                 self.consensus.take_pulse(header, pulse);
-                self.gossip.insert(header.from, gossip);
+                self.reports.insert(header.from, report);
             }
             Message::ToLeader(epoch, relay) => {
                 if let Some(sequencer) = self.sequencer.as_mut().filter(|sequencer| sequencer.epoch() == epoch)
@@ -158,7 +163,7 @@ impl Replica {
                     self.post(header.from, Message::Resend(epoch, from));
                 }
             }
-            Message::Resend(epoch, from) if epoch == self.state.epoch() => self.front.resend_from(from),
+            Message::Resend(epoch, from) if epoch == self.state.epoch() => self.handler.resend_from(from),
             Message::Resend(..) => {}
             Message::Removed => self.take_removal(),
             Message::Bulletin(contents) => _ = self.bulletins.insert(header.from, contents),
@@ -168,7 +173,7 @@ impl Replica {
     /// Does all the work that is due, and hands each output to `out` as soon as it is known.
     pub fn drain(&mut self, out: &mut impl FnMut(Output)) {
         if self.consensus.tick() {
-            self.exchange_gossip(out);
+            self.exchange_reports(out);
         }
         // Others are waiting for what this sends, so it goes before applying.
         self.sequence(out);
@@ -176,7 +181,7 @@ impl Replica {
         self.check_health();
         self.tell_story();
         self.sequence(out);
-        self.front.flush(&self.state, out);
+        self.handler.flush(&self.state, self.leadership(), out);
         self.tend_snapshots(out);
     }
 
@@ -184,12 +189,20 @@ impl Replica {
         self.outgoing.entry(to).or_default().push(Envelope { header: self.consensus.header(to), message });
     }
 
+    fn leadership(&self) -> Leadership {
+        match self.consensus.leader() {
+            Some(leader) if leader == self.id => Leadership::Leads,
+            Some(_) => Leadership::Follows,
+            None => Leadership::Unknown,
+        }
+    }
+
     /// The leader whose opening entry this replica has applied. Its log matches that leader's through that entry.
     fn settled_leader(&self) -> Option<ReplicaId> {
         self.consensus.leader().filter(|_| self.state.epoch() == self.consensus.term())
     }
 
-    /// Moves the front's commands towards the log, and the log towards the disk and the other replicas.
+    /// Moves the handler's commands towards the log, and the log towards the disk and the other replicas.
     fn sequence(&mut self, out: &mut impl FnMut(Output)) {
         let (leader, epoch) = (self.settled_leader(), self.state.epoch());
         if leader != Some(self.id) {
@@ -198,7 +211,7 @@ impl Replica {
             self.sequencer = Some(Sequencer::new(epoch, self.log_time, &self.settings));
         }
         while let Some(leader) = leader
-            && let Some(relay) = self.front.next_relay()
+            && let Some(relay) = self.handler.next_relay()
         {
             match &mut self.sequencer {
                 Some(sequencer) => _ = sequencer.take(self.boot, relay, self.now),
@@ -236,7 +249,7 @@ impl Replica {
         {
             self.state.apply(&entry, self.boot, &mut self.applied);
             bytes += entry.bytes().max(std::mem::take(&mut self.applied.steps) * BYTES_PER_WORK_STEP);
-            self.front.take_applied(&mut self.applied, &self.state);
+            self.handler.take_applied(&mut self.applied, &self.state);
             if !self.applied.finished.is_empty() {
                 let room = Vec::with_capacity(self.applied.finished.len() * 3 / 2);
                 self.unstored_keys += self.applied.finished.len();
@@ -244,7 +257,6 @@ impl Replica {
             }
         }
         self.has_more = bytes >= APPLY_BYTES_PER_STEP;
-        self.front.note_backlog(self.consensus.has_committed());
         if bytes > 0 {
             self.snapshots.note_applied(bytes);
             self.note_progress();

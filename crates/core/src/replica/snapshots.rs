@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Replica, gossip::in_touch};
+use super::{Replica, reports::in_touch};
 use crate::{
     Code, Index, LogTime, Need, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Roster, state::State,
 };
@@ -15,7 +15,7 @@ const STANDSTILL: Duration = Duration::from_secs(1);
 pub(super) struct Snapshots {
     /// The last entry of the newest snapshot on disk that this replica's log continues from.
     pub(super) saved: Index,
-    /// What the others are told of it. See [`Gossip`](crate::Gossip).
+    /// What the others are told of it. See [`PeerReport`](crate::PeerReport).
     pub(super) shortcut_below: u64,
     applied_bytes: usize,
     /// While a snapshot is being saved, what they will be told of that.
@@ -80,12 +80,12 @@ impl Replica {
     }
 
     pub(super) fn take_any_shortcut(&mut self, out: &mut impl FnMut(Output)) {
-        let ahead = in_touch(&self.gossip, &self.consensus)
-            .filter(|(_, gossip)| self.state.operations() < gossip.shortcut_below);
+        let ahead = in_touch(&self.reports, &self.consensus)
+            .filter(|(_, report)| self.state.operations() < report.shortcut_below);
         // The leader's network is the busiest.
-        let best = ahead.max_by_key(|&(peer, gossip)| (self.consensus.leader() != Some(peer), gossip.shortcut_below));
+        let best = ahead.max_by_key(|&(peer, report)| (self.consensus.leader() != Some(peer), report.shortcut_below));
         if let Some((peer, _)) = best
-            && !self.front.is_open()
+            && !self.handler.is_open()
         {
             self.fetch_snapshot(peer, Need::Shortcut, out);
         }
@@ -94,7 +94,7 @@ impl Replica {
     /// The others can look like a majority and yet commit nothing: one may have a stalled disk, or be fetching too.
     pub(super) fn watch_for_standstill(&mut self) {
         let Snapshots { newest, is_missed, sources, .. } = &mut self.snapshots;
-        if let Some(time) = self.gossip.values().map(|gossip| gossip.time).max().filter(|&time| time > newest.0) {
+        if let Some(time) = self.reports.values().map(|report| report.time).max().filter(|&time| time > newest.0) {
             *newest = (time, self.uptime);
         }
         *is_missed = !sources.is_empty() && (*is_missed || self.uptime > newest.1 + STANDSTILL);
@@ -103,7 +103,7 @@ impl Replica {
     /// A snapshot that is on its way will replace whatever the leader sends meanwhile. Appends that go unanswered stop.
     pub(super) fn can_do_without_log(&self) -> bool {
         let is_fetching = self.snapshots.sources.iter().any(|&source| self.consensus.is_in_touch(source));
-        is_fetching && !self.front.is_open() && !self.snapshots.is_missed && self.consensus.is_spare()
+        is_fetching && !self.handler.is_open() && !self.snapshots.is_missed && self.consensus.is_spare()
     }
 
     pub(super) fn fetch_snapshot(&mut self, from: ReplicaId, need: Need, out: &mut impl FnMut(Output)) {
@@ -128,8 +128,8 @@ impl Replica {
             return;
         }
         tracing::info!(index = image.position().index.0, "continuing from a fetched snapshot");
-        // The entries that are skipped hold verdicts and deliveries that the front will never see.
-        self.close_front(Refusal::new(Code::Recovering, "this replica is catching up; try another"));
+        // The entries that are skipped hold verdicts and deliveries that the handler will never see.
+        self.close_handler(Refusal::new(Code::Recovering, "this replica is catching up; try another"));
         self.snapshots.saved = image.position().index;
         self.state = State::restore(image);
         self.note_progress();

@@ -20,7 +20,7 @@ pub(super) struct Story {
 impl Replica {
     pub(super) fn tell_story(&mut self) {
         let hung_up = self.story.hung_up.take();
-        self.story.has_served |= self.front.is_open();
+        self.story.has_served |= self.handler.is_open();
         let reigns = self.state.reigns();
         if let Some(leader) = self.story.leader.take_if(|leader| self.consensus.leader() != Some(*leader))
             && let Some(reign) = reigns.iter().rfind(|reign| reign.epoch == self.story.told_epoch)

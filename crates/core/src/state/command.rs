@@ -52,7 +52,7 @@ pub enum Directive {
     Introduce(Name),
 }
 
-/// Commands from one front, encoded there and not opened until they are applied.
+/// Commands from one handler, encoded there and not opened until they are applied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parcel {
     pub origin: BootId,
@@ -79,16 +79,16 @@ impl Parcel {
 }
 
 pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;
-/// Encodes the same as a [`Command`], and lets the front keep its submission without copying it.
+/// Encodes the same as a [`Command`], and lets the handler keep its submission without copying it.
 pub(crate) type Outgoing<'a> = CommandOf<&'a Keyed<TransactionSpec>, &'a Keyed<JobSpec>>;
 
-/// What a front asks of the state. Repeating any command is harmless.
+/// What a handler asks of the state. Repeating any command is harmless.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CommandOf<T, J> {
     Begin(T, KeyCheck),
     Enqueue(J, KeyCheck),
     Cancel(KeyId),
-    /// Changes nothing. A front that applies its own barrier has applied all that was acknowledged before it was sent.
+    /// Changes nothing. A handler that applies its own barrier has applied all that was acknowledged before it was sent.
     Barrier,
     OpenShard(OpenShard),
     ShardReport(ShardId, SessionId, ShardReport),
@@ -135,7 +135,7 @@ pub enum Order {
     },
 }
 
-/// A front's word on what its disk held, which spares every replica from reading its own while it applies.
+/// A handler's word on what its disk held, which spares every replica from reading its own while it applies.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct KeyCheck {
     /// The submission's own key was not among those finished by this entry.

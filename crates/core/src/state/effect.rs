@@ -1,4 +1,4 @@
-//! What applying an entry asks the front to do. Every effect follows from committed work.
+//! What applying an entry asks the handler to do. Every effect follows from committed work.
 
 use bytes::Bytes;
 
@@ -24,7 +24,7 @@ pub enum Effect {
     EpochOpened,
     /// A transaction was decided, or a job started.
     Underway(KeyId),
-    /// The shard has a new delivery, which the front that holds it reads with
+    /// The shard has a new delivery, which the handler that holds it reads with
     /// [`State::deliveries_from`](super::State::deliveries_from).
     Deliver(ShardId, DeliveryKind),
     /// Likewise, see [`State::dispatch`](super::State::dispatch).
@@ -94,7 +94,7 @@ pub enum Verdict {
     Accepted,
     /// The key was on record already.
     Duplicate,
-    /// The front's look at its disk is too old to rely on. It must look again.
+    /// The handler's look at its disk is too old to rely on. It must look again.
     CheckAgain,
     /// The job to be cancelled had finished, or had not been submitted. One that is submitted later is not affected.
     NotOpen,

@@ -1,7 +1,7 @@
 //! Decides whether a key is new, without reading the disk.
 //!
-//! The front has looked on its disk as of some entry. What finished after that entry is among the recent keys here;
-//! if the entry is too old for them to cover, the front is asked to look again.
+//! The handler has looked on its disk as of some entry. What finished after that entry is among the recent keys here;
+//! if the entry is too old for them to cover, the handler is asked to look again.
 
 use std::{mem, sync::Arc};
 

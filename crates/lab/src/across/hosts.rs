@@ -42,6 +42,7 @@ impl<'a> Hosts<'a> {
             let mut command = Command::new(env::current_exe()?);
             command.arg(subcommand).arg(out.join(WORKLOAD_FILE)).arg("--history").arg(out.join(HISTORY_FOLDER));
             command.args(["--process", &index.to_string(), "--endpoints", &plan.endpoints().join(",")]);
+            command.args(plan.gateways.iter().map(|address| format!("--gateways={address}")));
             command.args(["--clock-offset-us", &clock::offset().to_string()]);
             command.args(self.local_address.map(|address| format!("--local-address={address}")));
             if let Some(authority) = authority {

@@ -159,6 +159,7 @@ fn combine(accounts: impl Iterator<Item = Account>) -> (Observations, BTreeMap<u
         all.audits = all.audits.or(observations.audits);
         all.disk_mib.extend(observations.disk_mib);
         all.samples.extend(observations.samples);
+        all.gateway_samples.extend(observations.gateway_samples);
         observations.lab_cpu_s.into_iter().for_each(|(kind, cpu_s)| *all.lab_cpu_s.entry(kind).or_default() += cpu_s);
         for (index, part) in own {
             let fault = faults.entry(index).or_insert(Injected { nodes: vec![], evidence: vec![], ..part.clone() });
@@ -183,7 +184,7 @@ fn verify_faults(plan: &Plan, faults: &BTreeMap<usize, Injected>) -> Result<()> 
         };
         ensure!(
             hit(index) == wanted,
-            "the {} at {} s hit {} replicas and not {wanted}, as they did not agree on a leader; \
+            "the {} at {} s hit {} nodes and not {wanted}, as they did not agree on a leader; \
              `gavel-lab check` can still judge what happened",
             fault.action,
             fault.at_s,

@@ -5,14 +5,14 @@
 //! reached, learns when the others reached theirs, and at the end hands in what it recorded.
 //!
 //! `plan` is what all are told alike, `wire` is what passes between them, `skew` corrects a clock and `link` keeps
-//! measuring it. A `share` is either a `replica` or a part of the `hosts`, and `stages` takes it through a run.
+//! measuring it. A `share` is either a `server` (a replica or a gateway) or a part of the `hosts`, and `stages` takes it through a run.
 //! `merge` makes a run's directory of them.
 
 mod hosts;
 mod link;
 pub mod merge;
 mod plan;
-mod replica;
+mod server;
 mod share;
 mod skew;
 pub mod stages;

@@ -100,6 +100,7 @@ impl Share {
         let Account { observations, faults, .. } = &mut account;
         let samples = observations.samples.iter_mut().map(|sample| &mut sample.at);
         samples
+            .chain(observations.gateway_samples.iter_mut().map(|sample| &mut sample.at))
             .chain(observations.exits.iter_mut().map(|exit| &mut exit.at))
             .for_each(|at| *at = corrected(&skew, *at));
         // The checker allows for the hosts' clocks. This one's error goes into the doubt about the fault's edges.

@@ -1,4 +1,4 @@
-//! `gavel-lab share`: takes a replica, or a part of the hosts, through the stages of a run in step with the others.
+//! `gavel-lab share`: takes a replica, a gateway or a part of the hosts, through the stages of a run in step with the others.
 
 use std::{
     fs,
@@ -13,7 +13,7 @@ use super::{
     hosts::Hosts,
     link::Link,
     plan::{Plan, PlanArgs},
-    replica::Replica,
+    server::Server,
     share::{Duty, Share},
     wire::{Account, Stage},
 };
@@ -37,6 +37,9 @@ pub struct Args {
     /// Be this one of --replicas, counted from 0
     #[arg(long, group = "role")]
     replica: Option<u32>,
+    /// Be this one of --gateways, counted from 0
+    #[arg(long, group = "role")]
+    gateway: Option<u32>,
     /// Be this one of the --parts, counted from 0
     #[arg(long, group = "role")]
     part: Option<u32>,
@@ -47,9 +50,10 @@ pub struct Args {
     #[arg(long)]
     data: PathBuf,
     /// The address that a part connects from
-    #[arg(long, conflicts_with = "replica")]
+    #[arg(long, conflicts_with_all = ["replica", "gateway"])]
     local_address: Option<Ipv4Addr>,
-    /// With cluster.tls: a copy of the folder from `gavel certs init replica-1 replica-2 ...`, the same on every machine
+    /// With cluster.tls: a copy of the folder from `gavel certs init replica-1 replica-2 ...` and
+    /// `gavel certs issue --gateway gateway-1 gateway-2 ...`, the same on every machine
     #[arg(long, value_name = "DIR")]
     authority: Option<PathBuf>,
     /// The server's binary [default: the gavel beside this program]
@@ -61,12 +65,16 @@ pub fn run(args: Args) -> Result<()> {
     let plan = Plan::new(args.plan)?;
     let replicas = plan.workload.cluster.replicas;
     ensure!(args.replica.is_none_or(|replica| replica < replicas), "--replica must be below {replicas}");
+    let gateways = plan.gateways.len() as u32;
+    ensure!(args.gateway.is_none_or(|gateway| gateway < gateways), "--gateway must be below {gateways}");
     ensure!(args.part.is_none_or(|part| part < plan.parts), "--part must be below {}", plan.parts);
     ensure!(
         plan.workload.cluster.tls == args.authority.is_some(),
         "pass --authority if and only if cluster.tls is set"
     );
-    let number = args.replica.or(args.part.map(|part| replicas + part)).expect("clap requires one");
+    let gateway = args.gateway.map(|gateway| replicas + gateway);
+    let part = args.part.map(|part| plan.first_part() + part);
+    let number = args.replica.or(gateway).or(part).expect("clap requires one");
     let link = Link::open(args.merge, number, plan.fingerprint())?;
     let folder = format!("{}-{}", link.run, plan.name(number));
     let share = Share {
@@ -83,7 +91,7 @@ pub fn run(args: Args) -> Result<()> {
     fs::write(share.out.join(WORKLOAD_FILE), share.plan.workload.as_run())?;
     let (mut account, outcome) = match args.part {
         Some(part) => perform(Hosts::new(&share, part, args.local_address)),
-        None => perform(Replica::new(&share, gavel_program(args.gavel)?)?),
+        None => perform(Server::new(&share, gavel_program(args.gavel)?)?),
     };
     account.error = outcome.as_ref().err().map(|error| format!("{error:#}"));
     let handed_in = share.hand_in(account, args.merge).context("cannot hand the records in");

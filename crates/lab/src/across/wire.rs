@@ -19,7 +19,7 @@ const MOST_ACCOUNT_BYTES: u64 = 256 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
     Started,
-    /// Its replica takes writes.
+    /// Its replica or gateway takes writes.
     Serving,
     /// Its replica knows of every shard and worker.
     Joined,

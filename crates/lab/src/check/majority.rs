@@ -73,7 +73,7 @@ pub struct Majorities {
     all: Set,
     /// From each moment on: the replicas that have no majority.
     changes: Vec<(Micros, Set)>,
-    /// When each replica may not have been listening to clients.
+    /// When each replica or gateway may not have been listening to clients.
     absences: Vec<(Node, Range<Micros>)>,
 }
 
@@ -115,7 +115,7 @@ impl Majorities {
         };
         let deafening = faults.iter().filter(|fault| !leaves_reachable(fault.action));
         let absences = deafening
-            .filter(|fault| fault.hits_a(Kind::Replica) && !fault.action.is_order())
+            .filter(|fault| (fault.hits_a(Kind::Replica) || fault.hits_a(Kind::Gateway)) && !fault.action.is_order())
             .flat_map(|fault| fault.nodes.iter().map(|&node| (node, fault.began..fault.lifted + START_WITHIN)));
         let outsiders = group
             .replacements
@@ -133,9 +133,9 @@ impl Majorities {
         overlapping.all(|&(_, without)| without & asked == asked)
     }
 
-    /// Whether the replica was running, and within the clients' reach, for the whole of `span`.
-    pub fn can_be_asked(&self, replica: u32, span: Range<Micros>) -> bool {
+    /// Whether the replica or gateway was running, and within the clients' reach, for the whole of `span`.
+    pub fn can_be_asked(&self, server: Node, span: Range<Micros>) -> bool {
         let overlaps = |absence: &Range<Micros>| absence.start <= span.end && span.start <= absence.end;
-        !self.absences.iter().any(|(node, absence)| node.index == replica && overlaps(absence))
+        !self.absences.iter().any(|(node, absence)| *node == server && overlaps(absence))
     }
 }

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
     history::Injected,
-    workload::{Action, ConnectTo, Kind},
+    workload::{Action, ConnectTo, Kind, Node, Workload},
 };
 
 const RESUME_WITHIN: Micros = 5 * SECOND;
@@ -39,21 +39,23 @@ pub fn check(court: &Court, tally: &mut Tally) {
             }
         }
     }
-    check_probes(court, &owed, tally);
+    check_probes(court, &owed, Kind::Replica, tally);
+    check_probes(court, &owed, Kind::Gateway, tally);
 }
 
 /// The same for the probes, which go on even when the load has stopped or its clients do not retry.
-fn check_probes(court: &Court, owed: &[Range<Micros>], tally: &mut Tally) {
+fn check_probes(court: &Court, owed: &[Range<Micros>], kind: Kind, tally: &mut Tally) {
     let mut failures = Vec::new();
     for period in owed {
-        let probes: Vec<_> = tally.probes.iter().filter(|probe| period.contains(&probe.sent)).collect();
+        let probes: Vec<_> =
+            tally.probes.iter().filter(|probe| probe.node.kind == kind && period.contains(&probe.sent)).collect();
         let failing = probes.split(|probe| probe.answer.is_saved() && probe.returned - probe.sent < RESUME_WITHIN);
         failures.extend(failing.filter_map(|run| Some(run.first()?.sent..run.last()?.sent)));
     }
     for failure in failures.into_iter().filter(|span| span.end - span.start > RESUME_WITHIN + court.slack) {
         let at = clock::to_seconds(failure.start - court.began) - court.script.workload.warmup_s;
         let detail = format!(
-            "from {at:.3} s, every replica failed every probe for {} s",
+            "from {at:.3} s, every {kind} failed every probe for {} s",
             clock::to_seconds(failure.end - failure.start)
         );
         tally.violate(Promise::ServiceResumes, "(probes)", detail);
@@ -91,8 +93,10 @@ fn unconfirmed_periods(faults: &[Injected], tally: &Tally) -> Vec<(Set, Range<Mi
         }
         let restarts = fault.action.restarts() || fault.action == Action::FullDisk;
         for replica in members(victims(fault) & tampered).filter(|_| restarts) {
-            let later =
-                tally.probes.iter().filter(|probe| probe.replica == replica as u32 && probe.sent > fault.lifted);
+            let later = tally
+                .probes
+                .iter()
+                .filter(|probe| probe.node == Node::replica(replica as u32) && probe.sent > fault.lifted);
             let confirmed = later.filter(|probe| probe.answer.is_saved()).map(|probe| probe.returned).next();
             periods.push((1 << replica, fault.began..confirmed.unwrap_or(Micros::MAX)));
         }
@@ -100,10 +104,24 @@ fn unconfirmed_periods(faults: &[Injected], tally: &Tally) -> Vec<(Set, Range<Mi
     periods
 }
 
+/// Callers that were given only gateways have no other way to the replicas.
+fn every_gateway_is_out(workload: &Workload, in_force: &[&Injected]) -> bool {
+    let only_slows = |action| matches!(action, Action::Lossy | Action::SlowCpu | Action::SlowLink);
+    let is_out = |index| {
+        let gateway = Node { kind: Kind::Gateway, index };
+        in_force.iter().any(|fault| fault.hits(gateway) && !only_slows(fault.action))
+    };
+    let gateways = workload.processes(Kind::Gateway);
+    gateways > 0 && (0..gateways).all(is_out)
+}
+
 fn is_service_owed(court: &Court, now: Micros, in_force: &[&Injected], unconfirmed: Set) -> bool {
     let workload = &court.script.workload;
     // Transactions alone can all be held up by their shards, through no fault of the replicas'.
     if workload.jobs.rate == 0.0 && in_force.iter().any(|fault| fault.hits_a(Kind::Shard)) {
+        return false;
+    }
+    if every_gateway_is_out(workload, in_force) {
         return false;
     }
     let scene = Scene::new(&court.group, now, in_force.iter().copied());

@@ -33,6 +33,8 @@ pub fn check(trail: &mut Trail) -> bool {
     }
     let late = trail.timing(trail.original.due, Some(trail.original.sent));
     trail.tally.late.extend(late);
+    let error = trail.error_timing();
+    trail.tally.errors.extend(error);
     is_on_record
 }
 
@@ -50,10 +52,8 @@ pub fn check_record(trail: &mut Trail) -> bool {
             None => trail.violate(WorkFinishes, format!("at the end, replica-{replica} said {:?}", read.answer)),
         }
     }
-    if is_absent {
-        trail.require(!was_seen, AcknowledgedWorkSurvives, "it was acknowledged, and at the end it is not found");
-        let is_unseen = trail.arrivals().next().is_none();
-        trail.require(is_unseen, OnlyCommittedWorkIsDelivered, "a participant received it, and it is not on record");
+    if let Some(read) = last.filter(|_| is_absent) {
+        check_absence(trail, read.sent);
     }
     check_reads(trail);
     check_fences(trail);
@@ -61,6 +61,26 @@ pub fn check_record(trail: &mut Trail) -> bool {
     let is_on_record = !is_absent && (was_seen || trail.arrivals().next().is_some());
     trail.tally.counts.keys_on_record += u64::from(is_on_record);
     is_on_record
+}
+
+/// The last read, sent at `read_at`, did not find the key, so nobody may have seen it. Whoever saw it only afterwards
+/// shows no loss: a copy of a call that was in doubt has outlasted the drain, which breaks another promise.
+fn check_absence(trail: &mut Trail, read_at: Micros) {
+    let acknowledged_at = trail.calls().find(|call| call.answer.is_saved()).map(|call| call.returned);
+    let delivered_at = trail.arrivals().next().map(|(at, _)| at);
+    let sightings = [
+        (acknowledged_at, AcknowledgedWorkSurvives, "it was acknowledged, and at the end it is not found"),
+        (delivered_at, OnlyCommittedWorkIsDelivered, "a participant received it, and it is not on record"),
+    ];
+    for (seen_at, promise, detail) in sightings {
+        match seen_at {
+            Some(at) if trail.precedes(read_at, at) => {
+                trail.violate(WorkFinishes, "it appeared only after the last read had been sent");
+            }
+            Some(_) => trail.violate(promise, detail),
+            None => {}
+        }
+    }
 }
 
 /// How far along an answer shows the operation to be. It may never go back.
@@ -173,13 +193,14 @@ fn check_majority(trail: &mut Trail) {
     if call.answer.is_saved() && majorities.lacks_one(replica, call.due - slack..call.returned + slack) {
         trail.violate(NoWriteWithoutMajority, "it was sent and acknowledged while there was no majority to save it");
     }
-    let Some(replica) = replica else { return };
-    trail.tally.probes.push(Probe { replica, sent: call.sent, returned: call.returned, answer: call.answer });
+    let Some(node) = call.asked() else { return };
+    trail.tally.probes.push(Probe { node, sent: call.sent, returned: call.returned, answer: call.answer });
     let span = call.sent - slack..call.returned.min(call.sent + REFUSE_WITHIN) + slack;
-    if majorities.lacks_one(Some(replica), span.clone()) && majorities.can_be_asked(replica, span) {
+    // A gateway owes an error when no replica has a majority.
+    if majorities.lacks_one(replica, span.clone()) && majorities.can_be_asked(node, span) {
         let took = call.returned - call.sent;
         if call.answer == Answer::Silence || took > REFUSE_WITHIN {
-            let detail = format!("replica-{} gave {:?} after {} ms", replica + 1, call.answer, took / 1000);
+            let detail = format!("{node} gave {:?} after {} ms", call.answer, took / 1000);
             trail.violate(ExplicitErrorWithoutMajority, detail);
         } else {
             trail.tally.counts.refusals_without_majority += u64::from(call.answer.code().is_some());

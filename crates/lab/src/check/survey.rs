@@ -32,6 +32,9 @@ pub struct Survey {
     pub quarantines: u64,
     /// When each client that was waiting for an answer had its connection dropped.
     pub interruptions: Vec<Micros>,
+    /// When a connection began to open a stream, and when one changed to a new stream.
+    pub streams_attempted: Vec<Micros>,
+    pub streams_adopted: Vec<Micros>,
     pub(super) rollbacks: BTreeMap<Node, Vec<Rollbacks>>,
 }
 
@@ -65,6 +68,8 @@ impl Survey {
             all.fenced_at_shards += survey.fenced_at_shards;
             all.quarantines += survey.quarantines;
             all.interruptions.extend(survey.interruptions);
+            all.streams_attempted.extend(survey.streams_attempted);
+            all.streams_adopted.extend(survey.streams_adopted);
             all.rollbacks.insert(node, rollbacks);
         }
         Ok(all)
@@ -96,6 +101,8 @@ fn read_process(lives: &[Reader], stock: &Stock) -> Result<Process> {
             match record {
                 Record::Began(began) => process.began = Some(began),
                 Record::Interrupted { .. } => survey.interruptions.push(at),
+                Record::StreamAttempted => survey.streams_attempted.push(at),
+                Record::StreamAdopted => survey.streams_adopted.push(at),
                 Record::Message { to, epoch } => {
                     is_stale = fences.is_stale(to, epoch);
                     survey.stale_messages.extend(is_stale.then_some(at));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rayon::slice::ParallelSliceMut;
 use serde::Serialize;
 
-use crate::{clock::Micros, history::Answer};
+use crate::{clock::Micros, history::Answer, workload::Node};
 
 /// All are counted, but only this many of each kind are spelled out.
 const MOST_VIOLATIONS_EACH: usize = 50;
@@ -66,7 +66,8 @@ impl Timing {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Probe {
-    pub replica: u32,
+    /// A replica or a gateway.
+    pub node: Node,
     pub sent: Micros,
     pub returned: Micros,
     pub answer: Answer,
@@ -87,6 +88,8 @@ pub struct Tally {
     pub applied: Vec<Timing>,
     pub saved: Vec<Timing>,
     pub started: Vec<Timing>,
+    /// From each submission that ended in an error until that error.
+    pub errors: Vec<Timing>,
 }
 
 /// Declares the counters once, so that adding them up cannot miss one.
@@ -114,7 +117,7 @@ counts! {
     status_reads,
     /// Jobs that were started again, or lost, because their worker failed.
     jobs_moved,
-    /// Probes that met a replica without a majority, and got their explicit error.
+    /// Probes that met a replica or gateway without a majority, and got their explicit error.
     refusals_without_majority,
 }
 
@@ -127,8 +130,8 @@ impl Tally {
         }
     }
 
-    fn series(&mut self) -> [&mut Vec<Timing>; 5] {
-        [&mut self.late, &mut self.decided, &mut self.applied, &mut self.saved, &mut self.started]
+    fn series(&mut self) -> [&mut Vec<Timing>; 6] {
+        [&mut self.late, &mut self.decided, &mut self.applied, &mut self.saved, &mut self.started, &mut self.errors]
     }
 
     pub(super) fn absorb_all(&mut self, others: Vec<Self>) {

@@ -5,6 +5,7 @@ use crate::{
     clock::{MILLISECOND, Micros},
     history::{Act, Answer, Call, Purpose, Step},
     script::{Op, Origin},
+    workload::{Kind, Node},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -45,10 +46,19 @@ pub struct Acted {
 pub struct Exchange {
     pub purpose: Purpose,
     pub replica: Option<u8>,
+    pub gateway: Option<u8>,
     pub answer: Answer,
     pub due: Micros,
     pub sent: Micros,
     pub returned: Micros,
+}
+
+impl Exchange {
+    /// The replica or gateway, if only one was asked.
+    pub fn asked(self) -> Option<Node> {
+        let node = |kind, number: Option<u8>| number.map(|number| Node { kind, index: number.into() });
+        node(Kind::Replica, self.replica).or(node(Kind::Gateway, self.gateway))
+    }
 }
 
 pub struct Trail<'a> {
@@ -63,9 +73,17 @@ pub struct Trail<'a> {
 
 fn calls(events: &[Event]) -> impl Iterator<Item = Exchange> + Clone {
     events.iter().filter_map(|event| {
-        let What::Call(Call { purpose, replica, late_us, took_us, answer }) = event.what else { return None };
+        let What::Call(Call { purpose, replica, gateway, late_us, took_us, answer }) = event.what else { return None };
         let sent = event.at - Micros::from(took_us);
-        Some(Exchange { purpose, replica, answer, due: sent - Micros::from(late_us), sent, returned: event.at })
+        Some(Exchange {
+            purpose,
+            replica,
+            gateway,
+            answer,
+            due: sent - Micros::from(late_us),
+            sent,
+            returned: event.at,
+        })
     })
 }
 
@@ -116,9 +134,20 @@ impl<'a> Trail<'a> {
     /// client walked away from.
     pub fn timing(&self, due: Micros, done: Option<Micros>) -> Option<Timing> {
         let is_abandoned = self.original.purpose == Purpose::SubmitOnce && !self.original.answer.is_saved();
-        (self.op.origin() == Origin::Load && !is_abandoned).then(|| Timing {
+        (self.op.origin() == Origin::Load && !is_abandoned).then(|| self.span(due, done))
+    }
+
+    /// How long the load's caller waited, if what it then got was an error.
+    pub fn error_timing(&self) -> Option<Timing> {
+        let last = self.calls().filter(|call| call.purpose.is_original()).last()?;
+        let has_failed = self.op.origin() == Origin::Load && last.answer.code().is_some();
+        has_failed.then(|| self.span(last.sent, Some(last.returned)))
+    }
+
+    fn span(&self, due: Micros, done: Option<Micros>) -> Timing {
+        Timing {
             due_ms: ((due - self.court.began) / MILLISECOND).max(0) as u32,
             took_us: done.map_or(Timing::NEVER, |done| (done - due).clamp(0, Timing::NEVER.into()) as u32),
-        })
+        }
     }
 }

@@ -26,6 +26,7 @@ pub struct Observations {
     /// What the lab's own processes used after the warm-up.
     pub lab_cpu_s: BTreeMap<Kind, f64>,
     pub samples: Vec<Sample>,
+    pub gateway_samples: Vec<GatewaySample>,
     /// Empty if the run was on one machine.
     pub machines: Vec<Machine>,
 }
@@ -92,6 +93,15 @@ pub struct Sample {
     pub truncated_operations: u64,
     pub cpu_s: f64,
     pub rss_mib: f64,
+    pub peak_rss_mib: f64,
+}
+
+/// One gateway's use of the machine up to one moment, over all its lives.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GatewaySample {
+    pub gateway: u32,
+    pub at: Micros,
+    pub cpu_s: f64,
     pub peak_rss_mib: f64,
 }
 

@@ -73,6 +73,10 @@ pub enum Record {
     },
     /// The process has ended in good order, so the file is whole.
     Closed,
+    /// A connection has begun to open a stream, if only to see whether another gateway serves.
+    StreamAttempted,
+    /// A connection has changed to a new stream.
+    StreamAdopted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +84,8 @@ pub struct Call {
     pub purpose: Purpose,
     /// Set if only this replica was asked.
     pub replica: Option<u8>,
+    /// Set if only this gateway was asked.
+    pub gateway: Option<u8>,
     /// From when it was due until it was sent, and from then until it returned.
     pub late_us: u32,
     pub took_us: u32,

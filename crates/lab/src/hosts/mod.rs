@@ -18,7 +18,7 @@ use std::{
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
 use gavel_sdk::{
-    Connection, Options,
+    Connection, Options, StreamEvent,
     proto::{Reply, delivery, reply::Body},
 };
 use gavel_trust::token::Role;
@@ -52,6 +52,9 @@ pub struct HostArgs {
     /// Every replica's address, in the order of their names
     #[arg(long, value_delimiter = ',', required = true)]
     pub endpoints: Vec<String>,
+    /// The gateways' addresses, if the workload has any
+    #[arg(long, value_delimiter = ',')]
+    pub gateways: Vec<String>,
     /// The folder for this process's history file
     #[arg(long)]
     pub history: PathBuf,
@@ -93,11 +96,13 @@ impl Host {
         let (processes, replicas) = (workload.processes(kind), workload.processes(Kind::Replica));
         ensure!(args.process < processes, "this workload has {processes} {kind} processes, numbered from 0");
         ensure!(args.endpoints.len() == replicas as usize, "--endpoints must name all {replicas} replicas");
+        let gateways = workload.processes(Kind::Gateway);
+        ensure!(args.gateways.len() == gateways as usize, "--gateways must name all {gateways} gateways");
         ensure!(workload.cluster.tls == args.authority.is_some(), "pass --authority if and only if cluster.tls is set");
         let role = match kind {
             Kind::Shard => Role::Shard,
             Kind::Worker => Role::Worker,
-            Kind::Client | Kind::Replica => Role::Client,
+            Kind::Client | Kind::Replica | Kind::Gateway => Role::Client,
         };
         let node = Node { kind, index: args.process };
         let header = Header { node, started: clock::now(), clock_error: args.clock_error_us };
@@ -150,11 +155,18 @@ impl Host {
     fn options(&self) -> Result<Options> {
         let cluster = &self.script.workload.cluster;
         // Only the founders: it must learn of any others by itself.
-        let defaults = Options::new(&self.args.endpoints[..cluster.replicas as usize]);
+        let founders = &self.args.endpoints[..cluster.replicas as usize];
+        let defaults = Options::new(if self.args.gateways.is_empty() { founders } else { &self.args.gateways });
+        let history = self.history.clone();
+        let stream_tap = move |event| match event {
+            StreamEvent::Attempted => history.record(Record::StreamAttempted),
+            StreamEvent::Adopted => history.record(Record::StreamAdopted),
+        };
         Ok(Options {
+            stream_tap: Some(Arc::new(stream_tap)),
             credentials: self.keyring.credentials(self.role)?,
             leader_only: cluster.connect_to == ConnectTo::Leader,
-            patience: cluster.patience_ms.map_or(defaults.patience, Duration::from_millis),
+            keepalive_timeout: cluster.patience_ms.map_or(defaults.keepalive_timeout, Duration::from_millis),
             local_address: self.args.local_address,
             ..defaults
         })

@@ -31,7 +31,7 @@ pub fn render(report: &Report) -> String {
         ("Waits in ms, over the whole run", percentiles(report)),
         ("Counts", counts(report)),
         ("Resident memory in MiB", memory(report)),
-        ("Replicas", replicas(report)),
+        ("Replicas and gateways", servers(report)),
         ("Machines", machines(report)),
     ];
     let sections = sections.iter().filter(|(_, body)| !body.is_empty());
@@ -154,6 +154,8 @@ fn counts(report: &Report) -> String {
         ("repeats", counts.repeats + counts.changed_repeats),
         ("status reads", counts.status_reads),
         ("leader changes", report.leader_changes as u64),
+        ("reconnects", report.reconnects as u64),
+        ("errors to callers", report.errors.count as u64),
         ("messages fenced", report.fenced as u64),
         ("operations truncated", report.truncated_operations),
         ("in doubt, then absent", counts.absent),
@@ -164,11 +166,11 @@ fn counts(report: &Report) -> String {
     format!(r#"<div class="counts">{}</div>"#, tiles.concat())
 }
 
-fn replicas(report: &Report) -> String {
-    let rows = report
-        .replicas
-        .iter()
-        .map(|it| [it.name.clone(), format!("{:.1}", it.cpu_s), it.peak_rss_mib.to_string(), it.disk_mib.to_string()]);
+fn servers(report: &Report) -> String {
+    let rows =
+        report.replicas.iter().chain(&report.gateways).map(|it| {
+            [it.name.clone(), format!("{:.1}", it.cpu_s), it.peak_rss_mib.to_string(), it.disk_mib.to_string()]
+        });
     table(["", "CPU seconds", "peak memory, MiB", "disk at the end, MiB"], rows)
 }
 

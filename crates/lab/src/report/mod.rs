@@ -34,6 +34,8 @@ pub struct Report {
     #[serde(flatten)]
     counts: Counts,
     leader_changes: usize,
+    reconnects: usize,
+    connection_attempts: usize,
     fenced: usize,
     fenced_items: u64,
     fenced_at_shards: u64,
@@ -43,9 +45,11 @@ pub struct Report {
     generator_late_ms: Latency,
     transactions: Transactions,
     jobs: Jobs,
+    errors: Errors,
     faults: Vec<FaultReport>,
     epochs: Vec<Epoch>,
-    replicas: Vec<Replica>,
+    replicas: Vec<Server>,
+    gateways: Vec<Server>,
     lab_cpu_s: BTreeMap<Kind, f64>,
     machines: Vec<Machine>,
     workload: Workload,
@@ -70,9 +74,17 @@ struct Jobs {
     started_ms: Latency,
 }
 
+/// Submissions whose caller was given an error.
+#[derive(Serialize)]
+struct Errors {
+    count: usize,
+    waited_ms: Latency,
+}
+
 #[derive(Serialize)]
 struct Second {
     at_s: u32,
+    reconnects: usize,
     generator_late_ms: Latency,
     transactions: Transactions,
     jobs: Jobs,
@@ -85,8 +97,9 @@ struct Epoch {
     leader: Option<String>,
 }
 
+/// A replica or a gateway.
 #[derive(Serialize)]
-struct Replica {
+struct Server {
     name: String,
     cpu_s: f64,
     peak_rss_mib: f64,
@@ -121,6 +134,8 @@ impl Report {
             expectations: Vec::new(),
             counts: tally.counts,
             leader_changes: epochs.iter().skip(1).filter(|epoch| epoch.at_s > -workload.warmup_s).count(),
+            reconnects: figures.count_within(&survey.streams_adopted, measured),
+            connection_attempts: figures.count_within(&survey.streams_attempted, measured),
             fenced: survey.stale_messages.len(),
             fenced_items: survey.stale_items,
             fenced_at_shards: survey.fenced_at_shards,
@@ -130,9 +145,14 @@ impl Report {
             generator_late_ms: Latency::of(&tally.late, measured),
             transactions: figures.transactions(measured),
             jobs: figures.jobs(measured),
+            errors: Errors {
+                count: due_in(&tally.errors, measured).len(),
+                waited_ms: Latency::of(&tally.errors, measured),
+            },
             faults: faults.map(|(number, fault)| FaultReport::new(&figures, number, fault)).collect(),
             epochs,
             replicas,
+            gateways: (0..workload.processes(Kind::Gateway)).map(|gateway| figures.gateway(gateway)).collect(),
             lab_cpu_s: observations.lab_cpu_s.iter().map(|(&kind, &cpu_s)| (kind, hundredths(cpu_s))).collect(),
             machines: observations.machines.clone(),
             workload: workload.clone(),
@@ -212,6 +232,7 @@ impl<'a> Figures<'a> {
         let span = start..(start + 1000).min(self.measured.end);
         Second {
             at_s: (start - self.measured.start) / 1000,
+            reconnects: self.count_within(&self.survey.streams_adopted, &span),
             generator_late_ms: Latency::of(&self.tally.late, &span),
             transactions: self.transactions(&span),
             jobs: self.jobs(&span),
@@ -231,13 +252,34 @@ impl<'a> Figures<'a> {
         self.survey.epochs.iter().map(describe).collect()
     }
 
-    fn replica(&self, replica: u32) -> Replica {
+    fn count_within(&self, moments: &[Micros], span: &Range<u32>) -> usize {
+        let since_start = moments.iter().filter(|&&at| at >= self.survey.began);
+        since_start.filter(|&&at| span.contains(&self.ms(at))).count()
+    }
+
+    fn gateway(&self, gateway: u32) -> Server {
+        let samples = || self.observations.gateway_samples.iter().filter(|sample| sample.gateway == gateway);
+        let cpu_s_at = |ms: u32| {
+            let nearest =
+                samples().min_by_key(|sample| (self.survey.began + Micros::from(ms) * MILLISECOND).abs_diff(sample.at));
+            nearest.map_or(0.0, |sample| sample.cpu_s)
+        };
+        Server {
+            name: Kind::Gateway.name(gateway),
+            cpu_s: hundredths(cpu_s_at(self.measured.end) - cpu_s_at(self.measured.start)),
+            peak_rss_mib: samples().map(|sample| sample.peak_rss_mib).fold(0.0, f64::max),
+            disk_mib: 0.0,
+            truncated_operations: 0,
+        }
+    }
+
+    fn replica(&self, replica: u32) -> Server {
         let samples: Vec<_> = self.observations.samples.iter().filter(|sample| sample.replica == replica).collect();
         let cpu_s_at = |ms: u32| {
             let nearest = samples.iter().min_by_key(|sample| self.ms(sample.at).abs_diff(ms));
             nearest.map_or(0.0, |sample| sample.cpu_s)
         };
-        Replica {
+        Server {
             name: Kind::Replica.name(replica),
             cpu_s: hundredths(cpu_s_at(self.measured.end) - cpu_s_at(self.measured.start)),
             peak_rss_mib: samples.last().map_or(0.0, |sample| sample.peak_rss_mib),

@@ -63,10 +63,12 @@ impl Report {
             lines.push(format!("jobs: {:.0}/s; {saved}; {started}", jobs.per_s));
         }
         lines.push(format!(
-            "{} unanswered, {} unforced aborts, {} leader changes, {} messages fenced; {}",
+            "{} unanswered, {} unforced aborts, {} leader changes, {} reconnects in {} attempts, {} messages fenced; {}",
             counts.unanswered,
             counts.unforced_aborts,
             self.leader_changes,
+self.reconnects,
+self.connection_attempts,
             self.fenced,
             waits("generator late", self.generator_late_ms)
         ));

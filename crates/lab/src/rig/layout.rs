@@ -62,6 +62,7 @@ impl Layout {
         let block: u32 = match node.kind {
             Kind::Replica => 0,
             Kind::Client => 1,
+            Kind::Gateway => 7,
             Kind::Shard => 8,
             Kind::Worker => 128,
         };
@@ -78,8 +79,12 @@ impl Layout {
         self.nodes(Kind::Replica).map(|replica| self.endpoint(replica)).collect()
     }
 
-    fn endpoint(&self, replica: Node) -> String {
-        SocketAddrV4::new(self.address(replica), self.port).to_string()
+    pub fn gateway_endpoints(&self) -> Vec<String> {
+        self.nodes(Kind::Gateway).map(|gateway| self.endpoint(gateway)).collect()
+    }
+
+    fn endpoint(&self, node: Node) -> String {
+        SocketAddrV4::new(self.address(node), self.port).to_string()
     }
 
     /// The folder that stands for a node's disk, and is a mount point if a fault needs that.
@@ -105,7 +110,7 @@ impl Layout {
 
     pub fn create_keyring(&self) -> Result<Keyring> {
         if let Some(folder) = self.authority() {
-            Keyring::create(&folder, &self.cluster, self.nodes(Kind::Replica).map(|replica| replica.to_string()))?;
+            Keyring::create(&folder, &self.cluster, self.nodes(Kind::Replica).chain(self.nodes(Kind::Gateway)))?;
         }
         Keyring::open(self.authority().as_deref())
     }
@@ -141,9 +146,10 @@ impl Layout {
         Ok(())
     }
 
-    pub fn command(&self, node: Node) -> Command {
+    pub fn command(&self, node: Node) -> Result<Command> {
         let subcommand = match node.kind {
-            Kind::Replica => return self.server_command(node),
+            Kind::Replica => return Ok(self.server_command(node)),
+            Kind::Gateway => return self.gateway_command(node),
             Kind::Shard => "shards",
             Kind::Worker => "workers",
             Kind::Client => "load",
@@ -151,6 +157,9 @@ impl Layout {
         let mut command = Command::new(&self.lab);
         command.arg(subcommand).arg(self.out.join(WORKLOAD_FILE));
         command.args(["--process", &node.index.to_string(), "--endpoints", &self.endpoints().join(",")]);
+        for gateway in self.gateway_endpoints() {
+            command.args(["--gateways", &gateway]);
+        }
         // Only for the firewall's sake: a bound socket holds its port for a minute after it closes.
         if self.workload.needs_firewall() {
             command.args(["--local-address", &self.address(node).to_string()]);
@@ -163,7 +172,7 @@ impl Layout {
         if node.kind == Kind::Shard {
             command.arg("--data").arg(self.data(node));
         }
-        command
+        Ok(command)
     }
 
     fn server_command(&self, replica: Node) -> Command {
@@ -177,7 +186,22 @@ impl Layout {
         if let Some(authority) = self.authority() {
             command.arg("--certs").arg(authority.join(replica.to_string()));
         }
-        command.args(&self.workload.cluster.server_flags);
+        command.args(self.workload.replica_flags());
         command
+    }
+
+    fn gateway_command(&self, gateway: Node) -> Result<Command> {
+        // Only the founders: it must learn of any others by itself.
+        let replicas: Vec<_> = self.founders().map(|founder| self.endpoint(founder)).collect();
+        let mut command = Command::new(&self.gavel);
+        command.args(["gateway", "--name", &gateway.to_string(), "--cluster", &self.cluster]);
+        command.args(["--listen", &self.endpoint(gateway), "--replicas", &replicas.join(",")]);
+        command.args(self.workload.gateway_flags());
+        Keyring::open(self.authority().as_deref())?.secure_gateway(
+            &mut command,
+            gateway,
+            &self.out.join(DATA_FOLDER),
+        )?;
+        Ok(command)
     }
 }

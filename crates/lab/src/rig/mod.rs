@@ -10,6 +10,7 @@ pub mod sandbox;
 pub mod slow;
 pub mod sys;
 mod throttle;
+pub mod usage;
 mod volume;
 
 use std::{collections::BTreeMap, fs, mem, thread, time::Duration};
@@ -20,11 +21,11 @@ use nix::sys::signal::Signal;
 
 use self::{
     clients::Clients, layout::Layout, monitor::Monitor, process::Process, sandbox::Janitor, slow::Slowdowns,
-    volume::Volume,
+    usage::Usage, volume::Volume,
 };
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
-    history::Exit,
+    history::{Exit, GatewaySample},
     workload::{Action, Kind, Node},
 };
 
@@ -49,6 +50,8 @@ pub struct Member {
     pub has_backup: bool,
     pub volume: Option<Volume>,
     pub slowdowns: Slowdowns,
+    /// Only a gateway's is measured here. The monitor measures the replicas.
+    usage: Usage,
 }
 
 pub struct Rig {
@@ -72,9 +75,10 @@ impl Rig {
         let janitor = Janitor::hire(&layout.witnesses, &Vec::from_iter(freezable.map(|node| layout.disk(node))))?;
         fs::create_dir(&layout.witnesses).context("cannot make a folder for the witnesses in /dev/shm")?;
         if let Some(limit) = layout.workload.cluster.replica_packets_per_s {
-            throttle::install(layout.nodes(Kind::Replica).map(|replica| layout.address(replica)), limit)?;
+            let addresses = |kind| Vec::from_iter(layout.nodes(kind).map(|node| layout.address(node)));
+            throttle::install(&addresses(Kind::Replica), &addresses(Kind::Gateway), limit)?;
         }
-        let monitor = Monitor::start(layout.endpoints(), &layout.create_keyring()?)?;
+        let monitor = Monitor::start(layout.endpoints(), &layout.create_keyring()?, None)?;
         let mut members = BTreeMap::new();
         for node in with_disks() {
             fs::create_dir_all(layout.disk(node))?;
@@ -82,7 +86,7 @@ impl Rig {
             let volume = needs_volume.then(|| Volume::create(layout.disk(node))).transpose()?;
             members.insert(node, Member { volume, ..Member::default() });
         }
-        for node in with_disks().chain(layout.nodes(Kind::Worker)) {
+        for node in with_disks().chain(layout.nodes(Kind::Gateway)).chain(layout.nodes(Kind::Worker)) {
             let slowdowns = Slowdowns::prepare(&layout.workload, node.kind, layout.outgoing_packets(node))?;
             members.entry(node).or_default().slowdowns = slowdowns;
         }
@@ -118,14 +122,14 @@ impl Rig {
 
     pub fn start(&mut self, node: Node, flags: &[&str]) -> Result<()> {
         ensure!(!self.monitor.is_interrupted(), "interrupted");
-        let mut command = self.layout.command(node);
+        let mut command = self.layout.command(node)?;
         command.args(flags);
         let log = self.layout.log(node);
         let mut process = self.member(node).slowdowns.spawn(command, &log, node.kind == Kind::Client)?;
         match node.kind {
             Kind::Replica => self.monitor.started(node.index, process.id()),
             Kind::Client => self.clients.attach(&mut process),
-            Kind::Shard | Kind::Worker => {}
+            Kind::Gateway | Kind::Shard | Kind::Worker => {}
         }
         let member = self.member(node);
         (member.process, member.pauses) = (Some(process), 0);
@@ -174,6 +178,10 @@ impl Rig {
         members.filter_map(|(_, member)| process::cpu_seconds(member.process.as_ref()?.id())).sum()
     }
 
+    pub fn gateway_samples(&self) -> Vec<GatewaySample> {
+        self.members.values().flat_map(|member| member.usage.samples.clone()).collect()
+    }
+
     /// Supervises until `done`, and returns false if that takes longer than `within`.
     pub fn wait(&mut self, within: Micros, mut done: impl FnMut(&mut Self) -> bool) -> Result<bool> {
         let deadline = clock::now().saturating_add(within);
@@ -202,6 +210,9 @@ impl Rig {
     fn supervise(&mut self, node: Node) -> Result<()> {
         let (log, member) = (self.layout.log(node), self.members.get_mut(&node).expect("members are never removed"));
         member.volume.as_ref().map(Volume::top_up).transpose()?;
+        if let Some(process) = member.process.as_ref().filter(|_| node.kind == Kind::Gateway) {
+            member.usage.measure(node.index, process.id());
+        }
         let Some(status) = member.process.as_mut().filter(|_| member.downs == 0).and_then(Process::exit_status) else {
             return Ok(());
         };

@@ -3,6 +3,7 @@
 //! What they say steers the run and is shown in the report. No promise is judged kept on their word.
 
 use std::{
+    net::IpAddr,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,7 +12,7 @@ use std::{
 };
 
 use anyhow::Result;
-use gavel_sdk::{Admin, Credentials, proto::Status};
+use gavel_sdk::{Admin, Connection, Credentials, Options, proto::Status};
 use gavel_trust::token;
 use tokio::{
     runtime::{Builder, Runtime},
@@ -60,7 +61,8 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn start(endpoints: Vec<String>, keyring: &Keyring) -> Result<Self> {
+    /// It watches from `local_address`, if that is given.
+    pub fn start(endpoints: Vec<String>, keyring: &Keyring, local_address: Option<IpAddr>) -> Result<Self> {
         let credentials = keyring.credentials(token::Role::Admin)?;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let entered = runtime.enter();
@@ -69,13 +71,10 @@ impl Monitor {
             let (mut signal, interrupted) = (signal(kind)?, interrupted.clone());
             runtime.spawn(async move { interrupted.store(signal.recv().await.is_some(), Relaxed) });
         }
+        let options = Options { credentials: credentials.clone(), local_address, ..Options::new(&endpoints) };
         let replicas: Vec<_> = endpoints.iter().map(|_| Shared::default()).collect();
         for (replica, (endpoint, shared)) in (0..).zip(endpoints.iter().zip(&replicas)) {
-            runtime.spawn(watch(
-                replica,
-                Admin::with_credentials(endpoint, ANSWER_WITHIN, &credentials)?,
-                shared.clone(),
-            ));
+            runtime.spawn(watch(replica, Admin::with_options(endpoint, ANSWER_WITHIN, &options)?, shared.clone()));
         }
         drop(entered);
         Ok(Self { runtime, endpoints, credentials, replicas, interrupted })
@@ -99,6 +98,14 @@ impl Monitor {
     pub fn leader_named(&self, replica: u32, since: Micros) -> Option<String> {
         let named = self.replicas[replica as usize].lock().named.clone();
         named.filter(|&(_, asked_at)| asked_at > since).map(|(leader, _)| leader)
+    }
+
+    /// Whether the gateway welcomes a stream, for which it must have found a replica that serves.
+    pub fn serves(&self, gateway: &str) -> bool {
+        let options =
+            Options { fixed_endpoints: true, credentials: self.credentials.clone(), ..Options::new([gateway]) };
+        let welcomed = async { Connection::with_options(options)?.ready().await };
+        matches!(self.runtime.block_on(async { tokio::time::timeout(ANSWER_WITHIN, welcomed).await }), Ok(Ok(())))
     }
 
     pub fn samples(&self) -> Vec<Sample> {

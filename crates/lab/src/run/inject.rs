@@ -167,7 +167,9 @@ impl Active {
     pub fn describe(&self) -> String {
         let Injected { action, nodes, .. } = &self.injected;
         match nodes[0].kind {
-            Kind::Replica => format!("{action} of {}", Vec::from_iter(nodes.iter().map(Node::to_string)).join(", ")),
+            Kind::Replica | Kind::Gateway => {
+                format!("{action} of {}", Vec::from_iter(nodes.iter().map(Node::to_string)).join(", "))
+            }
             Kind::Client => format!("{action} of {} clients", nodes.len()),
             kind => format!("{action} of {} {kind} processes", nodes.len()),
         }

@@ -38,6 +38,7 @@ pub fn run(workload: Workload, out: &Path, gavel: Option<PathBuf>) -> Result<()>
     let outcome = exercise(&mut rig, &progress, &mut observations);
     // Even after an error, since they may explain it.
     observations.samples = rig.monitor.samples();
+    observations.gateway_samples = rig.gateway_samples();
     observations.exits = rig.exits.clone();
     observations.write(&out.join(OBSERVATIONS_FILE))?;
     outcome.with_context(|| format!("the run was cut short; the logs are in {}", out.join(LOGS_FOLDER).display()))
@@ -126,6 +127,12 @@ fn bring_up(rig: &mut Rig, progress: &Progress) -> Result<()> {
     rig.start_all(Kind::Replica)?;
     let serving = |rig: &mut Rig| rig.leader().is_some() && every_replica(rig, |status| status.unavailable.is_none());
     await_start(rig, serving).context("the replicas did not form a cluster")?;
+
+    progress.stage("starting the gateways");
+    rig.start_all(Kind::Gateway)?;
+    for gateway in rig.layout.gateway_endpoints() {
+        await_start(rig, |rig| rig.monitor.serves(&gateway)).context("a gateway did not begin to serve")?;
+    }
 
     progress.stage("starting the shards and workers");
     rig.start_all(Kind::Shard)?;

@@ -87,6 +87,7 @@ impl<'a> Timetable<'a> {
             Target::Leader => (leader, leader),
             Target::Follower => (None, leader),
             Target::Any(_) => (None, None),
+            Target::Named(node) => return Ok(Some(vec![node])),
             Target::VictimsOf(earlier) => return Ok(Some(victims_of(earlier).into())),
         };
         let excepted = self.workload.excepted(index).map(victims_of).unwrap_or_default();

@@ -1,9 +1,9 @@
-//! `--set` and `--scale`.
+//! What is done to a workload as it is read: `--set`, `--scale`, and spelling out rolling faults.
 
 use anyhow::{Context, Result, ensure};
 use toml::Value;
 
-use super::Workload;
+use super::{Fault, Workload};
 
 pub(super) fn with_settings(workload: &Workload, settings: &[String]) -> Result<Workload> {
     let mut document = Value::try_from(workload)?;
@@ -51,6 +51,23 @@ pub(super) fn scale(workload: &mut Workload, factor: f64) -> Result<()> {
     for expectation in workload.expect.iter_mut().filter(|expectation| expectation.scales) {
         expectation.at_least = expectation.at_least.map(|bound| bound * factor);
         expectation.at_most = expectation.at_most.map(|bound| bound * factor);
+    }
+    Ok(())
+}
+
+/// Replaces each fault that has `one_every_s` by one for each node. It must follow scaling, which decides the gateways.
+pub(super) fn unroll(workload: &mut Workload) -> Result<()> {
+    for fault in std::mem::take(&mut workload.fault) {
+        let Some(every_s) = fault.one_every_s else {
+            workload.fault.push(fault);
+            continue;
+        };
+        let fits = matches!(fault.target.as_str(), "replica" | "gateway") && fault.count == 1 && every_s > 0.0;
+        ensure!(fits, "one_every_s must be above 0, and needs target = \"replica\" or \"gateway\", and no count");
+        for node in workload.servers().filter(|node| node.kind.to_string() == fault.target) {
+            let at_s = fault.at_s + f64::from(node.index) * every_s;
+            workload.fault.push(Fault { at_s, target: node.to_string(), one_every_s: None, ..fault.clone() });
+        }
     }
     Ok(())
 }

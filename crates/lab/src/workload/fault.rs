@@ -33,6 +33,8 @@ pub struct Fault {
     pub search_disk: bool,
     /// For `slow_cpu`: how long the process runs in each period.
     pub running_ms: u32,
+    /// It stands for one fault on each replica or gateway in turn, this far apart.
+    pub one_every_s: Option<f64>,
 }
 
 impl Default for Fault {
@@ -52,6 +54,7 @@ impl Default for Fault {
             file: None,
             search_disk: false,
             running_ms: 20,
+            one_every_s: None,
         }
     }
 }
@@ -62,6 +65,8 @@ pub enum Target {
     Leader,
     Follower,
     Any(Kind),
+    /// A replica or gateway, by its name.
+    Named(Node),
     /// Those of the earlier fault with this number.
     VictimsOf(usize),
 }
@@ -72,14 +77,24 @@ impl Workload {
         Some(match self.fault[fault].target.as_str() {
             "leader" => Target::Leader,
             "follower" => Target::Follower,
-            // Every gateway is part of a replica, and a leader's holds the fewest connections.
-            "gateway" => Target::Follower,
+            // Every gateway is then part of a replica, and a leader's holds the fewest connections.
+            "gateway" if self.processes(Kind::Gateway) == 0 => Target::Follower,
+            "gateway" => Target::Any(Kind::Gateway),
             "replica" => Target::Any(Kind::Replica),
             "shard" => Target::Any(Kind::Shard),
             "worker" => Target::Any(Kind::Worker),
             "client" => Target::Any(Kind::Client),
-            name => Target::VictimsOf(self.fault_named(name, fault)?),
+            name => match self.fault_named(name, fault) {
+                Some(earlier) => Target::VictimsOf(earlier),
+                None => Target::Named(self.servers().find(|server| server.to_string() == name)?),
+            },
         })
+    }
+
+    /// The founding replicas, and then the gateways.
+    pub fn servers(&self) -> impl Iterator<Item = Node> + use<> {
+        let gateways = (0..self.processes(Kind::Gateway)).map(|index| Node { kind: Kind::Gateway, index });
+        (0..self.cluster.replicas).map(Node::replica).chain(gateways)
     }
 
     pub fn target(&self, fault: usize) -> Target {
@@ -89,7 +104,7 @@ impl Workload {
     pub fn target_kind(&self, fault: usize) -> Kind {
         match self.target(fault) {
             Target::Leader | Target::Follower => Kind::Replica,
-            Target::Any(kind) => kind,
+            Target::Any(kind) | Target::Named(Node { kind, .. }) => kind,
             Target::VictimsOf(earlier) => self.target_kind(earlier),
         }
     }
@@ -104,7 +119,7 @@ impl Workload {
     }
 
     pub fn needs_firewall(&self) -> bool {
-        let kinds = [Kind::Replica, Kind::Shard, Kind::Worker];
+        let kinds = [Kind::Replica, Kind::Gateway, Kind::Shard, Kind::Worker];
         self.cluster.replica_packets_per_s.is_some()
             || kinds.into_iter().any(|kind| self.has_fault(kind, Action::needs_firewall))
     }
@@ -179,12 +194,13 @@ pub enum Kind {
     Shard,
     Worker,
     Client,
+    Gateway,
 }
 
 impl Kind {
-    /// Replicas are named from 1, and everything else from 0.
+    /// Replicas and gateways are named from 1, and everything else from 0.
     pub fn name(self, number: u32) -> String {
-        format!("{self}-{}", number + u32::from(self == Self::Replica))
+        format!("{self}-{}", number + u32::from(matches!(self, Self::Replica | Self::Gateway)))
     }
 }
 
@@ -219,7 +235,7 @@ impl Node {
 impl fmt::Display for Node {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.kind {
-            Kind::Replica => f.write_str(&self.kind.name(self.index)),
+            Kind::Replica | Kind::Gateway => f.write_str(&self.kind.name(self.index)),
             kind => write!(f, "{kind}s-{}", self.index),
         }
     }

@@ -4,6 +4,7 @@
 
 mod edit;
 mod fault;
+mod flags;
 mod mix;
 mod validate;
 
@@ -21,6 +22,10 @@ const CLIENTS_PER_LOAD_PROCESS: u32 = 2_000;
 const UNBATCHED_RATE_PER_LOAD_PROCESS: f64 = 3_000.0;
 const BATCHED_RATE_PER_LOAD_PROCESS: f64 = 40_000.0;
 const CLIENTS_THAT_BATCH: u32 = 8;
+/// The sizing rule of `docs/operations.md`.
+const MOST_CONNECTIONS_WITHOUT_GATEWAYS: u32 = 1_000;
+const CONNECTIONS_PER_GATEWAY: u32 = 3_000;
+const PACKETS_PER_OPERATION: f64 = 20.0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -43,6 +48,9 @@ pub struct Workload {
 #[serde(default, deny_unknown_fields)]
 pub struct Cluster {
     pub replicas: u32,
+    /// 0 means only those that the replicas embed. If absent, as many as the connections call for.
+    pub gateways: Option<u32>,
+    pub gateway_home: GatewayHome,
     pub shards: u32,
     pub workers: u32,
     pub worker_slots: u32,
@@ -56,6 +64,7 @@ pub struct Cluster {
     pub load_processes: Option<u32>,
     pub patience_ms: Option<u64>,
     pub replica_packets_per_s: Option<u32>,
+    pub window_mib: Option<u32>,
     pub server_flags: Vec<String>,
 }
 
@@ -63,6 +72,13 @@ pub struct Cluster {
 #[serde(rename_all = "snake_case")]
 pub enum ConnectTo {
     Any,
+    Leader,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GatewayHome {
+    Follower,
     Leader,
 }
 
@@ -145,6 +161,7 @@ impl Workload {
         let written: Self = toml::from_str(text)?;
         let mut workload = edit::with_settings(&written, settings)?;
         edit::scale(&mut workload, scale)?;
+        edit::unroll(&mut workload)?;
         // A stable sort, because faults that are due together fire in the file's order.
         workload.fault.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         workload.phase.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
@@ -178,6 +195,7 @@ impl Workload {
             Kind::Replica => {
                 cluster.replicas + self.fault.iter().filter(|it| it.action == Action::Replace).count() as u32
             }
+            Kind::Gateway => cluster.gateways.unwrap_or_else(|| self.recommended_gateways()),
             Kind::Shard => cluster.shards.div_ceil(cluster.shards_per_process),
             Kind::Worker => cluster.workers.div_ceil(cluster.workers_per_process),
             Kind::Client => cluster.load_processes.unwrap_or_else(|| {
@@ -190,12 +208,31 @@ impl Workload {
         }
     }
 
+    /// One for each client, and one for each process of shards or workers.
+    pub fn connections(&self) -> u32 {
+        self.cluster.clients + self.processes(Kind::Shard) + self.processes(Kind::Worker)
+    }
+
+    /// Enough for the connections and for the packets, and a spare.
+    /// With `connect_to = "leader"`, all use the leader's embedded one.
+    fn recommended_gateways(&self) -> u32 {
+        let packets_per_s = PACKETS_PER_OPERATION * self.peak_factor() * self.rate();
+        let machines_at = |limit| (packets_per_s / f64::from(limit)).ceil() as u32;
+        let for_packets = self.cluster.replica_packets_per_s.map_or(0, machines_at);
+        let embedded_suffice = self.connections() <= MOST_CONNECTIONS_WITHOUT_GATEWAYS && for_packets <= 1;
+        if self.cluster.connect_to == ConnectTo::Leader || embedded_suffice {
+            return 0;
+        }
+        let for_connections = self.connections().div_ceil(CONNECTIONS_PER_GATEWAY);
+        for_connections.max(for_packets).max(2).saturating_add(1)
+    }
+
     /// The numbers of the shards, workers or clients that live in one process.
     pub fn hosted(&self, kind: Kind, process: u32) -> Range<u32> {
         let cluster = &self.cluster;
         let chunk = |size: u32, all: u32| process * size..((process + 1) * size).min(all);
         match kind {
-            Kind::Replica => process..process + 1,
+            Kind::Replica | Kind::Gateway => process..process + 1,
             Kind::Shard => chunk(cluster.shards_per_process, cluster.shards),
             Kind::Worker => chunk(cluster.workers_per_process, cluster.workers),
             Kind::Client => {
@@ -235,6 +272,8 @@ impl Default for Cluster {
     fn default() -> Self {
         Self {
             replicas: 5,
+            gateways: None,
+            gateway_home: GatewayHome::Follower,
             shards: 8,
             workers: 16,
             worker_slots: 16,
@@ -248,6 +287,7 @@ impl Default for Cluster {
             load_processes: None,
             patience_ms: None,
             replica_packets_per_s: None,
+            window_mib: None,
             server_flags: Vec::new(),
         }
     }

@@ -2,10 +2,12 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Action, KeyStyle, Kind, SLOW_CPU_PERIOD_MS, Workload};
+use super::{Action, KeyStyle, Kind, SLOW_CPU_PERIOD_MS, Target, Workload};
 
 /// An operation's number has ten bits for the process that made it.
 const MOST_LOAD_PROCESSES: u32 = 1024;
+/// Each has an address in one block.
+const MOST_GATEWAYS: u32 = 250;
 
 pub(super) fn validate(workload: &Workload) -> Result<()> {
     let Workload { cluster, transactions, jobs, keys, .. } = workload;
@@ -48,6 +50,7 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
     ensure!(workload.duration_s.is_finite() && workload.duration_s > 0.0, "duration_s must be above 0");
     ensure!((1..=9).contains(&cluster.replicas), "cluster.replicas must be from 1 to 9");
     ensure!(workload.processes(Kind::Replica) <= 16, "with their replacements, there can be 16 replicas at most");
+    ensure!(workload.processes(Kind::Gateway) <= MOST_GATEWAYS, "cluster.gateways must be {MOST_GATEWAYS} at most");
     ensure!(workload.rate() > 0.0, "there is no traffic; set transactions.rate or jobs.rate");
     let most = cluster.clients.min(MOST_LOAD_PROCESSES);
     ensure!((1..=most).contains(&workload.processes(Kind::Client)), "cluster.load_processes must be from 1 to {most}");
@@ -71,7 +74,7 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     use Action::*;
     let fault = &workload.fault[index];
     let target = workload.find_target(index);
-    target.context("target must be leader, follower, replica, gateway, shard, worker, client or an earlier name")?;
+    target.context("target must be leader, follower, replica, gateway, shard, worker, client, or a name")?;
     let kind = workload.target_kind(index);
     ensure!((0.0..workload.duration_s).contains(&fault.at_s), "at_s must be from 0 to below duration_s");
     ensure!(fault.for_s.is_finite() && fault.for_s >= 0.0, "for_s must be 0 or more");
@@ -81,10 +84,14 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     if let Some(name) = &fault.except {
         ensure!(workload.excepted(index).is_some(), "no earlier fault is named {name:?}");
     }
-    ensure!(!fault.action.is_order() || fault.count == 1, "its count must be 1");
+    let has_one_victim = fault.action.is_order() || matches!(target, Some(Target::Named(_)));
+    ensure!(!has_one_victim || fault.count == 1, "its count must be 1");
     let applies = match kind {
         _ if fault.action.is_order() => kind == Kind::Replica,
         Kind::Replica | Kind::Client => true,
+        Kind::Gateway => {
+            matches!(fault.action, Kill | Pause | Stop | Isolate | Split | Deafen | Strand | Lossy | SlowCpu | SlowLink)
+        }
         Kind::Shard => !matches!(fault.action, Strand | CutLink | Hold | LossyPeers | SlowLink),
         Kind::Worker => !matches!(
             fault.action,
@@ -133,6 +140,8 @@ mod tests {
             ("[[fault]]\ndo = 'melt'", &[], "melt"),
             ("[[fault]]\ntarget = 'nobody'", &[], "target must be"),
             ("[[fault]]\ndo = 'full_disk'\ntarget = 'worker'", &[], "nothing to a worker"),
+            ("[[fault]]\ndo = 'wipe'\ntarget = 'gateway'", &["cluster.gateways=2"], "nothing to a gateway"),
+            ("[[fault]]\none_every_s = 1", &[], "one_every_s"),
             ("[[fault]]\ndo = 'slow_cpu'\nrunning_ms = 100", &[], "running_ms"),
         ] {
             let error = format!("{:#}", parse(text, settings, 1.0).unwrap_err());
@@ -146,6 +155,33 @@ mod tests {
         let workload = parse("[[fault]]", &settings, 0.1).unwrap();
         assert_eq!((workload.cluster.workers, workload.cluster.shards, workload.transactions.rate), (10, 2, 10.0));
         assert_eq!((workload.keys.style, workload.fault[0].for_s), (KeyStyle::Text, 1.5));
+    }
+
+    #[test]
+    fn gateways_follow_the_packets_where_those_are_limited() {
+        for (limit, gateways) in [(4_500, 11), (4_499, 12), (44_999, 3), (45_000, 0)] {
+            let limit = format!("cluster.replica_packets_per_s={limit}");
+            let workload = parse("", &["transactions.rate=1500", "jobs.rate=750", &limit], 1.0).unwrap();
+            assert_eq!(workload.processes(Kind::Gateway), gateways, "{limit}");
+        }
+    }
+
+    #[test]
+    fn gateways_follow_the_connections_unless_they_are_given() {
+        let gateways = |settings: &[&str]| parse("", settings, 1.0).unwrap().processes(Kind::Gateway);
+        // The default shards and workers make 24 connections.
+        assert_eq!(gateways(&["cluster.clients=976"]), 0);
+        assert_eq!(gateways(&["cluster.clients=977"]), 3);
+        assert_eq!(gateways(&["cluster.clients=22576"]), 9);
+        assert_eq!(gateways(&["cluster.clients=22576", "cluster.connect_to=leader"]), 0);
+        assert_eq!(gateways(&["cluster.clients=22576", "cluster.gateways=0"]), 0);
+    }
+
+    #[test]
+    fn a_rolling_fault_hits_each_node_once() {
+        let workload = parse("[[fault]]\ntarget = 'gateway'\none_every_s = 2", &["cluster.gateways=2"], 1.0).unwrap();
+        let faults = Vec::from_iter(workload.fault.iter().map(|fault| (fault.at_s, fault.target.as_str())));
+        assert_eq!(faults, [(10.0, "gateway-1"), (12.0, "gateway-2")]);
     }
 
     #[test]

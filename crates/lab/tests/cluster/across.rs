@@ -89,6 +89,46 @@ fn shares_with_skewed_clocks_merge_into_one_checked_run() {
     assert!(fs::read_to_string(lab.out.join("report.html")).unwrap().contains("part-1"));
 }
 
+/// One gateway is beside a replica, and one is alone. A share fails if the rules of a fault matched no packet.
+#[test]
+fn shares_run_secured_gateways_and_inject_their_faults() {
+    let workload = r#"
+        warmup_s = 1
+        duration_s = 12
+        cluster = { replicas = 3, shards = 4, workers = 4, clients = 20, tls = true }
+        transactions = { rate = 100 }
+        jobs = { rate = 100 }
+        fault = [
+            { at_s = 1, do = "slow_link", target = "gateway", count = 2, for_s = 1.5 },
+            { at_s = 3, do = "strand", target = "replica-1", for_s = 1 },
+            { at_s = 4.5, do = "deafen", target = "replica-2", for_s = 1 },
+            { at_s = 6, do = "isolate", target = "gateway-1", for_s = 1 },
+            { at_s = 8, do = "kill", target = "gateway", one_every_s = 2, for_s = 0.5 },
+        ]
+    "#;
+    let operator = r#"
+        PATH=$PATH:/usr/sbin:/sbin:${1%/*}
+        ip link set lo up && ip address add 10.9.0.1/24 dev lo || exit
+        gavel certs init replica-1 replica-2 replica-3 --authority authority || exit
+        gavel certs issue --gateway gateway-1 gateway-2 --authority authority || exit
+        plan="workload.toml --parts 1 --replicas 10.9.0.1:7401,10.9.0.2:7401,10.9.0.3:7401"
+        plan="$plan --gateways 10.9.0.1:7405,10.9.0.4:7405"
+        for role in "--part 0 --local-address 10.9.0.9" --replica=0 --replica=1 --replica=2 --gateway=0 --gateway=1; do
+            "$1" share $plan --merge 127.0.0.1:7400 --out shares --data data --authority authority $role &
+        done
+        "$1" merge $plan --listen 127.0.0.1:7400 --out .
+    "#;
+    let lab = Lab::new();
+    if operate(&lab, workload, operator) {
+        let report = lab.report();
+        assert_eq!(report["faults"][5]["nodes"][0], "gateway-2");
+        assert!(report["reconnects"].as_u64() >= Some(28), "every connection lost its gateway");
+        for gateway in [&report["gateways"][0], &report["gateways"][1]] {
+            assert!(gateway["cpu_s"].as_f64() > Some(0.0), "{gateway}");
+        }
+    }
+}
+
 /// A share fails if a fault of its own stopped, delayed or dropped nothing.
 #[test]
 fn shares_inject_the_slow_faults_and_leave_no_rules_behind() {

@@ -3,9 +3,9 @@
 use crate::lab::{Lab, lacked_privileges, text, workload};
 
 /// Small enough for two cores: 12 shards, 40 workers and 900 operations a second.
-const SMALL: &[&str] = &["--scale", "0.02"];
+pub const SMALL: &[&str] = &["--scale", "0.02"];
 
-fn passes(name: &str, flags: &[&str]) {
+pub fn passes(name: &str, flags: &[&str]) {
     let lab = Lab::new();
     let output = lab.run(&workload(name), flags).output().unwrap();
     if !lacked_privileges(&text(&output)) {

@@ -2,6 +2,7 @@
 
 mod across;
 mod faults;
+mod gateways;
 mod lab;
 mod secured;
 mod slow;

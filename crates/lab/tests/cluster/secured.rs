@@ -37,6 +37,14 @@ fn a_secured_run_is_checked_like_any_other() {
 }
 
 #[test]
+fn a_secured_run_may_have_gateways() {
+    let lab = Lab::new();
+    let output = lab.run(&lab.write_workload(WORKLOAD), &["--set", "cluster.gateways=2"]).output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    assert_eq!(lab.report()["gateways"].as_array().unwrap().len(), 2);
+}
+
+#[test]
 fn shares_run_beyond_loopback_with_and_without_tls() {
     let lab = Lab::new();
     let tried = lab.in_namespaces(&["true"]);

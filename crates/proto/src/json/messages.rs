@@ -28,7 +28,7 @@ object!(Problem, |problem| { code: problem.code().name(), detail });
 object!(Transaction, |transaction| {
     key,
     state: transaction.state().name(),
-    epoch, duplicate, applied,
+    epoch, duplicate, resent, applied,
     reason: transaction.reason(),
     parts, jobs,
 });
@@ -43,7 +43,7 @@ object!(PartStatus, |part| {
 object!(Job, |job| {
     key,
     state: job.state().name(),
-    queue, attempts, duplicate,
+    queue, attempts, duplicate, resent,
     result: Opaque(&job.result),
     error: non_empty(&job.error),
     retry_of: non_empty(&job.retry_of),
@@ -83,13 +83,16 @@ object!(Status, |status| {
     leader: non_empty(&status.leader),
     unavailable, replicas, members, first_index, last_index, commit_index, applied_index, snapshot_index,
     applied_operations, uncommitted_operations, truncated_operations, open_transactions, undelivered_decisions,
-    open_jobs, shards, workers, streams,
+    open_jobs, shards, workers, streams, gateways,
+    gateway: non_empty(&status.gateway),
 });
 
 object!(ClusterView, |view| {
     cluster, seen_by, seen_at_ms, takes_writes, summary, warnings, replicas, open_transactions, open_jobs, shards,
-    workers, oldest_open_ms,
+    workers, oldest_open_ms, gateways,
 });
+
+object!(GatewayView, |gateway| { name, address, home, streams, delay_ms, draining, silent });
 
 object!(ReplicaView, |replica| {
     name, address, votes, condition_for_ms, unavailable, epoch, applied_index, lag_ms, streams, version, started_at_ms,

@@ -74,13 +74,16 @@ impl Endpoint {
 
     /// Connects when first used. Each call takes at most `timeout`.
     pub(crate) fn connect_lazily(&self, timeout: Duration) -> Grpc {
+        GavelClient::with_interceptor(self.channel(timeout), self.credentials.clone())
+    }
+
+    pub(crate) fn channel(&self, timeout: Duration) -> Channel {
         let transport = self.transport.clone().connect_timeout(timeout).timeout(timeout);
-        let channel = if self.credentials.has_tls() {
+        if self.credentials.has_tls() {
             transport.connect_with_connector_lazy(self.tls_connector())
         } else {
             transport.connect_lazy()
-        };
-        GavelClient::with_interceptor(channel, self.credentials.clone())
+        }
     }
 
     /// Tonic's own would build the TLS settings anew for each endpoint, and never read the CA file again.

@@ -1,4 +1,4 @@
-// Calls the replica that served this page, and no other.
+// Calls the replica or gateway that served this page, and no other.
 
 const ANSWER_WITHIN_MS = 3000;
 const TOKEN = "gavel-token";
@@ -28,7 +28,7 @@ export async function call(path, { method = "GET", query = {}, hasPayloads = fal
     response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, { method, headers, signal, cache: "no-store" });
     body = JSON.parse(await response.text(), hasPayloads ? exactly : undefined);
   } catch {
-    throw new Problem("unreachable", "this replica did not answer");
+    throw new Problem("unreachable", "there was no answer");
   }
   if (!response.ok) throw new Problem(body.code, body.detail);
   return body;

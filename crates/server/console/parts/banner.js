@@ -4,6 +4,8 @@ import { cluster } from "../lib/cluster.js";
 import { h, muted, patch } from "../lib/dom.js";
 import { clock } from "../lib/format.js";
 
+const CUT_OFF = "This gateway cannot reach any replica";
+
 function show(tone, headline, detail, ...notices) {
   const verdict = h("div", { class: `verdict ${tone}` }, h("h1", null, headline), muted(detail));
   patch(document.getElementById("banner"), verdict, notices);
@@ -24,12 +26,15 @@ export function showCluster() {
   patch(document.getElementById("source"), `Cluster ${id}, as ${seen_by} sees it. Times are UTC.`);
 }
 
-export function showUnreachable() {
-  if (!cluster.view) return show("bad", "This replica is not answering", "Still trying.");
-  const { seen_by, seen_at_ms } = cluster.view;
+export function showUnreachable(error) {
+  // Only a gateway refuses to show the cluster for this reason.
+  const isCutOff = error.code === "no_quorum";
+  if (!cluster.view) return show("bad", isCutOff ? CUT_OFF : `${location.host} is not answering`, "Still trying.");
+  const { seen_by, seen_at_ms, gateways } = cluster.view;
+  const source = gateways.find(({ address }) => address === location.host)?.name ?? seen_by;
   const detail = `What you see is from ${clock(seen_at_ms)}, and is not being updated. Still trying.`;
-  const advice = "This page comes from that one replica. The cluster may be well without it.";
-  show("bad", `${seen_by} is not answering`, detail, h("p", { class: "notice bad" }, advice, linksToOthers()));
+  const advice = "This page comes from that one node. The cluster may be well without it.";
+  show("bad", isCutOff ? CUT_OFF : `${source} is not answering`, detail, h("p", { class: "notice bad" }, advice, linksToOthers()));
 }
 
 export function showLocked(onclick) {

@@ -1,4 +1,4 @@
-// The cluster at a glance: its load, its replicas, and who has led.
+// The cluster at a glance: its load, its replicas and gateways, and who has led.
 
 import { call } from "../lib/api.js";
 import { STUCK_AFTER_MS, cluster, latest } from "../lib/cluster.js";
@@ -6,7 +6,7 @@ import { badge, card, choice, h, muted, patch, toned } from "../lib/dom.js";
 import { bytes, compact, compare, count, duration, moment } from "../lib/format.js";
 import { epochLane, replicaLane } from "../parts/lanes.js";
 import { plot } from "../parts/plot.js";
-import { table } from "../parts/table.js";
+import { numberColumn, table, textColumn } from "../parts/table.js";
 
 const SPANS = [1, 2, 5, 10].map((minutes) => [minutes * 60_000, `${minutes} min`]);
 let span = 120_000;
@@ -80,6 +80,24 @@ function replicaColumns(period) {
   ];
 }
 
+function gatewayState({ silent, draining, home }) {
+  if (silent) return badge("silent");
+  if (draining) return badge("draining", "recovering");
+  return home ? badge("serving", "follower") : badge("waiting", "recovering");
+}
+
+const GATEWAY_COLUMNS = [
+  textColumn("Gateway", "name", { width: 140, cell: ({ name }) => h("b", null, name) }),
+  { title: "State", width: 164, cell: gatewayState },
+  textColumn("Address", "address"),
+  textColumn("Home", "home", { hint: "The replica that it sends its work to." }),
+  numberColumn("Streams", "streams", { cell: ({ silent, streams }) => count(silent ? null : streams) }),
+  numberColumn("Delay", "delay_ms", {
+    hint: "How much the gateway itself delays its traffic. One that is far slower than the rest is drained.",
+    cell: ({ silent, delay_ms }) => duration(silent ? null : delay_ms),
+  }),
+];
+
 const EPOCH_COLUMNS = [
   { title: "Epoch", width: 140, cell: ({ epoch }) => h("b", null, epoch) },
   { title: "Leader", width: 164, cell: ({ leader }) => leader },
@@ -99,6 +117,7 @@ export function overview() {
   const [figures, reasons] = [h("section", { class: "card tiles" }), h("div", { class: "reasons" })];
   const plots = PLOTS.map(plot);
   const replicas = table({ columns: replicaColumns(() => period) });
+  const gateways = table({ columns: GATEWAY_COLUMNS, empty: "None runs by itself, so each replica serves its own connections.", pageSize: 10 });
   const reigns = table({ columns: EPOCH_COLUMNS, empty: "No leader has been elected yet.", pageSize: 5 });
 
   function draw() {
@@ -109,6 +128,7 @@ export function overview() {
     patch(figures, tiles(view, latest(samples, to)));
     plots.forEach((each) => each.show(period));
     replicas.show(view.replicas.toSorted((a, b) => compare(a.name, b.name)));
+    gateways.show(view.gateways.toSorted((a, b) => compare(a.name, b.name)));
     const refusing = view.replicas.filter((it) => it.unavailable && !["silent", "removed"].includes(it.condition));
     patch(reasons, refusing.map(({ name, unavailable }) => h("p", null, h("b", null, name), `: ${unavailable.detail}`)));
   }
@@ -127,6 +147,7 @@ export function overview() {
     figures,
     card({ title: "Replicas", note: "and how each has been", tools, kind: "replicas" }, replicas.element, reasons),
     h("div", { class: "columns" }, plots.map(({ element }) => element)),
+    card({ title: "Gateways", note: "which hold the connections", kind: "gateways" }, gateways.element),
     card({ title: "Epochs", note: "one for each leader, newest first" }, reigns.element),
   ];
   return { content, refresh };

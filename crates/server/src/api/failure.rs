@@ -1,7 +1,8 @@
 //! Errors as `application/problem+json`.
 
 use axum::{
-    http::{HeaderValue, Method, StatusCode, Uri, header},
+    body::Body,
+    http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header},
     response::{IntoResponse, Response},
 };
 use gavel_proto::{Code, Problem};
@@ -49,6 +50,15 @@ impl IntoResponse for Failure {
         }
         response
     }
+}
+
+pub(crate) fn is_grpc(headers: &HeaderMap) -> bool {
+    headers.get(header::CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"))
+}
+
+/// The problem, in the protocol that the request came in.
+pub(crate) fn refuse(problem: Problem, is_grpc: bool) -> Response {
+    if is_grpc { tonic::Status::from(problem).into_http::<Body>() } else { Failure::from(problem).into_response() }
 }
 
 pub(crate) fn invalid(detail: String) -> Failure {

@@ -1,39 +1,57 @@
-//! The public API: gRPC and HTTP/JSON on one port, both over the same [`Service`] and the [`Monitor`] that watches it.
+//! The public API: gRPC and HTTP/JSON on one port.
+//!
+//! Streams and calls about a key go to the process's gateway, and from there over a `link` to a replica, which may be
+//! in the same process. Everything else is for a replica's [`Service`], or for the [`Monitor`] that watches it,
+//! and a gateway that runs by itself reaches those through its [`Proxy`].
 
+mod acceptor;
 mod access;
 mod backup;
-mod cork;
+mod calls;
 mod decode;
-mod doorman;
 mod drain;
 mod exchange;
 mod failure;
-mod gate;
 mod grpc;
 mod http;
+mod link;
 mod members;
 mod monitor;
+mod proxy;
 mod service;
 mod stopwatches;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use axum::middleware;
+use axum::{Router, middleware};
+use gavel_core::Name;
 use gavel_proto::limits;
 use gavel_storage::KeyStore;
-use tokio::net::TcpSocket;
+use tokio::{net::TcpSocket, sync::watch};
 use tonic::service::Routes;
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::{Config, group::Group, handle::Handle, tcp};
+use crate::{
+    Config, GatewayConfig, Security,
+    gateway::{GatewayHandle, dialer::Dialer},
+    group::Group,
+    handle::Handle,
+    tcp,
+    trust::Trust,
+};
 use access::{Passes, Policy};
-pub(crate) use gate::most_connections;
-use grpc::gavel_server::{GavelServer, SERVICE_NAME};
-use monitor::Monitor;
+use grpc::{
+    Grpc, Process, ReplicaApi,
+    gavel_server::{GavelServer, SERVICE_NAME},
+};
+use monitor::{Monitor, metrics::GatewayMetrics};
+use proxy::Proxy;
 use service::Service;
 
-/// When a replica fails, thousands of its clients arrive here at once.
+/// How long a process that has finished stays up, so that its last answers get out.
+pub(crate) const LAST_ANSWERS: Duration = Duration::from_millis(50);
+/// When a gateway fails, thousands of its clients arrive here at once.
 const ACCEPT_BACKLOG: u32 = 16_384;
 /// Anybody may send one, and all that it holds is the name of a service.
 const HEALTH_CHECK_BYTES: usize = 256;
@@ -41,7 +59,7 @@ const HEALTH_CHECK_BYTES: usize = 256;
 const REFLECTION_REQUEST_BYTES: usize = 1024;
 const REPORT_HEALTH_EVERY: Duration = Duration::from_millis(100);
 
-/// Dials are refused until [`serve`] listens.
+/// Connections are refused until the socket is served.
 pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpSocket> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -56,7 +74,7 @@ fn cannot_listen(address: SocketAddr) -> String {
     format!("cannot listen on {address}; free that port, or choose another with --listen")
 }
 
-/// `address` is where clients reach this replica.
+/// Serves a replica and the gateway embedded in it. `address` is where clients reach them.
 pub(crate) async fn serve(
     socket: TcpSocket,
     core: Handle,
@@ -65,49 +83,93 @@ pub(crate) async fn serve(
     config: &Config,
     address: String,
 ) -> anyhow::Result<()> {
-    doorman::wait_to_open(&core).await;
-    let listener = socket.listen(ACCEPT_BACKLOG).with_context(|| cannot_listen(config.listen))?;
-    tcp::acknowledge_with_answers((&listener).into());
     let trust = group.trust.clone();
-    let policy = match trust.clone() {
-        Some(trust) => Policy::Tokens(Passes::start(group.cluster.clone(), trust, core.revoked())),
-        None if config.security.insecure => Policy::Insecure,
-        None => Policy::Loopback,
-    };
+    let policy = policy(&config.security, &group.cluster, trust.clone(), core.revoked());
+    let gateway = GatewayHandle::start(gavel_gateway::Settings {
+        cluster: group.cluster.clone(),
+        name: group.own.name.to_string(),
+        address: address.clone(),
+        is_embedded: true,
+        home_policy: Default::default(),
+    });
     let service = Arc::new(Service::new(core, keys, group));
-    let monitor = Arc::new(Monitor::new(service.clone(), address, config.data.clone()));
+    let monitor = Arc::new(Monitor::new(service.clone(), gateway.clone(), address, config.data.clone()));
+    tokio::spawn(link::serve_embedded(service.clone(), policy.clone(), gateway.clone()));
+
+    let replica = ReplicaApi { service: service.clone(), monitor: monitor.clone(), policy: policy.clone() };
+    let grpc = Grpc { gateway, process: Process::Replica(replica) };
+    let (routes, health) = routes(grpc, http::replica_routes(service.clone(), monitor.clone()), policy)?;
+    let listener = socket.listen(ACCEPT_BACKLOG).with_context(|| cannot_listen(config.listen))?;
+    let most_connections = config.tuning.max_connections as usize;
+    tokio::select! {
+        () = acceptor::serve(&listener, most_connections, routes, trust) => unreachable!("it never completes"),
+        () = monitor.keep_watch() => unreachable!("it never completes"),
+        () = report_health(health, async || service.check_ready().await.is_ok()) => unreachable!("it never completes"),
+    }
+}
+
+/// Serves a gateway that runs by itself.
+pub(crate) async fn serve_gateway(
+    socket: TcpSocket,
+    gateway: GatewayHandle,
+    dialer: Arc<Dialer>,
+    trust: Option<Trust>,
+    config: &GatewayConfig,
+) -> anyhow::Result<()> {
+    let policy = policy(&config.security, &config.cluster, trust.clone(), dialer.revoked.subscribe());
+    let proxy = Proxy { cluster: config.cluster.clone(), name: config.name.clone(), gateway: gateway.clone(), dialer };
+    let proxy = Arc::new(proxy);
+    let metrics = GatewayMetrics::new(config, gateway.clone(), trust.clone());
+    let grpc = Grpc { gateway: gateway.clone(), process: Process::Gateway(proxy.clone()) };
+    let (routes, health) = routes(grpc, http::standalone_routes(proxy, metrics), policy)?;
+    let listener = socket.listen(ACCEPT_BACKLOG).with_context(|| cannot_listen(config.listen))?;
+    let is_ready = async || gateway.with(|gateway| gateway.unready()).is_none();
+    tokio::select! {
+        () = acceptor::serve(&listener, config.max_connections as usize, routes, trust) => unreachable!("it never completes"),
+        () = report_health(health, is_ready) => unreachable!("it never completes"),
+    }
+}
+
+fn policy(
+    security: &Security,
+    cluster: &str,
+    trust: Option<Trust>,
+    revoked: watch::Receiver<BTreeSet<Name>>,
+) -> Policy {
+    match trust {
+        Some(trust) => Policy::Tokens(Passes::start(cluster.into(), trust, revoked)),
+        None if security.insecure => Policy::Insecure,
+        None => Policy::Loopback,
+    }
+}
+
+/// Everything that the port serves, behind the access rules. `own_routes` are those of this kind of process.
+fn routes(grpc: Grpc, own_routes: Router, policy: Policy) -> anyhow::Result<(Router, HealthReporter)> {
+    let http = http::gateway_routes(grpc.gateway.clone()).merge(own_routes);
     let (reporter, health) = tonic_health::server::health_reporter();
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(gavel_proto::DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let grpc = Routes::new(
-        GavelServer::new(grpc::Grpc { service: service.clone(), monitor: monitor.clone() })
-            .max_decoding_message_size(limits::FRAME_BYTES),
-    )
-    .add_service(health.max_decoding_message_size(HEALTH_CHECK_BYTES))
-    .add_service(reflection().build_v1()?.max_decoding_message_size(REFLECTION_REQUEST_BYTES))
-    .add_service(reflection().build_v1alpha()?.max_decoding_message_size(REFLECTION_REQUEST_BYTES));
+    let service = GavelServer::new(grpc);
+    let link = service.clone().max_decoding_message_size(limits::LINK_FRAME_BYTES);
+    let grpc = Routes::new(service.max_decoding_message_size(limits::FRAME_BYTES))
+        .add_service(health.max_decoding_message_size(HEALTH_CHECK_BYTES))
+        .add_service(reflection().build_v1()?.max_decoding_message_size(REFLECTION_REQUEST_BYTES))
+        .add_service(reflection().build_v1alpha()?.max_decoding_message_size(REFLECTION_REQUEST_BYTES));
     let guard = middleware::from_fn_with_state(policy, access::guard);
     // Without the last step, each request would build its route anew.
-    let routes =
-        grpc.into_axum_router().merge(http::router(service.clone(), monitor.clone())).layer(guard).with_state(());
-
-    let doorman = doorman::Doorman::default();
-    tokio::select! {
-        () = gate::serve(&listener, &doorman, routes, trust) => unreachable!("it never completes"),
-        () = doorman.keep(&listener, &service.core) => unreachable!("it never completes"),
-        () = monitor.keep_watch() => unreachable!("it never completes"),
-        () = report_health(reporter, &service) => unreachable!("it never completes"),
-    }
+    Ok((
+        grpc.into_axum_router().route_service("/gavel.v1.Gavel/Link", link).merge(http).layer(guard).with_state(()),
+        reporter,
+    ))
 }
 
-async fn report_health(reporter: HealthReporter, service: &Service) {
+async fn report_health(reporter: HealthReporter, is_ready: impl AsyncFn() -> bool) {
     let mut reported = None;
     loop {
-        let status =
-            if service.check_ready().await.is_ok() { ServingStatus::Serving } else { ServingStatus::NotServing };
+        let status = if is_ready().await { ServingStatus::Serving } else { ServingStatus::NotServing };
         if reported.replace(status) != Some(status) {
             reporter.set_service_status("", status).await;
             reporter.set_service_status(SERVICE_NAME, status).await;

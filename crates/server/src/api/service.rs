@@ -1,11 +1,11 @@
 //! What the API does, apart from how it is spoken.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use gavel_core::{
     Index, Input, JobState, KeyId, Record, Replica, Role, Status,
     consensus::Standing,
-    front::{Reply, Request},
+    handler::{Reply, Request},
     state::{Order, Wish},
 };
 use gavel_proto::{self as proto, Code, Membership, Problem, limits, reply, request::Body};
@@ -13,13 +13,8 @@ use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
 use tokio::sync::Semaphore;
 
-use super::access::Caller;
-use crate::{
-    group::Group,
-    handle::Handle,
-    meters::{METERS, Operation},
-    wire,
-};
+use super::{access::Caller, monitor::gateways};
+use crate::{group::Group, handle::Handle, wire};
 
 const DEFAULT_PAGE: u32 = 100;
 const LARGEST_PAGE: u32 = 1000;
@@ -53,7 +48,7 @@ impl Service {
         Self { core, sender, keys, backups, disk_reads, group }
     }
 
-    /// Puts one request to the front, on a stream of its own.
+    /// Puts one request to the handler, on a stream of its own.
     async fn ask(&self, request: Request, bytes: usize) -> Result<Reply> {
         let (stream, mut replies) = self.core.open_stream();
         stream.send(vec![(0, request)], stream.reserve(1, bytes).await);
@@ -80,27 +75,6 @@ impl Service {
     pub(super) async fn call(&self, caller: &Caller, body: Body) -> Result<Reply> {
         let bytes = body.encoded_len();
         self.ask(caller.request(Some(body), &self.group.cluster)?, bytes).await
-    }
-
-    /// For a client's own request, which is timed, or counted as refused.
-    async fn metered_call(&self, caller: &Caller, body: Body) -> Result<Reply> {
-        let (started, bytes) = (Instant::now(), body.encoded_len());
-        let request = caller.request(Some(body), &self.group.cluster).inspect_err(|why| METERS.note_refusal(why))?;
-        let operation = Operation::of(&request);
-        let reply = self.ask(request, bytes).await.inspect_err(|why| METERS.note_refusal(why))?;
-        operation.inspect(|&operation| METERS.requests(operation).observe(started.elapsed()));
-        Ok(reply)
-    }
-
-    pub(super) async fn transaction(&self, caller: &Caller, body: Body) -> Result<proto::Transaction> {
-        match self.sender.reply(self.metered_call(caller, body).await?) {
-            reply::Body::Transaction(transaction) => Ok(transaction),
-            other => unreachable!("a transaction's key was answered with {other:?}"),
-        }
-    }
-
-    pub(super) async fn job(&self, caller: &Caller, body: Body) -> Result<proto::Job> {
-        Ok(self.as_job(self.metered_call(caller, body).await?))
     }
 
     pub(super) fn as_job(&self, reply: Reply) -> proto::Job {
@@ -289,6 +263,8 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
         shards: state.shards().len() as u64,
         workers: state.worker_count() as u64,
         streams: status.streams as u64,
+        gateways: gateways::linked(replica, &group.own.name),
+        gateway: String::new(),
     }
 }
 

@@ -1,17 +1,17 @@
-//! Times the requests on one stream, from when they are read to when their answers are ready to send.
+//! Times the requests on one link, from when they are read to when their answers are ready to send.
 
 use std::{sync::Mutex, time::Instant};
 
 use foldhash::HashMap;
-use gavel_core::front::Request;
+use gavel_core::handler::Request;
 use gavel_proto::{Reply, reply::Body};
 
 use crate::meters::{METERS, Operation};
 
-/// A stream that has gone idle keeps room for no more than this.
+/// A link that has gone idle keeps room for no more than this.
 const IDLE_CAPACITY: usize = 64;
 
-/// Every call gets one answer, so this holds no more than the front does.
+/// Every call is answered or released, so this holds no more than the handler does.
 #[derive(Default)]
 pub(super) struct Stopwatches(Mutex<HashMap<u64, (Operation, Instant)>>);
 
@@ -24,7 +24,11 @@ impl Stopwatches {
         }
     }
 
-    pub(super) fn stop(&self, replies: &[Reply]) {
+    pub(super) fn cancel(&self, id: u64) {
+        self.0.lock().expect("nothing panics under this lock").remove(&id);
+    }
+
+    pub(super) fn stop<'a>(&self, replies: impl Iterator<Item = &'a Reply>) {
         let mut running = self.0.lock().expect("nothing panics under this lock");
         if running.is_empty() {
             return;

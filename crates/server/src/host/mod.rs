@@ -27,6 +27,8 @@ use crate::{
 
 /// How often the core's timers are looked at when nothing arrives.
 const TICK: Duration = Duration::from_millis(4);
+/// The same while a frame for a gateway is waiting for its time.
+const FINE_TICK: Duration = Duration::from_micros(200);
 /// The most events taken between two drains.
 const EVENTS_PER_STEP: usize = 1024;
 
@@ -81,7 +83,7 @@ impl Host {
     fn run(mut self) -> Result<()> {
         hurry();
         while !self.replica.has_stopped() {
-            let first = self.events.recv_timeout(if self.replica.has_more() { Duration::ZERO } else { TICK }).ok();
+            let first = self.events.recv_timeout(self.longest_wait()).ok();
             // Counted before the clock is read, so that nothing is stamped with a time from before it arrived.
             let waiting = self.events.len().min(EVENTS_PER_STEP);
             self.replica.advance(now(self.started));
@@ -111,6 +113,14 @@ impl Host {
         Ok(())
     }
 
+    fn longest_wait(&self) -> Duration {
+        match (self.replica.has_more(), self.replica.holds_frames()) {
+            (true, _) => Duration::ZERO,
+            (false, true) => FINE_TICK,
+            (false, false) => TICK,
+        }
+    }
+
     fn publish_revocations(&self) {
         let revoked = self.replica.state().revoked();
         if revoked.len() != self.revoked.borrow().len() {
@@ -125,7 +135,7 @@ impl Outputs {
             Output::Send(to, envelopes) => self.peers.send(to, envelopes),
             Output::Adopt(roster) => self.group.adopt(roster),
             Output::Introduce(member) => self.group.note_stranger(member),
-            Output::Reply(stream, terms, replies) => self.replies.send(stream, terms, replies),
+            Output::Reply(stream, frame) => self.replies.send(stream, frame),
             Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),
             Output::Trim { snapshot, wanted_after } => self.log.send(log::Task::Trim { snapshot, wanted_after }),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use gavel_core::{
     Code, Input, Refusal, StreamId,
-    front::{Reply, Terms},
+    handler::{Frame, Reply},
 };
 use tokio::sync::{Semaphore, mpsc};
 
@@ -16,10 +16,9 @@ const LARGE_ANSWER_BYTES: usize = 4 << 10;
 const LARGE_ANSWERS_BYTES: usize = 256 << 20;
 /// What a reply is taken to cost until it is sent, besides what it quotes.
 const REPLY_BYTES: usize = 512;
-/// Each stream's own room for replies, so that those who read nothing cannot take it from those who do.
-const OWN_REPLIES_BYTES: usize = 2 << 20;
-/// The room that all streams share beyond that.
-const SHARED_REPLIES_BYTES: usize = 128 << 20;
+/// Each link's room for unread replies. It holds an answer to every call that a replica takes, since one entry may
+/// answer them all. None is shared, or a gateway that reads nothing could have the others' links closed.
+const UNREAD_BYTES: usize = 128 << 20;
 
 enum Errand {
     Open(mpsc::Sender<Replies>),
@@ -58,8 +57,8 @@ impl Dispatcher {
     }
 
     /// Withholds the large answers that there is no room for.
-    pub(super) fn send(&mut self, stream: StreamId, terms: Terms, items: Vec<(u64, Reply)>) {
-        let mut replies = Replies { items: items.into(), terms, shares: Vec::new() };
+    pub(super) fn send(&mut self, stream: StreamId, Frame { status, directory, items }: Frame) {
+        let mut replies = Replies { items: items.into(), status, directory, shares: Vec::new() };
         for (_, reply) in &mut replies.items {
             let Reply::Status { status, .. } = reply else { continue };
             if let bytes @ LARGE_ANSWER_BYTES.. = status.bytes() {
@@ -91,27 +90,25 @@ struct Queue {
 
 impl Queue {
     fn new(unread: mpsc::Sender<Replies>) -> Self {
-        Self { unread, room: Arc::new(Semaphore::new(OWN_REPLIES_BYTES)) }
+        Self { unread, room: Arc::new(Semaphore::new(UNREAD_BYTES)) }
     }
 
     /// Returns whether there was room.
-    fn push(&self, mut replies: Replies, shared: &Arc<Semaphore>) -> bool {
+    fn push(&self, mut replies: Replies) -> bool {
         let cost = |(_, reply): &(u64, Reply)| match reply {
             // A large answer has paid for the rest already.
             Reply::Status { status, .. } => REPLY_BYTES + status.bytes().min(LARGE_ANSWER_BYTES),
             _ => REPLY_BYTES,
         };
         let bytes = replies.items.iter().map(cost).sum::<usize>().try_into().unwrap_or(u32::MAX);
-        let share = [&self.room, shared].into_iter().find_map(|room| room.clone().try_acquire_many_owned(bytes).ok());
-        share.is_some_and(|share| {
-            replies.shares.push(share);
-            self.unread.try_send(replies).is_ok()
-        })
+        let Ok(share) = self.room.clone().try_acquire_many_owned(bytes) else { return false };
+        replies.shares.push(share);
+        self.unread.try_send(replies).is_ok()
     }
 }
 
 async fn run_errands(mut batches: mpsc::UnboundedReceiver<Vec<(StreamId, Errand)>>, core: Handle) {
-    let (mut queues, shared) = (HashMap::default(), Arc::new(Semaphore::new(SHARED_REPLIES_BYTES)));
+    let mut queues = HashMap::default();
     while let Some(batch) = batches.recv().await {
         for (stream, errand) in batch {
             match errand {
@@ -119,7 +116,7 @@ async fn run_errands(mut batches: mpsc::UnboundedReceiver<Vec<(StreamId, Errand)
                 Errand::Close => _ = queues.remove(&stream),
                 Errand::Send(replies) => {
                     // Nothing may be skipped on a stream, so one that is not being read is closed.
-                    if queues.get(&stream).is_some_and(|queue| !queue.push(replies, &shared)) {
+                    if queues.get(&stream).is_some_and(|queue| !queue.push(replies)) {
                         queues.remove(&stream);
                         core.send(Input::StreamClosed(stream));
                     }

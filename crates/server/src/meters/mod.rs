@@ -13,13 +13,13 @@ use std::{
 
 use gavel_core::{
     Milestone,
-    front::{Action, Request},
+    handler::{Action, Request},
 };
 use gavel_proto::{Code, Problem};
 
 use histogram::Histogram;
 
-/// A process runs one replica.
+/// A process runs one replica, or one gateway.
 pub(crate) static METERS: LazyLock<Meters> = LazyLock::new(Meters::default);
 
 const CODES: usize = 32;
@@ -30,6 +30,10 @@ pub(crate) struct Meters {
     requests: [Histogram; Operation::ALL.len()],
     refusals: [AtomicU64; CODES],
     shedding: Mutex<Option<(Instant, Problem)>>,
+    /// Those that are open on the API port, the most that it takes, and how many it has closed for lack of room.
+    pub(crate) connections: AtomicU64,
+    pub(crate) connection_limit: AtomicU64,
+    pub(crate) connections_refused: AtomicU64,
     pub(crate) log_syncs: Histogram,
     pub(crate) key_look_ups: Histogram,
     pub(crate) snapshot_saves: Histogram,

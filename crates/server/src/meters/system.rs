@@ -13,6 +13,7 @@ pub(crate) struct Space {
     pub(crate) size_bytes: u64,
 }
 
+#[derive(Debug)]
 pub(crate) struct Usage {
     pub(crate) cpu_seconds: f64,
     pub(crate) core_cpu_seconds: f64,
@@ -21,8 +22,6 @@ pub(crate) struct Usage {
     pub(crate) threads: u64,
     pub(crate) open_files: u64,
     pub(crate) max_files: u64,
-    /// By the part of the data directory.
-    pub(crate) data_bytes: [(&'static str, u64); 4],
 }
 
 pub(crate) fn space(data: &Path) -> Option<Space> {
@@ -30,7 +29,7 @@ pub(crate) fn space(data: &Path) -> Option<Space> {
     Some(Space { free_bytes: volume.f_bavail * volume.f_frsize, size_bytes: volume.f_blocks * volume.f_frsize })
 }
 
-pub(crate) fn usage(data: &Path) -> Usage {
+pub(crate) fn usage() -> Usage {
     let own = Stat::read(Path::new("/proc/self"));
     let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten();
     let core = entries("/proc/self/task").map(|task| Stat::read(&task.path())).find(|stat| stat.0.contains("(core)"));
@@ -42,8 +41,12 @@ pub(crate) fn usage(data: &Path) -> Usage {
         threads: own.field(20),
         open_files: entries("/proc/self/fd").count() as u64,
         max_files: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
-        data_bytes: ["log", "snapshot", "keys", "damaged"].map(|part| (part, bytes_under(&data.join(part)))),
     }
+}
+
+/// By the part of the data directory.
+pub(crate) fn data_bytes(data: &Path) -> [(&'static str, u64); 4] {
+    ["log", "snapshot", "keys", "damaged"].map(|part| (part, bytes_under(&data.join(part))))
 }
 
 /// Files that vanish meanwhile count for nothing.

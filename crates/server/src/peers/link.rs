@@ -1,8 +1,13 @@
 //! One TCP connection between two replicas: a greeting, and then checksummed frames.
+//!
+//! Two releases must be able to run side by side. So the greeting settles on the highest version that both speak, and
+//! within a version a reader ignores a kind of message that it does not know, and any bytes after a message's end.
+//! A new message, or a field at the end of one, therefore needs no new version if it is harmless to miss.
 
 use std::{
     io::{self, Read},
     net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs},
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -17,8 +22,8 @@ use crate::{
     tcp,
 };
 
-/// Raised whenever the encoding of anything that replicas exchange changes.
-const VERSION: u32 = 7;
+/// The versions of the replicas' protocol that this build speaks.
+const VERSIONS: RangeInclusive<u32> = 8..=8;
 const FRAME_BYTES: usize = 32 << 20;
 /// A full network can take most of this over a round trip, and that is no time to be without a link.
 const CONNECT_WITHIN: Duration = Duration::from_millis(900);
@@ -73,26 +78,26 @@ impl Link {
         socket.connect_timeout(&address.into(), CONNECT_WITHIN)?;
 
         let mut link = Self::new(Pipe::dial(socket.into(), group.trust.as_ref(), &member.name)?);
-        link.queue(&VERSION);
+        link.queue(&VERSIONS);
         let (name, address) = (group.own.name.to_string(), group.own.address.to_string());
         link.send(&Greeting { cluster: group.cluster.clone(), lineage: group.lineage(), name, address, to, purpose })?;
-        link.receive::<Result<(), String>>()?.map_err(|why| io::Error::new(io::ErrorKind::InvalidInput, why))?;
+        let refused = |why| io::Error::new(io::ErrorKind::InvalidInput, why);
+        let version = link.receive::<Result<u32, String>>()?.map_err(refused)?;
+        negotiate(VERSIONS, version..=version).map_err(refused)?;
         link.pipe.end_greeting(TRANSFER_STALL)?;
         Ok(link)
     }
 
     pub(super) fn answer(socket: TcpStream, group: &Group) -> io::Result<(Self, ReplicaId, Purpose)> {
         let mut link = Self::new(Pipe::answer(socket, group.trust.as_ref())?);
-        let greeting = match link.receive()? {
-            VERSION => link.receive::<Greeting>()?.check(group, &link.pipe),
-            other => {
-                Err(format!("it speaks version {VERSION} of the replicas' protocol, not {other}; run the same gavel"))
-            }
+        let greeting = match negotiate(VERSIONS, link.receive()?) {
+            Ok(version) => link.receive::<Greeting>()?.check(group, &link.pipe).map(|greeting| (version, greeting)),
+            Err(why) => Err(why),
         };
-        link.send(&greeting.as_ref().map(drop))?;
+        link.send(&greeting.as_ref().map(|(version, _)| version))?;
         link.pipe.end_greeting(TRANSFER_STALL)?;
         link.socket().set_write_timeout(Some(TRANSFER_STALL))?;
-        let Greeting { name, address, purpose, .. } = greeting.map_err(io::Error::other)?;
+        let (_, Greeting { name, address, purpose, .. }) = greeting.map_err(io::Error::other)?;
         group.note_stranger(group::member(&name, &address));
         Ok((link, group::id_of(&name), purpose))
     }
@@ -121,15 +126,39 @@ impl Link {
     }
 
     pub(super) fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        let garbled = || io::Error::new(io::ErrorKind::InvalidData, "a frame is garbled");
+        self.receive_if_known()?.ok_or_else(garbled)
+    }
+
+    /// Returns `None` for a frame that is intact, but holds something that this release does not know.
+    pub(super) fn receive_if_known<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         let mut header = [0; frame::HEADER_BYTES];
         self.pipe.read_exact(&mut header)?;
         let length = frame::length(&header).filter(|&length| length <= FRAME_BYTES).ok_or_else(garbled)?;
         self.incoming.clear();
         self.incoming.extend(header);
         self.pipe.by_ref().take((length - header.len()) as u64).read_to_end(&mut self.incoming)?;
-        frame::take(&mut &self.incoming[..], 0).map(|(value, _)| value).ok_or_else(garbled)
+        decode(&self.incoming)
     }
+}
+
+fn garbled() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a frame is garbled")
+}
+
+fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<Option<T>> {
+    match frame::take(&mut &frame[..], 0) {
+        Some((value, _)) => Ok(Some(value)),
+        None => frame::take::<()>(&mut &frame[..], 0).map(|_| None).ok_or_else(garbled),
+    }
+}
+
+/// The highest version that both speak. The error is for the dialler's log.
+fn negotiate(ours: RangeInclusive<u32>, theirs: RangeInclusive<u32>) -> Result<u32, String> {
+    let highest = *ours.end().min(theirs.end());
+    if ours.contains(&highest) && theirs.contains(&highest) {
+        return Ok(highest);
+    }
+    Err(format!("one speaks versions {ours:?} of the replicas' protocol, and the other {theirs:?}; upgrade the older"))
 }
 
 impl Greeting {
@@ -149,5 +178,40 @@ impl Greeting {
         } else {
             Ok(self)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_releases_settle_on_the_highest_version_that_they_share() {
+        assert_eq!(negotiate(8..=9, 9..=11), Ok(9));
+        assert_eq!(negotiate(8..=11, 8..=8), Ok(8));
+        assert!(negotiate(8..=9, 10..=11).is_err() && negotiate(10..=11, 8..=9).is_err());
+    }
+
+    #[test]
+    fn what_a_later_release_adds_is_ignored_and_damage_is_not() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        enum Older {
+            Known(u8),
+        }
+        #[derive(Serialize)]
+        enum Newer {
+            Known(u8, &'static str),
+            Added,
+        }
+        let framed = |message| {
+            let mut bytes = Vec::new();
+            frame::append(&mut bytes, 0, &message);
+            bytes
+        };
+        let mut extended = framed(Newer::Known(7, "a new field"));
+        assert_eq!(decode(&extended).unwrap(), Some(Older::Known(7)));
+        assert_eq!(decode::<Older>(&framed(Newer::Added)).unwrap(), None);
+        *extended.last_mut().unwrap() ^= 1;
+        assert!(decode::<Older>(&extended).is_err());
     }
 }

@@ -166,9 +166,10 @@ impl Shared {
             let _ = earlier.shutdown(Shutdown::Both);
         }
         let error = loop {
-            match link.receive::<Envelope>() {
-                Ok(envelope) if envelope.header.from == peer => self.core.send(Input::Peer(envelope)),
-                Ok(_) => break io::Error::other("a message is not from the replica that connected"),
+            match link.receive_if_known::<Envelope>() {
+                Ok(None) => {}
+                Ok(Some(envelope)) if envelope.header.from == peer => self.core.send(Input::Peer(envelope)),
+                Ok(Some(_)) => break io::Error::other("a message is not from the replica that connected"),
                 Err(error) => break error,
             }
         };

@@ -76,9 +76,9 @@ impl Pipe {
     }
 
     /// Lifts the deadline. From now on each read may wait this long.
-    pub(super) fn end_greeting(&mut self, patience: Duration) -> io::Result<()> {
+    pub(super) fn end_greeting(&mut self, timeout: Duration) -> io::Result<()> {
         self.socket.get_mut().deadline = None;
-        self.socket().set_read_timeout(Some(patience))
+        self.socket().set_read_timeout(Some(timeout))
     }
 
     pub(super) fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {

@@ -34,8 +34,9 @@ impl Porch {
         let (from, socket) = (socket.peer_addr()?.ip(), Arc::new(socket.try_clone()?));
         let mut waiting = self.waiting();
         if waiting.len() == PLACES {
-            let crowd = |address| waiting.iter().filter(|(other, _)| *other == address).count();
-            let (_, ousted) = waiting.iter().min_by_key(|(address, _)| Reverse(crowd(*address))).expect("it is full");
+            let count_from = |address| waiting.iter().filter(|(other, _)| *other == address).count();
+            let (_, ousted) =
+                waiting.iter().min_by_key(|(address, _)| Reverse(count_from(*address))).expect("it is full");
             let _ = ousted.shutdown(Shutdown::Both);
             waiting = self.left.wait_while(waiting, |waiting| waiting.len() == PLACES).expect("nothing panics");
         }

@@ -6,17 +6,15 @@ use bytes::Bytes;
 use gavel_core::{
     Completion, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Retries, Sequence, SessionId, Token,
     TransactionSpec, Vote, derived_job_key,
-    front::{Action, Call, Request},
+    handler::{Action, Call, Request},
     state::{Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, ShardReport, WorkerReport},
 };
 use gavel_proto::{
-    self as proto, Code, JobWait, PROTOCOL_VERSION, Problem, TransactionWait, limits, request::Body,
-    worker_report::ending::Outcome,
+    self as proto, Code, JobWait, Problem, TransactionWait, limits, request::Body, worker_report::ending::Outcome,
 };
 
 use super::traceparent;
 
-const DEFAULT_WAIT: Duration = Duration::from_secs(30);
 const DEFAULT_VOTE_TIMEOUT: Duration = Duration::from_secs(30);
 const DEFAULT_ATTEMPTS: u32 = 10;
 const DEFAULT_BACKOFF: Duration = Duration::from_secs(1);
@@ -39,14 +37,14 @@ fn at_most(what: &str, found: usize, limit: usize) -> Result<()> {
     if found <= limit { Ok(()) } else { Err(Problem::new(Code::TooLarge, detail())) }
 }
 
-fn text<T: for<'a> From<&'a str>>(field: &str, value: &str, limit: usize) -> Result<T> {
+pub(super) fn text<T: for<'a> From<&'a str>>(field: &str, value: &str, limit: usize) -> Result<T> {
     if value.is_empty() || value.len() > limit || value.chars().any(char::is_control) {
         return Err(invalid(format!("{field} must be 1 to {limit} bytes of text, without control characters")));
     }
     Ok(value.into())
 }
 
-fn name(field: &str, value: &str) -> Result<Name> {
+pub(super) fn name(field: &str, value: &str) -> Result<Name> {
     text(field, value, limits::NAME_BYTES)
 }
 
@@ -67,7 +65,7 @@ fn bounded(what: &str, bytes: Bytes, limit: usize) -> Result<Bytes> {
 pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
     let body = body.ok_or_else(|| invalid("this request is empty, or newer than this replica; upgrade the cluster"))?;
     Ok(match body {
-        Body::Hello(greeting) => hello(&greeting, cluster)?,
+        Body::Hello(_) => return Err(invalid("a hello is for the gateway, which must not relay it")),
         Body::SubmitTransaction(submit) => {
             let until = transaction_milestone(submit.wait, Milestone::Underway)?;
             let submission = transaction(required("transaction", submit.transaction)?)?;
@@ -102,25 +100,14 @@ pub(crate) fn retry(original: Keyed<JobSpec>, new_key: &str) -> Result<Request> 
     Ok(enqueue(Keyed::new(Kind::Job, text("new_key", key, limits::KEY_BYTES)?, spec), Milestone::Saved, None))
 }
 
-fn same_cluster(expected: &str, cluster: &str) -> Result<()> {
+pub(super) fn same_cluster(expected: &str, cluster: &str) -> Result<()> {
     let detail =
         || format!("this is cluster {cluster:?}, not \"{expected:.200}\"; check the endpoints, and any data directory");
     if expected.is_empty() || expected == cluster { Ok(()) } else { Err(invalid(detail())) }
 }
 
-fn hello(hello: &proto::Hello, cluster: &str) -> Result<Request> {
-    if hello.protocol_version != PROTOCOL_VERSION {
-        let theirs = hello.protocol_version;
-        return Err(invalid(format!(
-            "this replica speaks protocol {PROTOCOL_VERSION}, not {theirs}; upgrade the older side"
-        )));
-    }
-    same_cluster(&hello.cluster, cluster)?;
-    Ok(Request::Hello { leader_only: hello.leader_only, movable: hello.movable, district: Default::default() })
-}
-
 fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u64>) -> Request {
-    let wait = wait_ms.map_or(DEFAULT_WAIT, Duration::from_millis);
+    let wait = Duration::from_millis(wait_ms.unwrap_or(limits::DEFAULT_WAIT_MS));
     Request::Call(Call { key, id, action, until, wait, on_behalf_of: None })
 }
 

@@ -1,10 +1,12 @@
 //! Translates between the public protocol and the core. Nothing gets in without being checked here.
 
 mod inbound;
+mod link;
 mod outbound;
 mod traceparent;
 
 pub use inbound::request;
 pub(crate) use inbound::{key, retry};
+pub use link::{link_hello, link_ping};
 pub use outbound::Sender;
 pub(crate) use outbound::{job, problem};

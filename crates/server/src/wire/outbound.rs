@@ -3,7 +3,7 @@
 use gavel_core::{
     AbortCause, Code, Decision, JobSpec, JobState, JobStatus, Key, Keyed, Refusal, Retries, Sequence, Status,
     TransactionStatus,
-    front::{Assignments, Reply},
+    handler::{Assignments, Reply},
     state::{Delivery, Dismissal, Dispatch, Step},
 };
 use gavel_proto::{self as proto, Problem, reply::Body, session_refused::Reason};
@@ -26,24 +26,12 @@ impl Sender {
     pub fn reply(&self, reply: Reply) -> Body {
         let cluster = || self.cluster.clone();
         match reply {
-            Reply::Welcome(addresses) => Body::Welcome(proto::Welcome {
-                cluster: cluster(),
-                replica: self.replica.clone(),
-                addresses: addresses.iter().map(ToString::to_string).collect(),
-            }),
             Reply::Obeyed => unreachable!("the public protocol has no orders on its streams"),
-            Reply::Leave(why) => Body::Leave(proto::Leave { problem: Some(problem(why)), ..Default::default() }),
-            Reply::Wait(why, stalled) => Body::Leave(proto::Leave {
-                problem: Some(problem(why)),
-                stalled: stalled.iter().map(ToString::to_string).collect(),
-                ..Default::default()
-            }),
-            Reply::Move(address) => Body::Leave(proto::Leave { address: address.into(), ..Default::default() }),
             Reply::Refused(why) => Body::Problem(problem(why)),
-            Reply::Status { key, status: Status::Transaction(status), duplicate } => {
+            Reply::Status { key, status: Status::Transaction(status), duplicate, .. } => {
                 Body::Transaction(proto::Transaction { duplicate, ..transaction(&key, status) })
             }
-            Reply::Status { key, status: Status::Job(status), duplicate } => {
+            Reply::Status { key, status: Status::Job(status), duplicate, .. } => {
                 Body::Job(proto::Job { duplicate, ..job(&key, status) })
             }
             Reply::Opened { epoch, session, position, running, lease, wants_inventory } => {
@@ -58,7 +46,7 @@ impl Sender {
                 })
             }
             Reply::Dismissed(why) => Body::SessionRefused(dismissal(why)),
-            Reply::Deliveries { epoch, floor, items } => Body::Deliveries(proto::Deliveries {
+            Reply::Deliveries { epoch, floor, items, .. } => Body::Deliveries(proto::Deliveries {
                 cluster: cluster(),
                 epoch: epoch.0,
                 floor: floor.0,
@@ -127,6 +115,7 @@ fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
         state: state.into(),
         epoch: status.epoch.0,
         duplicate: false,
+        resent: false,
         applied: status.applied,
         abort_cause: abort_cause.into(),
         parts: parts.collect(),
@@ -149,10 +138,11 @@ pub(crate) fn job(key: &str, status: JobStatus) -> proto::Job {
         queue: status.queue.into(),
         attempts: status.attempts,
         duplicate: false,
+        resent: false,
         result: result.unwrap_or_default(),
         error: status.error.unwrap_or_default().into(),
         retry_of: status.retry_of.map(|key| key.into_string()).unwrap_or_default(),
-        spec: spec.map(|spec| job_spec(*spec)),
+        spec: spec.map(|spec| Box::new(job_spec(*spec))),
     }
 }
 

@@ -1,4 +1,4 @@
-//! The real state, with no consensus under it and the least of a front before it.
+//! The real state, with no consensus under it and the least of a handler before it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -6,7 +6,7 @@ use gavel_core::{
     BootId, ClusterSettings, Decision, Epoch, KeyId, Keyed, Kind, LogTime, PartSpec, Position, Record, ReplicaId,
     Sequence, Status, TransactionSpec, UnixMillis,
     consensus::{Entry, Member},
-    front::{Reply, Request},
+    handler::{Reply, Request},
     state::{
         Applied, Batch, Command, Directive, Effect, Grant, Image, KeyCheck, Order, Parcel, Participant, RestorePlan,
         ShardId, State, Verdict,
@@ -18,7 +18,7 @@ use gavel_server::wire;
 use crate::shard::{self, Node};
 
 const CLUSTER: &str = "c";
-const FRONT: BootId = BootId(1);
+const HANDLER: BootId = BootId(1);
 
 pub struct Backup(Vec<u8>, BTreeMap<KeyId, Record>);
 
@@ -50,7 +50,7 @@ impl Cluster {
     fn apply(&mut self, epoch: Epoch, data: Vec<u8>) -> Applied {
         let entry = Entry { position: Position { epoch, index: self.state.applied().next() }, data: data.into() };
         let mut applied = Applied::default();
-        self.state.apply(&entry, FRONT, &mut applied);
+        self.state.apply(&entry, HANDLER, &mut applied);
         for (id, record) in applied.finished.drain(..) {
             assert_eq!(self.records.insert(id, record), None, "a key finished twice");
         }
@@ -63,7 +63,7 @@ impl Cluster {
             time: self.time,
             wall: self.wall,
             directives: vec![Directive::Configure(ClusterSettings { recent_keys: 8, ..Default::default() })],
-            parcels: vec![Parcel { origin: FRONT, number: 0, operations: 0, steps: 0, commands }],
+            parcels: vec![Parcel { origin: HANDLER, number: 0, operations: 0, steps: 0, commands }],
         };
         let mut applied = self.apply(self.state.epoch(), batch.encode().into());
         for effect in &applied.effects {
@@ -88,7 +88,10 @@ impl Cluster {
         let items = self.state.deliveries_from(shard, node.next_delivery).filter_map(|(_, delivery)| delivery);
         let items: Vec<_> = items.collect();
         node.next_delivery = items.last().map_or(node.next_delivery, |last| last.number.next());
-        send(node, Reply::Deliveries { epoch: self.state.epoch(), floor: self.state.floor(shard), items });
+        send(
+            node,
+            Reply::Deliveries { epoch: self.state.epoch(), floor: self.state.floor(shard), items, has_more: false },
+        );
     }
 
     /// Takes the next message of one shard's.

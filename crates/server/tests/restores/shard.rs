@@ -53,7 +53,7 @@ pub fn name(at: usize) -> String {
 }
 
 pub struct Node {
-    /// Set while a front has it attached.
+    /// Set while a handler has it attached.
     pub grant: Option<Grant>,
     /// The first delivery that it has not been sent since it attached.
     pub next_delivery: Sequence,

@@ -1,5 +1,6 @@
 //! One replica's machine: its disk, its clock, and its process if that is running.
 
+mod links;
 mod process;
 mod storage;
 
@@ -20,6 +21,7 @@ use crate::{
     env::{Env, Event},
     fault::{Fault, Loss},
     group,
+    network::address,
 };
 
 pub(crate) struct Machine {
@@ -115,7 +117,7 @@ impl Machine {
         }
         match outcome {
             Err(error) => self.fail(&error, env),
-            Ok(()) if process.has_stopped() => self.come_back_soon(Loss::Nothing, env),
+            Ok(()) if process.has_stopped(env.now) => self.come_back_soon(Loss::Nothing, env),
             Ok(()) => {}
         }
     }
@@ -141,13 +143,13 @@ impl Machine {
         let entries = recovered.contents.entries.clone();
         // Recovery syncs whatever it finds.
         entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));
-        let address = format!("front-{}", self.index).into();
+        let address = address(self.index).into();
         let settings = Settings { address, ..env.profile.draw_replica_settings(&mut env.random) };
         tracing::info!(replica = self.index, ?settings);
         env.referee.note_settings(self.index, &settings);
         let replica = Replica::new(&identity, settings, recovered.contents, snapshot, self.now(env));
         env.referee.log.inspect(self.index, &replica, true);
-        self.process = Some(Process::new(self.index, replica, recovered.log, entries));
+        self.process = Some(Process::new(self.index, replica, recovered.log, entries, env));
         (self.paused_until, self.is_stopping) = (Duration::ZERO, false);
         env.runs[self.index] += 1;
         Ok(())
@@ -173,9 +175,8 @@ impl Machine {
     }
 
     pub(crate) fn crash(&mut self, loss: Loss, env: &mut Env) {
-        // The kernel closes a dead process's sockets, unless it has gone too.
-        if let Some(process) = self.process.take().filter(|_| loss != Loss::Power) {
-            self.close_sockets(process, env);
+        if let Some(process) = self.process.take() {
+            process.close_sockets(loss, env);
         }
         self.storage.lose_buffered_keys(&mut env.random);
         match loss {
@@ -196,19 +197,10 @@ impl Machine {
         self.may_be_damaged = true;
     }
 
-    fn close_sockets(&self, process: Process, env: &mut Env) {
-        for (stream, (party, mut clear_at)) in process.streams {
-            env.send_on_stream(
-                self.index,
-                &mut clear_at,
-                Event::Down { party, stream, replies: None, patience: Duration::ZERO },
-            );
-        }
-        for to in (0..env.profile.machines()).filter(|&to| to != self.index) {
-            if !env.cut.contains(&(self.index, to)) {
-                let at = env.now + env.latency(env.profile.network);
-                env.schedule(at, Event::PeerLost { to, lost: self.index });
-            }
+    /// It lasts until the process ends.
+    pub(crate) fn set_disk_delay(&mut self, delay: Duration) {
+        if let Some(process) = &mut self.process {
+            process.disk_delay = delay;
         }
     }
 
@@ -219,8 +211,10 @@ impl Machine {
     }
 
     pub(crate) fn end_disk_stalls(&mut self) {
-        if let Some(Process { writes, keys, saves, .. }) = &mut self.process {
-            (writes.due, keys.due, saves.due) = Default::default();
+        if let Some(Process { writes, chores, keys, saves, .. }) = &mut self.process {
+            for due in [&mut writes.due, &mut chores.due, &mut keys.due, &mut saves.due] {
+                *due = Duration::ZERO;
+            }
         }
     }
 

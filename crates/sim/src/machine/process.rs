@@ -1,4 +1,4 @@
-//! One run of a replica: the core, and a queue in place of each of the server's threads.
+//! One run of a replica: the core, its embedded gateway, and a queue in place of each of the server's threads.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -6,29 +6,33 @@ use std::{
 };
 
 use gavel_core::{
-    Envelope, Index, Input, KeyId, LookUp, Message, Need, Now, Output, Record, Relay, Replica, ReplicaId, SessionId,
-    Snapshot, StreamId, WriteNumber,
+    Envelope, Index, Input, KeyId, LookUp, Message, Need, Now, Output, Record, Relay, Replica, ReplicaId, Snapshot,
+    WriteNumber,
     consensus::{Entry, Write},
-    front,
+    handler::Request,
     state::State,
 };
-use gavel_proto::{Reply, Request, reply};
-use gavel_server::wire;
 use gavel_storage::{
     Result,
     log::{self, Log},
 };
 
-use super::storage::Storage;
+use super::{links::Links, storage::Storage};
 use crate::{
     clock::ms,
     disk::{SimDisk, SimWitness},
     env::{Env, Event},
+    fault::Loss,
+    gateway::GatewayProcess,
     group,
+    network::{ConnectionId, Payload},
 };
 
-const CLUSTER: &str = "sim";
 const TICK: Duration = ms(10);
+/// The same while a frame for a gateway is waiting for its time.
+const FINE_TICK: Duration = Duration::from_micros(200);
+/// How long the process outlives its core, so that the gateway can pass on the last answers.
+const LAST_ANSWERS: Duration = ms(2);
 /// How long the server waits for a transfer that has fallen silent.
 const TRANSFER_STALL: Duration = ms(10_000);
 
@@ -80,11 +84,12 @@ pub(crate) struct Process {
     entries: BTreeMap<Index, Entry>,
     checked: Index,
     saved: Index,
-    /// Each stream's party, and when its last message arrives.
-    pub(super) streams: BTreeMap<StreamId, (usize, Duration)>,
-    crowd: Vec<StreamId>,
-    /// The session that was last opened on each stream.
-    sessions: BTreeMap<StreamId, SessionId>,
+    pub(crate) gateway: GatewayProcess,
+    links: Links,
+    /// When the process ends, once its core has stopped.
+    exit_at: Option<Duration>,
+    /// How much longer than usual each disk operation takes.
+    pub(super) disk_delay: Duration,
     tick_at: Duration,
     /// When the core's thread has paid for the rows of its last step. The other threads carry on meanwhile.
     busy_until: Duration,
@@ -92,13 +97,19 @@ pub(crate) struct Process {
     outputs: VecDeque<(Duration, Output)>,
     inbox: Queue<Input>,
     pub(super) writes: Queue<(WriteNumber, Write)>,
-    chores: Queue<Output>,
+    pub(super) chores: Queue<Output>,
     pub(super) keys: Queue<KeyTask>,
     pub(super) saves: Queue<Save>,
 }
 
 impl Process {
-    pub(super) fn new(machine: usize, replica: Replica, log: Log<SimDisk, SimWitness>, entries: Vec<Entry>) -> Self {
+    pub(super) fn new(
+        machine: usize,
+        replica: Replica,
+        log: Log<SimDisk, SimWitness>,
+        entries: Vec<Entry>,
+        env: &mut Env,
+    ) -> Self {
         Self {
             machine,
             log,
@@ -106,9 +117,10 @@ impl Process {
             checked: replica.state().applied(),
             saved: replica.state().applied(),
             replica,
-            streams: BTreeMap::new(),
-            crowd: Vec::new(),
-            sessions: BTreeMap::new(),
+            gateway: GatewayProcess::new(machine, env),
+            links: Links::new(machine),
+            exit_at: None,
+            disk_delay: Duration::ZERO,
             tick_at: Duration::ZERO,
             busy_until: Duration::ZERO,
             outputs: VecDeque::new(),
@@ -123,15 +135,15 @@ impl Process {
     pub(super) fn wake_at(&self) -> Duration {
         let next_output = self.outputs.front().map_or(Duration::MAX, |&(at, _)| at);
         let queues = [next_output, self.writes.due(), self.chores.due(), self.keys.due(), self.saves.due()];
-        queues.into_iter().fold(self.step_at(), Duration::min)
+        queues.into_iter().fold(self.step_at().min(self.gateway.wake_at()), Duration::min)
     }
 
     fn step_at(&self) -> Duration {
-        self.inbox.due().min(self.tick_at).max(self.busy_until)
+        self.exit_at.unwrap_or(self.inbox.due().min(self.tick_at).max(self.busy_until))
     }
 
-    pub(super) fn has_stopped(&self) -> bool {
-        self.replica.has_stopped() && self.outputs.is_empty()
+    pub(super) fn has_stopped(&self, now: Duration) -> bool {
+        self.exit_at.is_some_and(|at| now >= at)
     }
 
     pub(super) fn has_unstored_keys(&self) -> bool {
@@ -143,27 +155,26 @@ impl Process {
         self.inbox.push(input, Duration::from_micros(100), env);
     }
 
-    pub(crate) fn take_requests(
-        &mut self,
-        party: usize,
-        stream: StreamId,
-        requests: Option<Vec<Request>>,
-        env: &mut Env,
-    ) {
-        let Some(requests) = requests else {
-            self.streams.remove(&stream);
-            return self.post(Input::StreamClosed(stream), env);
-        };
-        self.streams.entry(stream).or_insert((party, Duration::ZERO));
-        let mut checked = Vec::new();
-        for Request { id, body } in requests {
-            let mut request = wire::request(body, CLUSTER).expect("it is valid");
-            if let front::Request::Call(call @ front::Call { action: front::Action::Cancel, .. }) = &mut request {
-                call.wait = env.profile.cancellation_wait.unwrap_or(call.wait);
-            }
-            checked.push((id, request));
+    /// Takes what has arrived on a gateway's link.
+    pub(crate) fn receive(&mut self, connection: ConnectionId, payload: Payload, env: &mut Env) {
+        if let Some(input) = self.links.receive(connection, payload, env) {
+            self.post(input, env);
         }
-        self.post(Input::Requests(stream, checked), env);
+    }
+
+    /// The kernel closes a dead process's sockets, unless it has gone too.
+    pub(super) fn close_sockets(self, loss: Loss, env: &mut Env) {
+        self.gateway.close_sockets(loss, env);
+        if loss == Loss::Power {
+            return;
+        }
+        self.links.close(env);
+        for to in (0..env.profile.machines()).filter(|&to| to != self.machine) {
+            if !env.cut.contains(&(self.machine, to)) {
+                let at = env.now + env.latency(env.profile.network);
+                env.schedule(at, Event::PeerLost { to, lost: self.machine });
+            }
+        }
     }
 
     pub(crate) fn take_fetched(&mut self, from: ReplicaId, snapshot: Snapshot, env: &mut Env) {
@@ -179,9 +190,15 @@ impl Process {
         self.do_chores(storage, env)?;
         self.keep_keys(storage, env)?;
         self.perform_due_outputs(env);
-        if self.step_at() <= env.now {
+        if self.exit_at.is_none() && self.step_at() <= env.now {
             self.step(now, env);
             self.perform_due_outputs(env);
+            if self.replica.has_stopped() {
+                self.exit_at = Some(self.busy_until + LAST_ANSWERS);
+            }
+        }
+        if self.gateway.wake_at() <= env.now {
+            self.gateway.wake(env);
         }
         Ok(())
     }
@@ -253,12 +270,15 @@ impl Process {
             self.note_heartbeats(&input, env);
             self.replica.handle(input);
         }
-        self.keep_crowd(env);
         // What the inputs alone have skipped came from a snapshot.
         self.checked = self.replica.state().applied();
         self.replica.drain(&mut |output| self.outputs.push_back((time_reached(), output)));
         self.busy_until = time_reached();
-        self.tick_at = if self.replica.has_more() { env.now } else { env.now + TICK };
+        self.tick_at = match (self.replica.has_more(), self.replica.holds_frames()) {
+            (true, _) => env.now,
+            (false, true) => env.now + FINE_TICK,
+            (false, false) => env.now + TICK,
+        };
 
         for (_, output) in &self.outputs {
             if let Output::Write(_, write) = output {
@@ -281,7 +301,7 @@ impl Process {
             env.referee.note_leader(self.machine, epoch, self.replica.state(), env.now);
         }
         if self.replica.refusal().is_some() {
-            self.sessions.clear();
+            self.links.sessions.clear();
         }
     }
 
@@ -293,9 +313,10 @@ impl Process {
                 sessions.iter().for_each(|&session| env.referee.leases.note_heartbeat(epoch, session, env.now));
             }
             Input::Requests(stream, requests) => {
-                let has_report = requests.iter().any(|(_, request)| matches!(request, front::Request::WorkerReport(_)));
-                if has_report && let Some(&session) = self.sessions.get(stream) {
-                    env.referee.leases.note_heartbeat(epoch, session, env.now);
+                for (id, _) in requests.iter().filter(|(_, request)| matches!(request, Request::WorkerReport(_))) {
+                    if let Some(&session) = self.links.sessions.get(&(*stream, *id)) {
+                        env.referee.leases.note_heartbeat(epoch, session, env.now);
+                    }
                 }
             }
             _ => {}
@@ -308,50 +329,12 @@ impl Process {
         }
     }
 
-    /// The crowd leaves when the front stops serving, and is back as soon as it starts.
-    fn keep_crowd(&mut self, env: &mut Env) {
-        if !self.crowd.is_empty() && self.replica.refusal().is_some() {
-            self.crowd.drain(..).for_each(|stream| self.replica.handle(Input::StreamClosed(stream)));
-        }
-        while self.crowd.len() < env.profile.crowd && self.replica.refusal().is_none() {
-            let hello = front::Request::Hello { leader_only: false, movable: false, district: Default::default() };
-            let stream = env.new_stream();
-            self.replica.handle(Input::Requests(stream, vec![(0, hello)]));
-            self.crowd.push(stream);
-        }
-    }
-
     fn perform(&mut self, output: Output, env: &mut Env) {
-        let disk = env.profile.disk;
+        let disk = env.profile.disk + self.disk_delay;
         match output {
-            Output::Send(to, envelopes) => {
-                envelopes.into_iter().for_each(|envelope| env.send_to_peer(self.machine, group::machine(to), envelope))
-            }
+            Output::Send(to, envelopes) => env.send_to_peer(self.machine, group::machine(to), envelopes),
             Output::Adopt(_) | Output::Introduce(_) => {}
-            Output::Reply(stream, terms, replies) => {
-                // Without a crowd the parties keep to their own patience, and so move more often.
-                let patience = if self.crowd.is_empty() { Duration::ZERO } else { terms.patience.duration() };
-                if !terms.pace.is_zero() && !self.crowd.is_empty() {
-                    env.referee.count("frames paced");
-                }
-                for (_, reply) in &replies {
-                    if let front::Reply::Opened { session, .. } = reply {
-                        self.sessions.insert(stream, *session);
-                    }
-                }
-                let sender = wire::Sender { cluster: CLUSTER.into(), replica: String::new() };
-                let replies: Vec<(u64, reply::Body)> =
-                    replies.into_iter().map(|(id, reply)| (id, sender.reply(reply))).collect();
-                replies.iter().for_each(|(_, reply)| env.referee.log.check_committed(reply));
-                if let Some((party, clear_at)) = self.streams.get_mut(&stream) {
-                    let replies = Some(replies.into_iter().map(|(id, body)| Reply { id, body: Some(body) }).collect());
-                    env.send_on_stream(
-                        self.machine,
-                        clear_at,
-                        Event::Down { party: *party, stream, replies, patience },
-                    );
-                }
-            }
+            Output::Reply(stream, frame) => self.links.send(stream, frame, env),
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
             Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk + env.profile.chore, env),
             Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records), disk, env),

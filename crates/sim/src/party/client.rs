@@ -2,25 +2,38 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_proto::reply;
+use gavel_proto::{Code, Request, limits, reply};
 
-use super::{Link, ideas};
+use super::{Transport, ideas};
 use crate::{clock::ms, env::Env, referee::Sent, work::Order};
 
 /// Keeps an outage from building a backlog that only slows the run.
 const MOST_UNSENT: usize = 8;
 
+/// An answer that a scripted client has had.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub key: String,
+    pub body: reply::Body,
+    /// How long after its request it came.
+    pub took: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Client {
     /// When it next thinks of something to ask, if it does.
     pub(crate) next_idea_at: Option<Duration>,
+    /// It sends only what it is given, at once, and keeps the answers.
+    is_scripted: bool,
+    /// The end of a run does not wait for it, because its request may never be answered.
+    is_one_shot: bool,
     /// Each with whether to try again.
     unsent: Vec<(Order, bool)>,
     in_flight: BTreeMap<u64, (Sent, bool)>,
-    /// A stream that was kept for a second welcome may still answer these.
-    given_up: BTreeMap<u64, Sent>,
     last_id: u64,
-    pub(crate) last_answer: Option<reply::Body>,
+    /// It sends nothing before this, having been told of an overload.
+    retry_at: Duration,
+    pub(crate) answers: Vec<Answer>,
 }
 
 impl Client {
@@ -28,8 +41,12 @@ impl Client {
         Self { next_idea_at: Some(Duration::ZERO), ..Self::default() }
     }
 
+    pub(crate) fn scripted() -> Self {
+        Self { is_scripted: true, ..Self::default() }
+    }
+
     pub(crate) fn asking_once(order: Order) -> Self {
-        Self { unsent: vec![(order, false)], ..Self::default() }
+        Self { unsent: vec![(order, false)], is_one_shot: true, ..Self::scripted() }
     }
 
     /// The orders go out together, and are not repeated.
@@ -42,37 +59,39 @@ impl Client {
         self.unsent.retain(|(order, _)| keep(order));
     }
 
-    pub(super) fn is_waiting(&self) -> bool {
-        !self.in_flight.is_empty()
-    }
-
-    pub(super) fn is_done(&self) -> bool {
+    pub(super) fn is_idle(&self) -> bool {
         self.in_flight.is_empty() && self.unsent.is_empty()
     }
 
-    pub(super) fn lose_stream(&mut self) {
-        self.wait_on_stream();
-        self.given_up.clear();
+    pub(super) fn is_done(&self) -> bool {
+        self.is_idle() || self.is_one_shot
     }
 
-    pub(super) fn wait_on_stream(&mut self) {
-        for (id, (sent, persists)) in std::mem::take(&mut self.in_flight) {
-            self.unsent.extend(persists.then(|| (sent.order.clone(), true)));
-            self.given_up.insert(id, sent);
+    /// The calls with these ids will get no answer.
+    pub(super) fn lose_calls(&mut self, is_lost: impl Fn(u64) -> bool) {
+        for (_, (sent, persists)) in self.in_flight.extract_if(.., |&id, _| is_lost(id)) {
+            self.unsent.extend(persists.then_some((sent.order, true)));
         }
     }
 
     pub(super) fn take_answer(&mut self, id: u64, answer: reply::Body, env: &mut Env) {
-        let late = self.given_up.remove(&id).map(|sent| (sent, false));
-        let (sent, persists) = self.in_flight.remove(&id).or(late).expect("each request is answered once");
+        let (sent, persists) = self.in_flight.remove(&id).expect("each request must be answered once");
+        tracing::debug!(key = sent.order.key(), ?answer);
         env.referee.note_answer(&sent, &answer, env.now);
-        if persists && matches!(&answer, reply::Body::Problem(problem) if problem.code().is_retryable()) {
+        if self.is_scripted {
+            self.answers.push(Answer { key: sent.order.key().into(), body: answer, took: env.now - sent.at });
+        } else if let reply::Body::Problem(problem) = &answer
+            && persists
+            && problem.code().is_retryable()
+        {
+            if problem.code() == Code::Overloaded && self.retry_at <= env.now {
+                self.retry_at = env.now + ms(problem.retry_after_ms.into());
+            }
             self.unsent.push((sent.order, true));
         }
-        self.last_answer = Some(answer);
     }
 
-    pub(super) fn wake(&mut self, link: &mut Link, env: &mut Env) {
+    pub(super) fn wake(&mut self, transport: &mut Transport, env: &mut Env) {
         let has_idea = self.next_idea_at.is_some_and(|at| at <= env.now);
         if has_idea {
             self.next_idea_at = Some(env.now + env.up_to(env.profile.think * 2));
@@ -82,17 +101,21 @@ impl Client {
             }
         }
         // The chance stands in for a backoff.
-        if link.is_ready() && (has_idea || self.last_id == 0 || env.chance(0.2)) {
-            for (order, persists) in std::mem::take(&mut self.unsent) {
-                self.send(order, persists, link, env);
+        let may_send = !self.unsent.is_empty() && transport.is_ready() && env.now >= self.retry_at;
+        if may_send && (has_idea || self.is_scripted || env.chance(0.2)) {
+            let orders = std::mem::take(&mut self.unsent);
+            for orders in orders.chunks(limits::FRAME_ITEMS) {
+                let frame = orders.iter().map(|(order, persists)| self.place(order.clone(), *persists, env)).collect();
+                transport.send_frame(frame, env);
             }
         }
     }
 
-    fn send(&mut self, order: Order, persists: bool, link: &mut Link, env: &mut Env) {
+    fn place(&mut self, order: Order, persists: bool, env: &mut Env) -> Request {
         self.last_id += 1;
-        let wait = if link.pinned.is_some() || env.chance(0.8) { ms(3000) } else { env.up_to(ms(100)) };
-        link.send(self.last_id, [order.request(wait)], env);
+        let wait = if self.is_scripted || env.chance(0.8) { ms(3000) } else { env.up_to(ms(100)) };
+        let request = Request { id: self.last_id, body: Some(order.request(wait)) };
         self.in_flight.insert(self.last_id, (env.referee.note_sent(order, env.now), persists));
+        request
     }
 }

@@ -1,16 +1,18 @@
-//! Clients, shards and workers, each with a stream to one replica at a time.
+//! Clients, shards and workers, which reach the cluster through gateways.
 
 mod client;
+mod http;
 mod ideas;
 mod shard;
+mod stream;
 mod worker;
 
 use std::{collections::VecDeque, time::Duration};
 
-use gavel_core::StreamId;
-use gavel_proto::{Hello, PROTOCOL_VERSION, Reply, Request, reply, request};
-use gavel_sdk::participant::Event as Heard;
+use gavel_proto::{Replies, Request, reply, request};
+use gavel_sdk::{participant::Event as Heard, planner::Need};
 
+pub use client::Answer;
 pub(crate) use client::Client;
 pub(crate) use ideas::new_origin;
 pub(crate) use shard::ShardHost;
@@ -18,10 +20,10 @@ pub(crate) use worker::WorkerHost;
 
 use crate::{
     clock::ms,
-    env::{Env, Event},
+    env::Env,
+    network::{ConnectionId, Payload},
 };
 
-const PATIENCE: Duration = ms(300);
 const TICK: Duration = ms(20);
 
 pub(crate) enum Role {
@@ -30,154 +32,129 @@ pub(crate) enum Role {
     Worker(Box<WorkerHost>),
 }
 
-struct Stream {
-    id: StreamId,
-    machine: usize,
-    run: u64,
-    clear_at: Duration,
-    is_ready: bool,
-    heard_at: Duration,
-    patience: Duration,
+/// What a party learns from its transport.
+#[derive(Debug)]
+enum News {
+    Welcome,
+    Reply(u64, reply::Body),
+    /// From a stream that was left for its silence.
+    Late(reply::Body),
+    /// This request will get no answer.
+    Lost(u64),
+    LostAll,
 }
 
-/// Does what the SDK's connection does.
-pub(crate) struct Link {
-    party: usize,
-    /// It uses only this replica, with no greeting and no second try, as an HTTP client would.
-    pinned: Option<usize>,
-    stream: Option<Stream>,
-    /// The stream that it gave up last, which is still read.
-    lingering: Option<Stream>,
-    next_machine: usize,
-    /// Its next stream will not be movable.
-    means_to_stay: bool,
+/// How a party reaches the gateways.
+enum Transport {
+    Sdk(Box<stream::Streams>),
+    Http(http::Http),
 }
 
-impl Link {
-    fn post(&self, stream: &mut Stream, requests: Option<Vec<Request>>, env: &mut Env) {
-        let Stream { id, machine, run, .. } = *stream;
-        env.send_on_stream(
-            machine,
-            &mut stream.clear_at,
-            Event::Up { machine, run, party: self.party, stream: id, requests },
-        );
-    }
-
+impl Transport {
+    /// Whether calls may be sent.
     fn is_ready(&self) -> bool {
-        self.stream.as_ref().is_some_and(|stream| stream.is_ready)
+        match self {
+            Self::Sdk(streams) => streams.is_up(),
+            Self::Http(_) => true,
+        }
     }
 
     fn send(&mut self, id: u64, bodies: impl IntoIterator<Item = request::Body>, env: &mut Env) {
-        let requests: Vec<_> = bodies.into_iter().map(|body| Request { id, body: Some(body) }).collect();
-        if let Some(mut stream) = self.stream.take_if(|stream| stream.is_ready && !requests.is_empty()) {
-            self.post(&mut stream, Some(requests), env);
-            self.stream = Some(stream);
-        }
+        self.send_frame(bodies.into_iter().map(|body| Request { id, body: Some(body) }).collect(), env);
     }
 
-    fn dial(&mut self, env: &mut Env) {
-        self.next_machine = (self.next_machine + 1) % env.profile.machines();
-        let machine = self.pinned.unwrap_or(self.next_machine);
-        let (id, is_ready) = (env.new_stream(), self.pinned.is_some());
-        let mut stream = Stream {
-            id,
-            machine,
-            run: env.runs[machine],
-            clear_at: env.now,
-            is_ready,
-            heard_at: env.now,
-            patience: PATIENCE,
-        };
-        if !is_ready {
-            let movable = !std::mem::take(&mut self.means_to_stay);
-            let hello = Hello { protocol_version: PROTOCOL_VERSION, movable, ..Hello::default() };
-            self.post(&mut stream, Some(vec![Request { id: 0, body: Some(request::Body::Hello(hello)) }]), env);
-        }
-        self.stream = Some(stream);
-    }
-
-    fn give_up(&mut self, env: &mut Env) {
-        let given_up = self.stream.take();
-        let closed = if given_up.as_ref().is_some_and(|stream| stream.is_ready) {
-            std::mem::replace(&mut self.lingering, given_up)
-        } else {
-            given_up
-        };
-        if let Some(mut closed) = closed {
-            self.post(&mut closed, None, env);
+    fn send_frame(&mut self, requests: Vec<Request>, env: &mut Env) {
+        match self {
+            Self::Sdk(_) if requests.is_empty() => {}
+            Self::Sdk(streams) => streams.send(requests, env),
+            Self::Http(http) => requests.into_iter().for_each(|request| http.send(request, env)),
         }
     }
 }
 
 pub(crate) struct Party {
-    link: Link,
+    transport: Transport,
     pub(crate) role: Role,
-    inbox: VecDeque<(StreamId, Option<Vec<Reply>>)>,
+    /// `None` is the end of a connection.
+    inbox: VecDeque<(ConnectionId, Option<Replies>)>,
     wake_at: Duration,
     pub(crate) paused_until: Duration,
 }
 
 impl Party {
-    pub(crate) fn new(party: usize, role: Role, pinned: Option<usize>) -> Self {
-        let link = Link { party, pinned, stream: None, lingering: None, next_machine: party, means_to_stay: false };
-        Self { link, role, inbox: VecDeque::new(), wake_at: Duration::ZERO, paused_until: Duration::ZERO }
+    /// One that uses the SDK, and is given the addresses of these nodes.
+    pub(crate) fn with_sdk(party: usize, role: Role, endpoints: Vec<usize>, env: &mut Env) -> Self {
+        let is_participant = !matches!(role, Role::Client(_));
+        Self::new(role, Transport::Sdk(Box::new(stream::Streams::new(party, endpoints, is_participant, env))))
+    }
+
+    pub(crate) fn with_http(party: usize, client: Client, endpoints: Vec<usize>, timeout: Duration) -> Self {
+        Self::new(Role::Client(Box::new(client)), Transport::Http(http::Http::new(party, endpoints, timeout)))
+    }
+
+    fn new(role: Role, transport: Transport) -> Self {
+        Self { transport, role, inbox: VecDeque::new(), wake_at: Duration::ZERO, paused_until: Duration::ZERO }
     }
 
     pub(crate) fn wake_at(&self) -> Duration {
         self.wake_at.max(self.paused_until)
     }
 
-    /// Whether it has no more to ask. A request that is sent only once may never be answered.
+    /// Whether a client has no more to ask, or a shard that was given an old disk has had the cluster's verdict on it.
     pub(crate) fn is_done(&self) -> bool {
-        !matches!(&self.role, Role::Client(client) if !client.is_done() && self.link.pinned.is_none())
+        match &self.role {
+            Role::Client(client) => client.is_done(),
+            Role::Shard(shard) => !shard.is_on_old_disk(),
+            Role::Worker(_) => true,
+        }
     }
 
     pub(crate) fn shard(&mut self) -> &mut ShardHost {
-        let Role::Shard(shard) = &mut self.role else { panic!("party {} is not a shard", self.link.party) };
+        let Role::Shard(shard) = &mut self.role else { panic!("this party is not a shard") };
         shard
     }
 
+    /// It is woken, since it may be given something to send.
     pub(crate) fn client(&mut self) -> Option<&mut Client> {
-        if let Role::Client(client) = &mut self.role { Some(client) } else { None }
+        let Role::Client(client) = &mut self.role else { return None };
+        self.wake_at = Duration::ZERO;
+        Some(client)
     }
 
-    /// The replica that it is connected to.
-    pub(crate) fn front(&self) -> Option<usize> {
-        self.link.stream.as_ref().filter(|stream| stream.is_ready).map(|stream| stream.machine)
+    /// The node of the gateway that its stream leads to.
+    pub(crate) fn gateway(&self) -> Option<usize> {
+        if let Transport::Sdk(streams) = &self.transport { streams.node() } else { None }
     }
 
-    pub(crate) fn move_to(&mut self, machine: usize, env: &mut Env) {
+    /// It starts again, and tries this node first.
+    pub(crate) fn move_to(&mut self, node: usize, env: &mut Env) {
         self.give_up(env);
-        self.link.next_machine = machine + env.profile.machines() - 1;
-    }
-
-    pub(crate) fn mean_to_stay(&mut self) {
-        self.link.means_to_stay = true;
-    }
-
-    pub(crate) fn grant(&mut self, on: StreamId, patience: Duration) {
-        if let Some(stream) = self.link.stream.as_mut().filter(|stream| stream.id == on) {
-            stream.patience = patience.max(PATIENCE);
+        if let Transport::Sdk(streams) = &mut self.transport {
+            streams.start_at(node, env.profile.nodes_like(node).collect(), env);
         }
     }
 
-    pub(crate) fn receive(&mut self, stream: StreamId, replies: Option<Vec<Reply>>, env: &Env) {
-        self.inbox.push_back((stream, replies));
-        self.wake_at = env.now;
+    pub(crate) fn receive(&mut self, from: ConnectionId, payload: Payload) {
+        let frame = if let Payload::Replies(replies) = payload { Some(replies) } else { None };
+        self.inbox.push_back((from, frame));
+        self.wake_at = Duration::ZERO;
     }
 
+    /// Closes its current stream, or all its connections over HTTP.
     pub(crate) fn give_up(&mut self, env: &mut Env) {
-        self.link.give_up(env);
-        if let Role::Client(client) = &mut self.role {
-            client.lose_stream();
+        match &mut self.transport {
+            Transport::Sdk(streams) => streams.lose_stream(env),
+            Transport::Http(http) => drop(http.give_up(Duration::MAX, env)),
         }
+        self.tell_client(News::LostAll, env);
+        self.wake_at = Duration::ZERO;
     }
 
     /// Kills the process, which comes back after `down_for`.
     pub(crate) fn crash(&mut self, down_for: Duration, env: &mut Env) {
         self.give_up(env);
-        if let Some(mut lingering) = self.link.lingering.take() {
-            self.link.post(&mut lingering, None, env);
+        if let Transport::Sdk(streams) = &mut self.transport {
+            streams.restart(env);
         }
         self.inbox.clear();
         self.paused_until = env.now + down_for;
@@ -188,60 +165,84 @@ impl Party {
         }
     }
 
-    pub(crate) fn wake(&mut self, env: &mut Env) {
-        self.wake_at = env.now + TICK;
-        let mut heard = Vec::new();
-        while let Some((stream, replies)) = self.inbox.pop_front() {
-            self.sort(stream, replies, &mut heard, env);
-        }
-        let is_owed = !matches!(&self.role, Role::Client(client) if !client.is_waiting()) || !self.link.is_ready();
-        match &mut self.link.stream {
-            None => self.link.dial(env),
-            Some(stream) if !is_owed => stream.heard_at = env.now,
-            Some(stream) if env.now > stream.heard_at + stream.patience && self.link.pinned.is_none() => {
-                self.give_up(env)
-            }
-            Some(_) => {}
-        }
-        let must_restart = match &mut self.role {
-            Role::Client(client) => return client.wake(&mut self.link, env),
-            Role::Shard(shard) => shard.wake(heard, &mut self.link, env).is_err(),
-            Role::Worker(worker) => worker.wake(heard, &mut self.link, env).is_err(),
-        };
-        if must_restart {
-            self.crash(TICK, env);
+    fn need(&self) -> Need {
+        match &self.role {
+            Role::Client(client) if client.is_idle() => Need::Nothing,
+            Role::Client(_) => Need::Answers,
+            Role::Shard(_) | Role::Worker(_) => Need::Deliveries,
         }
     }
 
-    fn sort(&mut self, from: StreamId, replies: Option<Vec<Reply>>, heard: &mut Vec<Heard>, env: &mut Env) {
-        let is = |stream: &Option<Stream>| stream.as_ref().is_some_and(|stream| stream.id == from);
-        let (is_current, is_lingering) = (is(&self.link.stream), is(&self.link.lingering));
-        self.link.stream.iter_mut().filter(|_| is_current).for_each(|stream| stream.heard_at = env.now);
-        let mut must_leave = is_current && replies.is_none();
-        for Reply { id, body } in replies.into_iter().flatten() {
-            match (body.expect("replies have bodies"), &mut self.role) {
-                (late, _) if is_lingering => heard.extend(Heard::late(late)),
-                _ if !is_current => {}
-                (reply::Body::Welcome(_), _) if self.link.is_ready() => {}
-                (reply::Body::Welcome(_), _) => {
-                    self.link.stream.as_mut().expect("it is current").is_ready = true;
-                    heard.push(Heard::Connected);
-                }
-                // It waits only for as long as its patience, so it still gets round all the replicas.
-                (reply::Body::Leave(leave), role) if !leave.stalled.is_empty() => {
-                    let stream = self.link.stream.as_mut().expect("it is current");
-                    (stream.is_ready, stream.patience) = (false, PATIENCE);
-                    if let Role::Client(client) = role {
-                        client.wait_on_stream();
-                    }
-                }
-                (reply::Body::Leave(_), _) => must_leave = true,
-                (answer, Role::Client(client)) => client.take_answer(id, answer, env),
-                (message, _) => heard.push(Heard::Message(message)),
+    pub(crate) fn wake(&mut self, env: &mut Env) {
+        let mut heard = Vec::new();
+        for news in self.read(env) {
+            match (news, &self.role) {
+                (news, Role::Client(_)) => self.tell_client(news, env),
+                (News::Welcome, _) => heard.push(Heard::Connected),
+                (News::Reply(_, message), _) => heard.push(Heard::Message(message)),
+                (News::Late(message), _) => heard.extend(Heard::late(message)),
+                (News::Lost(_) | News::LostAll, _) => {}
             }
         }
-        if must_leave {
-            self.give_up(env);
+        let outcome = match &mut self.role {
+            Role::Client(client) => {
+                client.wake(&mut self.transport, env);
+                Ok(())
+            }
+            Role::Shard(shard) => shard.wake(heard, &mut self.transport, env),
+            Role::Worker(worker) => worker.wake(heard, &mut self.transport, env),
+        };
+        if outcome.is_err() {
+            return self.crash(TICK, env);
+        }
+        self.tend_connections(env);
+    }
+
+    fn read(&mut self, env: &mut Env) -> Vec<News> {
+        let need = self.need();
+        if let Transport::Sdk(streams) = &mut self.transport {
+            streams.advance(need, env);
+        }
+        let mut news = Vec::new();
+        while let Some((from, frame)) = self.inbox.pop_front() {
+            if let Some(frame) = &frame {
+                env.note_read(from, frame);
+            }
+            match &mut self.transport {
+                Transport::Sdk(streams) => streams.take(from, frame, &mut news, env),
+                Transport::Http(http) => http.take(from, frame, &mut news, env),
+            }
+        }
+        news
+    }
+
+    fn tend_connections(&mut self, env: &mut Env) {
+        let need = self.need();
+        let mut lost = Vec::new();
+        self.wake_at = Duration::MAX;
+        match &mut self.transport {
+            Transport::Sdk(streams) => {
+                streams.advance(need, env);
+                if streams.act(env) {
+                    lost.push(News::LostAll);
+                }
+                self.wake_at = streams.wake_at();
+            }
+            Transport::Http(http) => lost.extend(http.give_up(env.now, env).into_iter().map(News::Lost)),
+        }
+        lost.into_iter().for_each(|news| self.tell_client(news, env));
+        if !matches!(&self.role, Role::Client(client) if client.is_idle() && client.next_idea_at.is_none()) {
+            self.wake_at = self.wake_at.min(env.now + TICK);
+        }
+    }
+
+    fn tell_client(&mut self, news: News, env: &mut Env) {
+        let Role::Client(client) = &mut self.role else { return };
+        match news {
+            News::Reply(id, answer) => client.take_answer(id, answer, env),
+            News::Lost(id) => client.lose_calls(|lost| lost == id),
+            News::LostAll => client.lose_calls(|_| true),
+            News::Welcome | News::Late(_) => {}
         }
     }
 }

@@ -13,7 +13,7 @@ use gavel_sdk::{
     shard::{Backend, Clerk, Ledger, Memory, Part, Shard, Store, Writes},
 };
 
-use super::Link;
+use super::Transport;
 use crate::{
     env::Env,
     referee::{Act, Deed},
@@ -167,7 +167,7 @@ impl ShardHost {
             .map(|(part, entry)| (part, Deed::from(entry[0])))
     }
 
-    pub(super) fn wake(&mut self, heard: Vec<Heard>, link: &mut Link, env: &mut Env) -> Result<(), Stopped> {
+    pub(super) fn wake(&mut self, heard: Vec<Heard>, transport: &mut Transport, env: &mut Env) -> Result<(), Stopped> {
         let repeats = std::mem::take(&mut self.repeats).into_iter().filter(|_| self.put_by.is_none());
         let heard: Vec<_> = repeats.chain(heard).collect();
         if heard.is_empty() {
@@ -207,7 +207,7 @@ impl ShardHost {
         if self.put_by.is_none() && env.chance(0.02) && !env.profile.faults.is_empty() {
             self.backup = self.platter.data.borrow().clone();
         }
-        link.send(1, replies, env);
+        transport.send(1, replies, env);
         Ok(())
     }
 

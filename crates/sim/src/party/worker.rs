@@ -8,7 +8,7 @@ use gavel_sdk::{
     worker::Desk,
 };
 
-use super::{Link, ideas};
+use super::{Transport, ideas};
 use crate::{
     clock::ms,
     env::Env,
@@ -68,7 +68,7 @@ impl WorkerHost {
         self.repeats.extend(env.random.choice(&self.received).cloned().map(Heard::Message));
     }
 
-    pub(super) fn wake(&mut self, heard: Vec<Heard>, link: &mut Link, env: &mut Env) -> Result<(), Stopped> {
+    pub(super) fn wake(&mut self, heard: Vec<Heard>, transport: &mut Transport, env: &mut Env) -> Result<(), Stopped> {
         for event in std::mem::take(&mut self.repeats).into_iter().chain(heard) {
             let epoch = match &event {
                 Heard::Message(reply::Body::Transaction(_) | reply::Body::Problem(_)) => continue,
@@ -87,22 +87,22 @@ impl WorkerHost {
                 assert!(matches!(stopped, Stopped::Replaced(_)), "a worker stopped: {stopped}");
                 env.referee.count("participants replaced");
             })?;
-            link.send(1, orders.send, env);
+            transport.send(1, orders.send, env);
             orders.stop.iter().for_each(|dispatch| drop(self.running.remove(dispatch)));
             assert!(orders.start.is_empty() || epoch >= self.newest_epoch, "a worker must reject older epochs");
             self.newest_epoch = self.newest_epoch.max(epoch);
-            orders.start.into_iter().for_each(|dispatch| self.start(&dispatch, epoch, link, env));
+            orders.start.into_iter().for_each(|dispatch| self.start(&dispatch, epoch, transport, env));
         }
         let ended = self.running.extract_if(.., |_, (at, _)| *at <= env.now);
         let ended: Vec<_> = ended.map(|(dispatch, (_, outcome))| (dispatch, outcome)).collect();
         if !ended.is_empty() || env.now >= self.heartbeat_at {
             self.heartbeat_at = env.now + self.desk.heartbeat_every();
-            link.send(1, self.desk.report(ended), env);
+            transport.send(1, self.desk.report(ended), env);
         }
         Ok(())
     }
 
-    fn start(&mut self, dispatch: &Dispatch, epoch: u64, link: &mut Link, env: &mut Env) {
+    fn start(&mut self, dispatch: &Dispatch, epoch: u64, transport: &mut Transport, env: &mut Env) {
         env.referee.note_start(dispatch, epoch, env.now);
         if dispatch.attempt == 1 && dispatch.payload.ends_with(LONG_ERROR.as_bytes()) {
             env.referee.count("long errors");
@@ -115,11 +115,11 @@ impl WorkerHost {
             (Some(takes), _) => (takes, Outcome::Result(result.into())),
             (None, 0) => (env.up_to(ms(50)), Outcome::Error("it went wrong".into())),
             (None, 1) => (env.up_to(ms(1500)), Outcome::Result(result.into())),
-            (None, 2 | 3) if link.is_ready() => {
+            (None, 2 | 3) if transport.is_ready() => {
                 let completion =
                     Completion { job_key: dispatch.job_key.clone(), token: dispatch.token, result: result.into() };
                 let order = ideas::completing(completion, env);
-                link.send(IGNORED, [order.request(Duration::ZERO)], env);
+                transport.send(IGNORED, [order.request(Duration::ZERO)], env);
                 env.referee.note_sent(order, env.now);
                 (env.up_to(ms(200)), Outcome::Error("its transaction did not commit in time".into()))
             }

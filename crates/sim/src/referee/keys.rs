@@ -17,7 +17,7 @@ pub(super) const FINAL: Progress = Progress::MAX;
 /// A request on its way.
 pub(crate) struct Sent {
     pub(crate) order: Order,
-    pub(super) at: Duration,
+    pub(crate) at: Duration,
     /// What anybody had seen of the key by then.
     pub(super) progress: Progress,
     /// Whether the key was in the log by then.
@@ -30,7 +30,7 @@ pub(super) struct Story {
     /// The submission that took effect.
     pub(super) winner: Option<Origin>,
     pub(super) committed: Option<bool>,
-    /// The first final answer, without its `duplicate` and `applied`.
+    /// The first final answer, without its `duplicate`, `resent` and `applied`.
     pub(super) decision: Option<Transaction>,
     pub(super) ending: Option<Job>,
     /// The token of each attempt that was started.
@@ -131,7 +131,7 @@ impl KeyReferee {
             return SAVED;
         }
         self.note_decision(&answer.key, answer.state() == TransactionState::Committed);
-        let decision = Transaction { duplicate: false, applied: false, ..answer.clone() };
+        let decision = Transaction { duplicate: false, resent: false, applied: false, ..answer.clone() };
         let first = self.story(&answer.key).decision.get_or_insert_with(|| decision.clone());
         assert_eq!(*first, decision, "every answer about a decided transaction must be the same");
         if answer.applied { FINAL } else { SAVED + 1 }
@@ -141,7 +141,7 @@ impl KeyReferee {
         if !answer.state().is_final() {
             return 2 * u64::from(answer.attempts) + u64::from(answer.state() == JobState::Waiting);
         }
-        let ending = Job { duplicate: false, ..answer.clone() };
+        let ending = Job { duplicate: false, resent: false, ..answer.clone() };
         let first = self.story(&answer.key).ending.get_or_insert_with(|| ending.clone());
         assert_eq!(*first, ending, "a job's final state must never change");
         FINAL

@@ -6,6 +6,7 @@ mod cost;
 mod keys;
 mod leases;
 mod log;
+mod relay;
 mod restores;
 mod retention;
 
@@ -17,6 +18,7 @@ use gavel_sdk::Bytes;
 
 pub(crate) use cost::SINGLE_STEP_ENTRIES;
 pub(crate) use keys::Sent;
+pub(crate) use relay::RelayReferee;
 
 use crate::{
     profile::Profile,
@@ -101,6 +103,15 @@ impl Referee {
         self.check_retention(&applied, now);
         self.cancellations.note_batch(&applied, &self.log.model);
         self.restores.note_batch(&applied, &self.log.model);
+    }
+
+    /// A gateway has answered a call by itself.
+    pub(crate) fn note_gateway_refusal(&mut self, problem: &Problem) {
+        self.count(match problem.code() {
+            Code::OutcomeUnknown => "calls left in doubt by gateways",
+            Code::Overloaded => "calls shed by gateways",
+            _ => "calls refused by gateways",
+        });
     }
 
     pub(crate) fn note_worker_session(&mut self, opened: &SessionOpened) {

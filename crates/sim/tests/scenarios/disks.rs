@@ -122,14 +122,16 @@ fn a_failed_sync_is_not_taken_for_a_good_one_after_a_restart() {
 #[test]
 fn a_flipped_bit_is_repaired_from_the_others() {
     let noticed = Cell::new(0);
-    story(|world, [a, b, ..]| {
-        (0..30).for_each(|n| world.save(a, &format!("key-{n}")));
-        world.all([Crash(b, Loss::Bit), Start(b)]);
-        noticed.update(|count| count + u32::from(!world.is_confirmed(b)));
-        world.await_service(b);
-        assert!(world.job(b, "key-29").is_ok());
-    });
-    assert!(noticed.get() >= 5, "most flips should land where they do harm, not {noticed:?}");
+    for keys in 30..35 {
+        story(|world, [a, b, ..]| {
+            (0..keys).for_each(|n| world.save(a, &format!("key-{n}")));
+            world.all([Crash(b, Loss::Bit), Start(b)]);
+            noticed.update(|count| count + u32::from(!world.is_confirmed(b)));
+            world.await_service(b);
+            assert!(world.job(b, "key-29").is_ok());
+        });
+    }
+    assert!(noticed.get() >= 25, "most flips should land where they do harm, not {noticed:?}");
 }
 
 #[test]

@@ -125,7 +125,7 @@ fn a_request_from_an_earlier_epoch_is_not_run_again_by_the_same_leader() {
 /// Each silence is a little under what the last has earned, until the replicas are allowed the longest that there is.
 fn teach_patience(world: &mut World, slow: &[usize]) {
     let leader = world.leader();
-    for hiccup in [150, 250, 450, 800].map(ms) {
+    for hiccup in [50, 90, 150, 250, 450, 800].map(ms) {
         slow.iter().for_each(|&replica| world.inject(Pause(replica, hiccup)));
         world.run(hiccup + ms(50));
     }

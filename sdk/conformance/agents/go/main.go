@@ -29,6 +29,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func options() (o gavel.Options) {
+	if millis := os.Getenv("KEEPALIVE_TIMEOUT_MS"); millis != "" {
+		o.KeepaliveTimeout = must(time.ParseDuration(millis + "ms"))
+	}
+	return o
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
@@ -37,12 +44,12 @@ func main() {
 	case "client":
 		answerCalls()
 	case "worker":
-		w := &worker.Worker{Name: args[1], Slots: 16}
+		w := &worker.Worker{Options: options(), Name: args[1], Slots: 16}
 		worker.Handle(w, args[2], work)
 		err = w.Run(ctx)
 	case "shard":
 		disk := must(shard.OpenDisk(filepath.Join(args[2], "data")))
-		server := shard.Server{Name: args[1], Shard: counter{}, Backend: disk}
+		server := shard.Server{Options: options(), Name: args[1], Shard: counter{}, Backend: disk}
 		server.AcceptDataLoss = slices.Contains(args, "accept-data-loss")
 		err = server.Run(ctx)
 	}
@@ -97,14 +104,14 @@ func (o order) transaction() gavel.TransactionSpec {
 }
 
 func answerCalls() {
-	clients := map[int]*gavel.Client{0: must(gavel.NewClient(gavel.Options{}))}
+	clients := map[int]*gavel.Client{0: must(gavel.NewClient(options()))}
 	for input := json.NewDecoder(os.Stdin); ; {
 		var call order
 		if input.Decode(&call) != nil {
 			return
 		}
 		if clients[call.Client] == nil {
-			clients[call.Client] = must(gavel.NewClient(gavel.Options{}))
+			clients[call.Client] = must(gavel.NewClient(options()))
 		}
 		client := clients[call.Client]
 		go func() {

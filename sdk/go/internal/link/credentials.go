@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 )
 
-// Every replica's certificate is made out to this name. Checking it, and not the address, works for any address.
+// Every gateway's and replica's certificate is made out to this name. Checking it, and not the address, works for any address.
 const tlsName = "replica.gavel.internal"
 
 // credentials are the cluster's CA and the caller's token, as far as there are any.
@@ -62,7 +62,7 @@ func (c credentials) dialOptions() []grpc.DialOption {
 		RootCAs:    c.ca(),
 		ServerName: tlsName,
 		MinVersion: tls.VersionTLS13,
-		// The cheapest exchange of keys, since thousands of connections are made at once when a replica fails.
+		// The cheapest exchange of keys, since thousands of connections are made at once when a gateway fails.
 		CurvePreferences: []tls.CurveID{tls.X25519},
 	}
 	options := []grpc.DialOption{grpc.WithTransportCredentials(grpccredentials.NewTLS(config))}

@@ -12,19 +12,19 @@ import (
 )
 
 const (
-	devEndpoints    = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405"
-	defaultPatience = 250 * time.Millisecond
+	devEndpoints            = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405"
+	defaultKeepaliveTimeout = 250 * time.Millisecond
 )
 
 // Options has the fields of gavel.Options, which describes them and converts to it.
 type Options struct {
-	Endpoints      []string
-	FixedEndpoints bool
-	Cluster        string
-	CAFile         string
-	TokenFile      string
-	Patience       time.Duration
-	Logger         *slog.Logger
+	Endpoints        []string
+	FixedEndpoints   bool
+	Cluster          string
+	CAFile           string
+	TokenFile        string
+	KeepaliveTimeout time.Duration
+	Logger           *slog.Logger
 }
 
 // complete fills in the defaults and checks the endpoints.
@@ -46,15 +46,12 @@ func (o Options) complete(hasTLS bool) (Options, error) {
 			endpoints = append(endpoints, endpoint)
 		}
 	}
-	return Options{
-		Endpoints:      endpoints,
-		FixedEndpoints: o.FixedEndpoints || os.Getenv("GAVEL_FIXED_ENDPOINTS") == "true",
-		Cluster:        cmp.Or(o.Cluster, os.Getenv("GAVEL_CLUSTER")),
-		CAFile:         o.CAFile,
-		TokenFile:      o.TokenFile,
-		Patience:       cmp.Or(max(o.Patience, 0), defaultPatience),
-		Logger:         cmp.Or(o.Logger, slog.Default()),
-	}, nil
+	o.Endpoints = endpoints
+	o.FixedEndpoints = o.FixedEndpoints || os.Getenv("GAVEL_FIXED_ENDPOINTS") == "true"
+	o.Cluster = cmp.Or(o.Cluster, os.Getenv("GAVEL_CLUSTER"))
+	o.KeepaliveTimeout = cmp.Or(max(o.KeepaliveTimeout, 0), defaultKeepaliveTimeout)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	return o, nil
 }
 
 func isAddress(text string) bool {

@@ -7,7 +7,7 @@ import (
 )
 
 // Version is the version of the protocol that this SDK speaks.
-const Version = 1
+const Version = 2
 
 // The sizes that every replica enforces.
 const (

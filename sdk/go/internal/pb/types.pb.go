@@ -893,14 +893,17 @@ type Transaction struct {
 	State TransactionState       `protobuf:"varint,2,opt,name=state,proto3,enum=gavel.v1.TransactionState" json:"state,omitempty"`
 	// The epoch in which it was decided or, while pending, begun.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The key was on record before this request.
+	// The key was on record before this request or, if `resent` is set, before a gateway's last copy of it.
 	Duplicate bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// Every shard has applied the decision.
 	Applied    bool          `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	AbortCause AbortCause    `protobuf:"varint,6,opt,name=abort_cause,json=abortCause,proto3,enum=gavel.v1.AbortCause" json:"abort_cause,omitempty"`
 	Parts      []*PartStatus `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The keys of the jobs that it enqueues if it commits.
-	Jobs          []string `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Jobs []string `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Set with `duplicate` when a replica failed with the request in hand, and a gateway sent it again.
+	// The original may then have been this very request.
+	Resent        bool `protobuf:"varint,9,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +994,13 @@ func (x *Transaction) GetJobs() []string {
 	return nil
 }
 
+func (x *Transaction) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
+}
+
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1006,7 +1016,9 @@ type Job struct {
 	// The failed or lost job that this one repeats.
 	RetryOf string `protobuf:"bytes,8,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
 	// Kept for failed and lost jobs, so that they can be examined and retried.
-	Spec          *JobSpec `protobuf:"bytes,9,opt,name=spec,proto3" json:"spec,omitempty"`
+	Spec *JobSpec `protobuf:"bytes,9,opt,name=spec,proto3" json:"spec,omitempty"`
+	// As for a transaction.
+	Resent        bool `protobuf:"varint,10,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1114,13 @@ func (x *Job) GetSpec() *JobSpec {
 		return x.Spec
 	}
 	return nil
+}
+
+func (x *Job) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
 }
 
 type SubmitTransactionRequest struct {
@@ -1439,7 +1458,7 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"PartStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\"\n" +
-	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\x96\x02\n" +
+	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xae\x02\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.gavel.v1.TransactionStateR\x05state\x12\x14\n" +
@@ -1449,7 +1468,8 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\vabort_cause\x18\x06 \x01(\x0e2\x14.gavel.v1.AbortCauseR\n" +
 	"abortCause\x12*\n" +
 	"\x05parts\x18\a \x03(\v2\x14.gavel.v1.PartStatusR\x05parts\x12\x12\n" +
-	"\x04jobs\x18\b \x03(\tR\x04jobs\"\x81\x02\n" +
+	"\x04jobs\x18\b \x03(\tR\x04jobs\x12\x16\n" +
+	"\x06resent\x18\t \x01(\bR\x06resent\"\x99\x02\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gavel.v1.JobStateR\x05state\x12\x14\n" +
@@ -1459,7 +1479,9 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x06result\x18\x06 \x01(\fR\x06result\x12\x14\n" +
 	"\x05error\x18\a \x01(\tR\x05error\x12\x19\n" +
 	"\bretry_of\x18\b \x01(\tR\aretryOf\x12%\n" +
-	"\x04spec\x18\t \x01(\v2\x11.gavel.v1.JobSpecR\x04spec\"\xb0\x01\n" +
+	"\x04spec\x18\t \x01(\v2\x11.gavel.v1.JobSpecR\x04spec\x12\x16\n" +
+	"\x06resent\x18\n" +
+	" \x01(\bR\x06resent\"\xb0\x01\n" +
 	"\x18SubmitTransactionRequest\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.gavel.v1.TransactionSpecR\vtransaction\x12-\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x19.gavel.v1.TransactionWaitR\x04wait\x12\x1c\n" +

@@ -34,6 +34,7 @@ class Caller:
         deadline = now() + within
         backoff = _Backoff(deadline)
         in_doubt = False
+        has_free_retry = True
         while True:
             try:
                 reply = await self._link.call(lambda: _waiting(request, deadline - now()), deadline)
@@ -45,7 +46,10 @@ class Caller:
                 _PROCESS_BUDGET.record_success()
                 return reply
             in_doubt |= isinstance(last, OutcomeUnknown)
-            if not _wire.is_retryable(last) or not await backoff.wait(last):
+            if has_free_retry and isinstance(last, OutcomeUnknown) and not last.retry_after and now() < deadline:
+                # The first time that a stream is lost, the wait for the next one is backoff enough.
+                has_free_retry = False
+            elif not _wire.is_retryable(last) or not await backoff.wait(last):
                 raise _failure(key, last, in_doubt)
 
 

@@ -9,9 +9,9 @@ from . import errors
 from .model import Completion, Job, JobSpec, Part, Transaction, Vote
 from .v1 import types_pb2 as pb
 
-VERSION = 1
+VERSION = 2
 TLS_NAME = "replica.gavel.internal"
-"""Every replica's certificate is made out to it. Checking it, and not the address, works for any address."""
+"""What the certificates of gateways and replicas are made out to, so that they are good at any address."""
 
 # The sizes that every replica enforces.
 PAYLOAD_BYTES = 1 << 20

@@ -19,16 +19,17 @@ Request = exchange_pb2.Request
 class AsyncClient:
     """A client for asyncio. Any number of tasks, on any event loops, may share one.
 
-    Each call is sent again, with the same key and to whichever replica is alive, until it has an answer or its
+    Each call is sent again, with the same key and to whichever gateway serves, until it has an answer or its
     deadline passes. A call whose work is saved by then returns the state so far.
 
     Args:
-        endpoints: The replicas' addresses, as host:port. By default $GAVEL_ENDPOINTS, or else those of `gavel dev`.
+        endpoints: The addresses of gateways or replicas, as host:port. By default $GAVEL_ENDPOINTS, or else those of
+            `gavel dev`.
         cluster: The only cluster to accept. By default $GAVEL_CLUSTER, or else the first that is reached.
         fixed_endpoints: Use only the endpoints, as does GAVEL_FIXED_ENDPOINTS=true. Otherwise the addresses that the
-            replicas list are dialled too, so that the cluster is still found when they have been replaced.
+            gateways list are dialled too, so that the cluster is still found when they have been replaced.
         credentials: For a secured cluster. By default, what the environment names.
-        patience: How long a replica that owes an answer may be silent before others are tried.
+        keepalive_timeout: How long a gateway that owes an answer may be silent before another is sought.
         deadline: How long a call may take, unless it is given a deadline of its own.
     """
 
@@ -39,10 +40,10 @@ class AsyncClient:
         cluster: str | None = None,
         fixed_endpoints: bool = False,
         credentials: Credentials | None = None,
-        patience: float = 0.25,
+        keepalive_timeout: float = 0.25,
         deadline: float = 40,
     ) -> None:
-        self._caller = Caller(Options(endpoints, cluster, credentials, patience, fixed_endpoints))
+        self._caller = Caller(Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints))
         self._deadline = deadline
 
     async def transact(
@@ -160,7 +161,7 @@ class Client:
         cluster: str | None = None,
         fixed_endpoints: bool = False,
         credentials: Credentials | None = None,
-        patience: float = 0.25,
+        keepalive_timeout: float = 0.25,
         deadline: float = 40,
     ) -> None:
         self._client = AsyncClient(
@@ -168,7 +169,7 @@ class Client:
             cluster=cluster,
             fixed_endpoints=fixed_endpoints,
             credentials=credentials,
-            patience=patience,
+            keepalive_timeout=keepalive_timeout,
             deadline=deadline,
         )
 

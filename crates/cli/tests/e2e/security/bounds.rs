@@ -54,7 +54,7 @@ async fn slow_senders_are_cut_off_on_both_ports_and_an_idle_stream_is_not() {
     );
     assert_mentions(&probes, &["200 OK"]);
     assert_mentions(&body, &["400 Bad Request", "to arrive"]);
-    assert_eq!(idle.replica().as_deref(), Some("replica-1"));
+    assert_eq!(idle.gateway().as_deref(), Some("replica-1"));
     let huge = format!("GET /v1/status HTTP/1.1\r\nx: {}", "x".repeat(1 << 20));
     assert!(!trickle(cluster.tls().await, huge.as_bytes(), b"\r\n").await.contains("401"));
 }

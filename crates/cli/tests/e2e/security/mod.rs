@@ -3,8 +3,10 @@
 mod bounds;
 mod browsers;
 mod decoding;
+mod gateways;
 mod hostile;
 mod lapsing;
+mod links;
 mod peer_port;
 mod roles;
 mod setup;

@@ -43,7 +43,7 @@ fn forged(cluster: &Cluster, replica: &str) -> Identity {
 }
 
 /// Listens in a dead replica's place, and returns what the first replica to dial it says.
-async fn overhear(cluster: &Cluster, dead: &str, posing_as: &Identity) -> io::Result<Vec<u8>> {
+pub(super) async fn overhear(cluster: &Cluster, dead: &str, posing_as: &Identity) -> io::Result<Vec<u8>> {
     let listener = TcpListener::bind(peer_address(cluster, dead)).await.unwrap();
     let (socket, _) = timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
     let mut greeting = Vec::with_capacity(1 << 16);
@@ -51,13 +51,13 @@ async fn overhear(cluster: &Cluster, dead: &str, posing_as: &Identity) -> io::Re
     Ok(greeting)
 }
 
-async fn dial(cluster: &Cluster, replica: &str, config: Arc<ClientConfig>) -> TlsStream<TcpStream> {
+pub(super) async fn dial(cluster: &Cluster, replica: &str, config: Arc<ClientConfig>) -> TlsStream<TcpStream> {
     let socket = TcpStream::connect(peer_address(cluster, replica)).await.unwrap();
     TlsConnector::from(config).connect(Identity::server_name(replica), socket).await.unwrap()
 }
 
 /// Returns all that is said back, once the replica has hung up.
-async fn turned_away(mut link: impl AsyncRead + AsyncWrite + Unpin, greeting: &[u8]) -> String {
+pub(super) async fn turned_away(mut link: impl AsyncRead + AsyncWrite + Unpin, greeting: &[u8]) -> String {
     let mut answer = Vec::new();
     let _ = link.write_all(greeting).await;
     let ended = timeout(PATIENCE, link.read_to_end(&mut answer)).await.expect("the link was accepted");
@@ -65,7 +65,7 @@ async fn turned_away(mut link: impl AsyncRead + AsyncWrite + Unpin, greeting: &[
 }
 
 /// Leaves only replica-3 running, and returns how replica-1 greets it.
-async fn leave_one_and_overhear(cluster: &mut Cluster) -> Vec<u8> {
+pub(super) async fn leave_one_and_overhear(cluster: &mut Cluster) -> Vec<u8> {
     for name in ["replica-2", "replica-3"] {
         cluster.kill(name).await;
     }

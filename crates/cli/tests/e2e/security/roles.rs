@@ -11,7 +11,7 @@ use gavel_trust::token::Role::{self, *};
 use super::*;
 
 /// Written out apart from the server's own table, so that a slip in either is caught.
-const EVERYBODY: &[Role] = &[Client, Shard, Worker, Viewer, Admin];
+const EVERYBODY: &[Role] = &[Client, Shard, Worker, Gateway, Viewer, Admin];
 const SUBMITTERS: &[Role] = &[Client, Worker, Admin];
 const READERS: &[Role] = &[Client, Worker, Viewer, Admin];
 const STEERERS: &[Role] = &[Client, Admin];
@@ -108,8 +108,13 @@ async fn each_unary_call_takes_only_its_roles() {
 
 /// Sends items on a new stream, all with one id as a participant does, and returns the first answer.
 async fn first_answer(cluster: &Cluster, token: &str, items: Vec<Body>) -> reply::Body {
+    first_answer_to(cluster, token, items, false).await
+}
+
+async fn first_answer_to(cluster: &Cluster, token: &str, items: Vec<Body>, then_empty: bool) -> reply::Body {
     let options = cluster.options_with(cluster.credentials().token(token).unwrap());
-    let frame = Requests { items: items.into_iter().map(|body| Request { id: 1, body: Some(body) }).collect() };
+    let bodies = items.into_iter().map(Some).chain(then_empty.then_some(None));
+    let frame = Requests { items: bodies.map(|body| Request { id: 1, body }).collect() };
     let mut grpc = options.grpc(&cluster.endpoints()[0], PATIENCE).unwrap();
     let mut frames = grpc.exchange(tokio_stream::once(frame).chain(tokio_stream::pending())).await.unwrap();
     until_some("it answers", async || frames.get_mut().message().await.unwrap().unwrap().items.first()?.body.clone())
@@ -149,9 +154,8 @@ async fn each_item_on_a_stream_takes_only_its_roles_and_names() {
     ];
     for (item, allowed) in items {
         for role in Role::ALL {
-            // A report that is allowed has no answer, but a hello has.
-            let hello = Body::Hello(Hello { protocol_version: PROTOCOL_VERSION + 1, ..Default::default() });
-            let answer = first_answer(&cluster, &cluster.token(role, "*"), vec![item.clone(), hello]).await;
+            // A report that is allowed has no answer, but the empty request after it has.
+            let answer = first_answer_to(&cluster, &cluster.token(role, "*"), vec![item.clone()], true).await;
             assert_eq!(!is_forbidden(&answer), allowed.contains(&role), "{role} sent {item:?}: {answer:?}");
         }
     }

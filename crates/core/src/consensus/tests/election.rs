@@ -10,12 +10,12 @@ fn campaigns(cluster: &Cluster, from: ReplicaId, to: ReplicaId) -> Vec<Duration>
 }
 
 #[test]
-fn a_quiet_cluster_keeps_its_leader_and_sends_eight_pulses_in_a_failure_timeout() {
+fn a_quiet_cluster_keeps_its_leader_and_sends_a_pulse_every_twenty_milliseconds() {
     let mut cluster = Cluster::new(3);
     cluster.sent.clear();
     cluster.run(1200);
     assert!(cluster[A].is_leader() && cluster[A].term() == Epoch(1));
-    assert_eq!(cluster.sent.iter().filter(|packet| packet.goes(B, C)).count(), 48);
+    assert_eq!(cluster.sent.iter().filter(|packet| packet.goes(B, C)).count(), 60);
 }
 
 #[test]
@@ -23,7 +23,7 @@ fn a_silent_leader_is_replaced_after_one_failure_timeout() {
     let mut cluster = Cluster::new(3);
     cluster.partition(&[A]);
     let took = cluster.run_until(|cluster| cluster[B].is_leader());
-    assert!((175..230).contains(&took), "{took}");
+    assert!((60..110).contains(&took), "{took}");
     let is_ordinary = |body: &RaftBody| matches!(body, RaftBody::AskVote { ballot: Ballot::Real, .. });
     assert!(cluster.sent_between(B, C).any(is_ordinary), "only a transfer may overrule a leader that is heard");
     assert!(!cluster[A].is_leader(), "a leader without a majority steps down");
@@ -46,7 +46,7 @@ fn the_followers_of_a_dead_leader_campaign_in_turn_and_skip_those_that_they_cann
     }
     cluster.run(60);
     let waits = [D, A, B].map(|id| campaigns(&cluster, id, C)[0] - lost_at);
-    assert_eq!(waits, [ms(6), ms(23), ms(39)]);
+    assert_eq!(waits, [ms(5), ms(13), ms(21)]);
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn the_only_voter_leads_on_while_its_disk_stalls() {
 }
 
 #[test]
-fn a_leadership_transfer_that_gets_no_answer_blocks_proposals_for_one_failure_timeout() {
+fn a_leadership_transfer_that_gets_no_answer_blocks_proposals_for_two_election_timeouts() {
     let mut cluster = Cluster::new(3);
     cluster.partition(&[B]);
     cluster[A].hand_over(B);

@@ -11,7 +11,7 @@ struct Detector {
 impl Detector {
     fn new() -> Self {
         let mut detector = Self { cluster: Cluster::formatted(3, Settings::default()), now: Duration::ZERO };
-        detector.hear_after(1000);
+        detector.hear_after(2000);
         detector
     }
 
@@ -39,7 +39,7 @@ impl Detector {
 
 #[test]
 fn a_peer_that_was_slow_is_allowed_twice_that_silence_within_limits() {
-    for (silence, timeout) in [(25, 200), (150, 300), (999, 1100), (1000, 200)] {
+    for (silence, timeout) in [(25, 200), (150, 300), (1099, 1100), (1100, 200)] {
         let mut detector = Detector::new();
         detector.hear_after(silence);
         assert_eq!(detector.timeout(), Some(timeout), "after {silence} ms");
@@ -62,30 +62,11 @@ fn a_peer_whose_connection_has_closed_gets_no_longer_timeout_until_it_is_heard_a
     detector.hear_after(400);
     detector.cluster[A].lose(B);
     assert_eq!(detector.timeout(), Some(200));
-    assert!(!detector.cluster[A].has_majority_hung_up());
-    detector.cluster[A].lose(C);
-    assert!(detector.cluster[A].has_majority_hung_up());
 
     detector.hear_after(0);
     assert_eq!(detector.timeout(), Some(200), "a repeat shows nothing");
     detector.hear_after(25);
     assert_eq!(detector.timeout(), Some(799));
-}
-
-#[test]
-fn an_excused_peer_may_be_silent_for_a_second_during_the_next_three() {
-    let mut detector = Detector::new();
-    detector.cluster[A].excuse_the_living();
-    assert_eq!(detector.timeout(), Some(1000));
-    detector.hear_after(2500);
-    assert_eq!(detector.timeout(), Some(500));
-}
-
-#[test]
-fn a_majority_has_been_heard_for_as_long_as_one_other_of_three_has() {
-    let mut detector = Detector::new();
-    assert_eq!(detector.lasts(|a| a.has_heard_majority_within(ms(700))), Some(700));
-    assert!(!detector.cluster[A].has_news_within(B, ms(700)), "no pulse has come");
 }
 
 #[test]
@@ -95,7 +76,7 @@ fn replicas_are_in_touch_only_while_messages_pass_both_ways() {
     cluster.drop_if(|packet| packet.goes(B, C));
     cluster.run(300);
     assert!(!cluster[B].is_in_touch(C) && !cluster[C].is_in_touch(B));
-    assert!(cluster[B].has_news_within(C, ms(100)) && !cluster[C].has_news_within(B, ms(100)));
+    assert!(cluster[B].hears(C) && !cluster[C].hears(B));
 }
 
 #[test]

@@ -247,6 +247,8 @@ fn a_follower_needs_no_snapshot_if_its_log_reaches_the_start_of_the_leaders() {
     cluster.partition(&[C]);
     cluster[A].propose("x".into());
     cluster.run(2);
+    // A heartbeat that found the append unanswered would have it sent, and answered, again.
+    cluster.drop_if(|packet| packet.goes(A, B));
     let last = cluster[B].last();
     let header = cluster[A].header(B);
     for base in [position(1, 1), position(1, cluster[B].commit().0), last] {
@@ -268,9 +270,9 @@ fn a_snapshot_replaces_the_entries_that_were_waiting_to_be_applied() {
     cluster.commit(A, vec![0; BACKLOG_BYTES]);
     cluster.run(10);
     cluster.commit(A, "refused by C");
-    assert!(cluster[C].has_committed() && cluster[C].is_backlogged());
+    assert!(!cluster[C].committed.is_empty() && cluster[C].is_backlogged());
     assert!(cluster.install(A, C));
-    assert!(!cluster[C].has_committed() && !cluster[C].is_backlogged());
+    assert!(cluster[C].committed.is_empty() && !cluster[C].is_backlogged());
 }
 
 #[test]
@@ -327,7 +329,7 @@ fn a_replica_takes_no_more_entries_while_too_much_is_unwritten_or_unapplied() {
             cluster.run(5);
         }
         assert_eq!(cluster[B].last().index.next(), cluster[A].last().index);
-        assert_eq!(cluster[B].has_committed(), !is_disk);
+        assert_eq!(cluster[B].committed.is_empty(), is_disk);
 
         cluster.node(B).is_disk_stalled = false;
         cluster.node(B).is_applying_stalled = false;

@@ -136,7 +136,11 @@ fn a_shard_that_writes_off_a_backlog_is_sent_nothing_until_all_of_it_is_renumber
     });
     let renumbered = (MANY as u64 + 1..=2 * MANY as u64).map(|number| (number, number, prepare()));
     assert_eq!(log.owed(old), Vec::from_iter(renumbered));
-    assert_eq!(log.effects, [Effect::Deliver(shard_id(old), DeliveryKind::Prepare)], "its front is told when to begin");
+    assert_eq!(
+        log.effects,
+        [Effect::Deliver(shard_id(old), DeliveryKind::Prepare)],
+        "its handler is told when to begin"
+    );
 }
 
 #[test]

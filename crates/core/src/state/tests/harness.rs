@@ -6,7 +6,7 @@ use super::*;
 pub(super) const START: UnixMillis = UnixMillis(1_893_456_000_000);
 pub(super) const RETENTION: Duration = Duration::from_secs(3600);
 pub(super) const VOTE_TIMEOUT: Duration = Duration::from_secs(30);
-const FRONT: BootId = BootId(1);
+const HANDLER: BootId = BootId(1);
 
 /// Feeds entries to a state, and checks at each one that a state restored from its image does just the same.
 pub(super) struct Log {
@@ -53,8 +53,8 @@ impl Log {
         }
         let entry = Entry { position: Position { epoch, index: self.state.applied().next() }, data: data.into() };
         let (mut ours, mut twins) = (Applied::default(), Applied::default());
-        self.state.apply(&entry, FRONT, &mut ours);
-        self.twin.apply(&entry, FRONT, &mut twins);
+        self.state.apply(&entry, HANDLER, &mut ours);
+        self.twin.apply(&entry, HANDLER, &mut twins);
         assert_eq!((&ours.effects, &ours.finished, &ours.verdicts), (&twins.effects, &twins.finished, &twins.verdicts));
         assert_eq!(outside_view(&self.state), outside_view(&self.twin));
 
@@ -73,7 +73,7 @@ impl Log {
             time: self.time,
             wall: self.wall,
             directives,
-            parcels: vec![Parcel { origin: FRONT, number: 0, operations: 0, steps: 0, commands }],
+            parcels: vec![Parcel { origin: HANDLER, number: 0, operations: 0, steps: 0, commands }],
         };
         self.apply(self.state.epoch(), batch.encode().into())
     }
@@ -142,7 +142,7 @@ impl Log {
         self.entry(Vec::new(), &[]);
     }
 
-    /// What a front would find on its disk now, if the submission's own key is not there.
+    /// What a handler would find on its disk now, if the submission's own key is not there.
     pub(super) fn check(&self, jobs: &[Keyed<JobSpec>]) -> KeyCheck {
         KeyCheck {
             through: self.state.applied(),
@@ -239,7 +239,7 @@ pub(super) fn unanswered(state: &State, shard: ShardId) -> Vec<Delivery> {
     state.deliveries_from(shard, Sequence(0)).filter_map(|(_, delivery)| delivery).collect()
 }
 
-/// The rows, and all that a front can learn from the indexes.
+/// The rows, and all that a handler can learn from the indexes.
 fn outside_view(state: &State) -> String {
     let shards = (0..state.shards().len()).map(ShardId).map(|shard| (unanswered(state, shard), state.floor(shard)));
     let workers: BTreeMap<_, _> = state.worker_sessions().map(|session| (session, state.dispatches(session))).collect();

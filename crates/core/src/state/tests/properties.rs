@@ -22,7 +22,7 @@ struct Moment {
 /// A command, less what depends on the state. Parts and attempts are picked by number from those that there are.
 #[derive(Clone, Debug)]
 enum Move {
-    /// With the attempt that it completes, and how many entries ago the front looked at its disk.
+    /// With the attempt that it completes, and how many entries ago the handler looked at its disk.
     Begin(String, TransactionSpec, Option<u64>, u64),
     Enqueue(Keyed<JobSpec>, u64),
     Answer {
@@ -134,7 +134,7 @@ fn running(log: &Log) -> Vec<(SessionId, Dispatch)> {
     running
 }
 
-/// What a front found on its disk `age` entries ago. It would not have passed on a key that was there.
+/// What a handler found on its disk `age` entries ago. It would not have passed on a key that was there.
 fn check(log: &Log, id: KeyId, jobs: &[Keyed<JobSpec>], age: u64) -> Option<KeyCheck> {
     let through = Index(log.state.applied().0.saturating_sub(age));
     let was_there = |id| log.disk.get(&id).is_some_and(|record| record.finished_at <= through);

@@ -1,6 +1,6 @@
 //! Arbitrary disasters: shards that restart or lose data, and a cluster that is restored, under tiny budgets.
 //!
-//! The shards are models that keep the ledger's rules and read their deliveries by cursor, as a front does.
+//! The shards are models that keep the ledger's rules and read their deliveries by cursor, as a handler does.
 
 use std::collections::BTreeSet;
 
@@ -65,7 +65,7 @@ struct Disk {
     committed: BTreeMap<Key, usize>,
 }
 
-/// What a front keeps for an attached shard.
+/// What a handler keeps for an attached shard.
 #[derive(Clone, Copy)]
 struct Stream {
     cursor: Sequence,
@@ -135,7 +135,7 @@ impl Cluster {
         assert!(first == commit || !self.is_intact(key), "the decision on {key} was contradicted");
     }
 
-    /// Does what fronts do with the latest entry.
+    /// Does what handlers do with the latest entry.
     fn take_effects(&mut self) {
         for shard in &mut self.shards {
             let id = shard_id(shard.grant);

@@ -145,7 +145,7 @@ fn jobs() {
     watch.report("100 workers taking 10,000 each");
     let started = cpu_time();
     let dispatches = Vec::from_iter(watch.state.worker_sessions().map(|session| watch.state.dispatches(session)));
-    println!("{:>8.1} ms for a front to attach them all", (cpu_time() - started).as_secs_f64() * 1e3);
+    println!("{:>8.1} ms for a handler to attach them all", (cpu_time() - started).as_secs_f64() * 1e3);
     drop(dispatches);
 
     watch.time = watch.time + seconds(60);

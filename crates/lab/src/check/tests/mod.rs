@@ -9,7 +9,7 @@ use super::Promise::{self, *};
 use crate::{
     history::{Act, Answer, Audit, Exit, Purpose::*, Record, Sample, Step, TransactionStatus},
     script::{Op, Origin},
-    workload::{Action, Node},
+    workload::{Action, Kind, Node},
 };
 
 const COMMIT: Act = Act::Apply { commit: true };
@@ -45,6 +45,18 @@ fn acknowledged_work_must_survive_and_finish() {
     breaks(&[AcknowledgedWorkSurvives, ReadsAreLinearizable], |s| s.write(None, 3000, 3002, job(Waiting, 0, 0), false));
     breaks(&[WorkFinishes], |s| s.reanswer(s.careful, FinalRead, job(Running, 1, 0)));
     breaks(&[WorkFinishes], |s| s.add(shard(0), END_MS + 1, Record::Ledger { shard: 0, prepared: 1, fenced: 0 }));
+}
+
+#[test]
+fn work_that_appears_during_the_final_reads_is_late_and_not_lost() {
+    let late = Op::new(Origin::Probe, 0, 0, true);
+    let found_at = |s: &mut Story, returned_ms| {
+        s.call(late, SubmitOnce, 40, 45, UNKNOWN);
+        s.call(late, FinalRead, END_MS - 9, returned_ms, job(Waiting, 0, 0));
+        s.call(late, FinalRead, END_MS - 5, END_MS - 4, NOT_FOUND);
+    };
+    breaks(&[WorkFinishes], |s| found_at(s, END_MS));
+    breaks(&[AcknowledgedWorkSurvives, WorkFinishes, ReadsAreLinearizable], |s| found_at(s, END_MS - 6));
 }
 
 #[test]
@@ -211,6 +223,30 @@ fn without_a_majority_writes_get_an_explicit_error() {
     probe(&[], &[0], Some(0), 1500, NO_QUORUM);
     probe(&[ExplicitErrorWithoutMajority], &[0], Some(0), 2500, NO_QUORUM);
     probe(&[ExplicitErrorWithoutMajority], &[0, 1], Some(2), 5, Answer::Silence);
+}
+
+#[test]
+fn a_gateway_owes_an_error_unless_it_is_down_itself() {
+    let probe = |promises, killed_gateway, took_ms: i64| {
+        breaks(promises, |s| {
+            s.fault(Action::Kill, &replicas(&[0, 1]), 10_000, 20_000);
+            s.fault(Action::Kill, &[Node { kind: Kind::Gateway, index: killed_gateway }], 10_000, 20_000);
+            s.probe_gateway(0, 11_000, 11_000 + took_ms, NO_QUORUM);
+        });
+    };
+    probe(&[], 1, 1500);
+    probe(&[ExplicitErrorWithoutMajority], 1, 2500);
+    probe(&[], 0, 2500);
+}
+
+#[test]
+fn gateways_must_serve_even_if_the_replicas_do() {
+    breaks(&[ServiceResumes], |s| {
+        for ms in (10_000..17_000).step_by(1000) {
+            s.write(Some(0), ms, ms + 5, job(Waiting, 0, 0), true);
+            s.probe_gateway(0, ms + 500, ms + 505, NO_QUORUM);
+        }
+    });
 }
 
 #[test]

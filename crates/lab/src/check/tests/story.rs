@@ -125,7 +125,11 @@ impl Story {
 
     pub fn call(&mut self, op: Op, purpose: Purpose, sent_ms: i64, returned_ms: i64, answer: Answer) {
         let took_us = ((returned_ms - sent_ms) * MILLISECOND) as u32;
-        self.add(LOAD, returned_ms, Record::Call(op, Call { purpose, replica: None, late_us: 0, took_us, answer }));
+        self.add(
+            LOAD,
+            returned_ms,
+            Record::Call(op, Call { purpose, replica: None, gateway: None, late_us: 0, took_us, answer }),
+        );
     }
 
     pub fn deliver(&mut self, to: Node, ms: i64, op: Op, step: Step, act: Option<Act>) {
@@ -147,6 +151,15 @@ impl Story {
         );
     }
 
+    /// A probe that a gateway does not save.
+    pub fn probe_gateway(&mut self, gateway: u8, sent_ms: i64, returned_ms: i64, answer: Answer) {
+        let line = self.lines.len();
+        self.write(Some(0), sent_ms, returned_ms, answer, false);
+        let Record::Call(_, call) = &mut self.lines[line].record else { unreachable!("a write starts with its call") };
+        call.replica = None;
+        call.gateway = Some(gateway);
+    }
+
     /// A new job, which runs if `on_record`. A probe if it names a replica.
     pub fn write(&mut self, replica: Option<u8>, sent_ms: i64, returned_ms: i64, answer: Answer, on_record: bool) {
         let origin = if replica.is_some() { Origin::Probe } else { Origin::Load };
@@ -154,7 +167,11 @@ impl Story {
         let op = candidates.find(|&op| (self.script.job(op).fails_first, self.script.job(op).delay_ms) == (false, 0));
         let (op, took_us) = (op.unwrap(), ((returned_ms - sent_ms) * MILLISECOND) as u32);
         let purpose = if answer.is_saved() && replica.is_none() { Purpose::Submit } else { Purpose::SubmitOnce };
-        self.add(LOAD, returned_ms, Record::Call(op, Call { purpose, replica, late_us: 0, took_us, answer }));
+        self.add(
+            LOAD,
+            returned_ms,
+            Record::Call(op, Call { purpose, replica, gateway: None, late_us: 0, took_us, answer }),
+        );
         let last = if on_record { job(JobState::Succeeded, 1, 99) } else { Answer::problem(Code::NotFound) };
         self.call(op, Purpose::FinalRead, END_MS - 1, END_MS, last);
         if on_record {

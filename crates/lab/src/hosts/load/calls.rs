@@ -11,6 +11,7 @@ use crate::{
     clock::{self, Micros, SECOND},
     history::{Answer, Call, Purpose, Record},
     script::Op,
+    workload::{Kind, Node},
 };
 
 const READ_WITHIN: Micros = 3 * SECOND;
@@ -30,11 +31,18 @@ impl Load {
     }
 
     /// Writes down a call that has just returned.
-    pub(super) fn note(&self, op: Op, purpose: Purpose, replica: Option<usize>, times: [Micros; 2], answer: Answer) {
+    pub(super) fn note(&self, op: Op, purpose: Purpose, asked: Option<Node>, times: [Micros; 2], answer: Answer) {
         let ([due, sent], now) = (times, clock::now());
         let span = |span: Micros| span.clamp(0, u32::MAX.into()) as u32;
-        let replica = replica.map(|replica| replica as u8);
-        let call = Call { purpose, replica, late_us: span(sent - due), took_us: span(now - sent), answer };
+        let number_if = |kind| asked.filter(|node| node.kind == kind).map(|node| node.index as u8);
+        let call = Call {
+            purpose,
+            replica: number_if(Kind::Replica),
+            gateway: number_if(Kind::Gateway),
+            late_us: span(sent - due),
+            took_us: span(now - sent),
+            answer,
+        };
         self.host.history.record_at(now, [Record::Call(op, call)]);
     }
 
@@ -94,7 +102,7 @@ impl Load {
         sleep(clock::until(due)).await;
         let sent_at = clock::now();
         let answer = self.read(&self.pinned[replica], sent, false, sent_at + READ_WITHIN).await;
-        self.note(sent.op, Purpose::Read, Some(replica), [due, sent_at], answer);
+        self.note(sent.op, Purpose::Read, Some(Node::replica(replica as u32)), [due, sent_at], answer);
     }
 
     pub(super) async fn repeat_later(&self, caller: &Caller, sent: Sent, changed: bool, due: Micros, deadline: Micros) {

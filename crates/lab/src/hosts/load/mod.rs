@@ -115,7 +115,8 @@ impl Load {
         }
         let pin = |endpoint: &String| {
             let endpoints = vec![endpoint.clone()];
-            let options = Options { endpoints, fixed_endpoints: true, leader_only: false, ..host.options()? };
+            let options =
+                Options { endpoints, fixed_endpoints: true, leader_only: false, stream_tap: None, ..host.options()? };
             Ok(Client::new(Connection::with_options(options)?).retry_budget(RetryBudget::default()))
         };
         let pinned = host.args.endpoints.iter().map(pin).collect::<Result<_>>()?;

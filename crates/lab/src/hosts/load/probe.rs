@@ -1,6 +1,6 @@
-//! Single writes to each replica in turn, while there are faults.
+//! Single writes to each replica and gateway in turn, while there are faults.
 //!
-//! The SDK's client hides refusals by retrying and by moving, which is its job. To see what one replica says when it
+//! The SDK's client hides refusals by retrying and by moving, which is its job. To see what one of them says when it
 //! is cut off, a probe uses the protocol's unary calls, on a connection of its own, exactly once.
 
 use std::time::Duration;
@@ -17,30 +17,35 @@ use crate::{
     clock::{self, MILLISECOND, Micros},
     history::{Answer, Purpose},
     script::Origin,
+    workload::{Kind, Node},
 };
 
 const EVERY: Micros = 200 * MILLISECOND;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) fn start(load: &'static Load, from: Micros, to: Micros) -> Result<()> {
-    for (replica, address) in load.host.args.endpoints.iter().enumerate() {
+    let args = &load.host.args;
+    let replicas = (0..).map(Node::replica).zip(&args.endpoints);
+    let gateways = (0..).map(|index| Node { kind: Kind::Gateway, index }).zip(&args.gateways);
+    let servers = Vec::from_iter(replicas.chain(gateways));
+    for (turn, &(server, address)) in servers.iter().enumerate() {
         let options = load.host.options()?;
-        let first = from + EVERY * replica as Micros / load.pinned.len() as Micros;
+        let first = from + EVERY * turn as Micros / servers.len() as Micros;
         load.tasks.spawn(async move {
             for due in (first..to).step_by(EVERY as usize) {
                 sleep(clock::until(due)).await;
                 let client = options.grpc(address, GIVE_UP_AFTER).expect("the load has used this address");
-                load.tasks.spawn(probe(load, replica, client));
+                load.tasks.spawn(probe(load, server, client));
             }
         });
     }
     Ok(())
 }
 
-async fn probe(load: &Load, replica: usize, client: Grpc) {
+async fn probe(load: &Load, server: Node, client: Grpc) {
     let (sent, _) = load.draw(Origin::Probe, clock::now());
     let answer = timeout(GIVE_UP_AFTER, write(load, sent, client)).await.ok().flatten().unwrap_or(Answer::Silence);
-    load.note(sent.op, Purpose::SubmitOnce, Some(replica), [sent.due; 2], answer);
+    load.note(sent.op, Purpose::SubmitOnce, Some(server), [sent.due; 2], answer);
     load.register().doubtful.push(sent);
 }
 

@@ -15,6 +15,7 @@ use super::{Load, Register, Sent};
 use crate::{
     clock::{self, Micros, SECOND},
     history::Purpose,
+    workload::Node,
 };
 
 const READERS: usize = 2048;
@@ -65,7 +66,7 @@ impl Sweep {
             let answer = self.load.read(&self.load.pinned[replica], sent, waits, deadline).await;
             let is_last = !waits || !answer.is_saved() || answer.is_finished();
             let purpose = if is_last { Purpose::FinalRead } else { Purpose::Read };
-            self.load.note(sent.op, purpose, Some(replica), [sent_at; 2], answer);
+            self.load.note(sent.op, purpose, Some(Node::replica(replica as u32)), [sent_at; 2], answer);
             if answer.code().is_some_and(Code::is_retryable) {
                 self.failed.fetch_or(1 << replica, Relaxed);
             }

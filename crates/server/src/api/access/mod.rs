@@ -15,19 +15,20 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use gavel_core::front;
+use gavel_core::handler;
 use gavel_proto::{Code, Problem, limits, request};
 use gavel_trust::token::Role;
 
 pub(super) use passes::Passes;
 use passes::{Pass, unauthenticated};
 use rules::Need;
+pub(super) use rules::{is_proxied_write, proxied_routes};
 
 pub(super) use visit::{Visit, Visitor};
 
 use super::{
     drain::drain,
-    failure::{Failure, no_such_method, no_such_path},
+    failure::{is_grpc, no_such_method, no_such_path, refuse},
 };
 use crate::{meters::METERS, wire};
 
@@ -44,11 +45,22 @@ pub(super) enum Policy {
 impl Policy {
     fn identify(&self, request: &Request) -> Result<Caller, Problem> {
         match self {
-            Self::Tokens(passes) => return Ok(Caller(Some(passes.check(bearer(request.headers())?)?))),
+            Self::Tokens(_) => return self.identify_token(bearer(request.headers())),
             Self::Loopback => browsers::check_host(request)?,
             Self::Insecure => {}
         }
         browsers::check_origin(request).map(|()| Caller::UNRESTRICTED)
+    }
+
+    pub(super) fn identify_token(&self, token: Option<&str>) -> Result<Caller, Problem> {
+        let Self::Tokens(passes) = self else { return Ok(Caller::UNRESTRICTED) };
+        let token = token.ok_or_else(|| {
+            unauthenticated(
+                "this cluster needs a token from `gavel token create`; give it as --token-file, or as \
+                 `Authorization: Bearer TOKEN`",
+            )
+        })?;
+        Ok(Caller(Some(passes.check(token)?)))
     }
 }
 
@@ -61,22 +73,27 @@ impl Caller {
     pub(super) const UNRESTRICTED: Self = Self(None);
 
     /// Checks a request, and translates it for the core.
-    pub(super) fn request(&self, body: Option<request::Body>, cluster: &str) -> Result<front::Request, Problem> {
+    pub(super) fn request(&self, body: Option<request::Body>, cluster: &str) -> Result<handler::Request, Problem> {
         let Some((pass, item)) = self.0.as_ref().zip(body.as_ref()) else { return wire::request(body, cluster) };
         let (need, claimed) = rules::for_item(item);
         self.allow(need)?;
-        if let Some(name) = claimed.filter(|name| !pass.names.include(name)) {
-            let (role, own) = (pass.claims.role, &pass.claims.name);
-            let detail =
-                format!("this token is for the {role} {own:?}, not {name:.200}; use that name, or another token");
-            return Err(Problem::new(Code::Forbidden, detail));
+        if let Some(name) = claimed {
+            self.check_name(name)?;
         }
         let mut request = wire::request(body, cluster)?;
-        if let (Need::BeWorker, front::Request::Call(call)) = (need, &mut request) {
+        if let (Need::BeWorker, handler::Request::Call(call)) = (need, &mut request) {
             // Whose attempt it is can be told only when the transaction is applied.
             call.on_behalf_of = Some(pass.names.clone());
         }
         Ok(request)
+    }
+
+    /// Checks that its token is for the shard, worker or gateway that it claims to be.
+    pub(super) fn check_name(&self, name: &str) -> Result<(), Problem> {
+        let Some(pass) = self.0.as_ref().filter(|pass| !pass.names.include(name)) else { return Ok(()) };
+        let (role, own) = (pass.claims.role, &pass.claims.name);
+        let detail = format!("this token is for the {role} {own:?}, not {name:.200}; use that name, or another token");
+        Err(Problem::new(Code::Forbidden, detail))
     }
 
     fn allow(&self, need: Need) -> Result<(), Problem> {
@@ -89,6 +106,15 @@ impl Caller {
 
     pub(super) fn has_lapsed(&self) -> bool {
         self.0.as_ref().is_some_and(|pass| pass.lapsed.is_cancelled())
+    }
+
+    pub(super) fn why_lapsed(&self) -> Option<Problem> {
+        self.0.as_ref()?.why_lapsed.get().cloned()
+    }
+
+    /// What a gateway shows to a replica on the caller's behalf.
+    pub(super) fn token(&self) -> Option<Arc<str>> {
+        self.0.as_ref().map(|pass| pass.token.clone())
     }
 
     /// Waits until its token is no longer good, and says why.
@@ -109,11 +135,10 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
     }
     let path = request.uri().path();
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
-    let is_grpc =
-        request.headers().get(header::CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"));
+    let is_grpc = is_grpc(request.headers());
     let Some(need) = rules::for_http(request.method().as_str(), route).or_else(|| rules::for_grpc(path)) else {
         return match (request.method(), request.uri()) {
-            _ if is_grpc => tonic::Status::unimplemented("this replica has no such call").into_http::<Body>(),
+            _ if is_grpc => tonic::Status::unimplemented("there is no such call").into_http::<Body>(),
             (method, uri) if rules::has_route(route) => no_such_method(method, uri).into_response(),
             (_, uri) => no_such_path(uri).into_response(),
         };
@@ -142,13 +167,10 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
             problem
         }
     };
-    if is_grpc { tonic::Status::from(problem).into_http::<Body>() } else { Failure::from(problem).into_response() }
+    refuse(problem, is_grpc)
 }
 
-fn bearer(headers: &HeaderMap) -> Result<&str, Problem> {
-    let parts = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-    let token = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
-    token.ok_or_else(|| {
-        unauthenticated("this cluster needs a token from `gavel token create`; give it as --token-file, or as `Authorization: Bearer TOKEN`")
-    })
+fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }

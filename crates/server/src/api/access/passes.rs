@@ -16,12 +16,13 @@ use tokio_util::sync::CancellationToken;
 use crate::trust::Trust;
 
 /// Beyond this many, those that nobody is using are forgotten.
-const REMEMBERED: usize = 1 << 14;
+const REMEMBERED: usize = 1 << 16;
 /// A revocation is acted on at once. Expiry and retired keys wait for a sweep.
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
 
 /// A genuine token, shared by all who present it.
 pub(super) struct Pass {
+    pub(super) token: Arc<str>,
     pub(super) claims: Claims,
     pub(super) names: Names,
     signed_by: PublicKey,
@@ -80,7 +81,14 @@ impl Passes {
             )));
         }
         let names = Names(claims.name.as_str().into());
-        Ok(Arc::new(Pass { claims, names, signed_by, why_lapsed: OnceLock::new(), lapsed: CancellationToken::new() }))
+        Ok(Arc::new(Pass {
+            token: text.into(),
+            claims,
+            names,
+            signed_by,
+            why_lapsed: OnceLock::new(),
+            lapsed: CancellationToken::new(),
+        }))
     }
 
     /// Ends the calls and streams of the tokens that are no longer good.

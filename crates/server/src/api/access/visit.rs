@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, Mutex};
 
-use gavel_core::front::District;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use super::Caller;
@@ -12,7 +11,6 @@ use super::Caller;
 pub(crate) struct Visit(pub(crate) Arc<Visitor>);
 
 pub(crate) struct Visitor {
-    pub(crate) district: District,
     pub(crate) latest: watch::Sender<Option<Caller>>,
     pub(crate) strangers_calls: Arc<Semaphore>,
     /// Its share of those, once it has made its first call, which is free so that probes always get through.

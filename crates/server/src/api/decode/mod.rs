@@ -9,7 +9,7 @@ mod lists;
 use std::marker::PhantomData;
 
 use bytes::{Buf, Bytes};
-use gavel_proto::limits;
+use gavel_proto::{Code, Problem, Request, limits, request};
 use prost::{DecodeError, Message, Name};
 use tonic::{
     Status,
@@ -33,6 +33,15 @@ impl<T: Message + Name + Default + 'static> Incoming for T {
             return Err(problem.into());
         }
         T::decode(bytes).map_err(garbled)
+    }
+}
+
+/// Decodes a request that a gateway has relayed. A bad one is refused alone, because a link has many users.
+pub(super) fn relayed(bytes: Bytes) -> Result<Option<request::Body>, Problem> {
+    let unparsable = |why| Problem::new(Code::Invalid, format!("this request does not parse: {why}"));
+    match lists::check::<Request>(&bytes, limits::ITEM_ENTRIES).map_err(unparsable)? {
+        Some(too_much) => Err(too_much),
+        None => Ok(Request::decode(bytes).map_err(unparsable)?.body),
     }
 }
 

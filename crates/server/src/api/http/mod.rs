@@ -23,25 +23,60 @@ use serde::{Deserialize, Serialize};
 use super::failure::Failure;
 use extract::{JsonBody, Key, Params, Traceparent};
 
-use super::{access::Caller, monitor::Monitor, service::Service};
+use super::{
+    access::Caller,
+    monitor::{
+        Monitor,
+        metrics::{self, GatewayMetrics},
+    },
+    proxy::Proxy,
+    service::Service,
+};
+use crate::gateway::GatewayHandle;
 
 type Api = State<Arc<Service>>;
+type Relay = State<GatewayHandle>;
 type Who = Extension<Caller>;
 type Answer = Result<Response, Failure>;
 
-pub(super) fn router(service: Arc<Service>, monitor: Arc<Monitor>) -> Router {
+/// What a gateway serves, whether or not it is in a replica.
+pub(super) fn gateway_routes(gateway: GatewayHandle) -> Router {
     let json = [(header::CONTENT_TYPE, "application/json")];
     Router::new()
         .route("/v1/transactions/{key}", get(get_transaction).put(put_transaction))
-        .route("/v1/jobs", get(list_jobs))
         .route("/v1/jobs/{key}", get(get_job).put(put_job))
         .route("/v1/jobs/{key}/cancel", post(cancel_job))
-        .route("/v1/jobs/{key}/retry", post(retry_job))
-        .route("/v1/status", get(async |State(api): Api| ok(api.status().await?)))
         .route("/openapi.json", get((json, include_str!("openapi.json"))))
-        .merge(monitor::router().with_state(monitor))
+        .with_state(gateway)
         .merge(console::router())
+}
+
+/// What only a replica can answer.
+pub(super) fn replica_routes(service: Arc<Service>, monitor: Arc<Monitor>) -> Router {
+    Router::new()
+        .route("/v1/jobs", get(list_jobs))
+        .route("/v1/jobs/{key}/retry", post(retry_job))
+        .merge(monitor::router().with_state(monitor))
         .with_state(service)
+}
+
+/// What a gateway that runs by itself serves in place of [`replica_routes`].
+pub(super) fn standalone_routes(proxy: Arc<Proxy>, metrics: GatewayMetrics) -> Router {
+    let status = async |State(proxy): State<Arc<Proxy>>, Extension(caller): Who| ok(proxy.status(&caller).await?);
+    let scrape = async |State(metrics): State<Arc<GatewayMetrics>>| {
+        ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics.render().await)
+    };
+    let readiness = async |State(proxy): State<Arc<Proxy>>| match proxy.gateway.with(|gateway| gateway.unready()) {
+        None => Ok("ok\n"),
+        Some(why) => Err(Failure::from(why)),
+    };
+    Router::new()
+        .route("/v1/status", get(status))
+        .route("/metrics", get(scrape).with_state(Arc::new(metrics)))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(readiness))
+        .with_state(proxy.clone())
+        .merge(proxy.routes())
 }
 
 fn ok(body: impl Serialize) -> Answer {
@@ -116,7 +151,7 @@ impl JobStage {
 }
 
 async fn put_transaction(
-    State(api): Api,
+    State(api): Relay,
     Extension(caller): Who,
     Key(key): Key,
     Params(Wait { wait, wait_ms }): Params<Wait<TransactionStage>>,
@@ -130,7 +165,7 @@ async fn put_transaction(
 }
 
 async fn get_transaction(
-    State(api): Api,
+    State(api): Relay,
     Extension(caller): Who,
     Key(key): Key,
     Params(Wait { wait, wait_ms }): Params<Wait<TransactionStage>>,
@@ -143,7 +178,7 @@ async fn get_transaction(
 }
 
 async fn put_job(
-    State(api): Api,
+    State(api): Relay,
     Extension(caller): Who,
     Key(key): Key,
     Params(Wait { wait, wait_ms }): Params<Wait<JobStage>>,
@@ -156,7 +191,7 @@ async fn put_job(
 }
 
 async fn get_job(
-    State(api): Api,
+    State(api): Relay,
     Extension(caller): Who,
     Key(key): Key,
     Params(Wait { wait, wait_ms }): Params<Wait<JobStage>>,
@@ -165,7 +200,7 @@ async fn get_job(
     stage.answer(api.job(&caller, Body::GetJob(GetJobRequest { key, wait: stage.wait(), wait_ms })).await?)
 }
 
-async fn cancel_job(State(api): Api, Extension(caller): Who, Key(key): Key) -> Answer {
+async fn cancel_job(State(api): Relay, Extension(caller): Who, Key(key): Key) -> Answer {
     JobStage::Finished.answer(api.job(&caller, Body::CancelJob(CancelJobRequest { key })).await?)
 }
 

@@ -16,6 +16,7 @@ type Api = State<Arc<Monitor>>;
 pub(super) fn router() -> Router<Arc<Monitor>> {
     let history = |kind| get(async move |State(api): Api, Key(key)| ok(api.history(kind, key).await?));
     Router::new()
+        .route("/v1/status", get(async |State(api): Api| ok(api.status().await?)))
         .route("/v1/cluster", get(async |State(api): Api| ok(api.cluster().await?)))
         .route("/v1/activity", get(get_activity))
         .route("/v1/epochs", get(async |State(api): Api| ok(api.epochs().await?)))

@@ -1,6 +1,6 @@
 //! What each replica tells the others of itself.
 
-use gavel_proto::{Condition, ReplicaView, Role};
+use gavel_proto::{Condition, GatewayView, ReplicaView, Role};
 use prost::Message;
 
 use super::{Glance, Monitor};
@@ -16,6 +16,9 @@ pub(super) struct Bulletin {
     pub(super) sessions: Vec<u64>,
     #[prost(message, required, tag = "3")]
     pub(super) counts: Counts,
+    /// Those whose home it is.
+    #[prost(message, repeated, tag = "4")]
+    pub(super) gateways: Vec<GatewayView>,
 }
 
 /// Since the replica started, so that a lost bulletin loses nothing.
@@ -68,7 +71,8 @@ impl Bulletin {
             decided: METERS.requests(Operation::TransactionDecided).counts(),
             job_saved: METERS.requests(Operation::JobSaved).counts(),
         };
-        Self { replica, sessions: attached.iter().map(|session| session.0).collect(), counts }
+        let gateways = status.gateways.iter().filter(|gateway| gateway.home.is_some()).cloned().collect();
+        Self { replica, sessions: attached.iter().map(|session| session.0).collect(), counts, gateways }
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use gavel_core::{
     Epoch, KeyId, Kind, Record, Status, UnixMillis,
-    front::Reply,
+    handler::Reply,
     state::{Awaited, Progress, Saved},
 };
 use gavel_proto::{self as proto, Code, Event, History, JobState, Problem, TransactionState, reply, request::Body};
@@ -44,7 +44,12 @@ fn about_job(kind: &str, text: &str, key: &str) -> Event {
 impl Monitor {
     pub(in crate::api) async fn history(&self, kind: Kind, key: String) -> Result<History> {
         let known = self.find(kind, &key).await?;
-        let status = Reply::Status { key: key.as_str().into(), status: known.status.clone(), duplicate: false };
+        let status = Reply::Status {
+            key: key.as_str().into(),
+            status: known.status.clone(),
+            duplicate: false,
+            is_interrupted: false,
+        };
         let mut events = vec![timed("saved", "Saved in the log", known.saved.at, Some(known.saved.epoch))];
         let mut history = History::default();
         match self.service.sender.reply(status) {

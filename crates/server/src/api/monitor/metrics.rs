@@ -1,14 +1,13 @@
 //! Prometheus metrics. docs/monitoring.md lists them.
 
+mod gateway;
+mod page;
+mod process;
+
 use std::{cmp::Reverse, fmt, sync::Arc};
 
 use gavel_proto::{Condition, ReplicaView, Role, list_queues_response::Queue};
-use prometheus_client::{
-    collector::Collector,
-    encoding::{DescriptorEncoder, EncodeCounterValue, EncodeGaugeValue, MetricEncoder, NoLabelSet, text},
-    metrics::MetricType,
-    registry::Registry,
-};
+use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
 use super::{
     Glance, Monitor,
@@ -19,10 +18,12 @@ use crate::{
     api::service::Result,
     meters::{
         METERS, Operation,
-        histogram::{BOUNDS, Histogram},
-        system::{self, Space, Usage},
+        system::{self, Space},
     },
 };
+pub(in crate::api) use gateway::GatewayMetrics;
+use page::{Page, encode_histogram, render};
+use process::Process;
 
 pub(in crate::api) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -36,44 +37,37 @@ struct Scrape {
     shards: Arc<Shards>,
     detached_shards: usize,
     queues: Vec<Queue>,
-    usage: Usage,
+    gateway: gavel_gateway::Stats,
+    process: Process,
+    data_bytes: [(&'static str, u64); 4],
     space: Option<Space>,
-    started_at_ms: u64,
-    certificate_expiry: f64,
     core_inputs: usize,
 }
 
 impl Monitor {
     pub(in crate::api) async fn metrics(&self) -> Result<String> {
         let (core_inputs, data) = (self.service.core.waiting(), self.data.clone());
-        let usage = self.service.read_disk(move || system::usage(&data));
-        let (glance, shards, queues, usage) =
+        let usage = self.service.read_disk(move || (system::usage(), system::data_bytes(&data)));
+        let (glance, shards, queues, (usage, data_bytes)) =
             tokio::try_join!(self.glance(), self.survey_shards(), self.queues(), usage)?;
         let heard = self.bulletins(&glance);
         let attached = attachments(&heard);
+        let gateway = self.gateway.with(|gateway| gateway.stats());
         let mut memory = self.memory();
         let scrape = Scrape {
             replicas: memory.roster.update(&glance, &heard),
             detached_shards: shards.reviews.iter().filter(|shard| !attached.contains_key(&shard.session.0)).count(),
             queues: deepest(queues),
             space: memory.space,
-            started_at_ms: self.started_at_ms,
-            certificate_expiry: self
-                .service
-                .group
-                .trust
-                .as_ref()
-                .map_or(f64::INFINITY, |it| it.current().expiry() as f64),
+            process: Process::new(usage, self.started_at_ms, self.service.group.trust.as_ref()),
             glance,
             shards,
-            usage,
+            gateway,
+            data_bytes,
             core_inputs,
         };
         drop(memory);
-        let (mut registry, mut rendered) = (Registry::default(), String::new());
-        registry.register_collector(Box::new(scrape));
-        text::encode(&mut rendered, &registry).expect("writing to a string cannot fail");
-        Ok(rendered)
+        Ok(render(scrape))
     }
 }
 
@@ -114,7 +108,9 @@ impl Collector for Scrape {
         if self.glance.load.has_served {
             self.outcomes(&mut page)?;
         }
-        self.machine(&mut page)
+        self.machine(&mut page)?;
+        gateway::encode(&self.gateway, &mut page)?;
+        self.process.encode(&mut page)
     }
 }
 
@@ -126,11 +122,12 @@ impl Scrape {
         for (operation, name) in Operation::ALL {
             encode_histogram(&mut family.encode_family(&[("operation", name)])?, METERS.requests(operation))?;
         }
-        let refusals = METERS.refusals().map(|(code, count)| (code.name(), count));
-        page.counters("gavel_refusals", "Requests that this replica answered with an error.", "code", refusals)?;
-        page.gauge("gavel_streams", "Streams connected to this replica.", self.glance.status.streams)?;
+        page.gauge("gavel_streams", "Streams at this replica, or at gateways whose home it is.", self.glance.status.streams)?;
         let load = &self.glance.load;
         page.gauge("gavel_requests_in_flight", "Requests that this replica is working on.", load.calls as u64)?;
+        page.gauge("gavel_unsaved_bytes", "Calls on their way to the log through this replica.", load.unsaved_bytes as u64)?;
+        let linked = self.glance.status.gateways.iter().filter(|gateway| !gateway.silent).count();
+        page.gauge("gavel_linked_gateways", "Gateways in other processes that this replica hears from.", linked as u64)?;
         page.gauge("gavel_core_inputs_waiting", "Messages waiting for the core's thread.", self.core_inputs as u64)?;
         page.gauge("gavel_keys_unstored", "Finished keys waiting for the key store.", load.unstored_keys as u64)
     }
@@ -138,9 +135,7 @@ impl Scrape {
     fn replica(&self, page: &mut Page) -> fmt::Result {
         let status = &self.glance.status;
         let identity = [("cluster_id", &*status.cluster), ("replica", &status.name), ("version", env!("CARGO_PKG_VERSION"))];
-        let mut info = page.0.encode_descriptor("gavel_build_info", "Who this is. Always 1.", None, MetricType::Gauge)?;
-        info.encode_family(&identity)?.encode_gauge(&1u64)?;
-        page.gauge("gavel_certificate_expiry_time_seconds", "When its certificate runs out, since 1970.", self.certificate_expiry)?;
+        page.info("gavel_build_info", identity)?;
         page.gauge("gavel_leader", "Whether this replica leads.", u64::from(status.role() == Role::Leader))?;
         page.gauge("gavel_serving", "Whether this replica takes requests.", u64::from(status.unavailable.is_none()))?;
         let count = |condition| self.replicas.iter().filter(|replica| replica.condition() == condition).count() as u64;
@@ -153,6 +148,10 @@ impl Scrape {
         if let Some(lag) = self.glance.load.lag {
             page.gauge("gavel_lag_seconds", "How much older its state is than the newest of its peers'.", lag.as_secs_f64())?;
         }
+        let delays = self.glance.peers.iter().map(|peer| (peer.name.as_str(), peer.delay.as_secs_f64()));
+        page.gauges("gavel_peer_delay_seconds", "A peer's round trip plus its writes, on average.", "peer", delays)?;
+        let timeouts = self.glance.peers.iter().map(|peer| (peer.name.as_str(), peer.failure_timeout.as_secs_f64()));
+        page.gauges("gavel_peer_failure_timeout_seconds", "How long a peer may be silent as leader.", "peer", timeouts)?;
         page.gauge("gavel_log_last_index", "The last entry in the log.", status.last_index)?;
         page.gauge("gavel_log_commit_index", "The last entry known to be committed.", status.commit_index)?;
         page.gauge("gavel_log_applied_index", "The last entry applied.", status.applied_index)?;
@@ -217,69 +216,12 @@ impl Scrape {
     }
 
     fn machine(&self, page: &mut Page) -> fmt::Result {
-        let usage = &self.usage;
-        page.gauges("gavel_data_bytes", "Disk that the data directory takes.", "part", usage.data_bytes)?;
+        let usage = &self.process.usage;
+        page.gauges("gavel_data_bytes", "Disk that the data directory takes.", "part", self.data_bytes)?;
         if let Some(space) = self.space {
             page.gauge("gavel_disk_free_bytes", "Free space on the data's file system.", space.free_bytes)?;
             page.gauge("gavel_disk_size_bytes", "The size of that file system.", space.size_bytes)?;
         }
-        page.counter("gavel_core_cpu_seconds", "Processor time of the one thread that applies the log.", usage.core_cpu_seconds)?;
-        page.counter("process_cpu_seconds", "User and system processor time.", usage.cpu_seconds)?;
-        page.gauge("process_resident_memory_bytes", "Resident memory.", usage.resident_bytes)?;
-        page.gauge("process_virtual_memory_bytes", "Virtual memory.", usage.virtual_bytes)?;
-        page.gauge("process_threads", "Threads.", usage.threads)?;
-        page.gauge("process_open_fds", "Open files and sockets.", usage.open_files)?;
-        page.gauge("process_max_fds", "The limit on them.", usage.max_files)?;
-        page.gauge("process_start_time_seconds", "When it started, since 1970.", seconds(self.started_at_ms))
+        page.counter("gavel_core_cpu_seconds", "Processor time of the one thread that applies the log.", usage.core_cpu_seconds)
     }
-}
-
-/// Writes whole metrics. A counter's name gains `_total`.
-struct Page<'a>(DescriptorEncoder<'a>);
-
-impl Page<'_> {
-    fn gauge(&mut self, name: &str, help: &str, value: impl EncodeGaugeValue) -> fmt::Result {
-        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
-    }
-
-    fn gauges(
-        &mut self,
-        name: &str,
-        help: &str,
-        label: &str,
-        series: impl IntoIterator<Item = (impl AsRef<str>, impl EncodeGaugeValue)>,
-    ) -> fmt::Result {
-        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
-        series
-            .into_iter()
-            .try_for_each(|(of, value)| family.encode_family(&[(label, of.as_ref())])?.encode_gauge(&value))
-    }
-
-    fn counter(&mut self, name: &str, help: &str, value: impl EncodeCounterValue) -> fmt::Result {
-        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
-        metric.encode_counter::<NoLabelSet, _, u64>(&value, None)
-    }
-
-    fn counters(
-        &mut self,
-        name: &str,
-        help: &str,
-        label: &str,
-        series: impl IntoIterator<Item = (impl AsRef<str>, u64)>,
-    ) -> fmt::Result {
-        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
-        series.into_iter().try_for_each(|(of, value)| {
-            family.encode_family(&[(label, of.as_ref())])?.encode_counter::<NoLabelSet, _, u64>(&value, None)
-        })
-    }
-
-    fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) -> fmt::Result {
-        encode_histogram(&mut self.0.encode_descriptor(name, help, None, MetricType::Histogram)?, histogram)
-    }
-}
-
-fn encode_histogram(encoder: &mut MetricEncoder, histogram: &Histogram) -> fmt::Result {
-    let buckets: Vec<_> = BOUNDS.into_iter().chain([f64::INFINITY]).zip(histogram.counts()).collect();
-    let count = buckets.iter().map(|(_, count)| count).sum();
-    encoder.encode_histogram::<NoLabelSet>(histogram.sum().as_secs_f64(), count, &buckets, None)
 }

@@ -5,6 +5,7 @@
 
 mod activity;
 mod bulletin;
+pub(super) mod gateways;
 mod history;
 mod listings;
 pub(super) mod metrics;
@@ -24,7 +25,10 @@ use prost::Message;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::service::{Result, Service};
-use crate::meters::system::{self, Space};
+use crate::{
+    gateway::GatewayHandle,
+    meters::system::{self, Space},
+};
 use bulletin::{Bulletin, Heard};
 use survey::Survey;
 
@@ -34,6 +38,8 @@ const CHECK_SPACE_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) struct Monitor {
     service: Arc<Service>,
+    /// The one that is embedded in this replica.
+    gateway: GatewayHandle,
     /// Where clients reach this replica.
     address: String,
     data: PathBuf,
@@ -52,6 +58,8 @@ struct Memory {
     shards: Arc<listings::Shards>,
     shard_warnings: words::ShardWarnings,
     space: Option<Space>,
+    /// Those whose homes are other replicas.
+    gateways_elsewhere: Vec<proto::GatewayView>,
 }
 
 struct Glance {
@@ -60,6 +68,7 @@ struct Glance {
     tally: Tally,
     backlog_bytes: [usize; 2],
     attached: Vec<SessionId>,
+    peers: Vec<gavel_core::PeerTiming>,
     bulletins: Vec<gavel_core::Bulletin>,
 }
 
@@ -68,9 +77,9 @@ fn now_ms() -> u64 {
 }
 
 impl Monitor {
-    pub(super) fn new(service: Arc<Service>, address: String, data: PathBuf) -> Self {
+    pub(super) fn new(service: Arc<Service>, gateway: GatewayHandle, address: String, data: PathBuf) -> Self {
         let (glance, listings, memory) = Default::default();
-        Self { service, address, data, started_at_ms: now_ms(), glance, listings, memory }
+        Self { service, gateway, address, data, started_at_ms: now_ms(), glance, listings, memory }
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {
@@ -92,6 +101,7 @@ impl Monitor {
             tally: replica.state().tally(),
             backlog_bytes: [replica.state().transaction_bytes(), replica.state().job_bytes()],
             attached: replica.attached(),
+            peers: replica.peer_timings(),
             bulletins: replica.bulletins(),
         };
         self.glance.take(&self.service.core, (), look).await
@@ -130,6 +140,8 @@ impl Monitor {
         let heard = self.bulletins(&glance);
         self.service.core.send(Input::Announce(heard[0].bulletin.encode_to_vec().into()));
         self.memory().roster.update(&glance, &heard);
+        let peers = heard[1..].iter().filter(|peer| peer.is_in_touch);
+        self.memory().gateways_elsewhere = peers.flat_map(|peer| peer.bulletin.gateways.clone()).collect();
         if is_sampled {
             let conditions = self.memory().roster.sample().collect();
             self.memory().activity.sample(now_ms(), &glance, &heard, conditions);
@@ -146,9 +158,20 @@ impl Monitor {
         Ok(())
     }
 
+    /// Adds what the other replicas have said of gateways to what this one sees.
+    fn all_gateways(&self, linked: &[proto::GatewayView]) -> Vec<proto::GatewayView> {
+        gateways::merge(linked.iter().chain(&self.memory().gateways_elsewhere).cloned())
+    }
+
+    pub(super) async fn status(&self) -> Result<proto::Status> {
+        let status = self.service.status().await?;
+        Ok(proto::Status { gateways: self.all_gateways(&status.gateways), ..status })
+    }
+
     pub(super) async fn cluster(&self) -> Result<proto::ClusterView> {
         let glance = self.glance().await?;
         let (status, heard) = (&glance.status, self.bulletins(&glance));
+        let gateways = self.all_gateways(&status.gateways);
         let mut memory = self.memory();
         let replicas = memory.roster.update(&glance, &heard);
         let takes_writes = heard.iter().any(|replica| replica.is_serving);
@@ -158,13 +181,17 @@ impl Monitor {
             seen_at_ms: now_ms(),
             takes_writes,
             summary: words::summary(&status.name, &replicas, takes_writes),
-            warnings: words::replica_warnings(&replicas).chain(memory.shard_warnings.sentences()).collect(),
+            warnings: words::replica_warnings(&replicas)
+                .chain(gateways::warnings(&gateways))
+                .chain(memory.shard_warnings.sentences())
+                .collect(),
             open_transactions: status.open_transactions,
             open_jobs: status.open_jobs,
             shards: status.shards,
             workers: status.workers,
             oldest_open_ms: memory.shards.oldest_open_ms,
             replicas,
+            gateways,
         })
     }
 

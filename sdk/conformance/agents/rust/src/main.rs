@@ -26,7 +26,10 @@ async fn main() {
     let endpoints = env::var("GAVEL_ENDPOINTS").unwrap();
     let fixed_endpoints = env::var("GAVEL_FIXED_ENDPOINTS").is_ok_and(|value| value == "true");
     let (cluster, credentials) = (env::var("GAVEL_CLUSTER").ok(), Credentials::from_env().unwrap());
-    let options = Options { cluster, fixed_endpoints, credentials, ..Options::new(endpoints.split(',')) };
+    let mut options = Options { cluster, fixed_endpoints, credentials, ..Options::new(endpoints.split(',')) };
+    if let Ok(millis) = env::var("KEEPALIVE_TIMEOUT_MS") {
+        options.keepalive_timeout = Duration::from_millis(millis.parse().unwrap());
+    }
     let connect = || Connection::with_options(options.clone()).unwrap();
     let arguments: Vec<_> = env::args().skip(1).collect();
     let stopped = match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {

@@ -1,4 +1,7 @@
-"""One stream to one live replica, which moves when that replica fails. It all runs on the SDK's own thread."""
+"""One stream to one gateway at a time, which moves when another would serve it better.
+
+It all runs on the SDK's own thread.
+"""
 
 from .link import Link
 from .options import Options

@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterable
 
 from ..credentials import Credentials
-from .addresses import is_address
+from .endpoints import is_address
 
 _DEV_ENDPOINTS = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405"
 
@@ -17,7 +17,7 @@ class Options:
         endpoints: str | Iterable[str] | None,
         cluster: str | None,
         credentials: Credentials | None,
-        patience: float,
+        keepalive_timeout: float,
         fixed_endpoints: bool,
     ) -> None:
         if endpoints is None:
@@ -28,10 +28,10 @@ class Options:
         has_tls = self.credentials._ca is not None
         self.endpoints = list({_address(endpoint, has_tls) for endpoint in endpoints})
         if not self.endpoints:
-            raise ValueError("no endpoints were given; name at least one replica")
+            raise ValueError("no endpoints were given; name at least one gateway or replica")
         self.fixed_endpoints = fixed_endpoints or os.environ.get("GAVEL_FIXED_ENDPOINTS") == "true"
         self.cluster = cluster or os.environ.get("GAVEL_CLUSTER", "")
-        self.patience = patience
+        self.keepalive_timeout = keepalive_timeout
 
 
 def _address(endpoint: str, has_tls: bool) -> str:

@@ -14,18 +14,12 @@ class Requests(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ("items", "patience_ms", "pace_ms", "crowded", "firm_pace")
+    __slots__ = ("items", "ping_after_ms")
     ITEMS_FIELD_NUMBER: _ClassVar[int]
-    PATIENCE_MS_FIELD_NUMBER: _ClassVar[int]
-    PACE_MS_FIELD_NUMBER: _ClassVar[int]
-    CROWDED_FIELD_NUMBER: _ClassVar[int]
-    FIRM_PACE_FIELD_NUMBER: _ClassVar[int]
+    PING_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     items: _containers.RepeatedCompositeFieldContainer[Reply]
-    patience_ms: int
-    pace_ms: int
-    crowded: bool
-    firm_pace: bool
-    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., patience_ms: _Optional[int] = ..., pace_ms: _Optional[int] = ..., crowded: bool = ..., firm_pace: bool = ...) -> None: ...
+    ping_after_ms: int
+    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., ping_after_ms: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory")
@@ -56,10 +50,9 @@ class Request(_message.Message):
     def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ..., inventory: _Optional[_Union[Inventory, _Mapping]] = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ("id", "welcome", "leave", "problem", "transaction", "job", "session_opened", "session_refused", "deliveries", "assignments")
+    __slots__ = ("id", "welcome", "problem", "transaction", "job", "session_opened", "session_refused", "deliveries", "assignments", "unavailable", "go_away", "addresses")
     ID_FIELD_NUMBER: _ClassVar[int]
     WELCOME_FIELD_NUMBER: _ClassVar[int]
-    LEAVE_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     JOB_FIELD_NUMBER: _ClassVar[int]
@@ -67,9 +60,11 @@ class Reply(_message.Message):
     SESSION_REFUSED_FIELD_NUMBER: _ClassVar[int]
     DELIVERIES_FIELD_NUMBER: _ClassVar[int]
     ASSIGNMENTS_FIELD_NUMBER: _ClassVar[int]
+    UNAVAILABLE_FIELD_NUMBER: _ClassVar[int]
+    GO_AWAY_FIELD_NUMBER: _ClassVar[int]
+    ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     id: int
     welcome: Welcome
-    leave: Leave
     problem: _types_pb2.Problem
     transaction: _types_pb2.Transaction
     job: _types_pb2.Job
@@ -77,39 +72,48 @@ class Reply(_message.Message):
     session_refused: SessionRefused
     deliveries: Deliveries
     assignments: Assignments
-    def __init__(self, id: _Optional[int] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., leave: _Optional[_Union[Leave, _Mapping]] = ..., problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., transaction: _Optional[_Union[_types_pb2.Transaction, _Mapping]] = ..., job: _Optional[_Union[_types_pb2.Job, _Mapping]] = ..., session_opened: _Optional[_Union[SessionOpened, _Mapping]] = ..., session_refused: _Optional[_Union[SessionRefused, _Mapping]] = ..., deliveries: _Optional[_Union[Deliveries, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ...) -> None: ...
+    unavailable: Unavailable
+    go_away: GoAway
+    addresses: Addresses
+    def __init__(self, id: _Optional[int] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., transaction: _Optional[_Union[_types_pb2.Transaction, _Mapping]] = ..., job: _Optional[_Union[_types_pb2.Job, _Mapping]] = ..., session_opened: _Optional[_Union[SessionOpened, _Mapping]] = ..., session_refused: _Optional[_Union[SessionRefused, _Mapping]] = ..., deliveries: _Optional[_Union[Deliveries, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., unavailable: _Optional[_Union[Unavailable, _Mapping]] = ..., go_away: _Optional[_Union[GoAway, _Mapping]] = ..., addresses: _Optional[_Union[Addresses, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("protocol_version", "cluster", "leader_only", "movable")
+    __slots__ = ("protocol_version", "cluster", "leader_only")
     PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     LEADER_ONLY_FIELD_NUMBER: _ClassVar[int]
-    MOVABLE_FIELD_NUMBER: _ClassVar[int]
     protocol_version: int
     cluster: str
     leader_only: bool
-    movable: bool
-    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., movable: bool = ...) -> None: ...
+    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ...) -> None: ...
 
 class Welcome(_message.Message):
-    __slots__ = ("cluster", "replica", "addresses")
+    __slots__ = ("cluster", "gateway", "addresses")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
-    REPLICA_FIELD_NUMBER: _ClassVar[int]
+    GATEWAY_FIELD_NUMBER: _ClassVar[int]
     ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     cluster: str
-    replica: str
+    gateway: str
     addresses: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, cluster: _Optional[str] = ..., replica: _Optional[str] = ..., addresses: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, cluster: _Optional[str] = ..., gateway: _Optional[str] = ..., addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
-class Leave(_message.Message):
-    __slots__ = ("problem", "address", "stalled")
+class Addresses(_message.Message):
+    __slots__ = ("addresses",)
+    ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, addresses: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class Unavailable(_message.Message):
+    __slots__ = ("problem",)
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
-    ADDRESS_FIELD_NUMBER: _ClassVar[int]
-    STALLED_FIELD_NUMBER: _ClassVar[int]
     problem: _types_pb2.Problem
-    address: str
-    stalled: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., address: _Optional[str] = ..., stalled: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ...) -> None: ...
+
+class GoAway(_message.Message):
+    __slots__ = ("reason",)
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    reason: str
+    def __init__(self, reason: _Optional[str] = ...) -> None: ...
 
 class Claim(_message.Message):
     __slots__ = ("name", "incarnation", "resume", "replace", "serial")

@@ -185,7 +185,7 @@ class PartStatus(_message.Message):
     def __init__(self, shard: _Optional[str] = ..., vote: _Optional[_Union[Vote, _Mapping]] = ...) -> None: ...
 
 class Transaction(_message.Message):
-    __slots__ = ("key", "state", "epoch", "duplicate", "applied", "abort_cause", "parts", "jobs")
+    __slots__ = ("key", "state", "epoch", "duplicate", "applied", "abort_cause", "parts", "jobs", "resent")
     KEY_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -194,6 +194,7 @@ class Transaction(_message.Message):
     ABORT_CAUSE_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
     JOBS_FIELD_NUMBER: _ClassVar[int]
+    RESENT_FIELD_NUMBER: _ClassVar[int]
     key: str
     state: TransactionState
     epoch: int
@@ -202,10 +203,11 @@ class Transaction(_message.Message):
     abort_cause: AbortCause
     parts: _containers.RepeatedCompositeFieldContainer[PartStatus]
     jobs: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[TransactionState, str]] = ..., epoch: _Optional[int] = ..., duplicate: bool = ..., applied: bool = ..., abort_cause: _Optional[_Union[AbortCause, str]] = ..., parts: _Optional[_Iterable[_Union[PartStatus, _Mapping]]] = ..., jobs: _Optional[_Iterable[str]] = ...) -> None: ...
+    resent: bool
+    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[TransactionState, str]] = ..., epoch: _Optional[int] = ..., duplicate: bool = ..., applied: bool = ..., abort_cause: _Optional[_Union[AbortCause, str]] = ..., parts: _Optional[_Iterable[_Union[PartStatus, _Mapping]]] = ..., jobs: _Optional[_Iterable[str]] = ..., resent: bool = ...) -> None: ...
 
 class Job(_message.Message):
-    __slots__ = ("key", "state", "queue", "attempts", "duplicate", "result", "error", "retry_of", "spec")
+    __slots__ = ("key", "state", "queue", "attempts", "duplicate", "result", "error", "retry_of", "spec", "resent")
     KEY_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
@@ -215,6 +217,7 @@ class Job(_message.Message):
     ERROR_FIELD_NUMBER: _ClassVar[int]
     RETRY_OF_FIELD_NUMBER: _ClassVar[int]
     SPEC_FIELD_NUMBER: _ClassVar[int]
+    RESENT_FIELD_NUMBER: _ClassVar[int]
     key: str
     state: JobState
     queue: str
@@ -224,7 +227,8 @@ class Job(_message.Message):
     error: str
     retry_of: str
     spec: JobSpec
-    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[JobState, str]] = ..., queue: _Optional[str] = ..., attempts: _Optional[int] = ..., duplicate: bool = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., retry_of: _Optional[str] = ..., spec: _Optional[_Union[JobSpec, _Mapping]] = ...) -> None: ...
+    resent: bool
+    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[JobState, str]] = ..., queue: _Optional[str] = ..., attempts: _Optional[int] = ..., duplicate: bool = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., retry_of: _Optional[str] = ..., spec: _Optional[_Union[JobSpec, _Mapping]] = ..., resent: bool = ...) -> None: ...
 
 class SubmitTransactionRequest(_message.Message):
     __slots__ = ("transaction", "wait", "wait_ms")

@@ -67,7 +67,7 @@ class Docket:
         """Whether the cluster expects nothing more of this worker."""
         return not self._held and not self._announced
 
-    def admit(self, epoch: int) -> bool:
+    def _admit(self, epoch: int) -> bool:
         """Lets a message through the fence, which rises to its epoch, unless it is from an older one.
 
         The cluster needs no checking: a worker's fence lasts no longer than its link, which keeps to one cluster.
@@ -77,7 +77,7 @@ class Docket:
 
     def open(self, opened: pb.SessionOpened) -> None:
         """Catches up with what happened while there was no stream."""
-        self.admit(opened.epoch)
+        self._admit(opened.epoch)
         if opened.session != self._session:
             self.close()
             self._session = opened.session
@@ -95,7 +95,7 @@ class Docket:
 
     def receive(self, message: pb.Assignments) -> bool:
         """Returns False, having done nothing, if there is a gap. The session must then be opened again."""
-        if not self.admit(message.epoch) or message.session != self._session:
+        if not self._admit(message.epoch) or message.session != self._session:
             return True
         new = [dispatch.number for dispatch in message.dispatches if dispatch.number > self._position]
         if any(number != expected for expected, number in enumerate(new, self._position + 1)):

@@ -38,7 +38,7 @@ class Shift:
         """Returns after `wind_down`, once every job has been reported. However it ends, the rest are stopped."""
         now = asyncio.get_running_loop().time
         last_heartbeat, leave_by = now(), math.inf
-        self.link.connect()
+        self.link.poll()
         try:
             while not self._is_over and now() < leave_by:
                 is_done = not self._slots and self._docket.is_clear()
@@ -90,12 +90,6 @@ class Shift:
         elif reply.HasField("problem"):
             self.refused(_wire.error(reply.problem))
         self._changed.set()
-
-    def receive_late(self, reply: pb.Reply) -> None:
-        if reply.HasField("assignments"):
-            self.receive(reply)
-        elif reply.HasField("session_opened"):
-            self._docket.admit(reply.session_opened.epoch)
 
     def _take_session(self, opened: pb.SessionOpened) -> None:
         self._docket.open(opened)

@@ -27,7 +27,7 @@ class Worker:
     """Takes jobs from a cluster, and keeps its lease while it runs them.
 
     Args:
-        endpoints, cluster, fixed_endpoints, credentials, patience: As for a client.
+        endpoints, cluster, fixed_endpoints, credentials, keepalive_timeout: As for a client.
         name: Random by default. A worker that restarts under the same name gives up its old jobs at once, without
             waiting for the lease to run out.
         slots: How many jobs to run at once.
@@ -42,11 +42,11 @@ class Worker:
         cluster: str | None = None,
         fixed_endpoints: bool = False,
         credentials: Credentials | None = None,
-        patience: float = 0.25,
+        keepalive_timeout: float = 0.25,
     ) -> None:
         if slots < 1:
             raise ValueError("a worker needs at least one slot")
-        self._options = Options(endpoints, cluster, credentials, patience, fixed_endpoints)
+        self._options = Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints)
         self._name, self._slots = name, slots
         self._handlers: dict[str, Handler] = {}
         self._shift: Shift | None = None
@@ -85,14 +85,14 @@ class Worker:
 
         @functools.cache
         def client() -> AsyncClient:
-            """Made when a job is first finished by a transaction, since the replicas may have changed by then."""
+            """Made when a job is first finished by a transaction, since the gateways may have changed by then."""
             known = shift.link.onward
             made = AsyncClient(
                 known.endpoints,
                 cluster=known.cluster,
                 fixed_endpoints=known.fixed_endpoints,
                 credentials=known.credentials,
-                patience=known.patience,
+                keepalive_timeout=known.keepalive_timeout,
             )
             stack.push_async_callback(made.close)
             return made

@@ -1,0 +1,346 @@
+//! Gateways that run by themselves: what they serve, and what their callers see when things fail.
+
+mod fake_replica;
+
+use std::{
+    cell::Cell,
+    fs,
+    time::{Duration, Instant},
+};
+
+use gavel_sdk::{
+    Client, Code, Connection, JobSpec, JobState, JobWait, Options, Problem, TransactionState, TransactionWait,
+    proto::{GetClusterRequest, LinkRequests, ListJobsRequest},
+};
+use gavel_trust::{Authority, Holder};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP, SIGTERM};
+use reqwest::Method;
+use serde_json::json;
+use tokio::{io::AsyncReadExt, net::TcpStream};
+
+use crate::harness::*;
+
+const ERRORS_WITHIN: Duration = Duration::from_secs(2);
+const RESUMES_WITHIN: Duration = Duration::from_secs(5);
+
+impl Cluster {
+    /// The replica that a gateway sends its work to, once that is a follower, which it then has no reason to leave.
+    async fn home_of(&self, gateway: &str) -> String {
+        let is_settled = |status: &gavel_sdk::proto::Status| status.unavailable.is_none() && !status.leader.is_empty();
+        let status =
+            self.until_status(gateway, "has a follower as its home", |it| is_settled(it) && it.name != it.leader);
+        status.await.name
+    }
+
+    async fn metric(&self, node: &str, series: &str) -> Option<f64> {
+        let page = self.http(node).get("/metrics").await.text;
+        page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    async fn cli_at(&self, node: &str, line: &str) -> Run {
+        self.cli(&format!("{line} --endpoints {}", self.http(node).0)).await
+    }
+}
+
+/// Commits one transaction after another, each adding 1 on both shards, and counts them. Any error fails the test.
+async fn keep_committing(client: &Client, done: &Cell<u64>, should_stop: &Cell<bool>) {
+    while !should_stop.get() {
+        let started = Instant::now();
+        let outcome = client.transact(movement("", &[(0, 1), (1, 1)])).await.unwrap();
+        assert!(started.elapsed() < RESUMES_WITHIN, "{:?}", started.elapsed());
+        assert_eq!(outcome.state(), TransactionState::Committed);
+        done.set(done.get() + 1);
+    }
+}
+
+async fn until_it_grows(count: &Cell<u64>) {
+    let before = count.get();
+    until("more calls are answered", async || count.get() > before + 5).await;
+}
+
+#[tokio::test]
+async fn dev_starts_gateways_which_serve_what_a_replica_does_apart_from_admin_calls() {
+    let cluster = Cluster::start("--replicas 1 --gateways 2 --shards 1 --workers 1").await;
+    let (node, http) = (cluster.node("gateway-2"), cluster.http("gateway-2"));
+    assert_eq!((node.kind.as_str(), node.argv[1].as_str(), &node.data), ("gateway", "gateway", &None));
+    assert_eq!(cluster.metric("replica-1", "gavel_gateway_streams").await, Some(0.0), "participants use the gateways");
+
+    http.put("/v1/transactions/t?wait=applied", movement_json(&[(0, 1)])).await.with_status(200);
+    let slow = json!({"queue": "slow", "payload": 1, "max_attempts": 1});
+    http.put("/v1/jobs/a%2Fb", slow).await.with_status(200);
+    let endpoint = format!("--endpoints={}", http.0);
+    let _worker =
+        Process::start(gavel(["worker", "--queue=slow", &endpoint, "--", "false"]), cluster.site.path("w.log"));
+    assert_eq!(http.get("/v1/jobs/a%2Fb?wait=finished").await.with_status(200)["state"], "failed");
+
+    let same = ["/v1/jobs?state=failed", "/v1/jobs/a%2Fb/history", "/v1/transactions/t/history", "/v1/queues", "/"];
+    let refused = ["/v1/jobs?state=odd", "/v1/jobs/absent/history", "/v1/odd"];
+    for (paths, is_found) in [(&same[..], true), (&refused[..], false)] {
+        for path in paths {
+            let (relayed, direct) = (http.get(path).await, cluster.http("replica-1").get(path).await);
+            assert_eq!(relayed.status == 200, is_found, "{path}: {relayed:?}");
+            assert_eq!((relayed.status, &relayed.text), (direct.status, &direct.text), "{path}");
+            assert_eq!(relayed.headers["content-type"], direct.headers["content-type"], "{path}");
+        }
+    }
+    for path in ["/v1/cluster", "/v1/activity", "/v1/epochs", "/v1/shards", "/v1/workers", "/v1/transactions"] {
+        http.get(path).await.with_status(200);
+    }
+    assert_eq!(http.send(Method::POST, "/v1/jobs/a%2Fb/retry", "").await.with_status(200)["key"], "a/b.retry");
+    let oversized = http.send(Method::POST, "/v1/jobs/a%2Fb/retry", "x".repeat(100_000)).await;
+    oversized.is_problem(413, "too_large", &["at most"]);
+
+    let admin = cluster.admin("gateway-2");
+    let failed = ListJobsRequest { state: JobState::Failed.into(), ..Default::default() };
+    assert_eq!(admin.list_jobs(failed).await.unwrap().jobs[0].key, "a/b");
+    assert_eq!(admin.job_history("absent").await.unwrap_err().code(), Code::NotFound);
+    assert!(admin.retry_job("a/b", None).await.unwrap().duplicate);
+    for (line, word) in [("cluster shards", "shard-0"), ("txn history t", "Committed"), ("queue workers", "worker-0")] {
+        assert_mentions(&cluster.cli_at("gateway-2", line).await.exits(0).stdout, &[word]);
+    }
+
+    cluster.cli_at("gateway-2", "cluster lead replica-1").await.complains(2, &["this is a gateway", "ask a replica"]);
+    let mut grpc = Options::new([""; 0]).grpc(&http.0, PATIENCE).unwrap();
+    let link = Problem::from(grpc.link(tokio_stream::pending::<LinkRequests>()).await.unwrap_err());
+    for refusal in [link, admin.audit().await.unwrap_err(), admin.backup(false).await.unwrap_err()] {
+        assert_eq!(refusal.code(), Code::Invalid);
+        assert_mentions(&refusal.detail, &["ask a replica"]);
+    }
+    let both = format!("{},{}", http.0, cluster.http("replica-1").0);
+    cluster.cli(&format!("cluster lead replica-1 --endpoints {both}")).await.exits(0);
+}
+
+#[tokio::test]
+async fn no_caller_sees_an_error_when_its_gateways_home_and_then_the_leader_are_killed() {
+    let cluster = Cluster::start("--replicas 5 --gateways 1 --shards 2 --workers 0").await;
+    let (client, http) = (cluster.client_of("gateway-1").retry_for(Duration::ZERO), cluster.http("gateway-1"));
+    client.connection().ready().await.unwrap();
+    let [by_sdk, by_http, listed] = [0; 3].map(Cell::new);
+    let should_stop = Cell::new(false);
+
+    let put = async {
+        while !should_stop.get() {
+            let path = format!("/v1/transactions/http-{}", by_http.get());
+            assert_eq!(http.put(&path, movement_json(&[(0, 1), (1, 1)])).await.with_status(200)["state"], "committed");
+            by_http.set(by_http.get() + 1);
+        }
+    };
+    let list = async {
+        while !should_stop.get() {
+            http.get("/v1/jobs?state=failed").await.with_status(200);
+            listed.set(listed.get() + 1);
+        }
+    };
+    let all_progress = async || {
+        for count in [&by_sdk, &by_http, &listed] {
+            until_it_grows(count).await;
+        }
+    };
+    let faults = async {
+        let home = cluster.home_of("gateway-1").await;
+        all_progress().await;
+        cluster.kill(&home).await;
+        all_progress().await;
+        cluster.kill(&cluster.roles().await.0).await;
+        all_progress().await;
+        should_stop.set(true);
+    };
+    tokio::join!(keep_committing(&client, &by_sdk, &should_stop), put, list, faults);
+
+    let expected = (by_sdk.get() + by_http.get(), 0);
+    until("each took effect once", async || [cluster.stock(0).await, cluster.stock(1).await] == [expected; 2]).await;
+    assert!(cluster.metric("gateway-1", r#"gavel_gateway_home_changes_total{why="failed"}"#).await >= Some(1.0));
+}
+
+#[tokio::test]
+async fn without_a_majority_errors_come_in_time_on_the_open_connection_and_the_status_always_answers() {
+    let cluster = Cluster::start("--replicas 3 --gateways 1 --shards 0 --workers 0").await;
+    let (client, http) = (cluster.client_of("gateway-1").retry_for(Duration::ZERO), cluster.http("gateway-1"));
+    client.connection().ready().await.unwrap();
+    client.enqueue(job("before")).await.unwrap();
+    let home = cluster.home_of("gateway-1").await;
+    let others: Vec<_> = cluster.replicas().into_iter().filter(|name| *name != home).collect();
+
+    // First the home is left alone, and then it goes too. A pause closes no socket, so only timeouts can tell.
+    for (round, paused) in [others, vec![home]].iter().enumerate() {
+        paused.iter().for_each(|name| cluster.signal(name, SIGSTOP));
+        let started = Instant::now();
+        let path = format!("/v1/jobs/http-{round}");
+        let (by_sdk, by_http, listing, status) = tokio::join!(
+            client.enqueue(job(&format!("sdk-{round}"))),
+            http.put(&path, json!({"queue": "q", "payload": 1})),
+            http.get("/v1/jobs?state=failed"),
+            http.get("/v1/status"),
+        );
+        assert!(started.elapsed() < ERRORS_WITHIN, "{:?}", started.elapsed());
+        assert!(matches!(by_sdk.unwrap_err().code(), Code::NoQuorum | Code::OutcomeUnknown));
+        assert!(matches!(by_http.status, 503 | 504), "{by_http:?}");
+        listing.is_problem(503, "no_quorum", &[]);
+        assert_eq!(status.with_status(200)["gateway"], "gateway-1");
+        assert_eq!(cluster.metric("gateway-1", "gavel_gateway_streams").await, Some(1.0));
+    }
+
+    let status = http.get("/v1/status").await.with_status(200);
+    assert_eq!((&status["role"], &status["unavailable"]["code"]), (&json!("recovering"), &json!("no_quorum")));
+    http.get("/healthz").await.with_status(200);
+    http.get("/readyz").await.is_problem(503, "no_quorum", &["cannot reach any replica"]);
+    assert_eq!(cluster.metric("gateway-1", "gavel_gateway_serving").await, Some(0.0));
+    cluster.cli_at("gateway-1", "cluster status").await.complains(6, &["cannot reach any replica"]);
+
+    cluster.replicas().iter().for_each(|name| cluster.signal(name, SIGCONT));
+    until("the same client is served again", async || client.enqueue(job("after")).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn stopping_each_gateway_in_turn_reaches_no_sdk_caller() {
+    let mut cluster = Cluster::start("--replicas 1 --gateways 2 --shards 2 --workers 1").await;
+    let gateways = ["gateway-1", "gateway-2"];
+    // It moves by sending its calls again under the same keys, so its retries are left on.
+    let client = Client::new(connect_only_to(gateways.map(|name| cluster.http(name).0)));
+    client.connection().ready().await.unwrap();
+    let (done, should_stop) = (Cell::new(0), Cell::new(false));
+
+    let restarts = async {
+        for name in gateways {
+            // Nothing retries this one, so it is answered only if the gateway sees its calls through.
+            let (http, path) = (cluster.http(name), format!("/v1/jobs/{name}?wait=finished&wait_ms=1500"));
+            let stop = async {
+                until("it is waiting", async || client.get_job(name).await.is_ok()).await;
+                cluster.signal(name, SIGTERM);
+            };
+            tokio::join!(http.put(&path, json!({"queue": "unserved", "payload": 1})), stop).0.with_status(202);
+            cluster.until_gone(name).await;
+            until_it_grows(&done).await;
+            cluster.restart(name);
+            cluster.until_serving(name).await;
+        }
+        should_stop.set(true);
+    };
+    // It waits through both restarts, and so must move with its stream.
+    let waiting = async {
+        let spec = movement("first", &[(0, 1), (1, 1)]).job(JobSpec::new("late", "").key("waited-for").delay(PATIENCE));
+        client.submit_transaction(spec, TransactionWait::Applied).await.unwrap();
+        let cancel = async {
+            until("the restarts are over", async || should_stop.get()).await;
+            client.cancel_job("waited-for").await.unwrap();
+        };
+        tokio::join!(client.wait_for_job("waited-for", JobWait::Finished), cancel).0.unwrap()
+    };
+    let (_, waited_for, ()) = tokio::join!(restarts, waiting, keep_committing(&client, &done, &should_stop));
+
+    assert_eq!(waited_for.state(), JobState::Cancelled);
+    until("each took effect once", async || cluster.stock(0).await == (done.get() + 1, 0)).await;
+    assert_eq!(client.submit_job(job("j"), JobWait::Finished).await.unwrap().state(), JobState::Succeeded);
+}
+
+#[tokio::test]
+async fn the_status_the_metrics_and_the_console_show_each_gateway_and_one_that_falls_silent() {
+    let cluster = Cluster::start("--replicas 3 --gateways 2 --shards 0 --workers 0").await;
+    let client = cluster.client_of("gateway-1");
+    client.enqueue(job("j")).await.unwrap();
+    let address = cluster.http("gateway-1").0.replace("http://", "");
+
+    // The leader is home to neither, so it can know of their homes only from the other replicas.
+    let (leader, _) = cluster.roles().await;
+    let mut grpc = Options::new([""; 0]).grpc(&cluster.http(&leader).0, PATIENCE).unwrap();
+    let home = until_some("the leader shows the gateway's home", async || {
+        let home = cluster.home_of("gateway-1").await;
+        let view = grpc.get_cluster(GetClusterRequest {}).await.unwrap().into_inner();
+        view.gateways.first().filter(|it| it.home.as_ref() == Some(&home) && it.streams == 1).map(|_| home)
+    })
+    .await;
+    let listed = cluster.http(&leader).get("/v1/status").await.with_status(200)["gateways"].take();
+    assert_eq!((&listed[0]["address"], &listed[1]["name"]), (&json!(address), &json!("gateway-2")));
+    assert_eq!(cluster.metric(&leader, "gavel_linked_gateways").await, Some(2.0));
+    assert_eq!(cluster.metric("gateway-1", "gavel_gateway_streams").await, Some(1.0));
+    assert!(
+        cluster.metric("gateway-1", &format!("gavel_gateway_link_delay_seconds{{replica={home:?}}}")).await > Some(0.0)
+    );
+    let printed = cluster.cli_at("gateway-2", "cluster status").await.exits(0).stdout;
+    let row = printed.lines().find(|row| row.starts_with("gateway-1")).unwrap();
+    assert_mentions(row, &[&address, "serving", "replica-", " ms"]);
+    assert_mentions(&printed, &["3 of 3", &cluster.http(&leader).0.replace("http://", "")]);
+
+    let mut page = Browser::open(&cluster.site.path("browser"), &cluster.http("gateway-1").0).await;
+    page.sees(".gateways tr", &["gateway-1", "serving", &address, "replica-"]).await;
+    let stranded = cluster.client_of("gateway-2");
+    stranded.connection().ready().await.unwrap();
+    let learner = Connection::open([&address]).unwrap();
+    let are_counted = async |gateways: u64| {
+        let mut streams = 0;
+        for name in cluster.replicas() {
+            streams += cluster.until_serving(&name).await.streams;
+        }
+        streams == 1 + gateways && learner.endpoints().len() as u64 == gateways
+    };
+    until("both gateways and all three streams count", async || are_counted(2).await).await;
+
+    cluster.signal("gateway-2", SIGSTOP);
+    until("its streams and its address no longer do", async || are_counted(1).await).await;
+    page.sees(".gateways tr", &["gateway-2", "silent"]).await;
+    page.sees("#banner", &["Taking writes", "Nothing is heard from gateway-2"]).await;
+    until("it is no longer counted", async || cluster.metric(&leader, "gavel_linked_gateways").await == Some(1.0))
+        .await;
+
+    cluster.kill(&home).await;
+    page.sees("main:not(.stale) .replicas tr", &[&home, "silent"]).await;
+    for name in cluster.replicas().into_iter().filter(|name| *name != home) {
+        cluster.kill(&name).await;
+    }
+    page.sees("#banner", &["This gateway cannot reach any replica"]).await;
+    cluster.kill("gateway-1").await;
+    page.sees("#banner", &["gateway-1 is not answering"]).await;
+}
+
+#[tokio::test]
+async fn a_replica_at_its_connection_limit_says_to_add_gateways() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0 -- --max-connections 4").await;
+    let clients = [0; 4].map(|_| cluster.client_of("replica-1"));
+    for client in &clients {
+        client.connection().ready().await.unwrap();
+    }
+    let mut one_more = TcpStream::connect(cluster.site.address(0)).await.unwrap();
+    assert_eq!(tokio::time::timeout(PATIENCE, one_more.read(&mut [0])).await.unwrap().unwrap(), 0);
+    let log = cluster.site.path("dev/logs/replica-1.log");
+    until("it says so", async || fs::read_to_string(&log).unwrap().contains("add gateways")).await;
+
+    drop(clients);
+    cluster.until_serving("replica-1").await;
+    assert!(cluster.metric("replica-1", "gavel_connections_refused_total").await >= Some(1.0));
+    assert_eq!(cluster.metric("replica-1", "gavel_connection_limit").await, Some(4.0));
+    until("only the scrape is open", async || cluster.metric("replica-1", "gavel_connections").await == Some(1.0))
+        .await;
+}
+
+#[tokio::test]
+async fn the_example_settings_pass_the_check_and_mistakes_do_not() {
+    let site = Site::claim();
+    let example = include_str!("../../../../deploy/gavel-gateway.toml");
+    let mut authority = Authority::create(&site.path("authority"), "gavel-0123456789ab").unwrap();
+    authority.issue_certificate_for(Holder::Gateway, "g1", &[], PATIENCE * 10).unwrap();
+    authority.issue_certificate("a", &[], PATIENCE * 10).unwrap();
+    fs::rename(authority.folder_of("g1"), site.path("certs")).unwrap();
+    fs::write(site.path("certs/gateway.token"), "unchecked").unwrap();
+    let check = async |file: &str, flags: &str| {
+        fs::write(site.path("gateway.toml"), file).unwrap();
+        let mut command = gavel(["gateway", "--check", "--config", &site.arg("gateway.toml")]);
+        command.args(flags.split_whitespace()).env("GAVEL_HOME", "leader");
+        run(command).await
+    };
+
+    let printed = check(&example.replace("\n#m", "\nm").replace("\n#a", "\na"), "--listen 10.0.0.8:1").await;
+    let rows = Vec::from_iter(printed.exits(0).stdout.split_whitespace().map(String::from)).join(" ");
+    assert_mentions(
+        &rows,
+        &["name file g1", "listen flag 10.0.0.8:1", "home environment leader", "max-connections file"],
+    );
+
+    check(&example.replace("replicas =", "replica ="), "").await.complains(2, &["line 10", "did you mean replicas"]);
+    check(example, "--name g2").await.complains(1, &["gateway.pem is not g2's"]);
+    check(example, "--replicas nowhere").await.complains(2, &["--replicas", "host:port"]);
+    check(example, "--listen 0.0.0.0:1").await.complains(1, &["--advertise"]);
+    let replicas_folder = format!("--name a --certs {}", site.arg("authority/a"));
+    check(example, &replicas_folder).await.complains(1, &["gateway.pem", "certs issue --gateway"]);
+    check(&example.replace("\ntoken-file", "\n#"), "").await.complains(1, &["--token-file"]);
+    check(&example.replace("\ntoken-file", "\n#").replace("\ncerts", "\n#"), "").await.complains(1, &["--insecure"]);
+}

@@ -1,0 +1,265 @@
+//! A link from a gateway that checks nothing, or that is out to do harm.
+
+use gavel_sdk::{
+    Bytes, JobSpec, JobWait,
+    proto::{
+        Claim, GetJobRequest, LinkHello, LinkReplies, LinkRequest, LinkRequests, OpenShard, Request, SubmitJobRequest,
+        link_request::Body, reply, request,
+    },
+};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use prost::Message;
+use tokio::{sync::mpsc, time::timeout};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::Streaming;
+
+use super::{hostile::ALONE, *};
+
+struct Link {
+    requests: mpsc::UnboundedSender<LinkRequests>,
+    frames: Streaming<LinkReplies>,
+    unread: std::collections::VecDeque<gavel_sdk::proto::Reply>,
+}
+
+impl Link {
+    async fn open(cluster: &Cluster, replica: &str, token: &str) -> Result<Self, Problem> {
+        let options = cluster.options_with(cluster.credentials().token(token).unwrap());
+        let (requests, sent) = mpsc::unbounded_channel();
+        let frames = options.grpc(&cluster.http(replica).0, PATIENCE)?.link(UnboundedReceiverStream::new(sent)).await?;
+        Ok(Self { requests, frames: frames.into_inner(), unread: Default::default() })
+    }
+
+    async fn greeted(cluster: &Cluster, replica: &str) -> Self {
+        let link = Self::open(cluster, replica, &cluster.token(Role::Gateway, "g")).await.unwrap();
+        link.send([item(1, Body::Hello(hello(cluster)))]);
+        link
+    }
+
+    fn send(&self, items: impl IntoIterator<Item = LinkRequest>) {
+        // The replica may have ended the link already.
+        let _ = self.requests.send(LinkRequests { items: items.into_iter().collect() });
+    }
+
+    /// The next reply, or why the link has ended.
+    async fn next(&mut self) -> Result<reply::Body, Problem> {
+        while self.unread.is_empty() {
+            let frame = timeout(PATIENCE, self.frames.message()).await.expect("the replica says nothing")?;
+            let frame = frame.expect("the link has ended with no reason");
+            self.unread.extend(frame.items.into_iter().map(|item| item.reply.unwrap()));
+        }
+        Ok(self.unread.pop_front().unwrap().body.unwrap())
+    }
+
+    async fn refusal(&mut self, request: LinkRequest) -> Problem {
+        self.send([request]);
+        self.next_refusal().await
+    }
+
+    async fn next_refusal(&mut self) -> Problem {
+        match self.next().await.unwrap() {
+            reply::Body::Problem(problem) => problem,
+            other => panic!("it was not refused: {other:?}"),
+        }
+    }
+
+    async fn end(mut self) -> Problem {
+        loop {
+            if let Err(why) = self.next().await {
+                return why;
+            }
+        }
+    }
+}
+
+fn hello(cluster: &Cluster) -> LinkHello {
+    let cluster = cluster.authority().cluster().into();
+    LinkHello { lowest_version: 1, highest_version: 1000, cluster, name: "g".into(), address: "127.0.0.1:1".into() }
+}
+
+fn item(id: u64, body: Body) -> LinkRequest {
+    LinkRequest { id, body: Some(body), ..Default::default() }
+}
+
+fn relayed(id: u64, token: Option<&str>, body: request::Body) -> LinkRequest {
+    let encoded = Request { id: 0, body: Some(body) }.encode_to_vec();
+    LinkRequest { token: token.map(Into::into), ..item(id, Body::Request(encoded.into())) }
+}
+
+fn submit(job: JobSpec) -> request::Body {
+    request::Body::SubmitJob(SubmitJobRequest { job: Some(job), ..Default::default() })
+}
+
+fn read(key: &str) -> request::Body {
+    request::Body::GetJob(GetJobRequest { key: key.into(), ..Default::default() })
+}
+
+fn claim_shard(name: &str) -> request::Body {
+    let claim = Claim { name: name.into(), incarnation: 1, serial: 1, intent: None };
+    request::Body::OpenShard(OpenShard { claim: Some(claim), ..Default::default() })
+}
+
+#[tokio::test]
+async fn only_a_gateways_token_opens_a_link_and_only_in_its_own_name() {
+    let cluster = Cluster::start(ALONE).await;
+    for role in Role::ALL.into_iter().filter(|&role| role != Role::Gateway) {
+        let refusal = Link::open(&cluster, "replica-1", &cluster.token(role, "g")).await.err().unwrap();
+        assert_problem(&refusal, Code::Forbidden, &["a token for gateway"]);
+    }
+    assert_problem(&Link::open(&cluster, "replica-1", "a.b.c").await.err().unwrap(), Code::Unauthenticated, &[]);
+
+    let link = Link::open(&cluster, "replica-1", &cluster.token(Role::Gateway, "other")).await.unwrap();
+    link.send([item(1, Body::Hello(hello(&cluster)))]);
+    assert_problem(&link.end().await, Code::Forbidden, &[r#"for the gateway "other", not g"#]);
+}
+
+#[tokio::test]
+async fn a_replica_enforces_tokens_roles_names_and_revocation_that_a_gateway_does_not() {
+    let cluster = Cluster::start(ALONE).await;
+    let mut link = Link::greeted(&cluster, "replica-1").await;
+    let [viewer, gateway] = [Role::Viewer, Role::Gateway].map(|role| cluster.token(role, "g"));
+    let [client, shard] =
+        [Role::Client, Role::Shard].map(|role| cluster.authority().sign_token(role, "s", None).unwrap());
+    let attempts = [
+        (None, submit(job("j")), Code::Unauthenticated),
+        (Some("a.b.c"), submit(job("j")), Code::Unauthenticated),
+        (Some(&*viewer), submit(job("j")), Code::Forbidden),
+        (Some(&gateway), read("j"), Code::Forbidden),
+        (Some(&client.text), claim_shard("s"), Code::Forbidden),
+        (Some(&shard.text), claim_shard("another"), Code::Forbidden),
+        (Some(&client.text), submit(job("")), Code::Invalid),
+        (None, read("j"), Code::NotFound),
+    ];
+    for (id, (token, body, code)) in (2..).zip(attempts) {
+        assert_problem(&link.refusal(relayed(id, token, body)).await, code, &[]);
+    }
+
+    let garbled = item(50, Body::Request(Bytes::from_static(&[0xff; 8])));
+    assert_problem(&link.refusal(garbled).await, Code::Invalid, &[]);
+
+    // The link goes on using the client's token without showing it again.
+    cluster.admin("replica-1").revoke_token(&client.claims.id).await.unwrap();
+    let mut id = 100;
+    until("the token is refused", async || {
+        id += 1;
+        link.refusal(relayed(id, None, read("j"))).await.code() == Code::Unauthenticated
+    })
+    .await;
+
+    link.send([relayed(id + 1, Some(&shard.text), claim_shard("s"))]);
+    assert!(matches!(link.next().await, Ok(reply::Body::SessionOpened(_))));
+    cluster.admin("replica-1").revoke_token(&shard.claims.id).await.unwrap();
+    let refusal = loop {
+        if let reply::Body::Problem(problem) = link.next().await.unwrap() {
+            break problem;
+        }
+    };
+    assert_problem(&refusal, Code::Unauthenticated, &["revoked"]);
+    until("its session is detached", async || cluster.admin("replica-1").shards().await.unwrap()[0].replica.is_none())
+        .await;
+}
+
+#[tokio::test]
+async fn a_malformed_link_is_ended_with_a_reason() {
+    let cluster = Cluster::start(ALONE).await;
+    let (gateway, client) = (cluster.token(Role::Gateway, "*"), cluster.token(Role::Client, "c"));
+    let good = hello(&cluster);
+    let greet = |hello| item(1, Body::Hello(hello));
+    let call = |id| relayed(id, Some(&client), read("j"));
+    let cases = [
+        (vec![call(1)], "must begin with a hello"),
+        (vec![greet(good.clone()), greet(good.clone())], "only one"),
+        (vec![greet(LinkHello { lowest_version: 999, ..good.clone() })], "upgrade the older side"),
+        (vec![greet(LinkHello { cluster: "another".into(), ..good.clone() })], "another"),
+        (vec![greet(LinkHello { name: String::new(), ..good.clone() })], "name"),
+        (vec![greet(LinkHello { address: "x".repeat(1000), ..good.clone() })], "address"),
+        (vec![greet(good.clone()), call(5), call(5)], "id 5"),
+        (vec![greet(good.clone()), call(5), call(4)], "id 4"),
+        ([greet(good.clone())].into_iter().chain((2..5000).map(call)).collect(), "4096"),
+    ];
+    for (items, why) in cases {
+        let link = Link::open(&cluster, "replica-1", &gateway).await.unwrap();
+        link.send(items);
+        let problem = link.end().await;
+        assert!(matches!(problem.code(), Code::Invalid | Code::TooLarge), "{problem}");
+        assert_mentions(&problem.detail, &[why]);
+    }
+
+    let garbage: [&[u8]; 3] =
+        [&[0, 0, 0, 0, 3, 0xff, 0xff, 0xff], &[0, 0, 0, 0, 4, 0x0a, 2, 0xff, 0xff], &[0, 0xff, 0, 0, 0]];
+    for bytes in garbage {
+        let mut head = hostile::request("POST", "/gavel.v1.Gavel/Link", Some(&gateway));
+        head.headers_mut().insert("content-type", "application/grpc".parse().unwrap());
+        let (response, mut body) = cluster.http2().await.send_request(head, false).unwrap();
+        body.send_data(Bytes::from_static(bytes), false).unwrap();
+        let trailers = timeout(PATIENCE, response.await.unwrap().body_mut().trailers()).await.unwrap();
+        let problem = Problem::from(tonic::Status::from_header_map(&trailers.unwrap().unwrap()).unwrap());
+        assert!(matches!(problem.code(), Code::Invalid | Code::TooLarge), "{problem}");
+    }
+
+    cluster.client().enqueue(job("afterwards")).await.unwrap();
+    cluster.until_status("replica-1", "has forgotten them all", |status| status.gateways.is_empty()).await;
+}
+
+#[tokio::test]
+async fn calls_far_beyond_the_window_are_refused() {
+    const CALLS: u64 = 45;
+    // With the usual timeout, the leader would step down before so much had arrived.
+    let options = "--secure --replicas 3 --shards 0 --workers 0 -- --window-mib 1 --failure-timeout 3s";
+    let cluster = Cluster::start(options).await;
+    let (leader, followers) = cluster.roles().await;
+    let mut link = Link::greeted(&cluster, &leader).await;
+    let token = cluster.token(Role::Client, "c");
+
+    // So that none can be saved, and make room for the next.
+    followers.iter().for_each(|name| cluster.signal(name, SIGSTOP));
+    for id in 0..CALLS {
+        link.send([relayed(2 + id, Some(&token), submit(JobSpec::new("q", vec![0; 1_000_000]).key("k")))]);
+    }
+    assert_problem(&link.next_refusal().await, Code::Overloaded, &["too many requests in hand"]);
+    followers.iter().for_each(|name| cluster.signal(name, SIGCONT));
+
+    for _ in 1..CALLS {
+        link.next().await.unwrap();
+    }
+    cluster.client().enqueue(job("afterwards")).await.unwrap();
+    cluster.until_converged().await;
+}
+
+#[tokio::test]
+async fn a_link_that_is_never_read_is_closed_while_others_are_served() {
+    let cluster = Cluster::start(ALONE).await;
+    let link = Link::greeted(&cluster, "replica-1").await;
+    let token = cluster.token(Role::Client, "c");
+    link.send([relayed(2, Some(&token), read("j"))]);
+    cluster.until_status("replica-1", "lists it", |status| status.gateways.len() == 1).await;
+
+    let (client, key) = (cluster.client(), "k".repeat(100));
+    let mut ids = 3..;
+    until("the link is closed", async || {
+        for _ in 0..5 {
+            link.send(ids.by_ref().take(4000).map(|id| relayed(id, None, read(&key))));
+        }
+        client.enqueue(JobSpec::new("q", "")).await.unwrap();
+        cluster.until_serving("replica-1").await.gateways.is_empty()
+    })
+    .await;
+
+    assert!(cluster.usage("VmHWM") < 1 << 20, "it has used {} KiB", cluster.usage("VmHWM"));
+
+    // Its unread replies are still held, and must leave room for another link's largest burst.
+    const WAITERS: u64 = 8000;
+    let mut honest = Link::greeted(&cluster, "replica-1").await;
+    client.enqueue(job("awaited")).await.unwrap();
+    let wait = GetJobRequest { key: "awaited".into(), wait: JobWait::Finished.into(), wait_ms: Some(u32::MAX.into()) };
+    for id in 0..WAITERS {
+        honest.send([relayed(2 + id, Some(&token), request::Body::GetJob(wait.clone()))]);
+    }
+    assert_problem(&honest.refusal(relayed(2 + WAITERS, None, read("absent"))).await, Code::NotFound, &[]);
+    client.cancel_job("awaited").await.unwrap();
+    for _ in 0..WAITERS {
+        assert!(matches!(honest.next().await.unwrap(), reply::Body::Job(_)));
+    }
+
+    assert_mentions(&link.end().await.detail, &["closed the link", "not being read"]);
+    client.enqueue(job("afterwards")).await.unwrap();
+}

@@ -1,0 +1,109 @@
+//! Moves the leadership away from a replica that is alive but slow, as TiKV does with its slow stores.
+//!
+//! Raft does not wait for its slowest follower, but everything waits for the leader. So each replica keeps an average
+//! of every peer's *delay*: how late its heartbeats come back, plus how long it says that its own writes take. That
+//! covers its processor, its network and its disk. A follower says in its heartbeats whether the leader's delay is far
+//! above the other peers', and a leader hands over when most followers have said so for a while.
+
+use std::time::Duration;
+
+use super::Consensus;
+use crate::{
+    ReplicaId,
+    tuning::{HEARTBEAT_EVERY, SLOW_LEADER_FOR, SLOW_LEADER_RETRY, SLOW_MARGIN},
+};
+
+/// An exponentially weighted moving average of one sample for each heartbeat, over about a third of a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct AverageDelay(pub(super) Duration);
+
+impl AverageDelay {
+    fn add(&mut self, sample: Duration) {
+        self.0 = (15 * self.0 + sample) / 16;
+    }
+}
+
+/// What a leader has heard of its own speed, in its current term.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Reputation {
+    /// It has not yet been found quick for long. If it is slow, leading may itself be the cause, and then a successor
+    /// would be no better.
+    Unproven {
+        since: Duration,
+        quick_since: Duration,
+    },
+    Quick,
+    Slow {
+        since: Duration,
+    },
+}
+
+impl Consensus {
+    /// Takes the samples for one heartbeat.
+    pub(super) fn measure_delays(&mut self) {
+        let waiting = self.unwritten.front().map_or(Duration::ZERO, |write| self.now - write.since);
+        self.write_delay.add(waiting.max(self.last_write_took));
+
+        for id in Vec::from_iter(self.peers()) {
+            let is_in_touch = self.is_in_touch(id);
+            let peer = self.peers.get_mut(&id).expect("it was just listed");
+            let overdue = (self.now - peer.pulse_heard_at).saturating_sub(HEARTBEAT_EVERY);
+            match &peer.pulse {
+                Some(pulse) if is_in_touch => peer.delay.add(peer.round_trip.max(overdue) + pulse.write_delay),
+                _ => {}
+            }
+        }
+        self.review_reputation();
+    }
+
+    pub(super) fn delay_of(&self, id: ReplicaId) -> Duration {
+        self.peers.get(&id).map_or(Duration::ZERO, |peer| peer.delay.0)
+    }
+
+    fn other_voters_in_touch(&self) -> impl Iterator<Item = ReplicaId> {
+        self.roster().voters().filter(|&id| id != self.id && self.is_in_touch(id))
+    }
+
+    /// The median delay of the peers other than `id`. This replica's own slowness shows in every peer's alike.
+    fn usual_delay(&self, id: ReplicaId) -> Option<Duration> {
+        let others = self.other_voters_in_touch().filter(|&other| other != id);
+        let mut delays: Vec<_> = others.map(|other| self.delay_of(other)).collect();
+        delays.sort_unstable();
+        delays.get(delays.len().checked_sub(1)? / 2).copied()
+    }
+
+    pub(super) fn is_slow(&self, id: ReplicaId) -> bool {
+        self.usual_delay(id).is_some_and(|usual| self.delay_of(id) > 2 * usual + SLOW_MARGIN)
+    }
+
+    fn review_reputation(&mut self) {
+        if !self.is_leader() {
+            self.reputation = Reputation::Unproven { since: self.now, quick_since: self.now };
+            return;
+        }
+        let complains = |id: &ReplicaId| self.pulse_of(*id).is_some_and(|pulse| pulse.finds_you_slow);
+        let is_slow = 2 * self.other_voters_in_touch().filter(complains).count() > self.other_voters_in_touch().count();
+
+        self.reputation = match (self.reputation, is_slow) {
+            (Reputation::Unproven { since, .. }, true) if self.now > since + SLOW_LEADER_RETRY => {
+                Reputation::Slow { since }
+            }
+            (Reputation::Unproven { since, .. }, true) => Reputation::Unproven { since, quick_since: self.now },
+            (unproven @ Reputation::Unproven { quick_since, .. }, false) => {
+                if self.now > quick_since + 2 * SLOW_LEADER_FOR { Reputation::Quick } else { unproven }
+            }
+            (Reputation::Quick, true) => Reputation::Slow { since: self.now },
+            (slow @ Reputation::Slow { .. }, true) => slow,
+            (Reputation::Quick | Reputation::Slow { .. }, false) => Reputation::Quick,
+        };
+    }
+
+    pub(super) fn is_too_slow_to_lead(&self) -> bool {
+        matches!(self.reputation, Reputation::Slow { since } if self.now > since + SLOW_LEADER_FOR)
+    }
+
+    /// Each peer's average delay, and how long it may be silent while it leads.
+    pub(crate) fn peer_timings(&self) -> impl Iterator<Item = (ReplicaId, Duration, Duration)> {
+        self.peers().map(|id| (id, self.delay_of(id), self.failure_timeout_of(id)))
+    }
+}

@@ -1,0 +1,148 @@
+//! What the handler is asked, and what it answers. Requests have been validated before they get here.
+
+use std::{sync::Arc, time::Duration};
+
+use crate::{
+    Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Milestone, Name, Names, Refusal, Sequence, SessionId,
+    Status, TransactionSpec,
+    state::{Delivery, Dismissal, Dispatch, Inventory, OpenShard, OpenWorker, Order, ShardReport, WorkerReport},
+};
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Makes the stream a gateway's link.
+    Hello(GatewayId),
+    /// Ends each of a gateway's frames, and is answered by the next [`LinkStatus`].
+    Ping(GatewayReport),
+    /// Nobody is waiting for the call with this id any more, or the participant has gone.
+    Release,
+    /// The shard may be sent its next page of deliveries.
+    More,
+    Call(Call),
+    OpenShard(OpenShard),
+    ShardReport(ShardReport),
+    Inventory(Inventory),
+    OpenWorker(OpenWorker),
+    WorkerReport(WorkerReport),
+    Order(Order),
+}
+
+#[derive(Clone, Debug)]
+pub struct GatewayId {
+    pub name: Name,
+    /// Where clients reach it.
+    pub address: Name,
+    pub is_embedded: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct GatewayReport {
+    pub is_home: bool,
+    pub streams: usize,
+    /// How much the gateway itself delays its traffic.
+    pub delay: Duration,
+    pub is_draining: bool,
+}
+
+/// What one stream is sent at one time. Only a gateway's link gets a status or a directory.
+#[derive(Debug, Default)]
+pub struct Frame {
+    pub status: Option<LinkStatus>,
+    pub directory: Option<Arc<Directory>>,
+    pub items: Vec<(u64, Reply)>,
+}
+
+/// The link protocol's message of this name says what each field means.
+#[derive(Clone, Debug)]
+pub struct LinkStatus {
+    pub ping: u64,
+    pub saved_through: u64,
+    pub window_bytes: usize,
+    pub applied: Index,
+    pub unavailable: Option<Refusal>,
+    pub is_leaving: bool,
+    pub leads: bool,
+    pub follows: bool,
+    pub other_gateways: usize,
+    pub is_outlier: bool,
+}
+
+/// The addresses at which clients reach the cluster, and the ids of the tokens that it has revoked.
+#[derive(Debug, Default)]
+pub struct Directory {
+    pub replicas: Vec<Name>,
+    pub gateways: Vec<Name>,
+    pub revoked: Vec<Name>,
+}
+
+/// A client's request: do something about a key, then wait until it has got far enough.
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub key: Key,
+    pub id: KeyId,
+    pub action: Action,
+    pub until: Milestone,
+    /// After this long, the state so far is the answer.
+    pub wait: Duration,
+    /// The workers whose attempts its transaction may complete, if not any. No part of the body, so a retry may differ.
+    pub on_behalf_of: Option<Names>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Read,
+    Cancel,
+    Begin(Box<Keyed<TransactionSpec>>),
+    Enqueue(Box<Keyed<JobSpec>>),
+}
+
+impl Action {
+    /// That of the body, if this is a submission.
+    pub(super) fn fingerprint(&self) -> Option<Fingerprint> {
+        match self {
+            Self::Read | Self::Cancel => None,
+            Self::Begin(transaction) => Some(transaction.fingerprint),
+            Self::Enqueue(job) => Some(job.fingerprint),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// An order is in the log, and was not refused.
+    Obeyed,
+    Refused(Refusal),
+    Status {
+        key: Key,
+        status: Status,
+        duplicate: bool,
+        /// This is the state so far, because the replica cannot see the wait through.
+        is_interrupted: bool,
+    },
+    Opened {
+        epoch: Epoch,
+        session: SessionId,
+        position: Sequence,
+        running: Vec<Sequence>,
+        lease: Duration,
+        wants_inventory: bool,
+    },
+    Dismissed(Dismissal),
+    Deliveries {
+        epoch: Epoch,
+        floor: Sequence,
+        items: Vec<Delivery>,
+        /// Nothing further is sent until the gateway asks for [`Request::More`].
+        has_more: bool,
+    },
+    Assignments(Assignments),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Assignments {
+    pub epoch: Epoch,
+    pub session: SessionId,
+    pub dispatches: Vec<Dispatch>,
+    pub settled: Vec<Sequence>,
+    pub revoked: Vec<Sequence>,
+}

@@ -1,0 +1,301 @@
+//! Clients' requests, from arrival to answer.
+//!
+//! A submission is looked up on disk and, if new, sent through the log. A read sends a barrier through the log, which
+//! makes it linearizable, and so does a retry of work that is still open. Either way the call then watches its key
+//! in the state, or finds it on disk, until it has got as far as the client asked.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::{
+    Action, Address, Call, Handler, Reply, Waiter,
+    admission::{self, overloaded},
+};
+use crate::{
+    ClientKeyedMap, Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, LookUp, Milestone, Record, Refusal,
+    Status, Ticket,
+    state::{KeyCheck, Outgoing, State, Verdict},
+};
+
+/// Calls are refused while this much beyond the window is unsaved, which only a gateway that ignores its window causes.
+const OVERDRAFT_BYTES: usize = 32 << 20;
+/// What a call is taken to cost besides its payloads.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// The disk is being asked whether the key had finished by this entry.
+    Checking(Index),
+    InLog,
+    /// The key was not open at this entry, so the disk has the answer, if the key had finished by then.
+    Fetching(Index),
+    Watching,
+}
+
+/// Why a call is being answered with the state of its key.
+#[derive(Clone, Copy, PartialEq)]
+enum Wait {
+    /// The key has got as far as was asked, or the time has run out.
+    Over,
+    Interrupted,
+}
+
+struct Pending {
+    from: Address,
+    call: Call,
+    stage: Stage,
+    /// This call put the key on record.
+    took_effect: bool,
+    answer_by: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Calls {
+    pending: HashMap<Ticket, Pending>,
+    /// The calls that are watching, by their keys and by when their waits run out.
+    watchers: ClientKeyedMap<KeyId, BTreeSet<Ticket>>,
+    deadlines: BTreeSet<(Duration, Ticket)>,
+    last_ticket: Ticket,
+    unsent_look_ups: Vec<LookUp>,
+    unanswered_look_ups: usize,
+    /// When the key store last answered a look-up, or last had none to answer.
+    key_store_heard_at: Duration,
+}
+
+impl Calls {
+    pub(super) fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub(super) fn take_look_ups(&mut self, now: Duration) -> Option<Vec<LookUp>> {
+        if self.unanswered_look_ups == 0 {
+            self.key_store_heard_at = now;
+        }
+        self.unanswered_look_ups += self.unsent_look_ups.len();
+        Some(std::mem::take(&mut self.unsent_look_ups)).filter(|look_ups| !look_ups.is_empty())
+    }
+
+    pub(super) fn look_up_delay(&self, now: Duration) -> Duration {
+        if self.unanswered_look_ups == 0 { Duration::ZERO } else { now - self.key_store_heard_at }
+    }
+
+    fn set_stage(&mut self, ticket: Ticket, stage: Stage) -> &Call {
+        let pending = self.pending.get_mut(&ticket).expect("the call is pending");
+        pending.stage = stage;
+        &pending.call
+    }
+
+    fn watch(&mut self, ticket: Ticket) {
+        let id = self.set_stage(ticket, Stage::Watching).id;
+        self.watchers.entry(id).or_default().insert(ticket);
+        self.deadlines.insert((self.pending[&ticket].answer_by, ticket));
+    }
+
+    fn remove(&mut self, ticket: Ticket) -> Pending {
+        let pending = self.pending.remove(&ticket).expect("the call is pending");
+        if pending.stage == Stage::Watching {
+            self.deadlines.remove(&(pending.answer_by, ticket));
+            let watchers = self.watchers.get_mut(&pending.call.id).expect("a watching call is listed");
+            watchers.remove(&ticket);
+            if watchers.is_empty() {
+                self.watchers.remove(&pending.call.id);
+            }
+        }
+        pending
+    }
+
+    fn watching(&self, id: KeyId) -> impl Iterator<Item = Ticket> {
+        self.watchers.get(&id).into_iter().flatten().copied()
+    }
+}
+
+fn payload_bytes(action: &Action) -> usize {
+    match action {
+        Action::Read | Action::Cancel => 0,
+        Action::Enqueue(job) => job.spec.payload.len(),
+        Action::Begin(transaction) => {
+            let jobs = transaction.spec.jobs.iter().map(|job| job.spec.payload.len());
+            transaction.spec.parts.iter().map(|part| part.payload.len()).chain(jobs).sum()
+        }
+    }
+}
+
+impl Handler {
+    pub(super) fn take_call(&mut self, from: Address, call: Call, state: &State) {
+        let is_overdrawn = self.links.unsaved_bytes() > self.settings.window_bytes + OVERDRAFT_BYTES;
+        if self.calls.len() >= self.settings.max_calls || is_overdrawn {
+            return self.links.send(from, Reply::Refused(overloaded("this replica has too many requests in hand")));
+        }
+        // A gateway never uses an id twice. If a faulty one does, the earlier call could never be released.
+        self.drop_call(from);
+
+        let ticket = self.calls.last_ticket.next();
+        self.calls.last_ticket = ticket;
+        self.links.add_call(from, ticket, OVERHEAD_BYTES + payload_bytes(&call.action));
+        let answer_by = self.now.saturating_add(call.wait);
+        self.calls.pending.insert(ticket, Pending { from, call, stage: Stage::InLog, took_effect: false, answer_by });
+        self.start(ticket, state);
+    }
+
+    /// Forgets the call at an address, if there is one. A command that it has already sent may still take effect.
+    pub(super) fn drop_call(&mut self, address: Address) {
+        if let Some(ticket) = self.links.call_at(address) {
+            self.remove_call(ticket);
+        }
+    }
+
+    fn remove_call(&mut self, ticket: Ticket) -> Pending {
+        let pending = self.calls.remove(ticket);
+        self.links.remove_call(pending.from);
+        pending
+    }
+
+    fn start(&mut self, ticket: Ticket, state: &State) {
+        let Call { id, action, .. } = &self.calls.pending[&ticket].call;
+        let jobs = match action {
+            Action::Cancel => return self.forward(ticket, &Outgoing::Cancel(*id)),
+            Action::Read => return self.forward(ticket, &Outgoing::Barrier),
+            Action::Begin(transaction) => &transaction.spec.jobs[..],
+            Action::Enqueue(_) => &[],
+        };
+        if state.open(*id).is_some() {
+            return self.forward(ticket, &Outgoing::Barrier);
+        }
+        let look_up = LookUp { ticket, key: *id, job_keys: jobs.iter().map(|job| job.id).collect() };
+        self.calls.unsent_look_ups.push(look_up);
+        self.calls.set_stage(ticket, Stage::Checking(state.applied()));
+    }
+
+    fn forward(&mut self, ticket: Ticket, command: &Outgoing) {
+        self.calls.set_stage(ticket, Stage::InLog);
+        self.outbox.push(command, Waiter::Call(ticket));
+    }
+
+    pub(crate) fn take_found(&mut self, Found { ticket, record, taken_job }: Found, state: &State) {
+        self.calls.unanswered_look_ups -= 1;
+        self.calls.key_store_heard_at = self.now;
+        let Some(Pending { call, stage, .. }) = self.calls.pending.get(&ticket) else { return };
+        // A job that was submitted after a cancellation may have finished by now, and its end is no answer to that.
+        let is_too_late = |record: &Record| matches!(*stage, Stage::Fetching(at) if record.finished_at > at);
+        if let Some(record) = record.filter(|record| !record.has_expired(state.horizon()) && !is_too_late(record)) {
+            return self.answer_with(ticket, Wait::Over, record.fingerprint, record.status);
+        }
+        let Stage::Checking(through) = *stage else {
+            let refusal = if state.is_beyond_recall(call.id) {
+                Refusal::key_expired(&call.key)
+            } else {
+                Refusal::new(Code::NotFound, format!("nothing has been saved under key {:?} so far", call.key))
+            };
+            return self.answer(ticket, Reply::Refused(refusal));
+        };
+        let check = KeyCheck { through, taken_job };
+        let command = match (&call.action, admission::check(&call.action, state, &self.settings)) {
+            (_, Err(refusal)) => return self.answer(ticket, Reply::Refused(refusal)),
+            (Action::Begin(transaction), _) => match &call.on_behalf_of {
+                None => Outgoing::Begin(transaction, check),
+                Some(workers) => Outgoing::BeginFor(transaction, check, workers.clone()),
+            },
+            (Action::Enqueue(job), _) => Outgoing::Enqueue(job, check),
+            (Action::Read | Action::Cancel, _) => unreachable!("only submissions are checked"),
+        };
+        self.outbox.push(&command, Waiter::Call(ticket));
+        self.calls.set_stage(ticket, Stage::InLog);
+    }
+
+    pub(super) fn take_call_verdict(&mut self, ticket: Ticket, verdict: Verdict, state: &State) {
+        let Some(pending) = self.calls.pending.get_mut(&ticket) else { return };
+        match verdict {
+            Verdict::Refused(refusal) => return self.answer(ticket, Reply::Refused(refusal)),
+            Verdict::CheckAgain => return self.start(ticket, state),
+            Verdict::NotOpen => return self.fetch_record(ticket, state),
+            verdict => pending.took_effect = verdict == Verdict::Accepted,
+        }
+        self.links.note_saved(pending.from);
+        let Call { id, action, until, .. } = &pending.call;
+        let id = *id;
+        match state.open(id) {
+            Some(open)
+                if open.milestone >= *until || action.fingerprint().is_some_and(|own| own != open.fingerprint) =>
+            {
+                self.answer_from_state(ticket, Wait::Over, state);
+            }
+            Some(_) => self.calls.watch(ticket),
+            None => self.fetch_record(ticket, state),
+        }
+    }
+
+    fn fetch_record(&mut self, ticket: Ticket, state: &State) {
+        let key = self.calls.set_stage(ticket, Stage::Fetching(state.applied())).id;
+        self.calls.unsent_look_ups.push(LookUp { ticket, key, job_keys: Vec::new() });
+    }
+
+    pub(super) fn note_underway(&mut self, id: KeyId, state: &State) {
+        let is_satisfied = |ticket: &Ticket| self.calls.pending[ticket].call.until <= Milestone::Underway;
+        let satisfied: Vec<_> = self.calls.watching(id).filter(is_satisfied).collect();
+        // If the same entry has finished it too, its record will answer.
+        for ticket in satisfied.into_iter().filter(|_| state.open(id).is_some()) {
+            self.answer_from_state(ticket, Wait::Over, state);
+        }
+    }
+
+    pub(super) fn note_finished(&mut self, id: KeyId, record: &Record) {
+        for ticket in Vec::from_iter(self.calls.watching(id)) {
+            self.answer_with(ticket, Wait::Over, record.fingerprint, record.status.clone());
+        }
+    }
+
+    pub(super) fn end_overdue_waits(&mut self, state: &State) {
+        while let Some(&(_, ticket)) = self.calls.deadlines.first().filter(|&&(deadline, _)| deadline <= self.now) {
+            self.answer_from_state(ticket, Wait::Over, state);
+        }
+    }
+
+    /// Answers every call, because this replica can no longer see them through.
+    pub(super) fn abandon_calls(&mut self, why: &Refusal, in_doubt: &HashSet<Ticket>, state: &State) {
+        self.calls.unsent_look_ups.clear();
+        let mut tickets: Vec<_> = self.calls.pending.keys().copied().collect();
+        tickets.sort_unstable();
+        for ticket in tickets {
+            let Pending { call, stage, .. } = &self.calls.pending[&ticket];
+            let may_have_effect = in_doubt.contains(&ticket) || matches!(stage, Stage::Fetching(_));
+            if *stage == Stage::Watching {
+                self.answer_from_state(ticket, Wait::Interrupted, state);
+            } else if may_have_effect && !matches!(call.action, Action::Read) {
+                let detail = format!("the request may yet take effect; try again with the same key ({})", why.detail);
+                self.answer(ticket, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
+            } else {
+                self.answer(ticket, Reply::Refused(why.clone()));
+            }
+        }
+    }
+
+    fn answer_from_state(&mut self, ticket: Ticket, wait: Wait, state: &State) {
+        let Call { id, ref action, .. } = self.calls.pending[&ticket].call;
+        // Callers take any success for the end of the job, so a cancellation has no "state so far".
+        if matches!(action, Action::Cancel) {
+            let detail = "the cancellation is saved, but a transaction that would complete the job is not decided \
+                          yet, and the job succeeds if that commits; cancel again to learn which";
+            return self.answer(ticket, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
+        }
+        let (open, status) = state.open(id).zip(state.status(id)).expect("a watched key is open");
+        self.answer_with(ticket, wait, open.fingerprint, status);
+    }
+
+    fn answer_with(&mut self, ticket: Ticket, wait: Wait, on_record: Fingerprint, status: Status) {
+        let Pending { from, call, took_effect, .. } = self.remove_call(ticket);
+        let reply = match call.action.fingerprint() {
+            Some(own) if own != on_record => Reply::Refused(Refusal::key_reused("key", &call.key)),
+            own => Reply::Status {
+                key: call.key,
+                status,
+                duplicate: own.is_some() && !took_effect,
+                is_interrupted: wait == Wait::Interrupted,
+            },
+        };
+        self.links.send(from, reply);
+    }
+
+    fn answer(&mut self, ticket: Ticket, reply: Reply) {
+        let from = self.remove_call(ticket).from;
+        self.links.send(from, reply);
+    }
+}

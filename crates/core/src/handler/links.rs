@@ -1,0 +1,275 @@
+//! The gateways' links: their replies, their windows, and how often each is sent a frame.
+//!
+//! The replica's own requests, such as an operator's, also come on streams. Those say no hello, and get no status.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use super::{Address, Directory, Frame, GatewayId, GatewayReport, LinkStatus, Reply};
+use crate::{
+    Index, Output, Refusal, StreamId, Ticket,
+    tuning::{FRAME_SPACING, HOLD, SLOW_MARGIN},
+};
+
+/// Every gateway may have this much on its way, so that busy ones cannot shut a quiet one out.
+const LEAST_WINDOW_BYTES: usize = 64 << 10;
+
+/// A gateway that has a link to this replica.
+#[derive(Clone, Debug)]
+pub struct LinkedGateway {
+    pub id: GatewayId,
+    pub report: GatewayReport,
+    pub is_outlier: bool,
+    /// It has stopped pinging, though its link is open.
+    pub is_silent: bool,
+}
+
+struct Gateway {
+    linked: LinkedGateway,
+    /// The id of its latest ping, and when that came.
+    ping: u64,
+    heard_at: Duration,
+    next_frame_at: Duration,
+    has_directory: bool,
+    /// Why the replica stopped serving since the last frame. The gateway must hear that even if it is over.
+    interruption: Option<Refusal>,
+}
+
+#[derive(Default)]
+struct Link {
+    gateway: Option<Gateway>,
+    replies: Vec<(u64, Reply)>,
+    calls: BTreeMap<u64, Ticket>,
+    /// The size of each call that is neither saved nor answered, by its id.
+    unsaved: BTreeMap<u64, usize>,
+    participants: BTreeSet<u64>,
+}
+
+/// What every link is told of the replica.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Availability {
+    pub(super) unavailable: Option<Refusal>,
+    pub(super) is_leaving: bool,
+    pub(super) leads: bool,
+    pub(super) follows: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Links {
+    open: BTreeMap<StreamId, Link>,
+    /// Those that have something to be sent.
+    due: BTreeSet<StreamId>,
+    unsaved_bytes: usize,
+    announced: Availability,
+    directory: Arc<Directory>,
+}
+
+impl LinkedGateway {
+    /// How many of its streams this replica is serving.
+    pub(super) fn streams_here(&self) -> usize {
+        if self.report.is_home && !self.is_silent { self.report.streams } else { 0 }
+    }
+}
+
+impl Gateway {
+    /// Whether it sends its streams' work here from another process.
+    fn is_busy_here(&self) -> bool {
+        self.linked.streams_here() > 0 && !self.linked.id.is_embedded
+    }
+}
+
+impl Links {
+    pub(super) fn open(&mut self, stream: StreamId) {
+        self.open.entry(stream).or_default();
+    }
+
+    /// Returns the ids of its calls and participants, which must be released before it is [`Links::remove`]d.
+    pub(super) fn ids_in_use(&self, stream: StreamId) -> Vec<u64> {
+        let link = self.open.get(&stream);
+        link.into_iter().flat_map(|link| link.calls.keys().chain(&link.participants)).copied().collect()
+    }
+
+    pub(super) fn remove(&mut self, stream: StreamId) {
+        self.open.remove(&stream);
+        self.due.remove(&stream);
+    }
+
+    pub(super) fn greet(&mut self, stream: StreamId, id: GatewayId, now: Duration) {
+        let linked = LinkedGateway { id, report: GatewayReport::default(), is_outlier: false, is_silent: false };
+        let gateway =
+            Gateway { linked, ping: 0, heard_at: now, next_frame_at: now, has_directory: false, interruption: None };
+        self.open.entry(stream).or_default().gateway.get_or_insert(gateway);
+    }
+
+    pub(super) fn take_ping(&mut self, from: Address, report: GatewayReport, now: Duration) {
+        if let Some(gateway) = self.open.get_mut(&from.stream).and_then(|link| link.gateway.as_mut()) {
+            gateway.ping = from.id;
+            gateway.heard_at = now;
+            gateway.linked.report = report;
+            self.due.insert(from.stream);
+        }
+    }
+
+    pub(super) fn send(&mut self, to: Address, reply: Reply) {
+        if let Some(link) = self.open.get_mut(&to.stream) {
+            link.replies.push((to.id, reply));
+            self.due.insert(to.stream);
+        }
+    }
+
+    pub(super) fn call_at(&self, address: Address) -> Option<Ticket> {
+        self.open.get(&address.stream)?.calls.get(&address.id).copied()
+    }
+
+    pub(super) fn add_call(&mut self, from: Address, ticket: Ticket, bytes: usize) {
+        let link = self.open.get_mut(&from.stream).expect("a request comes on an open stream");
+        link.calls.insert(from.id, ticket);
+        link.unsaved.insert(from.id, bytes);
+        self.unsaved_bytes += bytes;
+    }
+
+    /// The call no longer counts against its gateway's window.
+    pub(super) fn note_saved(&mut self, call: Address) {
+        let bytes = self.open.get_mut(&call.stream).and_then(|link| link.unsaved.remove(&call.id));
+        self.unsaved_bytes -= bytes.unwrap_or(0);
+    }
+
+    pub(super) fn remove_call(&mut self, call: Address) {
+        self.note_saved(call);
+        if let Some(link) = self.open.get_mut(&call.stream) {
+            link.calls.remove(&call.id);
+        }
+    }
+
+    pub(super) fn unsaved_bytes(&self) -> usize {
+        self.unsaved_bytes
+    }
+
+    pub(super) fn add_participant(&mut self, at: Address) {
+        self.open.get_mut(&at.stream).expect("a request comes on an open stream").participants.insert(at.id);
+    }
+
+    pub(super) fn has_participant(&self, at: Address) -> bool {
+        self.open.get(&at.stream).is_some_and(|link| link.participants.contains(&at.id))
+    }
+
+    pub(super) fn remove_participant(&mut self, at: Address) {
+        if let Some(link) = self.open.get_mut(&at.stream) {
+            link.participants.remove(&at.id);
+        }
+    }
+
+    fn states(&self) -> impl Iterator<Item = &Gateway> {
+        self.open.values().filter_map(|link| link.gateway.as_ref())
+    }
+
+    pub(super) fn gateways(&self) -> impl Iterator<Item = &LinkedGateway> {
+        self.states().map(|gateway| &gateway.linked)
+    }
+
+    /// Applies a change to every gateway, each of which is then due a frame.
+    fn tell_all(&mut self, change: impl Fn(&mut Gateway)) {
+        for (&stream, link) in &mut self.open {
+            if let Some(gateway) = &mut link.gateway {
+                change(gateway);
+                self.due.insert(stream);
+            }
+        }
+    }
+
+    pub(super) fn interrupt(&mut self, why: &Refusal) {
+        self.tell_all(|gateway| gateway.interruption = Some(why.clone()));
+    }
+
+    pub(super) fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub(super) fn set_directory(&mut self, directory: Directory) {
+        self.directory = Arc::new(directory);
+        self.tell_all(|gateway| gateway.has_directory = false);
+    }
+
+    /// Marks a gateway that is far slower than most. Only one is ever marked, so that a cause which they share cannot
+    /// pile every stream onto a few. It is the first by name and not the slowest, so that every replica marks the same
+    /// one, and goes on doing so.
+    pub(super) fn find_outlier(&mut self, now: Duration) {
+        let is_comparable = |gateway: &Gateway| !gateway.linked.id.is_embedded && now < gateway.heard_at + HOLD;
+        let comparable = || self.states().filter(|gateway| is_comparable(gateway)).map(|gateway| &gateway.linked);
+        let mut delays: Vec<_> = comparable().map(|gateway| gateway.report.delay).collect();
+        delays.sort_unstable();
+        let median = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let slow = comparable().filter(|gateway| gateway.report.delay > 2 * median + SLOW_MARGIN);
+        let outlier = slow.map(|gateway| gateway.id.name.clone()).min();
+
+        for link in self.open.values_mut() {
+            if let Some(gateway) = &mut link.gateway {
+                gateway.linked.is_outlier = is_comparable(gateway) && outlier.as_ref() == Some(&gateway.linked.id.name);
+                gateway.linked.is_silent = now >= gateway.heard_at + HOLD;
+            }
+        }
+    }
+
+    /// Whether a frame is waiting for its time.
+    pub(super) fn holds_frames(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    /// `window_bytes` is what all gateways together may have unsaved.
+    pub(super) fn flush(
+        &mut self,
+        availability: Availability,
+        (applied, window_bytes): (Index, usize),
+        now: Duration,
+        out: &mut impl FnMut(Output),
+    ) {
+        if availability != self.announced {
+            self.announced = availability;
+            self.tell_all(|_| {});
+        }
+        if self.due.is_empty() {
+            return;
+        }
+        let busy_gateways = self.states().filter(|gateway| gateway.is_busy_here()).count();
+        // Each may have as much as is still free, as switches share their buffers (Choudhury and Hahne, 1998).
+        let window_bytes = window_bytes.saturating_sub(self.unsaved_bytes).max(LEAST_WINDOW_BYTES);
+
+        for stream in mem::take(&mut self.due) {
+            let link = self.open.get_mut(&stream).expect("only an open stream is due");
+            let Some(gateway) = &mut link.gateway else {
+                out(Output::Reply(stream, Frame { items: mem::take(&mut link.replies), ..Frame::default() }));
+                continue;
+            };
+            if now < gateway.next_frame_at {
+                self.due.insert(stream);
+                continue;
+            }
+            if gateway.is_busy_here() {
+                gateway.next_frame_at = now + FRAME_SPACING * busy_gateways as u32;
+            }
+
+            let Availability { unavailable, is_leaving, leads, follows } = self.announced.clone();
+            if gateway.interruption.is_some() && gateway.interruption != unavailable {
+                self.due.insert(stream);
+            }
+            let status = LinkStatus {
+                ping: gateway.ping,
+                saved_through: link.unsaved.first_key_value().map_or(gateway.ping, |(&id, _)| id.saturating_sub(1)),
+                window_bytes,
+                applied,
+                unavailable: gateway.interruption.take().or(unavailable),
+                is_leaving,
+                leads,
+                follows,
+                other_gateways: busy_gateways - usize::from(gateway.is_busy_here()),
+                is_outlier: gateway.linked.is_outlier,
+            };
+            let directory = (!mem::replace(&mut gateway.has_directory, true)).then(|| self.directory.clone());
+            out(Output::Reply(stream, Frame { status: Some(status), directory, items: mem::take(&mut link.replies) }));
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! A replica's request handler: it takes the calls and the participants' messages that gateways relay.
+//!
+//! It sends commands to the leader, and learns their fate as every replica does: by applying the log. So all that it
+//! ever says comes from committed state. It keeps its calls and participants through an election.
+
+mod admission;
+mod api;
+mod calls;
+mod links;
+mod outbox;
+mod participants;
+
+use std::time::Duration;
+
+pub use api::*;
+pub use links::LinkedGateway;
+
+use crate::{
+    BootId, Code, Name, Output, Refusal, Relay, Settings, StreamId, Ticket,
+    state::{Applied, Outgoing, State, Verdict},
+};
+
+/// How often the leader is told which workers have been heard from.
+const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
+/// With this much on its way to the log, the replica stops serving, since reports cannot be refused one by one.
+const OUTBOX_BYTES: usize = 128 << 20;
+
+/// One call or one participant, on one link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Address {
+    stream: StreamId,
+    id: u64,
+}
+
+/// Who wants the verdict on a command.
+#[derive(Clone, Copy)]
+enum Waiter {
+    Nobody,
+    Call(Ticket),
+    Claim(Address),
+    Order(Address),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Service {
+    Open,
+    /// It serves, but gateways should choose another home.
+    Leaving,
+    Closed(Refusal),
+}
+
+/// Who leads, as far as this replica knows.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Leadership {
+    Leads,
+    Follows,
+    Unknown,
+}
+
+pub(crate) struct Handler {
+    settings: Settings,
+    now: Duration,
+    service: Service,
+    links: links::Links,
+    calls: calls::Calls,
+    participants: participants::Participants,
+    /// Those who wait for an order to be applied.
+    orders: Vec<Address>,
+    outbox: outbox::Outbox,
+    report_alive_at: Duration,
+}
+
+pub(crate) fn stopping() -> Refusal {
+    Refusal::new(Code::Recovering, "this replica is shutting down; try another")
+}
+
+impl Handler {
+    pub(crate) fn new(boot: BootId, settings: Settings) -> Self {
+        Self {
+            settings,
+            now: Duration::ZERO,
+            service: Service::Closed(Refusal::new(Code::Recovering, "this replica is starting; try another")),
+            links: Default::default(),
+            calls: Default::default(),
+            participants: Default::default(),
+            orders: Vec::new(),
+            outbox: outbox::Outbox::new(boot),
+            report_alive_at: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn set_time(&mut self, now: Duration) {
+        self.now = now;
+        self.outbox.set_time(now);
+    }
+
+    pub(crate) fn take_requests(&mut self, stream: StreamId, requests: Vec<(u64, Request)>, state: &State) {
+        self.links.open(stream);
+        for (id, request) in requests {
+            let from = Address { stream, id };
+            match (request, &self.service) {
+                (Request::Hello(gateway), _) => self.links.greet(stream, gateway, self.now),
+                (Request::Ping(report), _) => self.links.take_ping(from, report, self.now),
+                (Request::Release, _) => self.release(from),
+                (Request::Call(_) | Request::Order(_), Service::Closed(why)) => {
+                    self.links.send(from, Reply::Refused(why.clone()));
+                }
+                // The gateway is told that this replica is closed, and has its participants claim again.
+                (_, Service::Closed(_)) => {}
+                (Request::Call(call), _) => self.take_call(from, call, state),
+                (Request::OpenShard(open), _) => self.take_claim(from, &Outgoing::OpenShard(open), state),
+                (Request::OpenWorker(open), _) => self.take_claim(from, &Outgoing::OpenWorker(open), state),
+                (Request::ShardReport(report), _) => self.take_shard_report(from, report),
+                (Request::Inventory(inventory), _) => self.take_inventory(from, inventory),
+                (Request::WorkerReport(report), _) => self.take_worker_report(from, report),
+                (Request::More, _) => self.participants.allow_more(from),
+                (Request::Order(order), _) => {
+                    self.orders.push(from);
+                    self.outbox.push(&Outgoing::Order(order), Waiter::Order(from))
+                }
+            }
+        }
+    }
+
+    /// Forgets the call or the participant at an address.
+    fn release(&mut self, address: Address) {
+        self.drop_call(address);
+        self.links.remove_participant(address);
+        self.hang_up(address);
+    }
+
+    pub(crate) fn close_stream(&mut self, stream: StreamId) {
+        for id in self.links.ids_in_use(stream) {
+            self.release(Address { stream, id });
+        }
+        self.links.remove(stream);
+    }
+
+    /// Acts on an entry that `state` has just applied.
+    pub(crate) fn take_applied(&mut self, applied: &mut Applied, state: &State) {
+        for effect in applied.effects.drain(..) {
+            self.take_effect(effect, state);
+        }
+        for (id, record) in &applied.finished {
+            self.note_finished(*id, record);
+        }
+        for (parcel, verdicts) in applied.verdicts.drain(..) {
+            for (waiter, verdict) in self.outbox.applied(parcel).into_iter().zip(verdicts) {
+                match waiter {
+                    Waiter::Nobody => {}
+                    Waiter::Call(ticket) => self.take_call_verdict(ticket, verdict, state),
+                    Waiter::Claim(from) => self.take_claim_verdict(from, verdict),
+                    Waiter::Order(from) => self.answer_order(from, verdict),
+                }
+            }
+        }
+    }
+
+    fn answer_order(&mut self, from: Address, verdict: Verdict) {
+        self.orders.retain(|&waiting| waiting != from);
+        self.links.send(from, if let Verdict::Refused(why) = verdict { Reply::Refused(why) } else { Reply::Obeyed });
+    }
+
+    /// The next thing to send to the leader of the epoch that was last applied.
+    pub(crate) fn next_relay(&mut self) -> Option<Relay> {
+        if self.now >= self.report_alive_at && !self.participants.alive.is_empty() {
+            self.report_alive_at = self.now + REPORT_ALIVE_EVERY;
+            return Some(Relay::Alive(self.participants.alive.drain().collect()));
+        }
+        self.outbox.next_relay()
+    }
+
+    pub(crate) fn resend_from(&mut self, parcel: u64) {
+        self.outbox.resend_from(parcel);
+    }
+
+    /// Compares the gateways, and tells them of any change in the cluster's addresses or its revoked tokens.
+    pub(crate) fn review_gateways(&mut self, replicas: Vec<Name>, state: &State) {
+        self.links.find_outlier(self.now);
+
+        let standalone = self.gateways().filter(|gateway| !gateway.id.is_embedded && !gateway.is_silent);
+        let mut gateways: Vec<_> = standalone.map(|gateway| gateway.id.address.clone()).collect();
+        // An address that several advertise is listed for each, which is how an SDK knows it for a balancer's.
+        gateways.sort_unstable();
+        let told = self.links.directory();
+        if (&told.replicas, &told.gateways, told.revoked.len()) != (&replicas, &gateways, state.revoked().len()) {
+            self.links.set_directory(Directory {
+                replicas,
+                gateways,
+                revoked: state.revoked().iter().cloned().collect(),
+            });
+        }
+    }
+
+    pub(crate) fn gateways(&self) -> impl Iterator<Item = &LinkedGateway> {
+        self.links.gateways()
+    }
+
+    /// How many streams the gateways have whose home this is.
+    pub(crate) fn streams(&self) -> usize {
+        self.gateways().map(LinkedGateway::streams_here).sum()
+    }
+
+    /// Why newcomers should go elsewhere, if they should.
+    pub(crate) fn refusal(&self) -> Option<Refusal> {
+        match &self.service {
+            Service::Open => None,
+            Service::Leaving => Some(stopping()),
+            Service::Closed(why) => Some(why.clone()),
+        }
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        !matches!(self.service, Service::Closed(_))
+    }
+
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.service == Service::Leaving
+    }
+
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.outbox.bytes() > OUTBOX_BYTES
+    }
+
+    pub(crate) fn open(&mut self) {
+        self.service = Service::Open;
+    }
+
+    /// Says, if it is serving, whether gateways should look for another home.
+    pub(crate) fn set_leaving(&mut self, is_leaving: bool) {
+        if self.is_open() {
+            self.service = if is_leaving { Service::Leaving } else { Service::Open };
+        }
+    }
+
+    /// Refuses new requests, but sees through the calls that it has.
+    pub(crate) fn wind_down(&mut self, why: Refusal) {
+        if self.is_open() {
+            self.links.interrupt(&why);
+        }
+        self.service = Service::Closed(why);
+    }
+
+    /// Like [`Handler::wind_down`], but answers its calls at once, and forgets its participants.
+    pub(crate) fn close(&mut self, why: Refusal, state: &State) {
+        let ticket = |waiter| if let Waiter::Call(ticket) = waiter { Some(ticket) } else { None };
+        let in_doubt = self.outbox.abandon().into_iter().filter_map(ticket).collect();
+        self.abandon_calls(&why, &in_doubt, state);
+        for from in std::mem::take(&mut self.orders) {
+            let detail = format!("it may yet take effect, and is safe to repeat ({})", why.detail);
+            self.links.send(from, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
+        }
+        self.participants = Default::default();
+        self.wind_down(why);
+    }
+
+    /// Whether it is closed, and has sent every answer.
+    pub(crate) fn has_finished(&self) -> bool {
+        !self.is_open() && self.calls() == 0 && !self.holds_frames()
+    }
+
+    pub(crate) fn holds_frames(&self) -> bool {
+        self.links.holds_frames()
+    }
+
+    pub(crate) fn calls(&self) -> usize {
+        self.calls.len()
+    }
+
+    /// The bytes of the calls that are neither saved nor answered.
+    pub(crate) fn unsaved_bytes(&self) -> usize {
+        self.links.unsaved_bytes()
+    }
+
+    /// How long the key store has had look-ups in hand without answering any.
+    pub(crate) fn look_up_delay(&self) -> Duration {
+        self.calls.look_up_delay(self.now)
+    }
+
+    /// Must come after the records of all that `state` has applied have been handed over to be stored.
+    pub(crate) fn flush(&mut self, state: &State, leadership: Leadership, out: &mut impl FnMut(Output)) {
+        self.end_overdue_waits(state);
+        if let Some(look_ups) = self.calls.take_look_ups(self.now) {
+            out(Output::LookUp(look_ups));
+        }
+        self.flush_participants(state);
+
+        let availability = links::Availability {
+            unavailable: if let Service::Closed(why) = &self.service { Some(why.clone()) } else { None },
+            is_leaving: self.is_leaving(),
+            leads: leadership == Leadership::Leads,
+            follows: leadership == Leadership::Follows,
+        };
+        self.links.flush(availability, (state.applied(), self.settings.window_bytes), self.now, out);
+    }
+}

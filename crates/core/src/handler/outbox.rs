@@ -1,0 +1,151 @@
+//! Carries a handler's commands to the leader, and keeps them until it sees them applied.
+//!
+//! A parcel is addressed to one epoch, whose leader takes it at most once. When the handler applies the opening of a
+//! later epoch, a parcel that it has not yet seen applied never will be, so it can be sent again without any doubt.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+
+use super::Waiter;
+use crate::{
+    BootId, Relay,
+    state::{Outgoing, Parcel},
+};
+
+/// While this many parcels are on their way, commands gather. So parcels grow with the load, and never wait without it.
+const PARCELS_IN_FLIGHT: usize = 4;
+/// A parcel this big does not wait.
+const FULL_PARCEL_BYTES: usize = 64 << 10;
+pub(super) const FULL_PARCEL_STEPS: usize = 2048;
+/// How long a parcel may go unapplied before the leader is asked whether it has it.
+const REMIND_AFTER: Duration = Duration::from_millis(50);
+
+struct Sealed {
+    parcel: Parcel,
+    waiters: Vec<Waiter>,
+}
+
+#[derive(Default)]
+struct Draft {
+    commands: Vec<u8>,
+    waiters: Vec<Waiter>,
+    operations: u32,
+    steps: usize,
+}
+
+pub(super) struct Outbox {
+    origin: BootId,
+    draft: Draft,
+    sealed: VecDeque<Sealed>,
+    next_number: u64,
+    sealed_bytes: usize,
+    /// How many of the sealed parcels are believed to be with the current epoch's leader.
+    sent: usize,
+    /// Parcels below this number have been sent in the current epoch, and may yet commit.
+    in_doubt_below: u64,
+    remind_at: Duration,
+    now: Duration,
+}
+
+impl Outbox {
+    pub(super) fn new(origin: BootId) -> Self {
+        Self {
+            origin,
+            draft: Draft::default(),
+            sealed: VecDeque::new(),
+            next_number: 0,
+            sealed_bytes: 0,
+            sent: 0,
+            in_doubt_below: 0,
+            remind_at: Duration::ZERO,
+            now: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.sealed_bytes + self.draft.commands.len()
+    }
+
+    pub(super) fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    pub(super) fn push(&mut self, command: &Outgoing, waiter: Waiter) {
+        let draft = &mut self.draft;
+        draft.commands =
+            postcard::to_extend(command, std::mem::take(&mut draft.commands)).expect("commands always encode");
+        draft.waiters.push(waiter);
+        draft.operations +=
+            u32::from(matches!(command, Outgoing::Begin(..) | Outgoing::BeginFor(..) | Outgoing::Enqueue(..)));
+        draft.steps += command.steps();
+        if draft.commands.len() >= FULL_PARCEL_BYTES || draft.steps >= FULL_PARCEL_STEPS {
+            self.seal();
+        }
+    }
+
+    fn seal(&mut self) {
+        // The draft keeps its buffer, which is warm and already big enough.
+        let commands = Bytes::copy_from_slice(&self.draft.commands);
+        self.draft.commands.clear();
+        self.draft.commands.shrink_to(2 * FULL_PARCEL_BYTES);
+        let waiters = self.draft.waiters.drain(..).collect();
+        let operations = std::mem::take(&mut self.draft.operations);
+        let steps = std::mem::take(&mut self.draft.steps) as u32;
+        self.sealed_bytes += commands.len();
+        let parcel = Parcel { origin: self.origin, number: self.next_number, operations, steps, commands };
+        self.sealed.push_back(Sealed { parcel, waiters });
+        self.next_number += 1;
+    }
+
+    /// The next thing to send to the leader of the epoch that was last applied.
+    pub(super) fn next_relay(&mut self) -> Option<Relay> {
+        let now = self.now;
+        if self.sealed.len() < PARCELS_IN_FLIGHT && !self.draft.waiters.is_empty() {
+            self.seal();
+        }
+        let oldest = self.sealed.front()?.parcel.number;
+        if let Some(Sealed { parcel, .. }) = self.sealed.get(self.sent) {
+            if self.sent == 0 {
+                self.remind_at = now + REMIND_AFTER;
+            }
+            self.sent += 1;
+            self.in_doubt_below = self.in_doubt_below.max(parcel.number + 1);
+            return Some(Relay::Parcel { oldest, parcel: parcel.clone() });
+        }
+        (now >= self.remind_at).then(|| {
+            self.remind_at = now + REMIND_AFTER;
+            Relay::Sent { oldest, next: self.next_number }
+        })
+    }
+
+    pub(super) fn resend_from(&mut self, number: u64) {
+        self.sent = self.sent.min(self.sealed.partition_point(|sealed| sealed.parcel.number < number));
+    }
+
+    pub(super) fn open_epoch(&mut self) {
+        self.sent = 0;
+        self.in_doubt_below = 0;
+    }
+
+    /// Who waits for each command of a parcel that has been applied. Nobody does, if it was abandoned.
+    pub(super) fn applied(&mut self, number: u64) -> Vec<Waiter> {
+        let Some(Sealed { parcel, waiters }) = self.sealed.pop_front_if(|sealed| sealed.parcel.number <= number) else {
+            return Vec::new();
+        };
+        assert_eq!(parcel.number, number, "a handler's parcels are applied in order");
+        self.sealed_bytes -= parcel.commands.len();
+        self.sent = self.sent.saturating_sub(1);
+        self.remind_at = self.now + REMIND_AFTER;
+        waiters
+    }
+
+    /// Drops everything. Returns those whose commands may be applied all the same.
+    pub(super) fn abandon(&mut self) -> Vec<Waiter> {
+        let sealed = std::mem::take(&mut self.sealed);
+        let in_doubt = sealed.into_iter().take_while(|sealed| sealed.parcel.number < self.in_doubt_below);
+        let waiters = in_doubt.flat_map(|sealed| sealed.waiters).collect();
+        *self = Self { next_number: self.next_number, now: self.now, ..Self::new(self.origin) };
+        waiters
+    }
+}

@@ -1,0 +1,61 @@
+//! Every constant that shapes a replica's behaviour under load or failure, with the metric that shows its effect.
+//! Plain limits on memory are beside the queues that they bound, and what an operator may change is in `Settings`.
+
+use std::time::Duration;
+
+/// How often every replica sends every other a heartbeat. It is no setting, so that replicas with different failure
+/// timeouts never take each other for dead. Metric: `gavel_peer_delay_seconds`.
+pub(crate) const HEARTBEAT_EVERY: Duration = Duration::from_millis(20);
+
+/// A peer's failure timeout grows to twice its longest recent silence, up to this. A longer silence was a real
+/// failure, and teaches nothing. Metric: `gavel_peer_failure_timeout_seconds`.
+pub(crate) const LONGEST_FAILURE_TIMEOUT: Duration = Duration::from_millis(1100);
+
+/// That growth wears off by one part in this many of the time that passes. A larger divisor makes needless elections
+/// rarer on a noisy machine, and real failovers slower. Metric: `gavel_peer_failure_timeout_seconds`.
+pub(crate) const TIMEOUT_DECAY_DIVISOR: u32 = 25;
+
+/// The least silence after which a peer is counted out of the majority, so that requests are refused. A needless
+/// election is cheap and a needless refusal is not, so this is longer than the failure timeout. Metric: `gavel_serving`.
+pub(crate) const OUT_OF_TOUCH_AFTER: Duration = Duration::from_millis(200);
+
+/// About how long an election or a leadership transfer is given before another is tried. It doubles with each failed
+/// election. After a leader is lost, the others campaign a twelfth of this apart. Metric: `gavel_epoch`.
+pub(crate) const ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A leader or a gateway is slow if its delay exceeds twice the median of the others' by this much.
+/// Metrics: `gavel_peer_delay_seconds`, `gavel_gateway_draining`.
+pub(crate) const SLOW_MARGIN: Duration = Duration::from_millis(10);
+
+/// How long most followers must find their leader slow before it hands over. Metric: `gavel_epoch`.
+pub(crate) const SLOW_LEADER_FOR: Duration = Duration::from_secs(1);
+
+/// The same for a leader that has been slow from the start of its term, which keeps the leadership from going round
+/// when leading is what makes a replica slow. Metric: `gavel_epoch`.
+pub(crate) const SLOW_LEADER_RETRY: Duration = Duration::from_secs(30);
+
+/// How long requests are held while nothing commits, as during an election, before they get errors.
+/// Metric: `gavel_serving`.
+pub(crate) const HOLD: Duration = Duration::from_millis(1200);
+
+/// A replica whose state is older than the leader's by this much is catching up, and takes no requests.
+/// Metric: `gavel_lag_seconds`.
+pub(crate) const CATCHING_UP_LAG: Duration = Duration::from_millis(500);
+
+/// How long a stopping replica waits for its gateways and streams to move. Its last calls get as long again.
+pub(crate) const LEAVE_WITHIN: Duration = Duration::from_millis(1250);
+
+/// The time between two frames to a gateway, for each gateway that has this replica as its home. Frames acknowledge the
+/// gateway's own, so this caps the packets both ways however many gateways there are: 2,000 frames a second.
+/// Metric: `gavel_gateway_frames_total`.
+pub(crate) const FRAME_SPACING: Duration = Duration::from_micros(500);
+
+/// The longest that a decision waits for a prepare to travel with, while shards are busy. Sharing saves a packet each
+/// way and one of the shard's syncs. Metric: `gavel_undelivered_decisions`.
+pub(crate) const DECISION_DELAY: Duration = Duration::from_millis(40);
+
+/// A replica must give its error, and a gateway pass it on, within the 2 s that are promised without a majority.
+const _: () = assert!(HOLD.as_millis() + 500 < 2000);
+const _: () = assert!(LONGEST_FAILURE_TIMEOUT.as_millis() < HOLD.as_millis());
+/// Missing a leader, and then four failed elections that each wait half as long again, must fit in the promised 5 s.
+const _: () = assert!(LONGEST_FAILURE_TIMEOUT.as_millis() + 15 * ELECTION_TIMEOUT.as_millis() * 3 / 2 < 5000);

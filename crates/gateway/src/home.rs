@@ -1,0 +1,152 @@
+//! Chooses the *home*: the one replica that a gateway sends its work to.
+//!
+//! Consensus does not wait for its slowest replica, and neither should anybody else. So the home is a replica that is
+//! about as quick as the quickest, and among those the one with the fewest gateways. A home that fails is left at once;
+//! one that is merely worse is left when that has lasted.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use crate::{
+    LinkId,
+    link::Link,
+    tuning::{FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER, SLOW_MARGIN},
+};
+
+/// Which replicas a gateway would rather have as its home.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum HomePolicy {
+    /// A leader's failure then moves nothing, and the leader spends no time on requests.
+    #[default]
+    Follower,
+    /// It saves a hop each way, but every election moves every session.
+    Leader,
+}
+
+/// Why the home changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// There was none, or it stopped serving, or fell silent or far behind.
+    Failed,
+    Slow,
+    /// Another suited the policy better, or had fewer gateways.
+    Balance,
+}
+
+/// How much a serving replica is to be avoided. The order of the fields is their importance.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Drawbacks {
+    is_failing: bool,
+    is_leaving: bool,
+    is_against_policy: bool,
+    is_slow: bool,
+    other_gateways: u32,
+}
+
+pub(crate) struct Home {
+    policy: HomePolicy,
+    pub(crate) link: Option<LinkId>,
+    /// When to move, if a better replica stays better.
+    move_at: Option<Duration>,
+    /// When it last left a home for being late, and how late the next must be until that is long ago.
+    backoff: Option<(Duration, Duration)>,
+    slow: BTreeSet<LinkId>,
+    random: fastrand::Rng,
+}
+
+impl Home {
+    pub(crate) fn new(policy: HomePolicy, seed: u64) -> Self {
+        Self {
+            policy,
+            link: None,
+            move_at: None,
+            backoff: None,
+            slow: BTreeSet::new(),
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    /// Changes the home if that is due, and says why.
+    pub(crate) fn review(&mut self, links: &BTreeMap<LinkId, Link>, now: Duration) -> Option<Cause> {
+        self.find_slow(links, now);
+        let rated = self.rate(links, now);
+        let current = rated.iter().find(|&&(id, _)| Some(id) == self.link).map(|&(_, drawbacks)| drawbacks);
+        let best = rated.iter().map(|&(_, drawbacks)| drawbacks).min();
+        if current == best && current.is_some() == self.link.is_some() {
+            self.move_at = None;
+            return None;
+        }
+
+        let cause = match current.zip(best) {
+            Some((current, best)) => self.cause_to_leave(current, best, links[&self.link?].delay(now), now)?,
+            None => Cause::Failed,
+        };
+        let equals: Vec<_> = rated.iter().filter(|&&(_, drawbacks)| Some(drawbacks) == best).collect();
+        self.link = self.random.choice(equals).map(|&(id, _)| id);
+        self.move_at = None;
+        Some(cause)
+    }
+
+    /// `delay` is how late the current home is.
+    fn cause_to_leave(&mut self, current: Drawbacks, best: Drawbacks, delay: Duration, now: Duration) -> Option<Cause> {
+        let failover_delay = self.failover_delay(now);
+        if current.is_failing && !best.is_failing && delay > failover_delay {
+            self.backoff = Some((now, LINK_TIMEOUT.min(2 * failover_delay)));
+            return Some(Cause::Failed);
+        }
+        if current.is_leaving && !best.is_leaving {
+            return Some(Cause::Failed);
+        }
+        let move_at = *self.move_at.get_or_insert_with(|| now + MOVE_AFTER.mul_f64(1.0 + self.random.f64()));
+        (now >= move_at).then_some(if current.is_slow { Cause::Slow } else { Cause::Balance })
+    }
+
+    /// It doubles with each failover that follows soon after another. A new home has every session to open and every
+    /// backlog to read, and leaving it for that delay would send the same work round the replicas for ever.
+    fn failover_delay(&self, now: Duration) -> Duration {
+        let recent = self.backoff.filter(|&(left_at, _)| now < left_at + 2 * LINK_TIMEOUT);
+        recent.map_or(FAILOVER_DELAY, |(_, delay)| delay)
+    }
+
+    fn is_against_policy(&self, link: &Link) -> bool {
+        link.status.as_ref().is_some_and(|status| status.leads) != (self.policy == HomePolicy::Leader)
+    }
+
+    /// A slow replica must come well within the margin to count as quick again (hysteresis), or one that is near the
+    /// margin would never be left.
+    fn find_slow(&mut self, links: &BTreeMap<LinkId, Link>, now: Duration) {
+        // The leader applies each entry first, so it is no measure of what a follower should achieve.
+        let comparable = links.values().filter(|link| link.is_serving(now) && !self.is_against_policy(link));
+        let best = comparable.map(|link| link.average_delay.get()).min();
+        let is_slow = |&(id, link): &(&LinkId, &Link)| {
+            let margin = if self.slow.contains(id) { SLOW_MARGIN / 4 } else { SLOW_MARGIN };
+            best.is_some_and(|best| link.average_delay.get() > 2 * best + margin)
+        };
+        self.slow = links.iter().filter(is_slow).map(|(&id, _)| id).collect();
+    }
+
+    fn rate(&self, links: &BTreeMap<LinkId, Link>, now: Duration) -> Vec<(LinkId, Drawbacks)> {
+        let rate = |id: LinkId, link: &Link| {
+            let status = link.status.as_ref().expect("a serving replica has sent one");
+            Drawbacks {
+                is_failing: is_failing(link, links, now),
+                is_leaving: status.is_leaving,
+                is_against_policy: self.is_against_policy(link),
+                is_slow: self.slow.contains(&id),
+                other_gateways: status.other_gateways,
+            }
+        };
+        links.iter().filter(|(_, link)| link.is_serving(now)).map(|(&id, link)| (id, rate(id, link))).collect()
+    }
+}
+
+/// Whether a replica is so much later than another that its work should be sent there instead. When all are late, the
+/// gateway's own network is the likelier cause, and sending everything twice would make that worse.
+pub(crate) fn is_failing(link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) -> bool {
+    let delay = link.delay(now);
+    let is_far_better =
+        |other: &Link| other.is_serving(now) && 4 * other.delay(now).max(other.average_delay.get()) < delay;
+    delay > FAILOVER_DELAY && links.values().any(is_far_better)
+}

@@ -1,0 +1,450 @@
+//! A gateway as a pure state machine. It holds the streams of clients, shards and workers, and relays them over a few
+//! links to the replicas, so that no replica's health depends on the number of connections, nor theirs on any replica's.
+//!
+//! It has no disk and decides nothing: replicas check every token and command, and stamp every epoch. Killing a gateway
+//! loses nothing but time.
+//!
+//! - `streams` buffers replies, and `notices` tells streams when to claim, wait or move;
+//! - `relay` passes on each `call`, after the `admission` queue, and each participant's message;
+//! - `link` batches frames and keeps to the replica's window;
+//! - `home` chooses the replica.
+//!
+//! The host calls [`Gateway::set_time`] before anything else, and [`Gateway::tick`] every [`TICK`]. After any call, it
+//! polls the streams from [`Gateway::take_ready_streams`], and the links from [`Gateway::ready_links`].
+
+mod admission;
+mod call;
+mod home;
+mod link;
+mod notices;
+mod relay;
+mod stats;
+mod streams;
+pub mod tuning;
+
+use std::{collections::BTreeMap, sync::Arc, task::Poll, time::Duration};
+
+use gavel_proto::{
+    Code, EncodedRequest, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkRequests, LinkStatus, Problem, Replies,
+    RequestKind, link_request, reply,
+};
+
+use call::Call;
+pub use home::HomePolicy;
+use link::{Link, Outgoing};
+pub use stats::{Counters, LinkStats, Stats};
+use tuning::{DELAY_SMOOTHING, DRAIN_WITHIN, FAILOVER_DELAY, PING_EVERY, RETRY_AFTER};
+
+/// How often the host calls [`Gateway::tick`].
+pub const TICK: Duration = Duration::from_millis(5);
+
+/// For keys that the gateway chooses. The hasher is fixed, so that a simulated run follows from its seed.
+type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+
+/// A stream from a client, shard or worker, or one unary or HTTP call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamId(u64);
+
+/// One connection to one replica. The next connection to the same replica has another id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(u64);
+
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    pub cluster: String,
+    pub name: String,
+    /// Where clients reach this gateway.
+    pub address: String,
+    /// It runs inside a replica, and has a link to that one alone.
+    pub is_embedded: bool,
+    pub home_policy: HomePolicy,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Life {
+    Running,
+    /// It serves while its streams move away.
+    Draining {
+        since: Duration,
+    },
+    /// It refuses new calls, and sees through those that it has.
+    Closing {
+        since: Duration,
+    },
+    Stopped,
+}
+
+/// Issues the ids of calls, participants and pings. None is ever used twice, so a late reply can reach nobody else.
+#[derive(Default)]
+struct Ids(u64);
+
+impl Ids {
+    fn next(&mut self) -> u64 {
+        self.0 += 1;
+        self.0
+    }
+}
+
+/// An exponentially weighted moving average over time, and not over samples, which come more often when all is well.
+#[derive(Clone, Copy, Default)]
+struct MovingAverage(Duration);
+
+impl MovingAverage {
+    fn add(&mut self, sample: Duration, lasted: Duration) {
+        let weight = lasted.div_duration_f64(DELAY_SMOOTHING + lasted);
+        self.0 = self.0.mul_f64(1.0 - weight) + sample.mul_f64(weight);
+    }
+
+    fn get(self) -> Duration {
+        self.0
+    }
+}
+
+pub struct Gateway {
+    settings: Settings,
+    life: Life,
+    /// Time that passes only while this process runs, so that its own pause is never taken for a replica's.
+    now: Duration,
+    clock: Duration,
+    last_tick: Duration,
+    /// How late its ticks are.
+    scheduling_delay: MovingAverage,
+    ids: Ids,
+
+    streams: streams::Streams,
+    queue: admission::AdmissionQueue,
+    forwarded: HashMap<u64, relay::Forwarded>,
+    call_bytes: usize,
+    /// By their ids on the home link.
+    participants: BTreeMap<u64, relay::Participant>,
+    links: BTreeMap<LinkId, Link>,
+    home: home::Home,
+
+    /// What streams were last told: whether there is a home, whether it follows another replica, is silent or has only
+    /// just come back, and the addresses.
+    announced: [bool; 4],
+    addresses: Vec<String>,
+    availability: notices::Availability,
+    outlier_since: Option<Duration>,
+    drain: Option<notices::Drain>,
+    refusals: Vec<Problem>,
+    counters: Counters,
+}
+
+fn retry_later(code: Code, what: &str) -> Problem {
+    let problem = Problem::new(code, format!("{what}; try again shortly"));
+    Problem { retry_after_ms: RETRY_AFTER.as_millis() as u32, ..problem }
+}
+
+fn unreachable() -> Problem {
+    retry_later(Code::NoQuorum, "this gateway cannot reach any replica")
+}
+
+fn stopping() -> Problem {
+    Problem::new(Code::Recovering, "this gateway is shutting down; try another")
+}
+
+impl Gateway {
+    /// `clock` is any monotonic time.
+    pub fn new(settings: Settings, seed: u64, clock: Duration) -> Self {
+        Self {
+            home: home::Home::new(settings.home_policy, seed),
+            settings,
+            life: Life::Running,
+            now: Duration::ZERO,
+            clock,
+            last_tick: clock,
+            scheduling_delay: MovingAverage::default(),
+            ids: Ids::default(),
+            streams: streams::Streams::default(),
+            queue: admission::AdmissionQueue::default(),
+            forwarded: HashMap::default(),
+            call_bytes: 0,
+            participants: BTreeMap::new(),
+            links: BTreeMap::new(),
+            announced: [false; 4],
+            availability: notices::Availability::default(),
+            addresses: Vec::new(),
+            outlier_since: None,
+            drain: None,
+            refusals: Vec::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn set_time(&mut self, clock: Duration) {
+        self.now += clock.saturating_sub(self.clock).min(PING_EVERY);
+        self.clock = self.clock.max(clock);
+    }
+
+    pub fn tick(&mut self) {
+        let elapsed = self.clock - std::mem::replace(&mut self.last_tick, self.clock);
+        self.scheduling_delay.add(elapsed.saturating_sub(TICK), elapsed);
+        for link in self.links.values_mut() {
+            link.average_delay.add(link.delay(self.now), elapsed.min(PING_EVERY));
+        }
+
+        self.review_home();
+        let is_lost = |link: &Link| link.has_timed_out(self.now) || home::is_failing(link, &self.links, self.now);
+        let has_calls = |link: &Link| link.calls > 0;
+        let lost =
+            self.links.iter().filter(|&(&id, link)| self.home.link != Some(id) && has_calls(link) && is_lost(link));
+        for id in lost.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.recall_calls(id);
+        }
+
+        while let Some(call) = self.queue.shed(self.now) {
+            self.refuse(call, self.why_shedding());
+        }
+        self.drain_if_needed();
+        self.go_on_stopping();
+        self.release_ended_streams();
+    }
+
+    /// Calls also queue for a home that has fallen silent, and their callers must not be told to send less.
+    fn why_shedding(&self) -> Problem {
+        if self.is_home_silent() {
+            unreachable()
+        } else {
+            retry_later(Code::Overloaded, "work is arriving faster than it can be saved")
+        }
+    }
+
+    /// `token` is what the caller authenticated with, if the cluster is secured.
+    pub fn open_stream(&mut self, token: Option<Arc<str>>) -> StreamId {
+        self.streams.open(token)
+    }
+
+    pub fn close_stream(&mut self, stream: StreamId) {
+        self.release_stream(stream);
+        self.streams.remove(stream);
+    }
+
+    /// Answers a frame that had no requests.
+    pub fn take_ping(&mut self, stream: StreamId) {
+        self.streams.wake(stream);
+    }
+
+    pub fn take_request(&mut self, stream: StreamId, request: impl Into<EncodedRequest>) {
+        let request = request.into();
+        if self.streams.live(stream).is_none() {
+            return;
+        }
+        match request.kind {
+            RequestKind::Hello(hello) => self.greet(stream, request.id, *hello),
+            RequestKind::ParticipantMessage => self.take_participant_message(stream, request.id, request.bytes),
+            RequestKind::Read | RequestKind::Write => self.take_call(Call::new(stream, request, self.now)),
+        }
+    }
+
+    /// Whether the stream has so many replies unread that it should not be read until it catches up.
+    pub fn is_backlogged(&self, stream: StreamId) -> bool {
+        self.streams.is_backlogged(stream)
+    }
+
+    fn reject(&mut self, stream: StreamId, id: u64, why: Problem) {
+        self.refusals.push(why.clone());
+        self.streams.send(stream, id, reply::Body::Problem(why));
+    }
+
+    /// Ends a stream once it has been sent the replies that it has.
+    pub fn end_stream(&mut self, stream: StreamId, why: Problem) {
+        self.streams.end(stream, why);
+        self.release_ended_streams();
+    }
+
+    fn release_ended_streams(&mut self) {
+        while let Some(stream) = self.streams.ended.pop() {
+            self.release_stream(stream);
+        }
+    }
+
+    /// The streams that have become ready. Each stays ready until polling it gives `Pending`, and is not listed again.
+    pub fn take_ready_streams(&mut self) -> impl Iterator<Item = StreamId> {
+        self.streams.ready.drain(..)
+    }
+
+    /// The stream's next frame, or why it has ended.
+    pub fn poll_stream(&mut self, stream: StreamId) -> Poll<Result<Replies, Problem>> {
+        let mut ready_for_more = Vec::new();
+        let frame = self.streams.poll(stream, |participant| ready_for_more.push(participant));
+        for participant in ready_for_more {
+            self.ask_for_more(participant);
+        }
+        frame
+    }
+
+    /// The problems that the gateway itself has answered with since the last call, for the host to count.
+    pub fn take_refusals(&mut self) -> impl Iterator<Item = Problem> {
+        self.refusals.drain(..)
+    }
+
+    pub fn open_link(&mut self) -> LinkId {
+        let hello = LinkHello {
+            lowest_version: *LINK_VERSIONS.start(),
+            highest_version: *LINK_VERSIONS.end(),
+            cluster: self.settings.cluster.clone(),
+            name: self.settings.name.clone(),
+            address: self.settings.address.clone(),
+        };
+        let mut link = Link::default();
+        link.push_urgent(Outgoing { id: self.ids.next(), body: link_request::Body::Hello(hello), token: None });
+        let id = LinkId(self.ids.next());
+        self.links.insert(id, link);
+        id
+    }
+
+    pub fn close_link(&mut self, link: LinkId) {
+        self.links.remove(&link);
+        self.review_home();
+        self.recall_calls(link);
+    }
+
+    pub fn has_link(&self, link: LinkId) -> bool {
+        self.links.contains_key(&link)
+    }
+
+    /// Whether the link has been silent for so long that a new connection would notice a healed network sooner.
+    pub fn has_timed_out(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_none_or(|link| link.has_timed_out(self.now))
+    }
+
+    pub fn take_frame(&mut self, from: LinkId, LinkReplies { status, directory, items }: LinkReplies) {
+        let Some(link) = self.links.get_mut(&from) else { return };
+        let was_serving = link.is_serving(self.now);
+        if let Some(status) = status {
+            link.take_status(status, self.now);
+        }
+        let has_changed = link.is_serving(self.now) != was_serving || directory.is_some();
+        if let Some(directory) = directory {
+            link.directory = directory;
+        }
+        // At once, because a replica that stops serving forgets its participants, however soon it serves again.
+        if has_changed {
+            self.review_home();
+        }
+        for item in items {
+            self.take_reply(from, item);
+        }
+    }
+
+    /// The links that have a frame to send.
+    pub fn ready_links(&self) -> impl Iterator<Item = LinkId> {
+        self.links.iter().filter(|&(&id, link)| self.is_ready(id, link)).map(|(&id, _)| id)
+    }
+
+    fn is_ready(&self, id: LinkId, link: &Link) -> bool {
+        link.wants_frame(self.home.link == Some(id) && self.queue.len() > 0, self.now)
+    }
+
+    /// The link's next frame, if one is due.
+    pub fn poll_link(&mut self, id: LinkId) -> Option<LinkRequests> {
+        self.links.get(&id).filter(|link| self.is_ready(id, link))?;
+        let is_home = self.home.link == Some(id);
+        let mut frame = self.links.get_mut(&id)?.start_frame();
+        if is_home {
+            self.admit_calls(id, &mut frame);
+        }
+
+        let ping = LinkPing {
+            is_home,
+            streams: self.streams.greeted.len() as u32,
+            delay_us: self.own_delay().as_micros().try_into().unwrap_or(u32::MAX),
+            is_draining: self.drain.is_some(),
+        };
+        let statuses = self.links.values().filter_map(|link| link.status.as_ref());
+        let newest_index = statuses.map(|status| status.applied_index).max().unwrap_or(0);
+        self.counters.frames += 1;
+        Some(self.links.get_mut(&id)?.end_frame(frame, (self.ids.next(), ping), newest_index, self.now))
+    }
+
+    /// What even its best link suffers is the gateway's own doing: its processor, or its network.
+    fn own_delay(&self) -> Duration {
+        let serving = self.links.values().filter(|link| link.is_serving(self.now));
+        self.scheduling_delay.get() + serving.map(Link::queueing_delay).min().unwrap_or_default()
+    }
+
+    fn home_link(&self) -> Option<&Link> {
+        self.links.get(&self.home.link?)
+    }
+
+    fn is_home_silent(&self) -> bool {
+        self.home_link().is_some_and(|link| link.silence(self.now) > FAILOVER_DELAY)
+    }
+
+    fn home_status(&self) -> Option<&LinkStatus> {
+        self.home_link()?.status.as_ref()
+    }
+
+    /// The link to the home or, without one, to any replica that answers.
+    pub fn best_link(&self) -> Option<LinkId> {
+        let answers = |link: &Link| link.status.is_some() && !link.has_timed_out(self.now);
+        self.home.link.or_else(|| self.links.iter().find(|(_, link)| answers(link)).map(|(&id, _)| id))
+    }
+
+    /// Why calls are being refused, if they are.
+    pub fn unavailable(&self) -> Option<Problem> {
+        if matches!(self.life, Life::Closing { .. } | Life::Stopped) {
+            return Some(stopping());
+        }
+        if self.home.link.is_some() {
+            return None;
+        }
+        let reported = self.best_link().and_then(|link| self.links[&link].unavailable(self.now));
+        Some(reported.unwrap_or_else(unreachable))
+    }
+
+    /// Why a load balancer should send it no more connections, if it should not.
+    pub fn unready(&self) -> Option<Problem> {
+        self.unavailable().or_else(|| (self.life != Life::Running).then(stopping))
+    }
+
+    fn review_home(&mut self) {
+        let old_home = self.home.link;
+        let cause = self.home.review(&self.links, self.now);
+        if let Some(cause) = cause {
+            if !self.settings.is_embedded {
+                let home = self.home_link().map(|link| link.directory.replica.as_str());
+                tracing::info!(home, ?cause, "changing the home replica");
+            }
+            if let Some(old_home) = old_home {
+                self.counters.count_home_change(cause);
+                self.release_participants(old_home);
+            }
+        }
+        if let Some(why) = self.unavailable() {
+            while let Some(call) = self.queue.admit(self.now) {
+                self.refuse(call, why.clone());
+            }
+        }
+        self.announce_addresses();
+        self.announce_state(cause.is_some());
+    }
+
+    /// Sends its streams away, and finishes what it can, until [`Gateway::has_stopped`].
+    pub fn stop(&mut self) {
+        if self.life == Life::Running {
+            self.life = Life::Draining { since: self.now };
+        }
+    }
+
+    fn go_on_stopping(&mut self) {
+        match self.life {
+            Life::Draining { since } if self.streams.greeted.is_empty() || self.now > since + DRAIN_WITHIN => {
+                self.life = Life::Closing { since: self.now };
+            }
+            Life::Closing { since } if self.call_bytes == 0 || self.now > since + DRAIN_WITHIN => {
+                for link in self.links.keys().copied().collect::<Vec<_>>() {
+                    self.recall_calls(link);
+                }
+                self.life = Life::Stopped;
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether it has answered every call. Some answers may still be on their way out.
+    pub fn has_stopped(&self) -> bool {
+        self.life == Life::Stopped
+    }
+}

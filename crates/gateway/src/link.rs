@@ -1,0 +1,189 @@
+//! One link to one replica: what is waiting to go, what is on its way, and how late the replica is.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use gavel_proto::{Directory, LinkPing, LinkRequest, LinkRequests, LinkStatus, Problem, limits, link_request::Body};
+
+use crate::{
+    MovingAverage,
+    tuning::{FRAMES_IN_FLIGHT, LINK_TIMEOUT, PING_EVERY},
+};
+
+/// Enough to measure a delay of a second. A replica that is further behind is measured by its oldest pings alone.
+const PINGS_TRACKED: usize = 4096;
+
+/// An item, with the token that it must be judged by.
+pub(crate) struct Outgoing {
+    pub(crate) id: u64,
+    pub(crate) body: Body,
+    pub(crate) token: Option<Arc<str>>,
+}
+
+/// A ping, which is *met* once the replica has acknowledged it, and has applied all that any replica had when it was sent.
+struct Ping {
+    id: u64,
+    sent_at: Duration,
+    needs_index: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    /// The latest, once there has been one.
+    pub(crate) status: Option<LinkStatus>,
+    pub(crate) directory: Directory,
+    /// Participants' messages and releases, which go ahead of calls and need no room in the window.
+    urgent: VecDeque<Outgoing>,
+    pub(crate) urgent_bytes: usize,
+    /// The id and the size of each call that counts against the window.
+    unsaved: VecDeque<(u64, usize)>,
+    unsaved_bytes: usize,
+    /// How many calls the replica has yet to answer.
+    pub(crate) calls: usize,
+    last_token: Option<Arc<str>>,
+    /// The id of each frame's ping, and when it was sent.
+    unacknowledged: VecDeque<(u64, Duration)>,
+    unmet: VecDeque<Ping>,
+    next_ping_at: Duration,
+    /// How long the oldest of the pings that were met last took, and the shortest that any has.
+    last_delay: Duration,
+    least_delay: Option<Duration>,
+    pub(crate) average_delay: MovingAverage,
+}
+
+/// A frame that is being filled.
+#[derive(Default)]
+pub(crate) struct Frame {
+    items: Vec<LinkRequest>,
+    bytes: usize,
+}
+
+impl Frame {
+    pub(crate) fn has_room(&self) -> bool {
+        // The ping must fit too.
+        self.bytes < limits::FRAME_TARGET_BYTES && self.items.len() + 1 < limits::FRAME_ITEMS
+    }
+}
+
+impl Link {
+    /// Why the replica cannot be sent work at all, if it cannot.
+    pub(crate) fn unavailable(&self, now: Duration) -> Option<Problem> {
+        match &self.status {
+            Some(status) if !self.has_timed_out(now) => status.unavailable.clone(),
+            _ => Some(crate::unreachable()),
+        }
+    }
+
+    pub(crate) fn is_serving(&self, now: Duration) -> bool {
+        self.status.as_ref().is_some_and(|status| status.unavailable.is_none()) && !self.has_timed_out(now)
+    }
+
+    pub(crate) fn has_timed_out(&self, now: Duration) -> bool {
+        self.silence(now) > LINK_TIMEOUT
+    }
+
+    /// How long its oldest frame has gone unacknowledged.
+    pub(crate) fn silence(&self, now: Duration) -> Duration {
+        self.unacknowledged.front().map_or(Duration::ZERO, |&(_, sent_at)| now - sent_at)
+    }
+
+    /// How late the replica is now. One figure covers its network, its processor, its disk and its link to the leader.
+    pub(crate) fn delay(&self, now: Duration) -> Duration {
+        self.unmet.front().map_or(Duration::ZERO, |ping| now - ping.sent_at).max(self.last_delay)
+    }
+
+    /// The part of its average delay that is not mere distance.
+    pub(crate) fn queueing_delay(&self) -> Duration {
+        self.average_delay.get().saturating_sub(self.least_delay.unwrap_or_default())
+    }
+
+    pub(crate) fn take_status(&mut self, status: LinkStatus, now: Duration) {
+        while self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping).is_some() {}
+
+        let is_met = |ping: &mut Ping| ping.id <= status.ping && ping.needs_index <= status.applied_index;
+        let mut longest = None;
+        while let Some(ping) = self.unmet.pop_front_if(is_met) {
+            let delay = now - ping.sent_at;
+            longest.get_or_insert(delay);
+            self.least_delay = Some(self.least_delay.map_or(delay, |least| least.min(delay)));
+        }
+        self.last_delay = longest.unwrap_or(self.last_delay);
+
+        while let Some((_, bytes)) = self.unsaved.pop_front_if(|(id, _)| *id <= status.saved_through) {
+            self.unsaved_bytes -= bytes;
+        }
+        self.status = Some(status);
+    }
+
+    pub(crate) fn push_urgent(&mut self, item: Outgoing) {
+        self.urgent_bytes += item.body.encoded_len();
+        self.urgent.push_back(item);
+    }
+
+    /// Drops the participants' messages that have not left. A heartbeat that arrived much later would renew the lease
+    /// of a worker that may have died meanwhile.
+    pub(crate) fn drop_participant_messages(&mut self) {
+        self.urgent.retain(|item| !matches!(item.body, Body::Request(_)));
+        self.urgent_bytes = self.urgent.iter().map(|item| item.body.encoded_len()).sum();
+    }
+
+    pub(crate) fn has_window(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| self.unsaved_bytes < status.window_bytes as usize)
+    }
+
+    pub(crate) fn unsaved_bytes(&self) -> usize {
+        self.unsaved_bytes
+    }
+
+    /// Whether a frame should be sent now, given whether any call is waiting for this link.
+    pub(crate) fn wants_frame(&self, has_calls: bool, now: Duration) -> bool {
+        let has_news = !self.urgent.is_empty() || (has_calls && self.has_window()) || now >= self.next_ping_at;
+        has_news && self.unacknowledged.len() < FRAMES_IN_FLIGHT
+    }
+
+    /// Starts a frame with what is urgent.
+    pub(crate) fn start_frame(&mut self) -> Frame {
+        let mut frame = Frame::default();
+        while frame.has_room()
+            && let Some(item) = self.urgent.pop_front()
+        {
+            let bytes = item.body.encoded_len();
+            self.urgent_bytes -= bytes;
+            self.add(&mut frame, item, bytes, Duration::ZERO);
+        }
+        frame
+    }
+
+    pub(crate) fn add_call(&mut self, frame: &mut Frame, call: Outgoing, bytes: usize, waited: Duration) {
+        self.unsaved.push_back((call.id, bytes));
+        self.unsaved_bytes += bytes;
+        self.calls += 1;
+        self.add(frame, call, bytes, waited);
+    }
+
+    fn add(&mut self, frame: &mut Frame, Outgoing { id, body, token }: Outgoing, bytes: usize, waited: Duration) {
+        let token = token.filter(|token| self.last_token.as_ref() != Some(token));
+        if token.is_some() {
+            self.last_token.clone_from(&token);
+        }
+        let waited_ms = waited.as_millis().try_into().unwrap_or(u32::MAX);
+        frame.bytes += bytes + token.as_ref().map_or(0, |token| token.len());
+        frame.items.push(LinkRequest { id, token: token.map(|token| token.to_string()), body: Some(body), waited_ms });
+    }
+
+    /// `newest_index` is the furthest that any replica is known to have applied.
+    pub(crate) fn end_frame(
+        &mut self,
+        mut frame: Frame,
+        (id, ping): (u64, LinkPing),
+        newest_index: u64,
+        now: Duration,
+    ) -> LinkRequests {
+        frame.items.push(LinkRequest { id, body: Some(Body::Ping(ping)), ..LinkRequest::default() });
+        self.unacknowledged.push_back((id, now));
+        if self.unmet.len() < PINGS_TRACKED {
+            self.unmet.push_back(Ping { id, sent_at: now, needs_index: newest_index });
+        }
+        self.next_ping_at = now + PING_EVERY;
+        LinkRequests { items: frame.items }
+    }
+}

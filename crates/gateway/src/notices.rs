@@ -1,0 +1,291 @@
+//! What a gateway tells its streams of itself: whether it serves, where else they could go, and when they should.
+
+use std::{collections::VecDeque, time::Duration};
+
+use gavel_proto::{Addresses, Code, GoAway, Hello, PROTOCOL_VERSION, Problem, Unavailable, Welcome, reply::Body};
+
+use crate::{
+    Gateway, Life, StreamId, retry_later,
+    streams::{Greeting, Told},
+    tuning::{DRAIN_WITHIN, EMBEDDED_OUTAGE_NOTICE, MOVE_AFTER, MOVE_SPACING, RETRY_AFTER},
+};
+
+/// Sends streams away a few at a time, so that the other gateways see no storm of connections.
+pub(crate) struct Drain {
+    reason: &'static str,
+    untold: VecDeque<StreamId>,
+    spacing: Duration,
+    next_at: Duration,
+}
+
+/// Whether the gateway serves, and until when the others may not yet have seen the same change.
+///
+/// Gateways notice the start and the end of an outage at slightly different moments, and streams that looked around
+/// just then would move for nothing. So for [`MOVE_AFTER`] after a change, a gateway neither tells its own streams that
+/// it is unavailable nor welcomes new ones. This is hysteresis, and calls are served or refused regardless.
+#[derive(Default)]
+pub(crate) struct Availability {
+    is_serving: bool,
+    /// Absent until it first serves, which is no recovery from an outage.
+    settles_at: Option<Duration>,
+}
+
+impl Availability {
+    fn note(&mut self, is_serving: bool, settles_in: Duration, now: Duration) {
+        if std::mem::replace(&mut self.is_serving, is_serving) != is_serving {
+            self.settles_at = Some(if self.settles_at.is_some() { now + settles_in } else { now });
+        }
+    }
+}
+
+impl Gateway {
+    pub(crate) fn greet(&mut self, from: StreamId, id: u64, hello: Hello) {
+        if let Err(why) = self.check_hello(&hello) {
+            self.reject(from, id, why.clone());
+            return self.streams.end(from, why);
+        }
+        let Some(stream) = self.streams.live(from) else { return };
+        stream.greeting = Some(Greeting { leader_only: hello.leader_only, told: Told::Unavailable });
+        let is_new = self.streams.greeted.insert(from);
+        // In an outage, streams would otherwise all move to whichever gateway is the last to give its links up.
+        let silence = self.is_home_silent().then(crate::unreachable);
+        let recovery =
+            self.is_settling().then(|| retry_later(Code::Recovering, "this gateway has only just come back"));
+        self.tell_state(from, id, self.unavailable_to(hello.leader_only).or(recovery).or(silence));
+        if let Some(drain) = self.drain.as_mut().filter(|_| is_new) {
+            drain.untold.push_back(from);
+        }
+    }
+
+    fn check_hello(&self, Hello { protocol_version, cluster, .. }: &Hello) -> Result<(), Problem> {
+        let own = &self.settings.cluster;
+        let detail = if *protocol_version != PROTOCOL_VERSION {
+            format!("this gateway speaks protocol {PROTOCOL_VERSION}, not {protocol_version}; upgrade the older side")
+        } else if !cluster.is_empty() && cluster != own {
+            format!("this is cluster {own:?}, not \"{cluster:.200}\"; check the endpoints, and any data directory")
+        } else {
+            return Ok(());
+        };
+        Err(Problem::new(Code::Invalid, detail))
+    }
+
+    fn unavailable_to(&self, leader_only: bool) -> Option<Problem> {
+        let not_leader = || Problem::new(Code::NoQuorum, "this is not the leader, which the stream asked for");
+        self.unavailable().or_else(|| (leader_only && self.home_follows()).then(not_leader))
+    }
+
+    /// An embedded gateway usually fails alone, with its replica, so it waits only for the others to miss a heartbeat.
+    fn settling_time(&self, is_serving: bool) -> Duration {
+        match (self.settings.is_embedded, is_serving) {
+            (false, _) => MOVE_AFTER,
+            (true, false) => EMBEDDED_OUTAGE_NOTICE,
+            (true, true) => Duration::ZERO,
+        }
+    }
+
+    /// A gateway that is stopping fails alone.
+    fn is_settling(&self) -> bool {
+        self.availability.settles_at.is_some_and(|at| self.now < at) && self.life == Life::Running
+    }
+
+    fn home_follows(&self) -> bool {
+        self.home_status().is_some_and(|status| status.follows)
+    }
+
+    fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
+        let Some(stream) = self.streams.live(to) else { return };
+        let has_participants = stream.has_participants;
+        let Some(greeting) = stream.greeting.as_mut() else { return };
+        greeting.told = if unavailable.is_some() { Told::Unavailable } else { Told::Welcome };
+        let notice = match unavailable {
+            None => Body::Welcome(Welcome {
+                cluster: self.settings.cluster.clone(),
+                gateway: self.settings.name.clone(),
+                addresses: self.addresses.clone(),
+            }),
+            Some(problem) => {
+                // Shards and workers go first, since transactions and leases wait for them.
+                let rivals = if has_participants { self.streams.with_participants } else { self.streams.greeted.len() };
+                let spread = RETRY_AFTER + 2 * MOVE_SPACING * rivals as u32;
+                let problem = Problem { retry_after_ms: spread.as_millis() as u32, ..problem };
+                Body::Unavailable(Unavailable { problem: Some(problem) })
+            }
+        };
+        self.streams.send(to, id, notice);
+    }
+
+    /// Tells each stream of any change in whether it is served. With a new home, participants must also claim again.
+    pub(crate) fn announce_state(&mut self, has_new_home: bool) {
+        let is_serving = self.unavailable().is_none();
+        self.availability.note(is_serving, self.settling_time(is_serving), self.now);
+        if !is_serving && self.is_settling() {
+            return;
+        }
+        let is_home_silent = self.is_home_silent();
+        let state = [is_serving, self.home_follows(), is_home_silent, self.is_settling()];
+        if std::mem::replace(&mut self.announced, state) == state && !has_new_home {
+            return;
+        }
+        for id in self.streams.greeted.clone() {
+            let Some(stream) = self.streams.live(id) else { continue };
+            let must_claim = has_new_home && stream.has_participants;
+            let &Greeting { leader_only, told } = stream.greeting.as_ref().expect("it has said hello");
+            let unavailable = self.unavailable_to(leader_only);
+            let is_news = match unavailable {
+                None if told == Told::Unavailable => !is_home_silent,
+                None => must_claim,
+                Some(_) => told == Told::Welcome,
+            };
+            if is_news {
+                self.tell_state(id, 0, unavailable);
+            }
+        }
+    }
+
+    /// Streams learn only of gateways like this one, so that those that were pointed away from the replicas stay away.
+    pub(crate) fn announce_addresses(&mut self) {
+        let Some(directory) = self.home_link().map(|link| &link.directory) else { return };
+        let listed = if self.settings.is_embedded { &directory.replicas } else { &directory.gateways };
+        if *listed == self.addresses {
+            return;
+        }
+        self.addresses = listed.clone();
+        for id in self.streams.greeted.clone() {
+            self.streams.send(id, 0, Body::Addresses(Addresses { addresses: self.addresses.clone() }));
+        }
+    }
+
+    fn reason_to_drain(&mut self) -> Option<&'static str> {
+        let home = self.home_status();
+        let is_replica_leaving = self.settings.is_embedded && home.is_some_and(|status| status.is_leaving);
+        let is_outlier = home.is_some_and(|status| status.is_outlier);
+        self.outlier_since = is_outlier.then(|| self.outlier_since.unwrap_or(self.now));
+
+        if self.life != Life::Running || is_replica_leaving {
+            Some("it is stopping")
+        } else if self.outlier_since.is_some_and(|since| self.now > since + MOVE_AFTER) {
+            Some("it is much slower than the others")
+        } else {
+            None
+        }
+    }
+
+    pub(crate) fn drain_if_needed(&mut self) {
+        let Some(reason) = self.reason_to_drain() else {
+            self.drain = None;
+            return;
+        };
+        let drain = self.drain.get_or_insert_with(|| {
+            let streams = self.streams.greeted.len() as u32;
+            tracing::info!(streams, reason, "asking streams to move to other gateways");
+            let spacing = MOVE_SPACING.min(DRAIN_WITHIN / 2 / streams.max(1));
+            Drain { reason, untold: self.streams.greeted.iter().copied().collect(), spacing, next_at: self.now }
+        });
+        while drain.next_at <= self.now
+            && let Some(stream) = drain.untold.pop_front()
+        {
+            drain.next_at += drain.spacing;
+            self.streams.send(stream, 0, Body::GoAway(GoAway { reason: drain.reason.into() }));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Poll;
+
+    use gavel_proto::{LinkReplies, LinkStatus};
+
+    use super::*;
+    use crate::{LinkId, Settings, TICK};
+
+    /// A gateway with a link to one replica.
+    struct Fixture {
+        gateway: Gateway,
+        link: LinkId,
+        clock: Duration,
+    }
+
+    impl Fixture {
+        fn serving() -> Self {
+            let mut gateway = Gateway::new(Settings::default(), 1, Duration::ZERO);
+            let mut fixture = Self { link: gateway.open_link(), gateway, clock: Duration::ZERO };
+            fixture.hear(None);
+            fixture
+        }
+
+        fn hear(&mut self, unavailable: Option<Problem>) {
+            let status = Some(LinkStatus { unavailable, ..LinkStatus::default() });
+            self.gateway.take_frame(self.link, LinkReplies { status, ..LinkReplies::default() });
+        }
+
+        fn wait(&mut self, time: Duration) {
+            let until = self.clock + time;
+            while self.clock < until {
+                self.clock += TICK;
+                self.gateway.set_time(self.clock);
+                self.gateway.tick();
+            }
+        }
+
+        fn connect(&mut self) -> StreamId {
+            let stream = self.gateway.open_stream(None);
+            self.gateway.greet(stream, 0, Hello { protocol_version: PROTOCOL_VERSION, ..Hello::default() });
+            stream
+        }
+
+        /// What the stream has been told since it was last read.
+        fn news(&mut self, stream: StreamId) -> Vec<&'static str> {
+            let Poll::Ready(Ok(frame)) = self.gateway.poll_stream(stream) else { return Vec::new() };
+            let name = |body| if matches!(body, Body::Welcome(_)) { "welcome" } else { "unavailable" };
+            frame.items.into_iter().filter_map(|reply| reply.body).map(name).collect()
+        }
+    }
+
+    #[test]
+    fn the_first_gateway_to_notice_an_outage_sends_no_stream_looking() {
+        let mut fixture = Fixture::serving();
+        let stream = fixture.connect();
+        assert_eq!(fixture.news(stream), ["welcome"]);
+
+        fixture.hear(Some(crate::unreachable()));
+        let visitor = fixture.connect();
+        assert_eq!(fixture.news(visitor), ["unavailable"]);
+        fixture.wait(MOVE_AFTER / 2);
+        assert!(fixture.news(stream).is_empty());
+        fixture.wait(MOVE_AFTER);
+        assert_eq!(fixture.news(stream), ["unavailable"]);
+    }
+
+    #[test]
+    fn a_gateway_that_has_just_come_back_says_so_although_its_home_is_late() {
+        let mut fixture = Fixture::serving();
+        fixture.hear(Some(crate::unreachable()));
+        fixture.wait(2 * MOVE_AFTER);
+        fixture.hear(None);
+        fixture.gateway.poll_link(fixture.link).unwrap();
+        fixture.wait(MOVE_AFTER / 2);
+        assert!(fixture.gateway.is_home_silent());
+
+        let visitor = fixture.connect();
+        let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(visitor) else { panic!("it was not greeted") };
+        let Some(Body::Unavailable(notice)) = &frame.items[0].body else { panic!("it was welcomed") };
+        assert_eq!(notice.problem.as_ref().unwrap().code(), Code::Recovering);
+    }
+
+    #[test]
+    fn the_first_gateway_to_recover_takes_no_stream_from_the_others() {
+        let mut fixture = Fixture::serving();
+        fixture.hear(Some(crate::unreachable()));
+        fixture.wait(2 * MOVE_AFTER);
+        let stream = fixture.connect();
+
+        fixture.hear(None);
+        assert_eq!(fixture.news(stream), ["unavailable", "welcome"]);
+        let visitor = fixture.connect();
+        fixture.wait(MOVE_AFTER / 2);
+        assert_eq!(fixture.news(visitor), ["unavailable"]);
+        fixture.wait(MOVE_AFTER);
+        assert_eq!(fixture.news(visitor), ["welcome"]);
+    }
+}

@@ -1,0 +1,234 @@
+//! Passes calls and participants' messages to the home replica, and their replies back.
+//!
+//! Each rule here guards a promise:
+//!
+//! - A call is refused only if no copy of it can still take effect. See [`Call::honest`].
+//! - Replies are passed on unchanged and in order. Those for a participant are discarded once its link is no longer home.
+//! - The gateway never claims a session, and never repeats a participant's message. It tells the participant to claim.
+
+use std::{mem, sync::Arc};
+
+use bytes::Bytes;
+use gavel_proto::{
+    Code, LinkReply, Problem, Reply,
+    link_request::{self, More, Release},
+    reply,
+};
+
+use crate::{
+    Gateway, LinkId, StreamId,
+    call::Call,
+    link::{Frame, Outgoing},
+    retry_later,
+};
+
+/// The most memory that calls may hold, whether they are queued or forwarded.
+const CALL_BYTES: usize = 256 << 20;
+/// The most that participants' messages may hold while they wait for the link.
+const URGENT_BYTES: usize = 64 << 20;
+const MOST_PARTICIPANTS: usize = 1 << 17;
+
+/// A call that a replica has yet to answer.
+pub(crate) struct Forwarded {
+    link: LinkId,
+    call: Call,
+}
+
+/// A shard or worker, by its stream and its own id there.
+#[derive(Clone, Copy)]
+pub(crate) struct Participant {
+    stream: StreamId,
+    id: u64,
+}
+
+impl Gateway {
+    pub(crate) fn take_call(&mut self, call: Call) {
+        let has_room = self.call_bytes + call.bytes <= CALL_BYTES;
+        self.call_bytes += call.bytes;
+        if has_room {
+            self.enqueue(call);
+        } else {
+            self.refuse(call, retry_later(Code::Overloaded, "this gateway has too many requests in hand"));
+        }
+    }
+
+    fn enqueue(&mut self, call: Call) {
+        match self.unavailable() {
+            Some(why) => self.refuse(call, why),
+            None => self.queue.push(call, self.now),
+        }
+    }
+
+    /// Answers a call with a problem that the gateway itself has found.
+    pub(crate) fn refuse(&mut self, call: Call, why: Problem) {
+        self.refusals.push(call.honest(why.clone()));
+        self.fail(call, why);
+    }
+
+    fn fail(&mut self, mut call: Call, why: Problem) {
+        // An SDK waits on elsewhere. Any other caller is better served by the state so far than by an error.
+        let is_unary = self.streams.get(call.stream).is_some_and(|stream| stream.greeting.is_none());
+        let answer = match call.state_so_far.take().filter(|_| is_unary) {
+            Some(state) => *state,
+            None => reply::Body::Problem(call.honest(why)),
+        };
+        self.answer(call, answer);
+    }
+
+    fn answer(&mut self, call: Call, answer: reply::Body) {
+        self.call_bytes -= call.bytes;
+        self.streams.send(call.stream, call.id, answer);
+    }
+
+    /// Adds to a frame for the home as many calls as its window has room for.
+    pub(crate) fn admit_calls(&mut self, home: LinkId, frame: &mut Frame) {
+        let link = self.links.get_mut(&home).expect("the home has a link");
+        while frame.has_room()
+            && link.has_window()
+            && let Some(call) = self.queue.admit(self.now)
+        {
+            let Some(stream) = self.streams.live(call.stream) else {
+                self.call_bytes -= call.bytes;
+                continue;
+            };
+            let id = self.ids.next();
+            stream.forwarded.insert(id);
+            let body = link_request::Body::Request(call.request.clone());
+            link.add_call(frame, Outgoing { id, body, token: stream.token.clone() }, call.bytes, call.waited(self.now));
+            self.forwarded.insert(id, Forwarded { link: home, call });
+        }
+    }
+
+    /// Without a home the message is dropped, and the `Welcome` that comes with the next makes good for it.
+    pub(crate) fn take_participant_message(&mut self, from: StreamId, own_id: u64, message: Bytes) {
+        self.streams.note_participant(from);
+        let Some(stream) = self.streams.live(from) else { return };
+        let Some(link) = self.home.link.and_then(|home| self.links.get_mut(&home)) else { return };
+        let known = stream.participants.get(&own_id).copied();
+        if link.urgent_bytes > URGENT_BYTES || (known.is_none() && self.participants.len() >= MOST_PARTICIPANTS) {
+            let detail = "this gateway has too much to pass on; try again with the same keys";
+            return self.streams.end(from, Problem::new(Code::OutcomeUnknown, detail));
+        }
+
+        let token: Option<Arc<str>> = stream.token.clone().filter(|_| known.is_none());
+        let id = known.unwrap_or_else(|| {
+            let id = self.ids.next();
+            stream.participants.insert(own_id, id);
+            self.participants.insert(id, Participant { stream: from, id: own_id });
+            id
+        });
+        link.push_urgent(Outgoing { id, body: link_request::Body::Request(message), token });
+    }
+
+    pub(crate) fn take_reply(&mut self, from: LinkId, LinkReply { reply, is_interrupted, has_more }: LinkReply) {
+        let Some(Reply { id, body: Some(body) }) = reply else { return };
+        if let Some(call) = self.take_forwarded(from, id) {
+            self.take_answer(from, call, body, is_interrupted);
+        } else if let Some(&participant) = self.participants.get(&id).filter(|_| self.home.link == Some(from)) {
+            match body {
+                // The SDK connects again, with whatever its token file now holds.
+                reply::Body::Problem(why) if why.code() == Code::Unauthenticated => {
+                    self.streams.end(participant.stream, why);
+                }
+                body => self.streams.send_page(participant.stream, participant.id, body, has_more.then_some(id)),
+            }
+        }
+    }
+
+    fn take_forwarded(&mut self, link: LinkId, id: u64) -> Option<Call> {
+        self.forwarded.get(&id).filter(|forwarded| forwarded.link == link)?;
+        let Forwarded { call, .. } = self.forwarded.remove(&id)?;
+        if let Some(link) = self.links.get_mut(&link) {
+            link.calls -= 1;
+        }
+        if let Some(stream) = self.streams.get(call.stream) {
+            stream.forwarded.remove(&id);
+        }
+        Some(call)
+    }
+
+    fn take_answer(&mut self, from: LinkId, mut call: Call, mut answer: reply::Body, is_interrupted: bool) {
+        call.qualify_duplicate(&mut answer);
+        let reply::Body::Problem(why) = answer else {
+            if is_interrupted {
+                call.doubt();
+                call.state_so_far = Some(Box::new(answer));
+                return self.enqueue(call);
+            }
+            return self.answer(call, answer);
+        };
+
+        if why.code() == Code::OutcomeUnknown {
+            call.doubt();
+        }
+        let is_replicas_trouble = why.code().is_retryable() && !self.links[&from].is_serving(self.now);
+        let is_on_sdk_stream = self.streams.greeted.contains(&call.stream);
+        if is_replicas_trouble && self.unavailable().is_none() {
+            self.queue.push(call, self.now);
+        } else if why.code() == Code::Unauthenticated && is_on_sdk_stream {
+            self.streams.end(call.stream, why);
+            self.call_bytes -= call.bytes;
+        } else {
+            self.fail(call, why);
+        }
+    }
+
+    /// Gives up waiting for a link's answers, and sends its calls elsewhere.
+    pub(crate) fn recall_calls(&mut self, link: LinkId) {
+        let on_link = self.forwarded.iter().filter(|(_, forwarded)| forwarded.link == link);
+        let mut ids: Vec<_> = on_link.map(|(&id, _)| id).collect();
+        ids.sort_unstable();
+        for id in ids {
+            let mut call = self.take_forwarded(link, id).expect("it was just listed");
+            call.doubt();
+            self.release(link, id);
+            self.enqueue(call);
+        }
+    }
+
+    /// Forgets every participant, so that nothing more from their old home reaches them.
+    pub(crate) fn release_participants(&mut self, old_home: LinkId) {
+        if let Some(link) = self.links.get_mut(&old_home) {
+            link.drop_participant_messages();
+        }
+        for (id, participant) in mem::take(&mut self.participants) {
+            if let Some(stream) = self.streams.get(participant.stream) {
+                stream.participants.clear();
+            }
+            self.release(old_home, id);
+        }
+    }
+
+    /// Tells the replicas that nobody is waiting for this stream's calls, and that its participants have gone.
+    /// Its calls in the queue are dropped when their turn comes.
+    pub(crate) fn release_stream(&mut self, id: StreamId) {
+        let Some(stream) = self.streams.get(id) else { return };
+        let participants = mem::take(&mut stream.participants);
+        for id in mem::take(&mut stream.forwarded) {
+            let link = self.forwarded[&id].link;
+            let call = self.take_forwarded(link, id).expect("a stream lists only forwarded calls");
+            self.call_bytes -= call.bytes;
+            self.release(link, id);
+        }
+        for id in participants.into_values() {
+            self.participants.remove(&id);
+            self.release(self.home.link.expect("participants are known only while there is a home"), id);
+        }
+    }
+
+    fn release(&mut self, link: LinkId, id: u64) {
+        self.tell_replica(link, id, link_request::Body::Release(Release {}));
+    }
+
+    pub(crate) fn ask_for_more(&mut self, participant: u64) {
+        if let Some(home) = self.home.link.filter(|_| self.participants.contains_key(&participant)) {
+            self.tell_replica(home, participant, link_request::Body::More(More {}));
+        }
+    }
+
+    fn tell_replica(&mut self, link: LinkId, id: u64, body: link_request::Body) {
+        if let Some(link) = self.links.get_mut(&link) {
+            link.push_urgent(Outgoing { id, body, token: None });
+        }
+    }
+}

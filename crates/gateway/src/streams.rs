@@ -1,0 +1,192 @@
+//! The gateway's streams, and the replies that are waiting for each to be read.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    task::Poll,
+    time::Duration,
+};
+
+use gavel_proto::{Code, Problem, Replies, Reply, limits, reply::Body};
+
+use crate::{
+    HashMap, StreamId,
+    tuning::{LONGEST_PING_AFTER, PING_SPACING, WORKER_PING_FACTOR},
+};
+
+/// What a reply is taken to cost besides its own bytes.
+const OVERHEAD_BYTES: usize = 512;
+/// Each stream's own room for unread replies, so that those who read nothing cannot take it from those who do.
+const OWN_BYTES: usize = 2 << 20;
+/// The room that all streams share beyond that.
+const SHARED_BYTES: usize = 256 << 20;
+
+/// What a stream that has said `Hello` was last told of the gateway's state.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Told {
+    Welcome,
+    Unavailable,
+}
+
+pub(crate) struct Greeting {
+    pub(crate) leader_only: bool,
+    pub(crate) told: Told,
+}
+
+struct Unread {
+    reply: Reply,
+    bytes: usize,
+    /// The participant whose next page of deliveries may be asked for once this has been read.
+    asks_more: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Stream {
+    pub(crate) token: Option<Arc<str>>,
+    /// Absent on a stream that carries one unary or HTTP call.
+    pub(crate) greeting: Option<Greeting>,
+    /// The ids that its calls have on links.
+    pub(crate) forwarded: BTreeSet<u64>,
+    /// For each of its participants' own ids, the id that it has on the home link.
+    pub(crate) participants: BTreeMap<u64, u64>,
+    /// It has had a participant, which must be told when to claim again.
+    pub(crate) has_participants: bool,
+    /// One of them has been a shard.
+    has_shard: bool,
+    unread: VecDeque<Unread>,
+    unread_bytes: usize,
+    /// A frame is due, even if it would be empty.
+    is_ready: bool,
+    /// Why the stream ends once its replies have been read.
+    end: Option<Problem>,
+}
+
+impl Stream {
+    /// How long it should wait before it pings a gateway that has so many streams.
+    fn ping_after(&self, streams: usize) -> Duration {
+        let factor = match (self.has_shard, self.has_participants) {
+            (true, _) => 0,
+            (false, true) => WORKER_PING_FACTOR,
+            (false, false) => 1,
+        };
+        (PING_SPACING * streams as u32 * factor).min(LONGEST_PING_AFTER)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Streams {
+    open: HashMap<StreamId, Stream>,
+    last_id: StreamId,
+    /// Those that have said `Hello`.
+    pub(crate) greeted: BTreeSet<StreamId>,
+    /// Those that have had something to be read since the host last asked.
+    pub(crate) ready: Vec<StreamId>,
+    /// Those that have ended since the gateway last released what they held.
+    pub(crate) ended: Vec<StreamId>,
+    /// How many have had a participant.
+    pub(crate) with_participants: usize,
+    shared_bytes: usize,
+}
+
+fn beyond_own(bytes: usize) -> usize {
+    bytes.saturating_sub(OWN_BYTES)
+}
+
+impl Streams {
+    pub(crate) fn open(&mut self, token: Option<Arc<str>>) -> StreamId {
+        self.last_id = StreamId(self.last_id.0 + 1);
+        self.open.insert(self.last_id, Stream { token, ..Stream::default() });
+        self.last_id
+    }
+
+    pub(crate) fn remove(&mut self, id: StreamId) {
+        self.greeted.remove(&id);
+        if let Some(stream) = self.open.remove(&id) {
+            self.shared_bytes -= beyond_own(stream.unread_bytes);
+            self.with_participants -= usize::from(stream.has_participants);
+        }
+    }
+
+    pub(crate) fn note_participant(&mut self, id: StreamId) {
+        if self.live(id).is_some_and(|stream| !std::mem::replace(&mut stream.has_participants, true)) {
+            self.with_participants += 1;
+        }
+    }
+
+    /// The stream, unless it has ended.
+    pub(crate) fn live(&mut self, id: StreamId) -> Option<&mut Stream> {
+        self.open.get_mut(&id).filter(|stream| stream.end.is_none())
+    }
+
+    pub(crate) fn get(&mut self, id: StreamId) -> Option<&mut Stream> {
+        self.open.get_mut(&id)
+    }
+
+    pub(crate) fn is_backlogged(&self, id: StreamId) -> bool {
+        self.open.get(&id).is_some_and(|stream| stream.unread_bytes > OWN_BYTES)
+    }
+
+    pub(crate) fn wake(&mut self, id: StreamId) {
+        if self.open.get_mut(&id).is_some_and(|stream| !std::mem::replace(&mut stream.is_ready, true)) {
+            self.ready.push(id);
+        }
+    }
+
+    pub(crate) fn send(&mut self, to: StreamId, id: u64, body: Body) {
+        self.send_page(to, id, body, None);
+    }
+
+    /// Nothing may be skipped on a stream, so one that has no room for a reply is ended.
+    pub(crate) fn send_page(&mut self, to: StreamId, id: u64, body: Body, asks_more: Option<u64>) {
+        let Some(stream) = self.open.get_mut(&to).filter(|stream| stream.end.is_none()) else { return };
+        stream.has_shard |= matches!(body, Body::Deliveries(_));
+        let bytes = body.encoded_len() + OVERHEAD_BYTES;
+        let borrowed = beyond_own(stream.unread_bytes + bytes) - beyond_own(stream.unread_bytes);
+        if self.shared_bytes + borrowed > SHARED_BYTES {
+            self.shared_bytes -= beyond_own(std::mem::take(&mut stream.unread_bytes));
+            stream.unread = VecDeque::new();
+            let detail = "this stream has left too many replies unread; try again with the same keys";
+            return self.end(to, Problem::new(Code::OutcomeUnknown, detail));
+        }
+
+        self.shared_bytes += borrowed;
+        stream.unread_bytes += bytes;
+        stream.unread.push_back(Unread { reply: Reply { id, body: Some(body) }, bytes, asks_more });
+        self.wake(to);
+    }
+
+    pub(crate) fn end(&mut self, id: StreamId, why: Problem) {
+        let Some(stream) = self.live(id) else { return };
+        stream.end = Some(why);
+        self.greeted.remove(&id);
+        self.ended.push(id);
+        self.wake(id);
+    }
+
+    /// The stream's next frame, or why it has ended. Calls `ask_more` for each participant that is ready for more.
+    pub(crate) fn poll(&mut self, id: StreamId, mut ask_more: impl FnMut(u64)) -> Poll<Result<Replies, Problem>> {
+        let Some(stream) = self.open.get_mut(&id).filter(|stream| stream.is_ready) else { return Poll::Pending };
+        if let Some(why) = stream.end.as_ref().filter(|_| stream.unread.is_empty()) {
+            return Poll::Ready(Err(why.clone()));
+        }
+
+        let mut items = Vec::with_capacity(stream.unread.len().min(limits::FRAME_ITEMS));
+        let mut taken = 0;
+        while taken < limits::FRAME_TARGET_BYTES
+            && let Some(Unread { reply, bytes, asks_more }) = stream.unread.pop_front()
+        {
+            taken += bytes;
+            items.push(reply);
+            asks_more.into_iter().for_each(&mut ask_more);
+        }
+        self.shared_bytes -= beyond_own(stream.unread_bytes) - beyond_own(stream.unread_bytes - taken);
+        stream.unread_bytes -= taken;
+        stream.is_ready = !stream.unread.is_empty() || stream.end.is_some();
+        if stream.unread.is_empty() {
+            // Thousands of idle streams must not each keep the room that one burst needed.
+            stream.unread.shrink_to(4);
+        }
+        let ping_after_ms = stream.ping_after(self.greeted.len()).as_millis() as u32;
+        Poll::Ready(Ok(Replies { items, ping_after_ms }))
+    }
+}

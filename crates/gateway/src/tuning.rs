@@ -1,0 +1,72 @@
+//! Every constant that shapes a gateway's behaviour under load or failure, with the metric that shows its effect.
+
+use std::time::Duration;
+
+/// How long a link may go without a frame before an empty one is sent, so that the delay of every replica is known.
+/// Metric: `gavel_gateway_link_delay_seconds`.
+pub const PING_EVERY: Duration = Duration::from_millis(20);
+
+/// How many frames a link may have unacknowledged. What arrives meanwhile goes in the next, as in group commit, so
+/// frames grow with the load. One would add half a round trip to every request. Metric: `gavel_gateway_frames_total`.
+pub const FRAMES_IN_FLIGHT: usize = 2;
+
+/// The time constant of the moving averages of delay. Metric: `gavel_gateway_link_delay_seconds`.
+pub const DELAY_SMOOTHING: Duration = Duration::from_millis(250);
+
+/// How far a replica may be behind another, or late with an acknowledgement, before its work is sent elsewhere at once.
+/// Lower values move sessions at every hiccup; higher values are how long a paused replica is felt. It doubles while
+/// failovers follow each other, up to [`LINK_TIMEOUT`].
+/// Metric: `gavel_gateway_home_changes_total{why="failed"}`.
+pub const FAILOVER_DELAY: Duration = Duration::from_millis(100);
+
+/// A replica is slow if its average delay exceeds twice the best one's by this much.
+/// Metric: `gavel_gateway_home_changes_total{why="slow"}`.
+pub const SLOW_MARGIN: Duration = Duration::from_millis(10);
+
+/// How long a reason to move must last, at least, when nothing has failed. Each wait is drawn from this to twice this,
+/// so that gateways do not all choose the same new home at once. It is also how long streams are kept from moving when
+/// an outage starts or ends. Metric: `gavel_gateway_home_changes_total`.
+pub const MOVE_AFTER: Duration = Duration::from_millis(750);
+
+/// How long the only replica in reach may be silent before its calls are answered with errors.
+/// Metric: `gavel_gateway_serving`.
+pub const LINK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long an embedded gateway refuses calls before it tells its streams to look elsewhere. Replicas notice the loss of
+/// a majority a heartbeat or two apart, and streams would move to those that are later. Metric: `gavel_gateway_streams`.
+pub const EMBEDDED_OUTAGE_NOTICE: Duration = Duration::from_millis(50);
+
+/// How long the admission queue may go without emptying before the gateway sheds load (CoDel's "interval").
+/// It must outlast an election and its backlog. Metric: `gavel_gateway_shedding`.
+pub const QUEUE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How long a call may wait in the admission queue while the gateway sheds load (CoDel's "target").
+/// Metric: `gavel_gateway_queue_delay_seconds`.
+pub const QUEUE_TARGET: Duration = Duration::from_millis(50);
+
+/// How long callers are asked to wait after a refusal, at least. Metric: `gavel_refusals_total`.
+pub const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// The time that each stream is given to make one connection attempt, when all of them may want to move. Streams are
+/// sent away this far apart, and asked to spread their attempts as widely. Metric: `gavel_gateway_streams`.
+pub const MOVE_SPACING: Duration = Duration::from_micros(500);
+
+/// The time that each stream adds to the interval between pings that a gateway asks of its clients: 10,000 pings a second
+/// at most. An idle stream's pings otherwise cost more than a busy one's calls. Metric: `gavel_gateway_streams`.
+pub const PING_SPACING: Duration = Duration::from_micros(100);
+
+/// How many times longer that interval is for workers. A transaction waits for one shard, so shards are never slowed,
+/// but a job can go to any worker. Metric: `gavel_gateway_streams`.
+pub const WORKER_PING_FACTOR: u32 = 3;
+
+/// The longest interval between pings that a gateway asks for. It delays the error from a gateway that has gone silent.
+pub const LONGEST_PING_AFTER: Duration = Duration::from_millis(750);
+
+/// How long a stopping gateway waits for its streams to move, and then as long again for its last calls.
+pub const DRAIN_WITHIN: Duration = Duration::from_secs(2);
+
+/// A call may wait in the queue, and then on a link that has gone silent, and must still get its error in 2 s.
+const _: () = assert!(QUEUE_INTERVAL.as_millis() + LINK_TIMEOUT.as_millis() < 2000);
+/// Leaving a slow replica takes a few time constants and a wait, and must be over within 5 s.
+const _: () = assert!(4 * DELAY_SMOOTHING.as_millis() + 2 * MOVE_AFTER.as_millis() < 5000);
+const _: () = assert!(PING_EVERY.as_millis() * 4 <= FAILOVER_DELAY.as_millis());

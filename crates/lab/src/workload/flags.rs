@@ -1,0 +1,28 @@
+//! The flags that a workload gives to `gavel server` and `gavel gateway`.
+
+use super::{GatewayHome, Kind, Workload};
+
+/// The default of a replica's `--max-connections`.
+const EMBEDDED_CONNECTIONS: u32 = 8192;
+/// For the lab's probes, final reads and status calls, and for streams that are being replaced.
+const SPARE_CONNECTIONS: u32 = 1024;
+
+impl Workload {
+    pub fn replica_flags(&self) -> Vec<String> {
+        let mut flags = self.cluster.server_flags.clone();
+        flags.extend(self.cluster.window_mib.map(|mib| format!("--window-mib={mib}")));
+        let needed = self.connections() + SPARE_CONNECTIONS;
+        let is_set = flags.iter().any(|flag| flag.starts_with("--max-connections"));
+        if self.processes(Kind::Gateway) == 0 && needed > EMBEDDED_CONNECTIONS && !is_set {
+            flags.push(format!("--max-connections={needed}"));
+        }
+        flags
+    }
+
+    pub fn gateway_flags(&self) -> [&'static str; 2] {
+        match self.cluster.gateway_home {
+            GatewayHome::Follower => ["--home", "follower"],
+            GatewayHome::Leader => ["--home", "leader"],
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Just enough of an encoded [`Request`] for a gateway to route it.
+//!
+//! A gateway relays requests as the bytes that it was sent. That is cheaper than decoding them, keeps their memory in
+//! proportion to their size, and lets an older gateway pass on fields and calls that only newer replicas know.
+
+use bytes::Bytes;
+use prost::{DecodeError, Message, Oneof};
+
+use crate::{Hello, Request};
+
+#[derive(Clone, Debug)]
+pub struct EncodedRequest {
+    pub id: u64,
+    pub kind: RequestKind,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum RequestKind {
+    Hello(Box<Hello>),
+    /// A call that changes nothing.
+    Read,
+    /// Any other call, which may be of a kind that this version does not know.
+    Write,
+    /// From a shard or a worker, which keeps one id for all its messages.
+    ParticipantMessage,
+}
+
+/// A [`Request`] whose body is left as bytes.
+#[derive(Message)]
+struct Outline {
+    #[prost(uint64, tag = 1)]
+    id: u64,
+    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12")]
+    body: Option<Body>,
+}
+
+#[derive(Oneof)]
+enum Body {
+    #[prost(bytes = "bytes", tag = 2)]
+    Hello(Bytes),
+    #[prost(bytes = "bytes", tag = 3)]
+    SubmitTransaction(Bytes),
+    #[prost(bytes = "bytes", tag = 4)]
+    GetTransaction(Bytes),
+    #[prost(bytes = "bytes", tag = 5)]
+    SubmitJob(Bytes),
+    #[prost(bytes = "bytes", tag = 6)]
+    GetJob(Bytes),
+    #[prost(bytes = "bytes", tag = 7)]
+    CancelJob(Bytes),
+    #[prost(bytes = "bytes", tag = 8)]
+    OpenShard(Bytes),
+    #[prost(bytes = "bytes", tag = 9)]
+    ShardReport(Bytes),
+    #[prost(bytes = "bytes", tag = 10)]
+    OpenWorker(Bytes),
+    #[prost(bytes = "bytes", tag = 11)]
+    WorkerReport(Bytes),
+    #[prost(bytes = "bytes", tag = 12)]
+    Inventory(Bytes),
+}
+
+impl EncodedRequest {
+    pub fn read(bytes: Bytes) -> Result<Self, DecodeError> {
+        let Outline { id, body } = Outline::decode(bytes.clone())?;
+        let kind = match body {
+            Some(Body::Hello(hello)) => RequestKind::Hello(Box::new(Hello::decode(hello)?)),
+            Some(Body::GetTransaction(_) | Body::GetJob(_)) => RequestKind::Read,
+            Some(Body::SubmitTransaction(_) | Body::SubmitJob(_) | Body::CancelJob(_)) | None => RequestKind::Write,
+            Some(
+                Body::OpenShard(_)
+                | Body::ShardReport(_)
+                | Body::OpenWorker(_)
+                | Body::WorkerReport(_)
+                | Body::Inventory(_),
+            ) => RequestKind::ParticipantMessage,
+        };
+        Ok(Self { id, kind, bytes })
+    }
+}
+
+impl From<Request> for EncodedRequest {
+    fn from(request: Request) -> Self {
+        Self::read(request.encode_to_vec().into()).expect("what was just encoded can be read")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::request;
+
+    #[test]
+    fn the_outline_agrees_with_the_whole_message_on_every_kind() {
+        for tag in 2..20u8 {
+            let bytes =
+                Bytes::from(if tag < 16 { vec![8, 7, tag << 3 | 2, 0] } else { vec![8, 7, tag << 3 | 2, 1, 0] });
+            let expected = match Request::decode(bytes.clone()).unwrap().body {
+                Some(request::Body::Hello(hello)) => RequestKind::Hello(Box::new(hello)),
+                Some(request::Body::GetJob(_) | request::Body::GetTransaction(_)) => RequestKind::Read,
+                Some(
+                    request::Body::SubmitTransaction(_) | request::Body::SubmitJob(_) | request::Body::CancelJob(_),
+                )
+                | None => RequestKind::Write,
+                Some(_) => RequestKind::ParticipantMessage,
+            };
+            let read = EncodedRequest::read(bytes).unwrap();
+            assert_eq!((read.id, read.kind), (7, expected), "field {tag}");
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Routes messages between a connection's users and whichever stream is current.
+
+use std::sync::{Mutex, MutexGuard};
+
+use foldhash::HashMap;
+use gavel_proto::{Code, Problem, Reply, Request, reply, request};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+
+use super::planner::{Need, Planner};
+use crate::participant::Event;
+
+/// The most calls in flight on one connection.
+pub(super) const MAX_CALLS: usize = 1 << 17;
+const MAX_UNREAD_EVENTS: usize = 1 << 16;
+
+pub(super) struct Multiplexer {
+    users: Mutex<Users>,
+    /// The name of the gateway that is serving, or why none is. Each subscriber is a call that is waiting for one.
+    pub(super) service: watch::Sender<Result<String, Problem>>,
+    /// See [`Connection::endpoints`](super::Connection::endpoints).
+    pub(super) endpoints: watch::Sender<Vec<String>>,
+    /// Wakes the driver, because the need has grown or the stream has been given up.
+    pub(super) changed: Notify,
+}
+
+#[derive(Default)]
+struct Users {
+    stream: Option<mpsc::Sender<Request>>,
+    last_id: u64,
+    calls: HashMap<u64, oneshot::Sender<reply::Body>>,
+    participants: HashMap<u64, mpsc::Sender<Event>>,
+    /// The driver wants to hear of the next call.
+    wakes_on_call: bool,
+}
+
+/// The problem of a call that comes just as its stream is lost.
+pub(super) fn moving() -> Problem {
+    Problem::new(Code::NoQuorum, "the connection is moving to another gateway; try again")
+}
+
+impl Multiplexer {
+    pub(super) fn new(planner: &Planner) -> Self {
+        let service = watch::Sender::new(Err(planner.problem().unwrap_or_else(moving)));
+        let endpoints = watch::Sender::new(planner.addresses());
+        Self { users: Mutex::default(), service, endpoints, changed: Notify::new() }
+    }
+
+    fn users(&self) -> MutexGuard<'_, Users> {
+        self.users.lock().expect("nothing panics under this lock")
+    }
+
+    pub(super) fn place_call(&self, body: request::Body) -> Result<(u64, oneshot::Receiver<reply::Body>), Problem> {
+        let users = &mut *self.users();
+        let stream = users.stream.as_ref().filter(|stream| !stream.is_closed()).ok_or_else(moving)?;
+        let id = users.last_id + 1;
+        if users.calls.len() >= MAX_CALLS || stream.try_send(Request { id, body: Some(body) }).is_err() {
+            return Err(Problem::new(Code::Overloaded, "this connection has too many calls in flight; send fewer"));
+        }
+        let (reply, answer) = oneshot::channel();
+        users.last_id = id;
+        users.calls.insert(id, reply);
+        if std::mem::take(&mut users.wakes_on_call) {
+            self.changed.notify_one();
+        }
+        Ok((id, answer))
+    }
+
+    pub(super) fn add_participant(&self) -> (u64, mpsc::Receiver<Event>) {
+        let users = &mut *self.users();
+        let (sender, events) = mpsc::channel(MAX_UNREAD_EVENTS);
+        if self.service.borrow().is_ok() {
+            sender.try_send(Event::Connected).expect("the channel is new");
+        }
+        users.last_id += 1;
+        users.participants.insert(users.last_id, sender);
+        self.changed.notify_one();
+        (users.last_id, events)
+    }
+
+    pub(super) fn forget(&self, id: u64) {
+        let mut users = self.users();
+        users.calls.remove(&id);
+        users.participants.remove(&id);
+    }
+
+    /// A participant's message is either sent or followed by a `Welcome`, never silently dropped.
+    pub(super) fn send(&self, id: u64, body: Option<request::Body>) {
+        let failed = self.users().stream.as_ref().is_some_and(|to| to.try_send(Request { id, body }).is_err());
+        if failed {
+            self.give_up_stream();
+        }
+    }
+
+    pub(super) fn give_up_stream(&self) {
+        self.users().stream = None;
+        self.changed.notify_one();
+    }
+
+    pub(super) fn is_given_up(&self) -> bool {
+        self.users().stream.is_none()
+    }
+
+    pub(super) fn need(&self) -> Need {
+        let users = self.users();
+        let has_calls = !users.calls.is_empty() || self.service.receiver_count() > 0;
+        match (users.participants.is_empty(), has_calls) {
+            (false, _) => Need::Deliveries,
+            (true, true) => Need::Answers,
+            (true, false) => Need::Nothing,
+        }
+    }
+
+    /// Fails the calls in flight. Without a stream, `problem` says why there is none.
+    pub(super) fn replace_stream(&self, stream: Option<mpsc::Sender<Request>>, problem: Option<Problem>) {
+        let mut users = self.users();
+        // Callers wake when their calls are dropped, and must find the service down.
+        if let Some(problem) = problem {
+            _ = self.service.send_replace(Err(problem));
+        }
+        users.stream = stream;
+        users.calls.clear();
+    }
+
+    /// Tells the users why calls cannot be sent, if they cannot. Only a `Welcome` brings the service up.
+    pub(super) fn publish(&self, problem: Option<Problem>, wakes_on_call: bool, known_need: Need) {
+        self.users().wakes_on_call = wakes_on_call;
+        if self.need() != known_need {
+            self.changed.notify_one();
+        }
+
+        let Some(problem) = problem else { return };
+        if !problem.code().is_retryable() {
+            for events in self.users().participants.values() {
+                // If it has no room now, it is told after the next attempt.
+                let _ = events.try_send(Event::Refused(problem.clone()));
+            }
+        }
+        self.service.send_if_modified(|service| std::mem::replace(service, Err(problem.clone())) != Err(problem));
+    }
+
+    /// Hands over a frame from the current stream.
+    pub(super) fn route(&self, replies: Vec<Reply>) {
+        let users = &mut *self.users();
+        for Reply { id, body } in replies {
+            match body {
+                Some(reply::Body::Welcome(welcome)) => {
+                    if users.participants.values().any(|events| events.try_send(Event::Connected).is_err()) {
+                        users.stream = None;
+                    }
+                    _ = self.service.send_replace(Ok(welcome.gateway));
+                }
+                Some(body) => {
+                    if let Some(caller) = users.calls.remove(&id) {
+                        // The caller may have stopped waiting.
+                        let _ = caller.send(body);
+                    } else if users.participants.get(&id).is_some_and(|to| to.try_send(Event::Message(body)).is_err()) {
+                        users.stream = None;
+                    }
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Hands over work from a stream that was given up. It is for the participant's fence to judge.
+    pub(super) fn route_late(&self, replies: Vec<Reply>) {
+        let users = self.users();
+        for Reply { id, body } in replies {
+            if let Some((events, event)) = users.participants.get(&id).zip(body.and_then(Event::late)) {
+                // The current stream brings all the same work, so nothing is lost if there is no room.
+                let _ = events.try_send(event);
+            }
+        }
+    }
+}

@@ -1,0 +1,400 @@
+use gavel_proto::{GoAway, Reply, Unavailable, Welcome};
+
+use super::*;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+fn frame(body: Body) -> Replies {
+    Replies { items: vec![Reply { id: 0, body: Some(body) }], ..Replies::default() }
+}
+
+fn welcome(gateway: &str, listed: &[&str]) -> Replies {
+    let addresses = listed.iter().map(|&address| address.into()).collect();
+    frame(Body::Welcome(Welcome { cluster: "c".into(), gateway: gateway.into(), addresses }))
+}
+
+fn unavailable(retry_after_ms: u32) -> Replies {
+    let problem = Problem { retry_after_ms, ..Problem::new(Code::NoQuorum, "no quorum") };
+    frame(Body::Unavailable(Unavailable { problem: Some(problem) }))
+}
+
+fn broken() -> Problem {
+    Problem::new(Code::NoQuorum, "broken")
+}
+
+/// A planner on a clock that jumps to each of its timers.
+struct Rig {
+    planner: Planner,
+    now: Duration,
+    need: Need,
+}
+
+impl Rig {
+    fn new(given: &[&str], need: Need, seed: u64) -> Self {
+        let given = given.iter().map(|&address| address.into()).collect();
+        Self { planner: Planner::new(given, true, ms(250), seed), now: Duration::ZERO, need }
+    }
+
+    /// It has been welcomed long ago, and has heard a frame just now.
+    fn connected(given: &[&str], need: Need, seed: u64) -> (Self, String) {
+        let mut rig = Self::new(given, need, seed);
+        let (_, address) = rig.next_attempt();
+        assert!(rig.greet(&welcome(&address, &[])));
+        rig.pass(ms(10_000));
+        (rig, address)
+    }
+
+    fn pass(&mut self, time: Duration) {
+        self.now += time;
+        self.planner.advance(self.now, self.need);
+    }
+
+    fn poll(&mut self) -> Option<Action> {
+        self.pass(Duration::ZERO);
+        self.planner.poll()
+    }
+
+    /// The next action, and how long it took to come.
+    fn next(&mut self) -> (Duration, Action) {
+        let began = self.now;
+        loop {
+            if let Some(action) = self.poll() {
+                return (self.now - began, action);
+            }
+            let wake_at = self.planner.wake_at().expect("it has something to do");
+            assert!(wake_at > self.now, "it would spin");
+            assert!(wake_at < began + ms(60_000), "it does nothing");
+            self.now = wake_at;
+        }
+    }
+
+    /// The next attempt, while the current stream answers every ping.
+    fn next_attempt(&mut self) -> (Duration, String) {
+        let began = self.now;
+        loop {
+            match self.next().1 {
+                Action::Connect(address) => return (self.now - began, address),
+                Action::Ping => self.planner.hear(&Replies::default()),
+                other => panic!("{other:?}"),
+            }
+            assert!(self.now < began + ms(60_000), "it makes no attempt");
+        }
+    }
+
+    fn greet(&mut self, greeting: &Replies) -> bool {
+        let moves = self.planner.take_greeting(greeting);
+        if moves {
+            self.planner.hear(greeting);
+        }
+        moves
+    }
+
+    fn ping_intervals(&mut self, count: usize) -> Vec<u128> {
+        let interval = |_| {
+            let (after, action) = self.next();
+            assert_eq!(action, Action::Ping);
+            self.planner.hear(&Replies::default());
+            after.as_millis()
+        };
+        (0..count).map(interval).collect()
+    }
+
+    fn is_idle(&mut self) -> bool {
+        self.poll().is_none() && self.planner.wake_at().is_none()
+    }
+}
+
+#[test]
+fn pings_follow_the_need() {
+    let (mut rig, _) = Rig::connected(&["a"], Need::Nothing, 0);
+    assert!(rig.is_idle());
+
+    rig.need = Need::Answers;
+    assert_eq!(rig.ping_intervals(5), [125, 250, 500, 1000, 1000]);
+    assert!(rig.planner.is_relaxed());
+    rig.planner.note_call();
+    assert!(!rig.planner.is_relaxed());
+
+    rig.need = Need::Deliveries;
+    assert_eq!(rig.ping_intervals(3), [125, 125, 125]);
+    rig.planner.hear(&unavailable(u32::MAX));
+    assert_eq!(rig.ping_intervals(2), [1000, 1000]);
+}
+
+#[test]
+fn a_silent_gateway_is_left_after_the_keepalive_timeout() {
+    let (mut rig, first) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
+    assert_eq!(rig.next(), (ms(125), Action::Ping));
+    let (after, second) = rig.next_attempt();
+    assert_eq!(after, ms(125));
+    assert_ne!(second, first);
+    assert!(rig.greet(&unavailable(100)), "one that answers is better than one that does not");
+}
+
+#[test]
+fn a_silent_gateway_is_not_left_for_one_that_is_recovering_until_it_is_given_up() {
+    let recovering = frame(Body::Unavailable(Unavailable { problem: Some(Problem::new(Code::Recovering, "")) }));
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
+    rig.next();
+    rig.next_attempt();
+    assert!(!rig.greet(&recovering));
+
+    rig.planner.lose_stream(broken());
+    rig.next_attempt();
+    assert!(rig.greet(&recovering));
+}
+
+#[test]
+fn a_caller_that_stops_waiting_early_does_not_hide_a_silence() {
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Nothing, 0);
+    rig.need = Need::Answers;
+    assert_eq!(rig.poll(), None);
+    rig.need = Need::Nothing;
+    assert_eq!(rig.next(), (ms(125), Action::Ping));
+    assert_eq!(rig.next_attempt().0, ms(125));
+}
+
+#[test]
+fn a_late_answer_ends_the_search_and_lengthens_the_timeout() {
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
+    rig.next();
+    rig.next_attempt();
+    rig.pass(ms(75));
+    rig.planner.hear(&Replies::default());
+    assert_eq!(rig.poll(), Some(Action::CancelAttempt));
+    assert_eq!(rig.next(), (ms(125), Action::Ping));
+    assert_eq!(rig.next_attempt().0, ms(125 + 2 * 200 / 4));
+}
+
+#[test]
+fn its_own_pause_is_not_the_gateways_silence() {
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
+    rig.next();
+    rig.pass(ms(5000));
+    assert_eq!(rig.poll(), None);
+    assert_eq!(rig.next_attempt().0, ms(250) / 8);
+}
+
+#[test]
+fn a_silent_stream_is_given_up_after_two_seconds() {
+    let (mut rig, _) = Rig::connected(&["a"], Need::Answers, 0);
+    rig.next();
+    let pinged_at = rig.now;
+    while rig.next().1 != Action::GiveUp {
+        assert_eq!(rig.planner.problem(), None);
+    }
+    assert_eq!(rig.now, pinged_at + ms(2000));
+    assert_eq!(rig.planner.problem().unwrap().code(), Code::NoQuorum);
+}
+
+#[test]
+fn one_round_is_free_and_then_it_backs_off_with_jitter() {
+    let mut waits = vec![Vec::new(); 10];
+    for seed in 0..200 {
+        let (mut rig, lost) = Rig::connected(&["a", "b", "c"], Need::Answers, seed);
+        rig.planner.lose_stream(broken());
+        for (attempt, waits) in waits.iter_mut().enumerate() {
+            let (wait, address) = rig.next_attempt();
+            assert_eq!(address == lost, attempt % 3 == 2);
+            waits.push(wait);
+            rig.planner.fail_attempt(broken());
+        }
+    }
+    for (waits, limit) in waits.iter().zip([0, 0, 0, 50, 100, 200, 400, 800, 1000, 1000].map(ms)) {
+        assert!(*waits.iter().min().unwrap() <= limit / 10);
+        assert!((limit * 9 / 10..=limit).contains(waits.iter().max().unwrap()));
+    }
+}
+
+#[test]
+fn an_address_that_does_not_answer_gets_longer_each_time() {
+    let mut rig = Rig::new(&["a"], Need::Answers, 0);
+    for timeout in [250, 500, 1000, 2000, 2000] {
+        rig.next_attempt();
+        assert_eq!(rig.next(), (ms(timeout), Action::CancelAttempt));
+    }
+    rig.next_attempt();
+    rig.pass(ms(400));
+    assert!(rig.greet(&welcome("a", &[])));
+    rig.planner.lose_stream(broken());
+    rig.next_attempt();
+    assert_eq!(rig.next(), (ms(1200), Action::CancelAttempt));
+}
+
+#[test]
+fn an_idle_client_lets_others_go_first_until_it_has_a_call() {
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Nothing, 0);
+    rig.planner.lose_stream(broken());
+    assert_eq!(rig.poll(), None);
+    assert!(rig.planner.wake_at().unwrap() <= rig.now + ms(2000));
+    rig.need = Need::Answers;
+    assert_eq!(rig.next_attempt().0, Duration::ZERO);
+}
+
+#[test]
+fn an_outage_moves_nothing_and_is_probed_as_slowly_as_the_gateway_asks() {
+    let (mut rig, first) = Rig::connected(&["a", "b", "c"], Need::Deliveries, 0);
+    rig.planner.hear(&unavailable(1000));
+    let mut total = Duration::ZERO;
+    for attempt in 0..200 {
+        let (wait, _) = rig.next_attempt();
+        assert!(wait <= ms(1000 << attempt.min(3)));
+        assert!(!rig.greet(&unavailable(1000)));
+        total += wait;
+    }
+    assert!(total > 200 * ms(3500));
+
+    rig.planner.hear(&welcome(&first, &[]));
+    assert_eq!(rig.planner.problem(), None);
+    rig.ping_intervals(100);
+}
+
+#[test]
+fn a_late_answer_in_an_outage_moves_nothing() {
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Answers, 0);
+    rig.planner.hear(&unavailable(u32::MAX));
+    assert_eq!(rig.next(), (ms(1000), Action::Ping));
+    assert_eq!(rig.next(), (ms(2000), Action::GiveUp));
+}
+
+#[test]
+fn even_an_idle_client_leaves_an_unavailable_gateway_for_one_that_serves() {
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Nothing, 0);
+    rig.planner.hear(&unavailable(1000));
+    let (_, other) = rig.next_attempt();
+    assert!(rig.greet(&welcome(&other, &[])));
+}
+
+#[test]
+fn after_go_away_it_moves_only_to_another_gateway_that_serves_even_at_the_same_address() {
+    let (mut rig, balancer) = Rig::connected(&["balancer"], Need::Nothing, 0);
+    rig.planner.hear(&frame(Body::GoAway(GoAway::default())));
+    for (greeting, moves) in [(unavailable(100), false), (welcome(&balancer, &[]), false), (welcome("b", &[]), true)] {
+        rig.next_attempt();
+        assert_eq!(rig.greet(&greeting), moves);
+        assert_eq!(rig.planner.problem(), None);
+    }
+    assert!(rig.is_idle());
+}
+
+#[test]
+fn gateways_that_keep_no_stream_are_not_called_in_a_tight_loop() {
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
+    let began = rig.now;
+    for attempt in 0..100 {
+        match attempt % 2 {
+            0 => rig.planner.lose_stream(broken()),
+            _ => rig.planner.hear(&frame(Body::GoAway(GoAway::default()))),
+        }
+        rig.next_attempt();
+        assert!(rig.greet(&welcome(&attempt.to_string(), &[])));
+    }
+    assert!(rig.now > began + ms(40_000));
+}
+
+#[test]
+fn learned_addresses_come_and_go_and_never_hold_up_a_given_one_twice_running() {
+    for seed in 0..50 {
+        let (mut rig, _) = Rig::connected(&["given"], Need::Answers, seed);
+        rig.planner.hear(&welcome("given", &["old"]));
+        rig.planner.hear(&welcome("given", &["x", "y", "z"]));
+        rig.planner.lose_stream(broken());
+        let mut tried = Vec::new();
+        for _ in 0..6 {
+            tried.push(rig.next_attempt().1);
+            rig.planner.fail_attempt(broken());
+        }
+        assert!(tried.chunks(2).all(|pair| pair[1] == "given"), "{tried:?}");
+        tried.sort();
+        assert_eq!(tried, ["given", "given", "given", "x", "y", "z"]);
+    }
+}
+
+#[test]
+fn an_address_that_failed_is_tried_after_the_others() {
+    for seed in 0..50 {
+        let mut rig = Rig::new(&["a", "b", "c"], Need::Answers, seed);
+        let (_, dead) = rig.next_attempt();
+        rig.planner.fail_attempt(broken());
+        for _ in 0..4 {
+            let (_, address) = rig.next_attempt();
+            assert_ne!(address, dead);
+            assert!(rig.greet(&welcome(&address, &[])));
+            rig.planner.lose_stream(broken());
+        }
+    }
+}
+
+#[test]
+fn a_given_address_that_is_no_longer_listed_is_tried_after_those_that_are() {
+    for seed in 0..50 {
+        let (mut rig, first) = Rig::connected(&["a", "b", "c"], Need::Answers, seed);
+        rig.planner.hear(&welcome(&first, &[&first, "new"]));
+        rig.planner.lose_stream(broken());
+        assert_eq!(rig.next_attempt().1, "new");
+    }
+}
+
+#[test]
+fn its_own_address_is_probed_only_if_it_may_be_a_balancers() {
+    for (listed, probes_own) in [(&["a", "b"][..], false), (&[], true)] {
+        let (mut rig, own) = Rig::connected(&["a", "b"], Need::Nothing, 0);
+        rig.planner.hear(&welcome(&own, listed));
+        rig.planner.hear(&unavailable(100));
+        rig.next_attempt();
+        assert!(!rig.greet(&unavailable(100)));
+        assert_eq!(rig.next_attempt().1 == own, probes_own);
+    }
+}
+
+#[test]
+fn its_only_address_is_probed_in_an_outage_unless_that_is_listed_once_among_others() {
+    for (listed, probes) in [(&["a", "b"][..], false), (&["a", "a", "b"], true), (&["a"], true), (&["b", "c"], true)] {
+        let planner = Planner::new(vec!["a".into()], false, ms(250), 0);
+        let mut rig = Rig { planner, now: Duration::ZERO, need: Need::Nothing };
+        rig.next_attempt();
+        assert!(rig.greet(&welcome("a", listed)));
+        rig.planner.hear(&unavailable(100));
+        assert_eq!(!rig.is_idle(), probes, "{listed:?}");
+    }
+}
+
+fn refuse(rig: &mut Rig, code: Code) -> Code {
+    rig.next_attempt();
+    assert!(!rig.greet(&frame(Body::Problem(Problem::new(code, "refused")))));
+    rig.planner.problem().unwrap().code()
+}
+
+#[test]
+fn a_refusal_is_final_from_all_or_for_a_token_from_most() {
+    for (code, needed) in [(Code::Invalid, 3), (Code::Unauthenticated, 2)] {
+        let mut rig = Rig::new(&["a", "b", "c"], Need::Answers, 0);
+        for _ in 1..needed {
+            assert_eq!(refuse(&mut rig, code), Code::NoQuorum);
+        }
+        assert_eq!(refuse(&mut rig, code), code);
+    }
+}
+
+#[test]
+fn refusals_of_an_old_token_are_forgotten_once_a_new_one_works() {
+    let mut rig = Rig::new(&["a", "b", "c"], Need::Answers, 0);
+    for _ in 0..3 {
+        refuse(&mut rig, Code::Unauthenticated);
+    }
+    rig.next_attempt();
+    assert!(rig.greet(&welcome("a", &[])));
+    rig.planner.lose_stream(broken());
+    assert_eq!(rig.planner.problem().unwrap().code(), Code::NoQuorum);
+}
+
+#[test]
+fn a_ping_waits_as_long_as_the_gateway_asks_within_a_limit() {
+    for (asked, waited) in [(50, 125), (600, 600), (60_000, 1000)] {
+        let (mut rig, _) = Rig::connected(&["a:1"], Need::Deliveries, 1);
+        rig.planner.hear(&Replies { ping_after_ms: asked, ..Replies::default() });
+        assert_eq!(rig.next(), (ms(waited), Action::Ping));
+    }
+}

@@ -1,0 +1,26 @@
+//! Unary and HTTP calls about one key, which go through this process's gateway as a stream's do.
+
+use gavel_proto::{self as proto, Code, Problem, reply, request::Body};
+
+use super::{access::Caller, service::Result};
+use crate::gateway::GatewayHandle;
+
+fn wrong_kind() -> Problem {
+    Problem::new(Code::OutcomeUnknown, "the replica's answer was of the wrong kind; try again with the same key")
+}
+
+impl GatewayHandle {
+    pub(super) async fn transaction(&self, caller: &Caller, body: Body) -> Result<proto::Transaction> {
+        match self.call(caller.token(), body).await? {
+            reply::Body::Transaction(transaction) => Ok(transaction),
+            _ => Err(wrong_kind()),
+        }
+    }
+
+    pub(super) async fn job(&self, caller: &Caller, body: Body) -> Result<proto::Job> {
+        match self.call(caller.token(), body).await? {
+            reply::Body::Job(job) => Ok(job),
+            _ => Err(wrong_kind()),
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Keeps a gateway's link to every replica open, so that changing its home needs no new connection.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use gavel_core::Name;
+use gavel_gateway::{LinkId, tuning::LINK_TIMEOUT};
+use gavel_proto::{Code, Directory, Problem, limits};
+use gavel_sdk::{Credentials, Options};
+use tokio::{sync::watch, time::sleep};
+use tonic::transport::Channel;
+
+use super::{GatewayHandle, Link};
+
+/// The mean pause before connecting again to a replica that was lost.
+const RECONNECT_AFTER: Duration = Duration::from_millis(100);
+/// The same for one that has refused the link, or that another link reaches under another address.
+const AFTER_REFUSAL: Duration = Duration::from_secs(2);
+/// The longest that a live replica may take over a proxied request.
+const PROXIED_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) struct Dialer {
+    gateway: GatewayHandle,
+    options: Options,
+    addresses: Mutex<Addresses>,
+    /// The ids of the tokens that any replica has said are revoked.
+    pub(crate) revoked: watch::Sender<BTreeSet<Name>>,
+}
+
+#[derive(Default)]
+struct Addresses {
+    /// What a replica listed last.
+    listed: Vec<String>,
+    /// Those that have a task.
+    dialed: BTreeSet<String>,
+    /// The link that is up to each replica, by the replica's name.
+    linked: BTreeMap<String, Linked>,
+}
+
+/// A replica that a link reaches.
+#[derive(Clone)]
+pub(crate) struct Linked {
+    pub(crate) link: LinkId,
+    /// A second connection, made when first used, so that a long listing never delays the link. It is dropped with the
+    /// link, which is what notices a dead connection.
+    pub(crate) channel: Channel,
+}
+
+impl Dialer {
+    /// It finds the other replicas through those in `replicas`. Fails only if one of those is not an address.
+    pub(crate) fn start(
+        gateway: GatewayHandle,
+        replicas: Vec<String>,
+        credentials: Credentials,
+        local_address: Option<IpAddr>,
+    ) -> Result<Arc<Self>, Problem> {
+        let options = Options { credentials, local_address, ..Options::new(replicas) };
+        for address in &options.endpoints {
+            options.grpc(address, LINK_TIMEOUT)?;
+        }
+        let dialer = Arc::new(Self { gateway, options, addresses: Mutex::default(), revoked: Default::default() });
+        dialer.dial_new(&dialer.options.endpoints);
+        Ok(dialer)
+    }
+
+    fn addresses(&self) -> MutexGuard<'_, Addresses> {
+        self.addresses.lock().expect("nothing panics under this lock")
+    }
+
+    /// The replica of [`gavel_gateway::Gateway::best_link`].
+    pub(crate) fn best_replica(&self) -> Option<Linked> {
+        let best = self.gateway.with(|gateway| gateway.best_link())?;
+        self.addresses().linked.values().find(|linked| linked.link == best).cloned()
+    }
+
+    fn dial_new(self: &Arc<Self>, addresses: &[String]) {
+        for address in addresses.iter().filter(|&address| self.addresses().dialed.insert(address.clone())) {
+            tokio::spawn(self.clone().keep_linked(address.clone()));
+        }
+    }
+
+    async fn keep_linked(self: Arc<Self>, address: String) {
+        let mut last_complaint = None;
+        loop {
+            let link = self.gateway.open_link();
+            let Err(problem) = tokio::select! {
+                ended = self.relay(&link, &address) => ended,
+                timed_out = self.time_out(link.id) => Err(timed_out),
+            };
+            link.close();
+            if self.forget(link.id, &address) {
+                return;
+            }
+
+            let is_refusal = !problem.code().is_retryable();
+            if last_complaint.replace(problem.code()) != Some(problem.code()) && problem.code() != Code::Conflict {
+                tracing::warn!(address, why = problem.detail, "no link to a replica");
+            }
+            let pause = if is_refusal || problem.code() == Code::Conflict { AFTER_REFUSAL } else { RECONNECT_AFTER };
+            sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
+        }
+    }
+
+    /// Notes the end of a link. Returns whether its address is no longer wanted.
+    fn forget(&self, link: LinkId, address: &String) -> bool {
+        let mut addresses = self.addresses();
+        addresses.linked.retain(|_, linked| linked.link != link);
+        let is_wanted = self.options.endpoints.contains(address) || addresses.listed.contains(address);
+        !is_wanted && addresses.dialed.remove(address)
+    }
+
+    /// TCP's own retries back off for minutes, and a new connection notices a healed network much sooner.
+    async fn time_out(&self, link: LinkId) -> Problem {
+        while !self.gateway.with(|gateway| gateway.has_timed_out(link)) {
+            sleep(LINK_TIMEOUT / 4).await;
+        }
+        Problem::new(Code::NoQuorum, "it has fallen silent")
+    }
+
+    async fn relay(self: &Arc<Self>, link: &Arc<Link>, address: &str) -> Result<std::convert::Infallible, Problem> {
+        let mut client = self.options.grpc(address, LINK_TIMEOUT)?.max_decoding_message_size(4 * limits::FRAME_BYTES);
+        let mut frames = client.link(link.frames()).await?.into_inner();
+        while let Some(frame) = frames.message().await? {
+            if let Some(directory) = &frame.directory {
+                self.take_directory(link.id, address, directory)?;
+            }
+            link.take_frame(frame);
+        }
+        Err(Problem::new(Code::NoQuorum, "it has closed the link"))
+    }
+
+    fn take_directory(self: &Arc<Self>, link: LinkId, address: &str, directory: &Directory) -> Result<(), Problem> {
+        {
+            let mut addresses = self.addresses();
+            let channel = self.options.channel(address, PROXIED_REQUEST_TIMEOUT)?;
+            let first = addresses.linked.entry(directory.replica.clone()).or_insert(Linked { link, channel });
+            if first.link != link {
+                return Err(Problem::new(Code::Conflict, "another address leads to the same replica"));
+            }
+            addresses.listed.clone_from(&directory.replicas);
+        }
+        self.dial_new(&directory.replicas);
+        self.revoked.send_if_modified(|revoked| {
+            let known = revoked.len();
+            revoked.extend(directory.revoked.iter().map(Name::from));
+            revoked.len() > known
+        });
+        Ok(())
+    }
+}

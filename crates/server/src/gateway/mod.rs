@@ -1,0 +1,177 @@
+//! Runs a [`gavel_gateway::Gateway`] among the tasks that read and write its streams and links.
+//!
+//! There is no thread of its own to hop through: each task takes the lock for a moment, and wakes those that its change
+//! has given something to send. A writer takes its frame only when its socket can, so frames grow with the load.
+
+pub(crate) mod dialer;
+
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    sync::{Arc, Mutex},
+    task::{Context, Poll, Waker},
+    time::Instant,
+};
+
+use foldhash::HashMap;
+use gavel_gateway::{Gateway, LinkId, Settings, StreamId, TICK};
+use gavel_proto::{LinkReplies, LinkRequests, Problem, Replies, Request, reply, request};
+use smallvec::SmallVec;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use crate::{machine::random, meters::METERS};
+
+#[derive(Clone)]
+pub(crate) struct GatewayHandle(Arc<Shared>);
+
+struct Shared {
+    started: Instant,
+    locked: Mutex<Locked>,
+}
+
+struct Locked {
+    gateway: Gateway,
+    /// The writers that are waiting for something to send.
+    streams: HashMap<StreamId, Waker>,
+    links: HashMap<LinkId, Waker>,
+}
+
+impl GatewayHandle {
+    /// Must be called within the runtime that serves the streams.
+    pub(crate) fn start(settings: Settings) -> Self {
+        let gateway = Gateway::new(settings, random(), Default::default());
+        let locked = Mutex::new(Locked { gateway, streams: HashMap::default(), links: HashMap::default() });
+        let handle = Self(Arc::new(Shared { started: Instant::now(), locked }));
+        tokio::spawn(handle.clone().keep_ticking());
+        handle
+    }
+
+    async fn keep_ticking(self) {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            self.with(Gateway::tick);
+        }
+    }
+
+    /// Runs `change` under the lock. It must be quick.
+    pub(crate) fn with<T>(&self, change: impl FnOnce(&mut Gateway) -> T) -> T {
+        self.with_wakers(|locked| change(&mut locked.gateway))
+    }
+
+    fn with_wakers<T>(&self, change: impl FnOnce(&mut Locked) -> T) -> T {
+        let mut locked = self.0.locked.lock().expect("a panic ends the process");
+        locked.gateway.set_time(self.0.started.elapsed());
+        let result = change(&mut locked);
+
+        let Locked { gateway, streams, links } = &mut *locked;
+        let mut ready: SmallVec<[Waker; 4]> = gateway.ready_links().filter_map(|link| links.remove(&link)).collect();
+        ready.extend(gateway.take_ready_streams().filter_map(|stream| streams.remove(&stream)));
+        for refusal in gateway.take_refusals() {
+            METERS.note_refusal(&refusal);
+        }
+        drop(locked);
+
+        ready.into_iter().for_each(Waker::wake);
+        result
+    }
+
+    pub(crate) fn open_stream(&self, token: Option<Arc<str>>) -> Stream {
+        Stream { gateway: self.clone(), id: self.with(|gateway| gateway.open_stream(token)) }
+    }
+
+    pub(crate) fn open_link(&self) -> Arc<Link> {
+        Arc::new(Link { gateway: self.clone(), id: self.with(Gateway::open_link) })
+    }
+
+    /// Relays one unary or HTTP call.
+    pub(crate) async fn call(&self, token: Option<Arc<str>>, body: request::Body) -> Result<reply::Body, Problem> {
+        let stream = self.open_stream(token);
+        self.with(|gateway| gateway.take_request(stream.id, Request { id: 0, body: Some(body) }));
+        let Replies { mut items, .. } = poll_fn(|cx| stream.poll_frame(cx)).await?;
+        match items.pop().and_then(|reply| reply.body).expect("a stream that never pings gets no empty frame") {
+            reply::Body::Problem(problem) => Err(problem),
+            answer => Ok(answer),
+        }
+    }
+
+    /// Returns once its streams have moved and its calls have been answered, or their time has run out.
+    pub(crate) async fn stop(&self) {
+        self.with(Gateway::stop);
+        while !self.with(|gateway| gateway.has_stopped()) {
+            sleep(TICK).await;
+        }
+    }
+}
+
+/// Dropping it closes the stream.
+pub(crate) struct Stream {
+    gateway: GatewayHandle,
+    pub(crate) id: StreamId,
+}
+
+impl Stream {
+    /// The next frame, or why the stream has ended.
+    pub(crate) fn poll_frame(&self, cx: &mut Context<'_>) -> Poll<Result<Replies, Problem>> {
+        self.gateway.with_wakers(|locked| {
+            let frame = locked.gateway.poll_stream(self.id);
+            if frame.is_pending() {
+                locked.streams.insert(self.id, cx.waker().clone());
+            }
+            frame
+        })
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.gateway.with_wakers(|locked| {
+            locked.streams.remove(&self.id);
+            locked.gateway.close_stream(self.id);
+        });
+    }
+}
+
+/// The gateway's end of one connection to a replica.
+pub(crate) struct Link {
+    gateway: GatewayHandle,
+    pub(crate) id: LinkId,
+}
+
+impl Link {
+    pub(crate) fn take_frame(&self, frame: LinkReplies) {
+        self.gateway.with(|gateway| gateway.take_frame(self.id, frame));
+    }
+
+    pub(crate) fn frames(self: &Arc<Self>) -> LinkFrames {
+        LinkFrames(self.clone())
+    }
+
+    /// Ends [`Link::frames`], and sends the link's work elsewhere.
+    pub(crate) fn close(&self) {
+        let writer = self.gateway.with_wakers(|locked| {
+            locked.gateway.close_link(self.id);
+            locked.links.remove(&self.id)
+        });
+        writer.into_iter().for_each(Waker::wake);
+    }
+}
+
+/// The frames that the gateway sends on a link.
+pub(crate) struct LinkFrames(Arc<Link>);
+
+impl tokio_stream::Stream for LinkFrames {
+    type Item = LinkRequests;
+
+    fn poll_next(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<LinkRequests>> {
+        let Link { gateway, id } = &*self.0;
+        gateway.with_wakers(|locked| match locked.gateway.poll_link(*id) {
+            None if locked.gateway.has_link(*id) => {
+                locked.links.insert(*id, cx.waker().clone());
+                Poll::Pending
+            }
+            frame => Poll::Ready(frame),
+        })
+    }
+}

@@ -1,0 +1,77 @@
+//! Translates a gateway's link to and from the core's types.
+
+use std::time::Duration;
+
+use gavel_core::{
+    Name,
+    handler::{Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request},
+};
+use gavel_proto::{self as proto, Code, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkReply, Problem};
+
+use super::{
+    Sender,
+    inbound::{name, same_cluster, text},
+    problem,
+};
+
+/// A host's name, and a port.
+const ADDRESS_BYTES: usize = 260;
+
+/// `cluster` is this replica's.
+pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem> {
+    let (lowest, highest) = (hello.lowest_version, hello.highest_version);
+    // With one version there is no choice to remember. A second needs the link to keep the one that is chosen here.
+    if !(lowest..=highest).contains(LINK_VERSIONS.end()) {
+        let detail = format!(
+            "this replica speaks link versions {LINK_VERSIONS:?}, and the gateway {lowest}..={highest}; upgrade the \
+             older side"
+        );
+        return Err(Problem::new(Code::Invalid, detail));
+    }
+    same_cluster(&hello.cluster, cluster)?;
+    let address = text("a gateway's address", &hello.address, ADDRESS_BYTES)?;
+    Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, is_embedded: false })
+}
+
+pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining }: LinkPing) -> Request {
+    let delay = Duration::from_micros(delay_us.into());
+    Request::Ping(GatewayReport { is_home, streams: streams as usize, delay, is_draining })
+}
+
+fn strings(names: &[Name]) -> Vec<String> {
+    names.iter().map(ToString::to_string).collect()
+}
+
+impl Sender {
+    /// A frame with no items yet.
+    pub fn link_frame(&self, status: Option<LinkStatus>, directory: Option<&Directory>) -> LinkReplies {
+        let status = status.map(|status| proto::LinkStatus {
+            ping: status.ping,
+            saved_through: status.saved_through,
+            window_bytes: status.window_bytes.try_into().unwrap_or(u32::MAX),
+            applied_index: status.applied.0,
+            unavailable: status.unavailable.map(problem),
+            is_leaving: status.is_leaving,
+            leads: status.leads,
+            follows: status.follows,
+            other_gateways: status.other_gateways as u32,
+            is_outlier: status.is_outlier,
+        });
+        let directory = directory.map(|directory| proto::Directory {
+            version: *LINK_VERSIONS.end(),
+            replica: self.replica.clone(),
+            replicas: strings(&directory.replicas),
+            gateways: strings(&directory.gateways),
+            revoked: strings(&directory.revoked),
+        });
+        LinkReplies { status, directory, items: Vec::new() }
+    }
+
+    pub fn link_reply(&self, id: u64, reply: Reply) -> LinkReply {
+        LinkReply {
+            is_interrupted: matches!(reply, Reply::Status { is_interrupted: true, .. }),
+            has_more: matches!(reply, Reply::Deliveries { has_more: true, .. }),
+            reply: Some(proto::Reply { id, body: Some(self.reply(reply)) }),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A gateway passes on what participants and their home replica say to each other, and adds or changes nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use gavel_gateway::StreamId;
+use gavel_proto::{LinkReplies, LinkRequests, Replies, Request, link_request, reply, request};
+use prost::Message;
+
+/// Watches one run of one gateway.
+#[derive(Default)]
+pub(crate) struct RelayReferee {
+    /// The work that has come on a link while that was the home's.
+    from_home: Vec<reply::Body>,
+    /// For each stream, the place in `from_home` after the last work that it was sent.
+    places: BTreeMap<StreamId, usize>,
+    /// The participants' messages that have not been passed on.
+    from_participants: VecDeque<request::Body>,
+}
+
+fn is_work(body: &reply::Body) -> bool {
+    matches!(body, reply::Body::Deliveries(_) | reply::Body::Assignments(_) | reply::Body::SessionOpened(_))
+}
+
+fn is_participants(body: &request::Body) -> bool {
+    use request::Body::{Inventory, OpenShard, OpenWorker, ShardReport, WorkerReport};
+    matches!(body, OpenShard(_) | ShardReport(_) | Inventory(_) | OpenWorker(_) | WorkerReport(_))
+}
+
+impl RelayReferee {
+    pub(crate) fn work_in(frame: &LinkReplies) -> Vec<reply::Body> {
+        let bodies = frame.items.iter().flat_map(|item| &item.reply).flat_map(|reply| &reply.body);
+        bodies.filter(|body| is_work(body)).cloned().collect()
+    }
+
+    pub(crate) fn note_work_from_home(&mut self, work: Vec<reply::Body>) {
+        self.from_home.extend(work);
+    }
+
+    pub(crate) fn note_stream(&mut self, stream: StreamId) {
+        self.places.insert(stream, self.from_home.len());
+    }
+
+    pub(crate) fn note_request(&mut self, request: &Request) {
+        self.from_participants.extend(request.body.iter().filter(|body| is_participants(body)).cloned());
+    }
+
+    /// Checks a frame as it leaves for a stream.
+    pub(crate) fn check_replies(&mut self, stream: StreamId, frame: &Replies) {
+        for body in frame.items.iter().flat_map(|reply| &reply.body).filter(|body| is_work(body)) {
+            let place = self.places.get_mut(&stream).expect("the stream was opened");
+            let found = self.from_home[*place..].iter().position(|sent| sent == body);
+            let Some(skipped) = found else {
+                panic!("a gateway must pass on only its home's work, unchanged and in order, and not {body:?}");
+            };
+            *place += skipped + 1;
+        }
+    }
+
+    /// Checks a frame as it leaves for a replica.
+    pub(crate) fn check_requests(&mut self, frame: &LinkRequests) {
+        for item in &frame.items {
+            if let Some(link_request::Body::Request(encoded)) = &item.body
+                && let Some(body) = &Request::decode(encoded.clone()).expect("it is a request").body
+                && is_participants(body)
+            {
+                let Some(skipped) = self.from_participants.iter().position(|said| said == body) else {
+                    panic!("a gateway must never speak for a participant, and has said {body:?}");
+                };
+                self.from_participants.drain(..=skipped);
+            }
+        }
+    }
+}

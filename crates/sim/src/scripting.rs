@@ -1,0 +1,130 @@
+//! What a scenario can set up, ask for and look at.
+
+use std::time::Duration;
+
+use gavel_core::Settings;
+use gavel_gateway::{HomePolicy, Stats};
+use gavel_proto::reply;
+use gavel_storage::log::Limits;
+
+use crate::{
+    clock::ms,
+    party::{Answer, Client, Party, Role},
+    profile::Profile,
+    work::Order,
+    world::World,
+};
+
+impl World {
+    /// A cluster that is serving, with shards 0 and 1 and worker 2, where nothing happens unless it is asked for.
+    pub fn calm(replicas: usize, seed: u64) -> Self {
+        Self::calm_with_spares(replicas, 0, seed)
+    }
+
+    /// The spare machines come after the founders, and are not started.
+    pub fn calm_with_spares(replicas: usize, spares: usize, seed: u64) -> Self {
+        Self::settled(seed, Profile { spares, ..Profile::calm(replicas) })
+    }
+
+    /// A replica that returns after any snapshot copies it, although the log is still there.
+    pub fn calm_with_shortcuts(replicas: usize, seed: u64) -> Self {
+        let calm = Profile::calm(replicas);
+        let settings = Settings { shortcut_operations: 0, ..calm.settings.clone() };
+        Self::settled(seed, Profile { settings, log: Limits { budget_bytes: 1 << 30, ..calm.log }, ..calm })
+    }
+
+    /// The shards and the worker use standalone gateways, whose nodes come after the replicas'.
+    pub fn calm_with_gateways(replicas: usize, gateways: usize, home_policy: HomePolicy, seed: u64) -> Self {
+        let calm = Profile::calm(replicas);
+        // Some of these stories move a lot of data, and are not about snapshots.
+        let log = Limits { segment_bytes: 1 << 20, budget_bytes: 1 << 30 };
+        let settings = Settings { window_bytes: 0, ..Settings::default() };
+        let mut world = Self::settled(seed, Profile { gateways, home_policy, settings, log, ..calm });
+        // Until each gateway has the home that it prefers.
+        world.run(ms(4000));
+        world
+    }
+
+    fn settled(seed: u64, profile: Profile) -> Self {
+        let mut world = Self::new(fastrand::Rng::with_seed(seed), profile);
+        world.run(ms(1000));
+        world
+    }
+
+    pub fn now(&self) -> Duration {
+        self.env.now
+    }
+
+    /// Sends one request to one node's gateway, once, as over HTTP. Returns the party that asked.
+    pub fn send(&mut self, node: usize, order: Order) -> usize {
+        let party = self.parties.len();
+        self.parties.push(Party::with_http(party, Client::asking_once(order), vec![node], Duration::MAX));
+        party
+    }
+
+    pub fn answer(&self, party: usize) -> Option<&reply::Body> {
+        self.answers(party).last().map(|answer| &answer.body)
+    }
+
+    /// Sends one request, and runs until it is answered, which must be within 2 s.
+    pub fn ask(&mut self, node: usize, order: Order) -> reply::Body {
+        let party = self.send(node, order);
+        assert!(self.run_until(ms(2000), |world| world.answer(party).is_some()), "a request must be answered in 2 s");
+        self.answer(party).expect("it has been").clone()
+    }
+
+    /// Adds a client on the SDK, which starts at this node and sends only what it is given. Returns its party.
+    pub fn add_client(&mut self, node: usize) -> usize {
+        let party = self.parties.len();
+        let role = Role::Client(Box::new(Client::scripted()));
+        self.parties.push(Party::with_sdk(party, role, vec![node], &mut self.env));
+        party
+    }
+
+    /// Has such a client send each of these once.
+    pub fn submit(&mut self, party: usize, orders: impl IntoIterator<Item = Order>) {
+        self.parties[party].client().expect("it is a client").send_once(orders.into_iter().collect());
+    }
+
+    pub fn answers(&self, party: usize) -> &[Answer] {
+        if let Role::Client(client) = &self.parties[party].role { &client.answers } else { &[] }
+    }
+
+    /// Has a party try a node's gateway, which may send it on.
+    pub fn steer(&mut self, party: usize, node: usize) {
+        self.parties[party].move_to(node, &mut self.env);
+        self.run(ms(100));
+    }
+
+    /// Moves a party to a node's gateway, and waits until it has arrived.
+    pub fn attach(&mut self, party: usize, node: usize) {
+        self.steer(party, node);
+        assert_eq!(self.gateway_of(party), Some(node));
+    }
+
+    /// The node that a party's stream leads to.
+    pub fn gateway_of(&self, party: usize) -> Option<usize> {
+        self.parties[party].gateway()
+    }
+
+    /// The machine that a node's gateway sends its work to.
+    pub fn home_of(&self, node: usize) -> Option<usize> {
+        self.gateway(node)?.home()
+    }
+
+    pub fn gateway_stats(&self, node: usize) -> Stats {
+        self.gateway(node).expect("the gateway is running").gateway.stats()
+    }
+
+    /// Keeps every fetch of a snapshot waiting, as a source with a stalled disk does.
+    pub fn hang_transfers(&mut self, span: Duration) {
+        self.transfers_hang_until = self.env.now + span;
+    }
+
+    /// Makes every job on a worker take this long, and succeed.
+    pub fn set_job_length(&mut self, party: usize, length: Duration) {
+        if let Role::Worker(worker) = &mut self.parties[party].role {
+            worker.steady = Some(length);
+        }
+    }
+}

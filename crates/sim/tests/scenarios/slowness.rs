@@ -1,0 +1,178 @@
+//! Replicas and gateways that are slow or lag, and are routed around.
+
+use std::time::Duration;
+
+use gavel_core::Kind;
+use gavel_gateway::HomePolicy;
+use gavel_proto::{JobState, TransactionState, reply::Body};
+use gavel_sim::{Fault::*, Order, Slowness, World, ms};
+
+use crate::{GATEWAY, OTHER_GATEWAY, REPLICAS, SHARD, Script, WORKER, gateway_story, progress, story};
+
+/// Has a client send fifty transactions a second, which must all commit. Returns the longest that one took.
+fn worst_wait(world: &mut World, client: usize, span: Duration) -> Duration {
+    let earlier = world.answers(client).len();
+    let count = span.as_millis() as usize / 20;
+    for nth in earlier..earlier + count {
+        world.submit(client, [Order::transaction(&format!("key-{nth}"))]);
+        world.run(ms(20));
+    }
+    assert!(world.run_until(ms(2000), |world| world.answers(client).len() == earlier + count), "all must be answered");
+    let answers = &world.answers(client)[earlier..];
+    for answer in answers {
+        assert!(
+            matches!(&answer.body, Body::Transaction(it) if it.state() == TransactionState::Committed),
+            "{answer:?}"
+        );
+    }
+    answers.iter().map(|answer| answer.took).max().expect("some were sent")
+}
+
+#[test]
+fn a_slow_follower_is_left_within_five_seconds_and_then_not_felt() {
+    for slowness in [Slowness::Processor, Slowness::Disk(ms(43)), Slowness::Link(ms(20)), Slowness::Packets(600)] {
+        for seed in 0..3 {
+            let mut world = World::calm_with_gateways(5, 3, HomePolicy::Follower, seed);
+            world.attach(SHARD, GATEWAY);
+            let client = world.add_client(GATEWAY);
+            let usual = worst_wait(&mut world, client, ms(1000));
+
+            let home = world.home_of(GATEWAY).expect("it serves");
+            world.inject(SlowDown(home, slowness));
+            let at_first = worst_wait(&mut world, client, ms(4800));
+            assert!(at_first > 2 * usual, "{slowness:?} should be felt at first: {at_first:?} against {usual:?}");
+            assert!((5..8).all(|gateway| world.home_of(gateway) != Some(home)), "{slowness:?} must be left in 5 s");
+            let later = worst_wait(&mut world, client, ms(3000));
+            assert!(later < usual * 3 / 2, "{slowness:?} must not be felt: {later:?} against {usual:?}");
+            world.finish();
+        }
+    }
+}
+
+#[test]
+fn a_slow_gateway_is_drained_within_five_seconds_and_then_not_felt() {
+    for slowness in [Slowness::Processor, Slowness::Link(ms(20))] {
+        gateway_story(|world, _| {
+            [SHARD, WORKER].into_iter().for_each(|party| world.attach(party, GATEWAY));
+            let client = world.add_client(OTHER_GATEWAY);
+            let usual = worst_wait(world, client, ms(1000));
+
+            world.inject(SlowDown(GATEWAY, slowness));
+            worst_wait(world, client, ms(4800));
+            assert_eq!(world.gateway_stats(GATEWAY).streams, 0, "{slowness:?} must be drained in 5 s");
+            let later = worst_wait(world, client, ms(1000));
+            assert!(later < usual * 3 / 2, "{slowness:?} must not be felt: {later:?} against {usual:?}");
+        });
+    }
+}
+
+#[test]
+fn of_two_slow_gateways_only_one_is_drained() {
+    for seed in 0..5 {
+        let mut world = World::calm_with_gateways(5, 5, HomePolicy::Follower, seed);
+        let slow = [GATEWAY, OTHER_GATEWAY];
+        for gateway in slow {
+            (0..10).for_each(|_| _ = world.add_client(gateway));
+            world.inject(SlowDown(gateway, Slowness::Processor));
+        }
+        for _ in 0..1000 {
+            world.run(ms(10));
+            let draining = (5..10).filter(|&gateway| world.gateway_stats(gateway).is_draining).count();
+            assert!(draining <= 1, "only one gateway must be drained at a time");
+        }
+        let drained = slow.into_iter().filter(|&gateway| world.gateway_stats(gateway).streams == 0).count();
+        assert_eq!(drained, 1, "one must be drained, and only one");
+        world.finish();
+    }
+}
+
+/// A new home has every session to open and every backlog to read, and would be left for that very delay.
+#[test]
+fn a_gateway_settles_although_each_new_home_stalls_on_taking_its_work() {
+    gateway_story(|world, _| {
+        let mut stalled = None;
+        let mut moves = 0;
+        for _ in 0..4000 {
+            let home = world.home_of(GATEWAY);
+            if home != stalled {
+                world.all(home.map(|home| HangLink(GATEWAY, home, ms(250))));
+                stalled = home;
+                moves += 1;
+            }
+            world.run(ms(1));
+        }
+        assert!(moves <= 8, "a gateway must not go round the replicas, and moved {moves} times");
+    });
+}
+
+#[test]
+fn a_home_that_is_stopped_is_hardly_felt() {
+    gateway_story(|world, home| {
+        world.attach(SHARD, GATEWAY);
+        let client = world.add_client(GATEWAY);
+        worst_wait(world, client, ms(100));
+        world.inject(Stop(home));
+        let worst = worst_wait(world, client, ms(2000));
+        assert!(worst < ms(60), "no call must wait for a timeout, and one took {worst:?}");
+    });
+}
+
+#[test]
+fn shards_leave_a_crowded_gateway_that_is_cut_off_from_every_replica() {
+    let mut world = World::calm_with_gateways(5, 3, HomePolicy::Follower, 0);
+    (0..2000).for_each(|_| _ = world.add_client(GATEWAY));
+    [SHARD, SHARD + 1].into_iter().for_each(|shard| world.attach(shard, GATEWAY));
+    world.all(REPLICAS.map(|replica| Cut(GATEWAY, replica)));
+    assert_eq!(world.commit(OTHER_GATEWAY, "x"), TransactionState::Committed);
+}
+
+#[test]
+fn a_home_that_lags_does_not_keep_its_shards_waiting() {
+    gateway_story(|world, home| {
+        world.attach(SHARD, GATEWAY);
+        let leads = world.leader() == Some(home);
+        world.inject(StallLog(home, ms(6000)));
+        assert_eq!(world.commit(OTHER_GATEWAY, "x"), TransactionState::Committed);
+        assert!(leads || world.is_serving(home), "a follower must not have needed to close");
+    });
+}
+
+#[test]
+fn a_crowded_replica_that_lags_does_not_keep_the_shards_on_its_own_gateway_waiting() {
+    for seed in 0..3 {
+        let mut world = World::calm(5, seed);
+        let a = world.leader().expect("a calm cluster has a leader");
+        let b = (a + 1) % 5;
+        (0..2000).for_each(|_| _ = world.add_client(b));
+        world.attach(SHARD, b);
+        world.inject(StallLog(b, ms(6000)));
+        assert_eq!(world.commit(a, "x"), TransactionState::Committed);
+    }
+}
+
+#[test]
+fn a_replica_that_lags_does_not_keep_a_shard_that_arrives_later() {
+    story(|world, [a, b, ..]| {
+        world.inject(StallLog(b, ms(6000)));
+        world.run(ms(1500));
+        world.steer(SHARD, b);
+        assert_eq!(world.commit(a, "x"), TransactionState::Committed);
+    });
+}
+
+#[test]
+fn distance_does_not_lengthen_a_lease() {
+    story(|world, replicas @ [_, b, ..]| {
+        world.all(replicas.map(|replica| SlowDown(replica, Slowness::Link(ms(10)))));
+        world.set_job_length(WORKER, ms(60_000));
+        world.save(b, "x");
+        world.run(ms(500));
+        world.inject(PauseParty(WORKER, ms(30_000)));
+        for _ in 0..60 {
+            world.send(b, Order::Read(Kind::Job, "x".into()));
+            world.run(ms(100));
+        }
+        assert_eq!(progress(world.job(b, "x")).0, JobState::Waiting, "a silent worker must have only the usual lease");
+        world.set_job_length(WORKER, ms(1));
+    });
+}

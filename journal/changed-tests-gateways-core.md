@@ -1,0 +1,12 @@
+# Tests changed with the gateway itself
+
+| test | change | why |
+| --- | --- | --- |
+| `e2e/connections`: two tests of rebalancing | replaced by one: streams spread at random, and stay | rebalancing was removed with the fronts |
+| `e2e/security/roles` | a `gateway` role is added to the table; the sentinel is an empty request | the old sentinel message no longer exists |
+| `promises`: `a_duplicate_has_an_original` | a try whose answer has `resent` set counts as two copies | see below |
+| the simulator's referee | ignores `resent`, as it does `duplicate`, when it compares two answers about a key | it describes the request, not the key |
+
+The promise check failed on 7,569 keys: a caller's only try came back as a duplicate, because the gateway had sent it to
+two replicas. The system was changed, not only the check. If the gateway saw the first copy's answer, it now reports
+that copy's flag. If it did not, it cannot know, and says so with `resent`. A duplicate of nothing without `resent` still fails.

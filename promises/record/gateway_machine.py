@@ -1,0 +1,51 @@
+"""A machine that runs one gateway, and carries out its share of the faults. It has no clients of its own."""
+
+import asyncio
+import contextlib
+import signal
+
+from .. import plan
+from . import host, nodes
+from .client import Client
+from .faults import Faults
+from .machine import FINISH_S, SET_UP_S
+from .signals import Signals
+from .site import Site, sleep_until
+
+
+class GatewayMachine:
+    def __init__(self, options):
+        site = self.site = Site(options)
+        self.steps, self.members = site.timetable()
+        self.client = Client(site)
+        self.gateway = nodes.gateway(site, site.gateways[site.index - len(site.hosts)])
+        self.signals = Signals(site, self.client, plan.REPLICAS)
+
+    async def run(self):
+        site = self.site
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+        site.note_run()
+        try:
+            await host.heal()
+            await self.gateway.start()
+            async with asyncio.TaskGroup() as group:
+                watcher = group.create_task(host.watch_load(site))
+                await self._break(float(await asyncio.wait_for(self.signals.wait_for("start"), 2 * SET_UP_S)))
+                await self.signals.wait_for_all("done", FINISH_S)
+                site.note("done")
+                watcher.cancel()
+            await asyncio.sleep(2)
+        finally:
+            await self.gateway.kill()
+            site.file.close()
+            await host.heal()
+
+    async def _break(self, start):
+        site = self.site
+        self.gateway.note_privileges()
+        faults = Faults(site, self.client, {self.gateway.name: self.gateway}, host.Disk(site))
+        await sleep_until(start)
+        async with host.short_of_packets(site) if site.options.scenario == "crowd" else contextlib.nullcontext():
+            for index, step in enumerate(self.steps):
+                await faults.perform(step, index, start)
+            await sleep_until(start + self.steps[-1].end + plan.LAST_CALM_S)

@@ -1,0 +1,122 @@
+"""What an SDK does while every gateway is unavailable."""
+
+import time
+from pathlib import Path
+
+import gavel
+from gavel.v1 import exchange_pb2 as pb
+from rig import Proxy, Sdk, Stream, unavailable, until
+
+SPREAD_MS = 500
+
+
+class Outage:
+    """Every gateway says that it is unavailable, until the test has one welcome a stream."""
+
+    def __init__(self, proxy: Proxy, stream_with: str) -> None:
+        self._proxy = proxy
+        self.stream = proxy.until_stream_with(stream_with)
+        self._earlier_streams = len(proxy.streams)
+        self._began = time.monotonic()
+        proxy.on_reply = lambda stream, reply: [unavailable(SPREAD_MS) if reply.HasField("welcome") else reply]
+        self.stream.inject(unavailable(SPREAD_MS))
+
+    def probes(self) -> list[Stream]:
+        return self._proxy.streams[self._earlier_streams :]
+
+    def end(self) -> None:
+        self.stream.inject(self.stream.replies[0])
+
+    def assert_calm(self) -> None:
+        """It has kept its stream, and has made few probes, which said nothing but hello and have been closed."""
+        probes = self.probes()
+        # The limits on the waits are 0.5, 1, 2 and then 4 s, so chance passes this less than once in a million runs.
+        assert len(probes) <= 7 + (time.monotonic() - self._began)
+        assert all(request.HasField("hello") for probe in probes for request in probe.requests)
+        until("the probes are closed", lambda: all(probe.is_cut for probe in probes))
+        assert not self.stream.is_cut
+
+
+def test_a_worker_probes_slowly_and_then_claims_again_on_the_same_stream(
+    sdk: Sdk, proxy: Proxy, control: gavel.Client, name: str, tmp_path: Path
+) -> None:
+    worker = sdk.worker()
+    held = control.enqueue(name, {"text": "", "gate": str(tmp_path / "gate")}).key
+    worker.until_said("started", held)
+    outage = Outage(proxy, "session_opened")
+    claims = len(outage.stream.sent("open_worker"))
+    time.sleep(3)
+    until("it has probed", outage.probes)
+    outage.assert_calm()
+    assert len(outage.stream.sent("open_worker")) == claims
+
+    outage.end()
+    until("it claims again", lambda: len(outage.stream.sent("open_worker")) > claims)
+    (tmp_path / "gate").touch()
+    assert control.get_job(held, wait="finished").attempts == 1
+    outage.assert_calm()
+    assert worker.said("started") == [held]
+
+
+def test_an_idle_client_probes_as_slowly(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    sdk.client().call("enqueue", queue=name, payload=1)
+    outage = Outage(proxy, "job")
+    time.sleep(2)
+    outage.assert_calm()
+
+
+def test_new_calls_are_held_and_those_in_flight_are_still_answered(
+    sdk: Sdk, proxy: Proxy, control: gavel.Client, name: str
+) -> None:
+    client = sdk.client()
+    client.call("enqueue", key=name, queue=name, payload=1)
+    in_flight = client.send("get_job", key=name, wait="finished")
+    until("the call is in flight", lambda: proxy.sent("get_job"))
+    outage = Outage(proxy, "job")
+    until("it has heard of the outage", outage.probes)
+
+    patient = [client.send("enqueue", key=f"{name}-{number}", queue=name, payload=1) for number in range(50)]
+    hasty = client.call("enqueue", queue=name, payload=1, deadline_ms=1500)
+    assert (hasty["kind"], hasty["code"]) == ("refused", "recovering")
+    control.cancel_job(name)
+    assert client.answer(in_flight)["state"] == "cancelled"
+    assert len(proxy.sent("submit_job")) == 1
+
+    outage.end()
+    assert {client.answer(call)["state"] for call in patient} == {"waiting"}
+    assert len(outage.stream.sent("submit_job")) == 1 + len(patient)
+    assert len(proxy.sent("get_job")) == 1
+    outage.assert_calm()
+
+
+def test_a_call_in_flight_that_gets_no_answer_is_in_doubt(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    client = sdk.client()
+    client.call("enqueue", queue=name, payload=1)
+    proxy.on_request = lambda stream, request: request.HasField("hello")
+    call = client.send("enqueue", queue=name, payload=1, deadline_ms=1500)
+    until("the call is in flight", lambda: len(proxy.sent("submit_job")) == 2)
+    Outage(proxy, "job")
+    assert client.answer(call)["kind"] == "unknown"
+
+
+def test_it_moves_to_the_first_gateway_that_recovers(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    client = sdk.client()
+    client.call("enqueue", key=name, queue=name, payload=1)
+    old = proxy.until_stream_with("job")
+    recovered: list[str] = []
+
+    def answer(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+        return [reply if stream.endpoint in recovered else unavailable()]
+
+    proxy.on_reply = answer
+    call = client.send("get_job", key=name)
+    until("the call is refused", lambda: proxy.sent("get_job"))
+    streams = len(proxy.streams)
+    until("it has gone round", lambda: len(proxy.streams) >= streams + 3)
+
+    recovered.append(next(endpoint for endpoint in proxy.endpoints if endpoint != old.endpoint))
+    began = time.monotonic()
+    assert client.answer(call)["state"] == "waiting"
+    # A round is three waits of at most 0.8 s.
+    assert time.monotonic() - began < 5
+    until("the old stream is closed", lambda: old.is_cut)

@@ -1,0 +1,134 @@
+package link
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"gavel/internal/pb"
+)
+
+// endpoints are the gateways that a link knows of, and the order in which to try them.
+type endpoints struct {
+	known  []*endpoint // the next to be tried is first
+	learns bool
+	// A learned address has just failed. They may all be out of reach from here, and must not hold up the given ones.
+	prefersGiven bool
+}
+
+type endpoint struct {
+	address  string
+	isGiven  bool
+	isListed bool
+	// It is listed once among others, so it leads to one gateway alone.
+	isExclusive bool
+	failures    int         // how many attempts in a row have got no greeting
+	refusal     *pb.Problem // its last word, if that was that it will never serve this link
+}
+
+func newEndpoints(given []string, learns bool) endpoints {
+	e := endpoints{learns: learns}
+	for _, place := range rand.Perm(len(given)) {
+		e.known = append(e.known, &endpoint{address: given[place], isGiven: true})
+	}
+	return e
+}
+
+func (e *endpoints) addresses() (addresses []string) {
+	for _, known := range e.known {
+		addresses = append(addresses, known.address)
+	}
+	return addresses
+}
+
+func (e *endpoints) learn(listed []string) {
+	e.known = slices.DeleteFunc(e.known, func(known *endpoint) bool {
+		return !known.isGiven && !slices.Contains(listed, known.address)
+	})
+	for _, address := range listed {
+		isKnown := slices.ContainsFunc(e.known, func(known *endpoint) bool { return known.address == address })
+		if e.learns && !isKnown && isAddress(address) {
+			e.known = slices.Insert(e.known, rand.N(len(e.known)+1), &endpoint{address: address})
+		}
+	}
+	for _, known := range e.known {
+		first := slices.Index(listed, known.address)
+		known.isListed = first >= 0
+		known.isExclusive = known.isListed && len(listed) > 1 && !slices.Contains(listed[first+1:], known.address)
+	}
+}
+
+// mayLeadElsewhere reports whether any address could lead to another gateway than the one at current.
+func (e *endpoints) mayLeadElsewhere(current string) bool {
+	return slices.ContainsFunc(e.known, func(known *endpoint) bool {
+		return known.address != current || !known.isExclusive
+	})
+}
+
+// startRound puts those that are not listed after the rest, then those that failed, and the one that is being left last.
+func (e *endpoints) startRound(leaving string) {
+	rank := func(known *endpoint) int {
+		return penalty(known.address == leaving, known.failures > 0, !known.isListed)
+	}
+	slices.SortStableFunc(e.known, func(a, b *endpoint) int { return rank(a) - rank(b) })
+	e.prefersGiven = false
+}
+
+// takeNext moves the next endpoint to the end of the round, and returns it.
+// The current stream's address is passed over if it is listed, since it is then no balancer's.
+func (e *endpoints) takeNext(last string, hasStream bool) *endpoint {
+	rank := func(known *endpoint) int {
+		return penalty(hasStream && known.isListed && known.address == last, e.prefersGiven && !known.isGiven)
+	}
+	next := slices.MinFunc(e.known, func(a, b *endpoint) int { return rank(a) - rank(b) })
+	e.known = append(slices.DeleteFunc(e.known, func(known *endpoint) bool { return known == next }), next)
+	return next
+}
+
+// penalty is higher the earlier the first drawback that holds.
+func penalty(drawbacks ...bool) int {
+	return len(drawbacks) - slices.Index(append(drawbacks, true), true)
+}
+
+// note records how an attempt ended: with a greeting, or else with this problem.
+func (e *endpoints) note(tried *endpoint, failure *pb.Problem) {
+	e.prefersGiven = failure != nil && !tried.isGiven
+	tried.refusal = nil
+	if failure == nil {
+		tried.failures = 0
+		return
+	}
+	tried.failures++
+	if !failure.IsRetryable() {
+		tried.refusal = failure
+	}
+}
+
+// forgetRefusals is for when a gateway has taken the stream. The others may have changed their minds too, as with a new token.
+func (e *endpoints) forgetRefusals() {
+	for _, known := range e.known {
+		known.refusal = nil
+	}
+}
+
+// finalRefusal is why to stop trying, if every gateway has refused for good, or most have refused the token.
+// A learned address that gives no answer may only be out of reach from here, and is not counted.
+func (e *endpoints) finalRefusal() *pb.Problem {
+	var refusals, ofToken []*pb.Problem
+	others := 0
+	for _, known := range e.known {
+		if known.refusal != nil {
+			refusals = append(refusals, known.refusal)
+		} else if known.isGiven || known.failures == 0 {
+			others++
+		}
+		if known.refusal.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
+			ofToken = append(ofToken, known.refusal)
+		}
+	}
+	if 2*len(ofToken) > len(refusals)+others {
+		return ofToken[0]
+	} else if others == 0 {
+		return refusals[0]
+	}
+	return nil
+}

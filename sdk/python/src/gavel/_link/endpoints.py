@@ -1,0 +1,96 @@
+"""The gateways that a link knows of, and the order in which to try them."""
+
+import random
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from .. import _wire
+from ..errors import Error
+
+RANDOM = random.SystemRandom()
+"""Processes that were forked from one must not all choose alike."""
+
+
+def is_address(text: str) -> bool:
+    return re.fullmatch(r"[^/\s]+:\d+", text) is not None
+
+
+@dataclass
+class Endpoint:
+    address: str
+    is_given: bool
+    is_listed: bool = False
+    is_exclusive: bool = False
+    """It is listed once among others, so it leads to one gateway alone."""
+    failures: int = 0
+    """How many attempts in a row have got no greeting."""
+    refusal: Error | None = None
+    """Its last word, if that was that it will never serve this link."""
+
+
+class Endpoints:
+    def __init__(self, given: list[str], learns: bool) -> None:
+        self._learns = learns
+        self._known = [Endpoint(address, is_given=True) for address in RANDOM.sample(given, len(given))]
+        """The next to be tried is first."""
+        self._prefers_given = False
+        """A learned address has just failed. They may all be out of reach, and must not hold up the given ones."""
+
+    def addresses(self) -> list[str]:
+        return [known.address for known in self._known]
+
+    def learn(self, listed: Sequence[str]) -> None:
+        self._known = [known for known in self._known if known.is_given or known.address in listed]
+        if self._learns:
+            for address in set(filter(is_address, listed)).difference(self.addresses()):
+                self._known.insert(RANDOM.randint(0, len(self._known)), Endpoint(address, is_given=False))
+        for known in self._known:
+            known.is_listed = known.address in listed
+            known.is_exclusive = list(listed).count(known.address) == 1 and len(listed) > 1
+
+    def may_lead_elsewhere(self, current: str) -> bool:
+        """Whether any address could lead to another gateway than the one at `current`."""
+        return any(known.address != current or not known.is_exclusive for known in self._known)
+
+    def start_round(self, leaving: str) -> None:
+        """Puts those that are not listed after the rest, then those that failed, and last the one being left."""
+        self._known.sort(key=lambda known: (known.address == leaving, known.failures > 0, not known.is_listed))
+        self._prefers_given = False
+
+    def take_next(self, current: str | None) -> Endpoint:
+        """Moves the next endpoint to the end of the round, and returns it.
+
+        The current stream's address is passed over if it is listed, since it is then no balancer's.
+        """
+
+        def rank(known: Endpoint) -> tuple[bool, bool]:
+            return known.is_listed and known.address == current, self._prefers_given and not known.is_given
+
+        endpoint = min(self._known, key=rank)
+        self._known.remove(endpoint)
+        self._known.append(endpoint)
+        return endpoint
+
+    def note(self, tried: Endpoint, failure: Error | None) -> None:
+        """Records how an attempt ended: with a greeting, or else with this error."""
+        tried.failures = tried.failures + 1 if failure else 0
+        tried.refusal = failure if failure and not _wire.is_retryable(failure) else None
+        self._prefers_given = failure is not None and not tried.is_given
+
+    def forget_refusals(self) -> None:
+        """Once a gateway has taken the stream, the others may have changed their minds too, as with a new token."""
+        for known in self._known:
+            known.refusal = None
+
+    def final_refusal(self) -> Error | None:
+        """Why to stop trying: every gateway has refused for good, or most have refused the token.
+
+        A learned address that gives no answer may only be out of reach from here, and is not counted.
+        """
+        counted = [known for known in self._known if known.is_given or not known.failures or known.refusal]
+        refusals = [known.refusal for known in counted if known.refusal]
+        of_token = [refusal for refusal in refusals if refusal.code == "unauthenticated"]
+        if 2 * len(of_token) > len(counted):
+            return of_token[0]
+        return refusals[0] if len(refusals) == len(counted) else None
