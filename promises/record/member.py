@@ -24,7 +24,7 @@ class Member:
         self.held_calls, self.running = 0, False
         self.hello, self.failures, self.answer_s = {}, Counter(), 0
         self.attempts, self.opened_at, self.listed = 0, 0, []
-        self.ping_s, self.round_trip_s = PING_S, 0
+        self.ping_s, self.round_trip_s, self.slack_s = PING_S, 0, 0
         self.waiting_since = self.unavailable_since = self.unserved_since = None
         self.pinged_at, self.silent_at = None, math.inf
         self.due = self.heartbeat_at = math.inf
@@ -59,6 +59,10 @@ class Member:
     def _is_waiting(self):
         return bool(self.worker or self.held_calls or (self.stream and self.stream.has_calls))
 
+    @property
+    def _give_up_at(self):
+        return (self.pinged_at or math.inf) + GIVE_UP_S - self.stream.ping_after_s
+
     def _on_timer(self):
         now = time.time()
         if self.due == self.silent_at and now - self.due > KEEPALIVE_S / 8:
@@ -75,7 +79,7 @@ class Member:
 
     def _take_frame(self):
         self.crowd.count(self.endpoint, "frames")
-        self.waiting_since = None
+        self.waiting_since, self.slack_s = None, self.stream.slack_s
         is_idle = self.stream.last_frame_was_empty and not self.worker
         self.ping_s = min(2 * self.ping_s, LONGEST_PING_S) if is_idle else PING_S
         if self.pinged_at is not None:
@@ -84,7 +88,7 @@ class Member:
 
     def _end_ping(self, cut_short=False):
         """A ping that the stream itself cut short says nothing, unless it was late already."""
-        late = time.time() - self.pinged_at >= GIVE_UP_S
+        late = time.time() >= self._give_up_at
         if self.unavailable_since and (late or not cut_short):
             self.crowd.count(self.endpoint, "late_pings_in_waits" if late else "prompt_pings_in_waits")
         self.pinged_at, self.silent_at = None, math.inf
@@ -116,11 +120,12 @@ class Member:
         if not self.running:
             return
         now = time.time()
-        if self.stream and (self.stream.ended or now >= (self.pinged_at or math.inf) + GIVE_UP_S):
+        if self.stream and (self.stream.ended or now >= self._give_up_at):
             self._leave("broken" if self.stream.ended else "silent")
         self._set_serving(now)
         due = self._keep_alive(now) if self.stream else math.inf
-        must_look = not self.serving.is_set() or self.stream.go_away_at or now >= self.silent_at
+        must_stay = self.stream and self.stream.unavailable and self.stream.unavailable["is_provisional"]
+        must_look = not (self.serving.is_set() or must_stay) or self.stream.go_away_at or now >= self.silent_at
         if must_look and not self.search:
             self.search = asyncio.create_task(self._look())
         elif self.search and not must_look:
@@ -151,16 +156,16 @@ class Member:
         if self._is_waiting:
             self.waiting_since = self.waiting_since or now
         if self.pinged_at is None:
-            interval_s = LONGEST_PING_S if self.stream.unavailable else self.ping_s
+            interval_s = LONGEST_PING_S if self.stream.unavailable else max(self.ping_s, self.stream.ping_after_s)
             ping_at = (self.waiting_since or math.inf) + interval_s
             if now < ping_at:
                 return min(ping_at, self.heartbeat_at)
             self.stream.ping()
             self.crowd.count(self.endpoint, "pings")
-            self.pinged_at, self.silent_at = now, now + KEEPALIVE_S / 2 + 2 * self.round_trip_s
+            self.pinged_at, self.silent_at = now, now + KEEPALIVE_S / 2 + self.slack_s + 2 * self.round_trip_s
             if self.stream.unavailable:
                 self.silent_at = math.inf
-        return min(self.silent_at if now < self.silent_at else math.inf, self.pinged_at + GIVE_UP_S, self.heartbeat_at)
+        return min(self.silent_at if now < self.silent_at else math.inf, self._give_up_at, self.heartbeat_at)
 
     def _is_listed(self, endpoint):
         return self.site.listen(endpoint) in self.listed
@@ -169,10 +174,11 @@ class Member:
         stream = self.stream
         if stream and stream.unavailable and not stream.go_away_at:
             retry_after_s = stream.unavailable.get("problem", {}).get("retry_after_ms", 0) / 1000
-            return max(retry_after_s, FIRST_BACKOFF_S) * 2 ** min(self.attempts, 3)
+            spread_s = max(retry_after_s, FIRST_BACKOFF_S)
+            return min(spread_s * 2 ** min(self.attempts, 8), max(2 * spread_s, 4))
         if self.attempts < len(self.round):
-            return 0
-        return min(FIRST_BACKOFF_S * 2 ** min(self.attempts - len(self.round), 8), LONGEST_BACKOFF_S)
+            return self.slack_s
+        return self.slack_s + min(FIRST_BACKOFF_S * 2 ** min(self.attempts - len(self.round), 8), LONGEST_BACKOFF_S)
 
     async def _back_off(self):
         if self.endpoint and not self.stream and not self._is_waiting:
@@ -200,7 +206,8 @@ class Member:
 
     async def _connect(self, endpoint):
         self.crowd.count(endpoint, "dials")
-        timeout = min(max(KEEPALIVE_S, 3 * self.answer_s) * 2 ** min(self.failures[endpoint], 3), LONGEST_ATTEMPT_S)
+        shortest = max(KEEPALIVE_S, 3 * self.answer_s + 2 * self.slack_s)
+        timeout = min(shortest * 2 ** min(self.failures[endpoint], 3), LONGEST_ATTEMPT_S)
         began, token = time.time(), self.site.token("worker" if self.worker else "client")
         found = await Exchange.open(self.site.address(endpoint), self.crowd.client.tls, token, timeout, **self.hello)
         if found:

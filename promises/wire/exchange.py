@@ -25,6 +25,7 @@ class Exchange:
         self.gateway = None
         self.heard_at = time.time()
         self.last_frame_was_empty = self.ended = False
+        self.ping_after_s = self.slack_s = self.frame_spacing_s = self.flushed_at = 0
         reading = asyncio.create_task(self._read())
         _reading.add(reading)
         reading.add_done_callback(_reading.discard)
@@ -51,7 +52,7 @@ class Exchange:
 
     def tell(self, body, id_=PARTICIPANT):
         if not self.queued:
-            asyncio.get_running_loop().call_soon(self._flush)
+            asyncio.get_running_loop().call_later(self.flushed_at + self.frame_spacing_s - time.time(), self._flush)
         self.queued.append({"id": id_} | body)
 
     def ping(self):
@@ -85,7 +86,7 @@ class Exchange:
             self.on_change(what)
 
     def _flush(self):
-        items, self.queued = self.queued, []
+        items, self.queued, self.flushed_at = self.queued, [], time.time()
         for first in range(0, len(items), 1000):
             self.call.send({"items": items[first : first + 1000]})
 
@@ -107,6 +108,9 @@ class Exchange:
 
     def _take(self, frame):
         self.heard_at, self.last_frame_was_empty = time.time(), not frame["items"]
+        self.ping_after_s = min(frame["ping_after_ms"] / 1000, 1)
+        self.frame_spacing_s = min(frame["frame_spacing_ms"] / 1000, 1)
+        self.slack_s = min(frame["slack_ms"] / 1000, 1)
         for reply in frame["items"]:
             if reply["id"] == GREETING:
                 self._take_greeting(reply)

@@ -69,7 +69,7 @@ impl Home {
     }
 
     /// Changes the home if that is due, and says why.
-    pub(crate) fn review(&mut self, links: &BTreeMap<LinkId, Link>, now: Duration) -> Option<Cause> {
+    pub(crate) fn review(&mut self, links: &BTreeMap<LinkId, Link>, slack: Duration, now: Duration) -> Option<Cause> {
         self.find_slow(links, now);
         let rated = self.rate(links, now);
         let current = rated.iter().find(|&&(id, _)| Some(id) == self.link).map(|&(_, drawbacks)| drawbacks);
@@ -80,7 +80,9 @@ impl Home {
         }
 
         let cause = match current.zip(best) {
-            Some((current, best)) => self.cause_to_leave(current, best, links[&self.link?].delay(now), now)?,
+            Some((current, best)) => {
+                self.cause_to_leave(current, best, links[&self.link?].delay(now).saturating_sub(slack), now)?
+            }
             None => Cause::Failed,
         };
         let equals: Vec<_> = rated.iter().filter(|&&(_, drawbacks)| Some(drawbacks) == best).collect();

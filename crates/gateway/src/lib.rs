@@ -7,13 +7,15 @@
 //! - `streams` buffers replies, and `notices` tells streams when to claim, wait or move;
 //! - `relay` passes on each `call`, after the `admission` queue, and each participant's message;
 //! - `link` batches frames and keeps to the replica's window;
-//! - `home` chooses the replica.
+//! - `home` chooses the replica;
+//! - `congestion` spaces frames out when the gateway's own network is full.
 //!
 //! The host calls [`Gateway::set_time`] before anything else, and [`Gateway::tick`] every [`TICK`]. After any call, it
 //! polls the streams from [`Gateway::take_ready_streams`], and the links from [`Gateway::ready_links`].
 
 mod admission;
 mod call;
+mod congestion;
 mod home;
 mod link;
 mod notices;
@@ -30,6 +32,7 @@ use gavel_proto::{
 };
 
 use call::Call;
+use congestion::Congestion;
 pub use home::HomePolicy;
 use link::{Link, Outgoing};
 pub use stats::{Counters, LinkStats, Stats};
@@ -109,6 +112,7 @@ pub struct Gateway {
     last_tick: Duration,
     /// How late its ticks are.
     scheduling_delay: MovingAverage,
+    congestion: Congestion,
     ids: Ids,
 
     streams: streams::Streams,
@@ -155,6 +159,7 @@ impl Gateway {
             clock,
             last_tick: clock,
             scheduling_delay: MovingAverage::default(),
+            congestion: Congestion::default(),
             ids: Ids::default(),
             streams: streams::Streams::default(),
             queue: admission::AdmissionQueue::default(),
@@ -175,6 +180,7 @@ impl Gateway {
     pub fn set_time(&mut self, clock: Duration) {
         self.now += clock.saturating_sub(self.clock).min(PING_EVERY);
         self.clock = self.clock.max(clock);
+        self.streams.set_time(self.now);
     }
 
     pub fn tick(&mut self) {
@@ -183,6 +189,8 @@ impl Gateway {
         for link in self.links.values_mut() {
             link.average_delay.add(link.delay(self.now), elapsed.min(PING_EVERY));
         }
+        let answering = self.links.values().filter(|link| link.is_answering(self.now));
+        self.congestion.observe(answering.map(|link| link.queueing_delay_now(self.now)).min(), elapsed.min(PING_EVERY));
 
         self.review_home();
         let is_lost = |link: &Link| link.has_timed_out(self.now) || home::is_failing(link, &self.links, self.now);
@@ -267,7 +275,7 @@ impl Gateway {
     /// The stream's next frame, or why it has ended.
     pub fn poll_stream(&mut self, stream: StreamId) -> Poll<Result<Replies, Problem>> {
         let mut ready_for_more = Vec::new();
-        let frame = self.streams.poll(stream, |participant| ready_for_more.push(participant));
+        let frame = self.streams.poll(stream, self.congestion, |participant| ready_for_more.push(participant));
         for participant in ready_for_more {
             self.ask_for_more(participant);
         }
@@ -351,17 +359,20 @@ impl Gateway {
             streams: self.streams.greeted.len() as u32,
             delay_us: self.own_delay().as_micros().try_into().unwrap_or(u32::MAX),
             is_draining: self.drain.is_some(),
+            is_congested: self.congestion.is_congested(),
         };
         let statuses = self.links.values().filter_map(|link| link.status.as_ref());
         let newest_index = statuses.map(|status| status.applied_index).max().unwrap_or(0);
         self.counters.frames += 1;
-        Some(self.links.get_mut(&id)?.end_frame(frame, (self.ids.next(), ping), newest_index, self.now))
+        let link = self.links.get_mut(&id)?;
+        link.next_ping_at = self.now + PING_EVERY + self.congestion.urgent_frame_spacing();
+        Some(link.end_frame(frame, (self.ids.next(), ping), newest_index, self.now))
     }
 
     /// What even its best link suffers is the gateway's own doing: its processor, or its network.
     fn own_delay(&self) -> Duration {
-        let serving = self.links.values().filter(|link| link.is_serving(self.now));
-        self.scheduling_delay.get() + serving.map(Link::queueing_delay).min().unwrap_or_default()
+        let answering = self.links.values().filter(|link| link.is_answering(self.now));
+        self.scheduling_delay.get() + answering.map(Link::queueing_delay).min().unwrap_or_default()
     }
 
     fn home_link(&self) -> Option<&Link> {
@@ -378,8 +389,7 @@ impl Gateway {
 
     /// The link to the home or, without one, to any replica that answers.
     pub fn best_link(&self) -> Option<LinkId> {
-        let answers = |link: &Link| link.status.is_some() && !link.has_timed_out(self.now);
-        self.home.link.or_else(|| self.links.iter().find(|(_, link)| answers(link)).map(|(&id, _)| id))
+        self.home.link.or_else(|| self.links.iter().find(|(_, link)| link.is_answering(self.now)).map(|(&id, _)| id))
     }
 
     /// Why calls are being refused, if they are.
@@ -401,7 +411,7 @@ impl Gateway {
 
     fn review_home(&mut self) {
         let old_home = self.home.link;
-        let cause = self.home.review(&self.links, self.now);
+        let cause = self.home.review(&self.links, self.congestion.slack(), self.now);
         if let Some(cause) = cause {
             if !self.settings.is_embedded {
                 let home = self.home_link().map(|link| link.directory.replica.as_str());

@@ -6,7 +6,7 @@ use gavel_proto::{Directory, LinkPing, LinkRequest, LinkRequests, LinkStatus, Pr
 
 use crate::{
     MovingAverage,
-    tuning::{FRAMES_IN_FLIGHT, LINK_TIMEOUT, PING_EVERY},
+    tuning::{FRAMES_IN_FLIGHT, LINK_TIMEOUT},
 };
 
 /// Enough to measure a delay of a second. A replica that is further behind is measured by its oldest pings alone.
@@ -43,7 +43,7 @@ pub(crate) struct Link {
     /// The id of each frame's ping, and when it was sent.
     unacknowledged: VecDeque<(u64, Duration)>,
     unmet: VecDeque<Ping>,
-    next_ping_at: Duration,
+    pub(crate) next_ping_at: Duration,
     /// How long the oldest of the pings that were met last took, and the shortest that any has.
     last_delay: Duration,
     least_delay: Option<Duration>,
@@ -73,6 +73,11 @@ impl Link {
         }
     }
 
+    /// Whether the replica answers, if only to say that it cannot serve.
+    pub(crate) fn is_answering(&self, now: Duration) -> bool {
+        self.status.is_some() && !self.has_timed_out(now)
+    }
+
     pub(crate) fn is_serving(&self, now: Duration) -> bool {
         self.status.as_ref().is_some_and(|status| status.unavailable.is_none()) && !self.has_timed_out(now)
     }
@@ -94,6 +99,11 @@ impl Link {
     /// The part of its average delay that is not mere distance.
     pub(crate) fn queueing_delay(&self) -> Duration {
         self.average_delay.get().saturating_sub(self.least_delay.unwrap_or_default())
+    }
+
+    /// The same of its present delay.
+    pub(crate) fn queueing_delay_now(&self, now: Duration) -> Duration {
+        self.delay(now).saturating_sub(self.least_delay.unwrap_or_default())
     }
 
     pub(crate) fn take_status(&mut self, status: LinkStatus, now: Duration) {
@@ -183,7 +193,6 @@ impl Link {
         if self.unmet.len() < PINGS_TRACKED {
             self.unmet.push_back(Ping { id, sent_at: now, needs_index: newest_index });
         }
-        self.next_ping_at = now + PING_EVERY;
         LinkRequests { items: frame.items }
     }
 }

@@ -10,6 +10,11 @@ use crate::{
     tuning::{DRAIN_WITHIN, EMBEDDED_OUTAGE_NOTICE, MOVE_AFTER, MOVE_SPACING, RETRY_AFTER},
 };
 
+/// In an outage every stream tries the other gateways in vain, at a dozen packets a time, so it must do that seldom.
+const SEARCH_SPACING: Duration = MOVE_SPACING.saturating_mul(20);
+/// With the time to notice, this is what the promised 5 s leave for finding another gateway.
+const LONGEST_SEARCH_SPREAD: Duration = Duration::from_secs(3);
+
 /// Sends streams away a few at a time, so that the other gateways see no storm of connections.
 pub(crate) struct Drain {
     reason: &'static str,
@@ -21,8 +26,8 @@ pub(crate) struct Drain {
 /// Whether the gateway serves, and until when the others may not yet have seen the same change.
 ///
 /// Gateways notice the start and the end of an outage at slightly different moments, and streams that looked around
-/// just then would move for nothing. So for [`MOVE_AFTER`] after a change, a gateway neither tells its own streams that
-/// it is unavailable nor welcomes new ones. This is hysteresis, and calls are served or refused regardless.
+/// just then would move for nothing. So for [`MOVE_AFTER`] after a change, a gateway neither lets its own streams
+/// look elsewhere nor welcomes new ones. This is hysteresis, and calls are served or refused regardless.
 #[derive(Default)]
 pub(crate) struct Availability {
     is_serving: bool,
@@ -92,11 +97,21 @@ impl Gateway {
         self.home_status().is_some_and(|status| status.follows)
     }
 
+    fn what_to_tell(&self, is_unavailable: bool) -> Told {
+        let has_just_failed = !self.availability.is_serving && self.is_settling();
+        match (is_unavailable, has_just_failed) {
+            (false, _) => Told::Welcome,
+            (true, true) => Told::ProvisionallyUnavailable,
+            (true, false) => Told::Unavailable,
+        }
+    }
+
     fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
+        let told = self.what_to_tell(unavailable.is_some());
         let Some(stream) = self.streams.live(to) else { return };
         let has_participants = stream.has_participants;
         let Some(greeting) = stream.greeting.as_mut() else { return };
-        greeting.told = if unavailable.is_some() { Told::Unavailable } else { Told::Welcome };
+        greeting.told = told;
         let notice = match unavailable {
             None => Body::Welcome(Welcome {
                 cluster: self.settings.cluster.clone(),
@@ -106,9 +121,12 @@ impl Gateway {
             Some(problem) => {
                 // Shards and workers go first, since transactions and leases wait for them.
                 let rivals = if has_participants { self.streams.with_participants } else { self.streams.greeted.len() };
-                let spread = RETRY_AFTER + 2 * MOVE_SPACING * rivals as u32;
+                let spread = (RETRY_AFTER + SEARCH_SPACING * rivals as u32).min(LONGEST_SEARCH_SPREAD);
                 let problem = Problem { retry_after_ms: spread.as_millis() as u32, ..problem };
-                Body::Unavailable(Unavailable { problem: Some(problem) })
+                Body::Unavailable(Unavailable {
+                    problem: Some(problem),
+                    is_provisional: told == Told::ProvisionallyUnavailable,
+                })
             }
         };
         self.streams.send(to, id, notice);
@@ -118,9 +136,6 @@ impl Gateway {
     pub(crate) fn announce_state(&mut self, has_new_home: bool) {
         let is_serving = self.unavailable().is_none();
         self.availability.note(is_serving, self.settling_time(is_serving), self.now);
-        if !is_serving && self.is_settling() {
-            return;
-        }
         let is_home_silent = self.is_home_silent();
         let state = [is_serving, self.home_follows(), is_home_silent, self.is_settling()];
         if std::mem::replace(&mut self.announced, state) == state && !has_new_home {
@@ -132,9 +147,9 @@ impl Gateway {
             let &Greeting { leader_only, told } = stream.greeting.as_ref().expect("it has said hello");
             let unavailable = self.unavailable_to(leader_only);
             let is_news = match unavailable {
-                None if told == Told::Unavailable => !is_home_silent,
+                None if told != Told::Welcome => !is_home_silent,
                 None => must_claim,
-                Some(_) => told == Told::Welcome,
+                Some(_) => told != Told::Unavailable && told != self.what_to_tell(true),
             };
             if is_news {
                 self.tell_state(id, 0, unavailable);

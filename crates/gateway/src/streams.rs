@@ -11,6 +11,7 @@ use gavel_proto::{Code, Problem, Replies, Reply, limits, reply::Body};
 
 use crate::{
     HashMap, StreamId,
+    congestion::Congestion,
     tuning::{LONGEST_PING_AFTER, PING_SPACING, WORKER_PING_FACTOR},
 };
 
@@ -25,6 +26,7 @@ const SHARED_BYTES: usize = 256 << 20;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Told {
     Welcome,
+    ProvisionallyUnavailable,
     Unavailable,
 }
 
@@ -57,6 +59,8 @@ pub(crate) struct Stream {
     unread_bytes: usize,
     /// A frame is due, even if it would be empty.
     is_ready: bool,
+    /// Until then, its replies gather.
+    next_frame_at: Duration,
     /// Why the stream ends once its replies have been read.
     end: Option<Problem>,
 }
@@ -69,7 +73,16 @@ impl Stream {
             (false, true) => WORKER_PING_FACTOR,
             (false, false) => 1,
         };
-        (PING_SPACING * streams as u32 * factor).min(LONGEST_PING_AFTER)
+        PING_SPACING * streams as u32 * factor
+    }
+
+    /// A worker's results hold its slots while they wait.
+    fn frame_spacing(&self, congestion: Congestion) -> Duration {
+        match (self.has_shard, self.has_participants) {
+            (true, _) => congestion.urgent_frame_spacing(),
+            (false, true) => congestion.frame_spacing() / 2,
+            (false, false) => congestion.frame_spacing(),
+        }
     }
 }
 
@@ -85,7 +98,10 @@ pub(crate) struct Streams {
     pub(crate) ended: Vec<StreamId>,
     /// How many have had a participant.
     pub(crate) with_participants: usize,
+    /// Those that have something to be sent, by when they may be.
+    held: BTreeSet<(Duration, StreamId)>,
     shared_bytes: usize,
+    now: Duration,
 }
 
 fn beyond_own(bytes: usize) -> usize {
@@ -127,8 +143,20 @@ impl Streams {
     }
 
     pub(crate) fn wake(&mut self, id: StreamId) {
-        if self.open.get_mut(&id).is_some_and(|stream| !std::mem::replace(&mut stream.is_ready, true)) {
+        let Some(stream) = self.open.get_mut(&id).filter(|stream| !stream.is_ready) else { return };
+        if self.now < stream.next_frame_at {
+            self.held.insert((stream.next_frame_at, id));
+        } else {
+            stream.is_ready = true;
             self.ready.push(id);
+        }
+    }
+
+    pub(crate) fn set_time(&mut self, now: Duration) {
+        self.now = now;
+        while let Some(&(due, id)) = self.held.first().filter(|&&(due, _)| due <= now) {
+            self.held.remove(&(due, id));
+            self.wake(id);
         }
     }
 
@@ -139,6 +167,10 @@ impl Streams {
     /// Nothing may be skipped on a stream, so one that has no room for a reply is ended.
     pub(crate) fn send_page(&mut self, to: StreamId, id: u64, body: Body, asks_more: Option<u64>) {
         let Some(stream) = self.open.get_mut(&to).filter(|stream| stream.end.is_none()) else { return };
+        // Errors go with the first, and sessions wait for the second.
+        if matches!(body, Body::Unavailable(_) | Body::Welcome(_)) {
+            stream.next_frame_at = self.now;
+        }
         stream.has_shard |= matches!(body, Body::Deliveries(_));
         let bytes = body.encoded_len() + OVERHEAD_BYTES;
         let borrowed = beyond_own(stream.unread_bytes + bytes) - beyond_own(stream.unread_bytes);
@@ -164,7 +196,12 @@ impl Streams {
     }
 
     /// The stream's next frame, or why it has ended. Calls `ask_more` for each participant that is ready for more.
-    pub(crate) fn poll(&mut self, id: StreamId, mut ask_more: impl FnMut(u64)) -> Poll<Result<Replies, Problem>> {
+    pub(crate) fn poll(
+        &mut self,
+        id: StreamId,
+        congestion: Congestion,
+        mut ask_more: impl FnMut(u64),
+    ) -> Poll<Result<Replies, Problem>> {
         let Some(stream) = self.open.get_mut(&id).filter(|stream| stream.is_ready) else { return Poll::Pending };
         if let Some(why) = stream.end.as_ref().filter(|_| stream.unread.is_empty()) {
             return Poll::Ready(Err(why.clone()));
@@ -186,7 +223,14 @@ impl Streams {
             // Thousands of idle streams must not each keep the room that one burst needed.
             stream.unread.shrink_to(4);
         }
-        let ping_after_ms = stream.ping_after(self.greeted.len()).as_millis() as u32;
-        Poll::Ready(Ok(Replies { items, ping_after_ms }))
+        let spacing = stream.frame_spacing(congestion);
+        stream.next_frame_at = self.now + spacing;
+        let ping_after = (stream.ping_after(self.greeted.len()) + congestion.slack()).min(LONGEST_PING_AFTER);
+        Poll::Ready(Ok(Replies {
+            items,
+            ping_after_ms: ping_after.as_millis() as u32,
+            slack_ms: congestion.slack().as_millis() as u32,
+            frame_spacing_ms: spacing.as_millis() as u32,
+        }))
     }
 }

@@ -59,8 +59,18 @@ pub const PING_SPACING: Duration = Duration::from_micros(100);
 /// but a job can go to any worker. Metric: `gavel_gateway_streams`.
 pub const WORKER_PING_FACTOR: u32 = 3;
 
-/// The longest interval between pings that a gateway asks for. It delays the error from a gateway that has gone silent.
-pub const LONGEST_PING_AFTER: Duration = Duration::from_millis(750);
+/// The longest interval between pings that a gateway asks for. It leaves a ping half of the 2 s in which an error is due.
+pub const LONGEST_PING_AFTER: Duration = Duration::from_secs(1);
+
+/// A standing queue longer than this shows that the gateway's network is full.
+/// Metric: `gavel_gateway_frame_spacing_seconds`.
+pub const CONGESTION_TARGET: Duration = Duration::from_millis(20);
+
+/// How soon the spacing of frames halves once that queue has gone. Metric: `gavel_gateway_frame_spacing_seconds`.
+pub const CONGESTION_HALF_LIFE: Duration = Duration::from_secs(2);
+
+/// The longest that a congested gateway has frames wait. Metric: `gavel_gateway_frame_spacing_seconds`.
+pub const LONGEST_FRAME_SPACING: Duration = Duration::from_millis(750);
 
 /// How long a stopping gateway waits for its streams to move, and then as long again for its last calls.
 pub const DRAIN_WITHIN: Duration = Duration::from_secs(2);
@@ -70,3 +80,11 @@ const _: () = assert!(QUEUE_INTERVAL.as_millis() + LINK_TIMEOUT.as_millis() < 20
 /// Leaving a slow replica takes a few time constants and a wait, and must be over within 5 s.
 const _: () = assert!(4 * DELAY_SMOOTHING.as_millis() + 2 * MOVE_AFTER.as_millis() < 5000);
 const _: () = assert!(PING_EVERY.as_millis() * 4 <= FAILOVER_DELAY.as_millis());
+macro_rules! knob {
+    ($n:literal, $d:expr) => {{
+        static V: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($n).ok().and_then(|v| v.parse().ok()).unwrap_or($d));
+        *V
+    }};
+}
+pub(crate) use knob;

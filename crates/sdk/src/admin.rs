@@ -11,7 +11,7 @@ use gavel_proto::{
 };
 use tonic::Streaming;
 
-use crate::{Credentials, Grpc, Options, connection::Endpoint};
+use crate::{Credentials, Grpc, Options};
 
 /// Talks to one replica, and does not retry.
 #[derive(Clone, Debug)]
@@ -35,7 +35,8 @@ impl Admin {
 
     /// The same, for a cluster that may be secured.
     pub fn with_credentials(address: &str, timeout: Duration, credentials: &Credentials) -> Result<Self, Problem> {
-        Ok(Self(Endpoint::new(address, None, credentials)?.connect_lazily(timeout)))
+        let options = Options { credentials: credentials.clone(), ..Options::new([address]) };
+        Ok(Self(options.grpc(address, timeout)?))
     }
 
     /// The same, with the credentials and the local address of `options`.

@@ -42,6 +42,7 @@ pub struct GatewayReport {
     /// How much the gateway itself delays its traffic.
     pub delay: Duration,
     pub is_draining: bool,
+    pub is_congested: bool,
 }
 
 /// What one stream is sent at one time. Only a gateway's link gets a status or a directory.

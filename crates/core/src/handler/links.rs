@@ -204,7 +204,8 @@ impl Links {
         delays.sort_unstable();
         let median = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let slow = comparable().filter(|gateway| gateway.report.delay > 2 * median + SLOW_MARGIN);
-        let outlier = slow.map(|gateway| gateway.id.name.clone()).min();
+        let others_have_room = comparable().filter(|gateway| gateway.report.is_congested).count() <= 1;
+        let outlier = slow.map(|gateway| gateway.id.name.clone()).min().filter(|_| others_have_room);
 
         for link in self.open.values_mut() {
             if let Some(gateway) = &mut link.gateway {

@@ -5,17 +5,18 @@ use std::{pin::Pin, sync::Arc, time::Duration};
 use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, reply};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use tonic::Streaming;
 
 use super::{
     Options, StreamEvent,
     multiplexer::{Multiplexer, moving},
     planner::{Action, Need, Planner},
-    stream::{Greeted, connect},
+    stream::{Greeted, Incoming, connect},
 };
 
 /// How long a stream that was left for its silence is still read.
 const LINGER: Duration = Duration::from_secs(30);
+/// How long the calls on any other stream that was left may take to finish there.
+const FINISH_CALLS_WITHIN: Duration = Duration::from_secs(1);
 
 type Attempt = Pin<Box<dyn Future<Output = Result<Greeted, Problem>> + Send>>;
 
@@ -24,7 +25,7 @@ pub(super) struct Driver {
     pub(super) multiplexer: Arc<Multiplexer>,
     planner: Planner,
     started: Instant,
-    replies: Option<Streaming<Replies>>,
+    replies: Option<Incoming>,
     attempt: Option<Attempt>,
     lingering: Option<AbortOnDropHandle<()>>,
 }
@@ -54,11 +55,10 @@ impl Driver {
         loop {
             tokio::select! {
                 biased;
-                Some(frame) = async { Some(self.replies.as_mut()?.message().await) } => {
+                Some(frame) = async { Some(self.replies.as_mut()?.next().await) } => {
                     self.advance();
                     match frame {
-                        Ok(Some(frame)) => self.take_frame(frame),
-                        Ok(None) => self.lose_stream(Problem::new(Code::NoQuorum, "the gateway closed the stream")),
+                        Ok(frame) => self.take_frame(frame),
                         Err(status) => self.lose_stream(status.into()),
                     }
                 }
@@ -110,10 +110,9 @@ impl Driver {
             return;
         }
         self.options.report(StreamEvent::Adopted);
-        if let Some(old) = self.replies.replace(replies).filter(|_| was_silent) {
-            self.keep_reading(old);
-        }
-        self.multiplexer.replace_stream(Some(requests), self.planner.problem());
+        let last_call = self.multiplexer.replace_stream(Some(requests), self.planner.problem());
+        let old = self.replies.replace(replies);
+        self.leave(old, last_call, was_silent);
         self.take_frame(frame);
     }
 
@@ -121,7 +120,8 @@ impl Driver {
         tracing::debug!(%why, "lost the stream");
         self.planner.lose_stream(why);
         self.replies = None;
-        self.multiplexer.replace_stream(None, self.planner.problem());
+        let last_call = self.multiplexer.replace_stream(None, self.planner.problem());
+        self.multiplexer.fail_calls_through(last_call);
     }
 
     fn perform(&mut self, action: Action) {
@@ -138,26 +138,34 @@ impl Driver {
                 self.attempt = Some(Box::pin(connect(self.options.endpoint(&address), hello)));
             }
             Action::GiveUp => {
-                self.replies.take().into_iter().for_each(|old| self.keep_reading(old));
-                self.multiplexer.replace_stream(None, self.planner.problem());
+                let last_call = self.multiplexer.replace_stream(None, self.planner.problem());
+                let old = self.replies.take();
+                self.leave(old, last_call, true);
             }
         }
     }
 
-    /// A silent gateway may only have been paused, and what it sends is committed work. If its replica has been
-    /// deposed meanwhile, the participant's fence rejects that, and counts it.
-    fn keep_reading(&mut self, mut replies: Streaming<Replies>) {
-        if self.multiplexer.need() != Need::Deliveries {
-            return;
-        }
+    /// Reads the old stream for a while. A gateway that is well answers its calls, which then need not be in doubt.
+    /// A silent one may only have been paused, and what it sends is committed work. If its replica has been deposed
+    /// meanwhile, the participant's fence rejects that, and counts it.
+    fn leave(&mut self, old: Option<Incoming>, last_call: u64, is_silent: bool) {
         let multiplexer = self.multiplexer.clone();
+        if is_silent {
+            multiplexer.fail_calls_through(last_call);
+        }
+        let is_wanted = multiplexer.has_calls() || (is_silent && multiplexer.need() == Need::Deliveries);
+        let Some(mut old) = old.filter(|_| is_wanted) else { return };
         let options = self.options.clone();
-        let read = async move {
-            while let Ok(Some(frame)) = replies.message().await {
-                options.observe(&frame);
-                multiplexer.route_late(frame.items);
-            }
+        let linger = async move {
+            let read = async {
+                while let Ok(frame) = old.next().await {
+                    options.observe(&frame);
+                    multiplexer.route_late(frame.items);
+                }
+            };
+            _ = timeout(if is_silent { LINGER } else { FINISH_CALLS_WITHIN }, read).await;
+            multiplexer.fail_calls_through(last_call);
         };
-        self.lingering = Some(AbortOnDropHandle::new(tokio::spawn(async { _ = timeout(LINGER, read).await })));
+        self.lingering = Some(AbortOnDropHandle::new(tokio::spawn(linger)));
     }
 }

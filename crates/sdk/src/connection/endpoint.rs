@@ -1,18 +1,21 @@
-//! How one replica is reached: its address, and TLS if the cluster is secured.
+//! How one gateway or replica is reached: its address, and TLS if the cluster is secured.
 
 use std::{error::Error, net::IpAddr, time::Duration};
 
 use gavel_proto::{Code, Problem, TLS_NAME, gavel_client::GavelClient};
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
-use tokio::net::TcpStream;
-use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
+use tokio_rustls::TlsConnector;
 use tonic::{
     service::interceptor::InterceptedService,
     transport::{self, Channel, Uri},
 };
 use tower::{ServiceExt, service_fn, util::BoxService};
 
-use crate::Credentials;
+use crate::{Credentials, Options};
 
 const WINDOW_BYTES: u32 = 4 << 20;
 /// An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
@@ -23,21 +26,23 @@ const PROBES: u32 = 4;
 /// The generated gRPC client, with the credentials in place.
 pub type Grpc = GavelClient<InterceptedService<Channel, Credentials>>;
 
-type Connector = BoxService<Uri, TokioIo<TlsStream<TcpStream>>, Box<dyn Error + Send + Sync>>;
+/// A connection, with TLS or without.
+trait Io: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Io for T {}
+
+type Connector = BoxService<Uri, TokioIo<Box<dyn Io>>, Box<dyn Error + Send + Sync>>;
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     transport: transport::Endpoint,
     local_address: Option<IpAddr>,
+    configure_socket: fn(&TcpStream),
     credentials: Credentials,
 }
 
 impl Endpoint {
-    pub(crate) fn new(
-        address: &str,
-        local_address: Option<IpAddr>,
-        credentials: &Credentials,
-    ) -> Result<Self, Problem> {
+    pub(crate) fn new(address: &str, options: &Options) -> Result<Self, Problem> {
+        let &Options { local_address, configure_socket, ref credentials, .. } = options;
         let invalid = |why: &str| Problem::new(Code::Invalid, format!("{address:?} {why}"));
         let authority = match address.split_once("://") {
             Some(("https", _)) if !credentials.has_tls() => {
@@ -49,13 +54,9 @@ impl Endpoint {
         let transport = transport::Endpoint::from_shared(format!("http://{authority}")).ok();
         let transport = (transport.filter(|transport| transport.uri().port().is_some()))
             .ok_or_else(|| invalid("is not an address; write it as host:port"))?
-            .local_address(local_address)
-            .tcp_keepalive(Some(KEEP_ALIVE_AFTER))
-            .tcp_keepalive_interval(Some(PROBE_EVERY))
-            .tcp_keepalive_retries(Some(PROBES))
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES);
-        Ok(Self { transport, local_address, credentials: credentials.clone() })
+        Ok(Self { transport, local_address, configure_socket, credentials: credentials.clone() })
     }
 
     /// As `host:port`.
@@ -64,11 +65,7 @@ impl Endpoint {
     }
 
     pub(super) async fn connect(&self) -> Result<Grpc, transport::Error> {
-        let channel = if self.credentials.has_tls() {
-            self.transport.connect_with_connector(self.tls_connector()).await?
-        } else {
-            self.transport.connect().await?
-        };
+        let channel = self.transport.connect_with_connector(self.connector()).await?;
         Ok(GavelClient::with_interceptor(channel, self.credentials.clone()))
     }
 
@@ -78,27 +75,29 @@ impl Endpoint {
     }
 
     pub(crate) fn channel(&self, timeout: Duration) -> Channel {
-        let transport = self.transport.clone().connect_timeout(timeout).timeout(timeout);
-        if self.credentials.has_tls() {
-            transport.connect_with_connector_lazy(self.tls_connector())
-        } else {
-            transport.connect_lazy()
-        }
+        self.transport.clone().connect_timeout(timeout).timeout(timeout).connect_with_connector_lazy(self.connector())
     }
 
     /// Tonic's own would build the TLS settings anew for each endpoint, and never read the CA file again.
-    fn tls_connector(&self) -> Connector {
-        let (mut tcp, credentials) = (HttpConnector::new(), self.credentials.clone());
+    fn connector(&self) -> Connector {
+        let Self { local_address, configure_socket, credentials, .. } = self.clone();
+        let mut tcp = HttpConnector::new();
         tcp.set_nodelay(true);
-        tcp.set_local_address(self.local_address);
+        tcp.set_local_address(local_address);
         tcp.set_keepalive(Some(KEEP_ALIVE_AFTER));
         tcp.set_keepalive_interval(Some(PROBE_EVERY));
         tcp.set_keepalive_retries(Some(PROBES));
         BoxService::new(service_fn(move |uri| {
-            let (socket, config) = (tcp.clone().oneshot(uri), credentials.tls().expect("it has TLS"));
+            let connecting = tcp.clone().oneshot(uri);
+            let tls = credentials.tls().map(TlsConnector::from);
             async move {
-                let socket = socket.await?.into_inner();
-                Ok(TokioIo::new(TlsConnector::from(config).connect(TLS_NAME.try_into()?, socket).await?))
+                let socket = connecting.await?.into_inner();
+                configure_socket(&socket);
+                let io: Box<dyn Io> = match tls {
+                    Some(tls) => Box::new(tls.connect(TLS_NAME.try_into()?, socket).await?),
+                    None => Box::new(socket),
+                };
+                Ok(TokioIo::new(io))
             }
         }))
     }

@@ -1,7 +1,7 @@
 //! One stream to one gateway at a time, shared by everything in the process that wants it.
 //!
-//! The connection never repeats a message. When it moves, it fails the calls in flight and tells each
-//! participant, and they decide what to send again.
+//! The connection never repeats a message. When it moves, it fails the calls that the old stream will not answer
+//! and tells each participant, and they decide what to send again.
 
 mod driver;
 mod endpoint;
@@ -17,7 +17,7 @@ use gavel_proto::{Problem, reply, request};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
-pub(crate) use endpoint::Endpoint;
+use endpoint::Endpoint;
 pub use endpoint::Grpc;
 use multiplexer::{Multiplexer, moving};
 pub use options::{Options, StreamEvent, StreamTap, Tap};

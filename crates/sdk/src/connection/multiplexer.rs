@@ -110,15 +110,23 @@ impl Multiplexer {
         }
     }
 
-    /// Fails the calls in flight. Without a stream, `problem` says why there is none.
-    pub(super) fn replace_stream(&self, stream: Option<mpsc::Sender<Request>>, problem: Option<Problem>) {
+    /// Without a stream, `problem` says why there is none. Returns the highest id of a call on the earlier streams.
+    pub(super) fn replace_stream(&self, stream: Option<mpsc::Sender<Request>>, problem: Option<Problem>) -> u64 {
         let mut users = self.users();
         // Callers wake when their calls are dropped, and must find the service down.
         if let Some(problem) = problem {
             _ = self.service.send_replace(Err(problem));
         }
         users.stream = stream;
-        users.calls.clear();
+        users.last_id
+    }
+
+    pub(super) fn has_calls(&self) -> bool {
+        !self.users().calls.is_empty()
+    }
+
+    pub(super) fn fail_calls_through(&self, last_id: u64) {
+        self.users().calls.retain(|&id, _| id > last_id);
     }
 
     /// Tells the users why calls cannot be sent, if they cannot. Only a `Welcome` brings the service up.
@@ -162,11 +170,13 @@ impl Multiplexer {
         }
     }
 
-    /// Hands over work from a stream that was given up. It is for the participant's fence to judge.
+    /// Hands over a frame from a stream that was left. Its work is for the participant's fence to judge.
     pub(super) fn route_late(&self, replies: Vec<Reply>) {
-        let users = self.users();
+        let mut users = self.users();
         for Reply { id, body } in replies {
-            if let Some((events, event)) = users.participants.get(&id).zip(body.and_then(Event::late)) {
+            if let Some(caller) = users.calls.remove(&id) {
+                _ = body.map(|body| caller.send(body));
+            } else if let Some((events, event)) = users.participants.get(&id).zip(body.and_then(Event::late)) {
                 // The current stream brings all the same work, so nothing is lost if there is no room.
                 let _ = events.try_send(event);
             }

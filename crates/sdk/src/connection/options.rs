@@ -3,6 +3,7 @@
 use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use gavel_proto::{Problem, Replies, Reply};
+use tokio::net::TcpStream;
 
 use super::{Endpoint, Grpc};
 use crate::Credentials;
@@ -37,6 +38,8 @@ pub struct Options {
     pub keepalive_timeout: Duration,
     /// The address to connect from.
     pub local_address: Option<IpAddr>,
+    /// Called with each socket once it is connected, to set options on it.
+    pub configure_socket: fn(&TcpStream),
     pub tap: Option<Tap>,
     pub stream_tap: Option<StreamTap>,
 }
@@ -51,6 +54,7 @@ impl Options {
             leader_only: false,
             keepalive_timeout: Duration::from_millis(250),
             local_address: None,
+            configure_socket: |_| {},
             tap: None,
             stream_tap: None,
         }
@@ -75,6 +79,6 @@ impl Options {
     }
 
     pub(super) fn endpoint(&self, address: &str) -> Result<Endpoint, Problem> {
-        Endpoint::new(address, self.local_address, &self.credentials)
+        Endpoint::new(address, self)
     }
 }

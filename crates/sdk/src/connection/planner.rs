@@ -16,6 +16,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 /// That limit for a connection that nobody is waiting for, so that thousands of idle clients let the others go first.
 const IDLE_BACKOFF: Duration = Duration::from_secs(2);
+/// What that limit grows to while the gateway is unavailable, since the others then most likely are too.
+const OUTAGE_BACKOFF: Duration = Duration::from_secs(4);
 /// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
 const STABLE_AFTER: Duration = Duration::from_secs(1);
 
@@ -45,6 +47,7 @@ pub enum Action {
 struct Stream {
     gateway: String,
     unavailable: Option<Problem>,
+    is_told_to_stay: bool,
     is_told_to_go: bool,
     /// When somebody first waited after the last frame. It outlasts the wait, so that short deadlines hide no silence.
     waiting_since: Option<Duration>,
@@ -77,6 +80,8 @@ pub struct Planner {
     attempts: u32,
     /// How long the last greeting took to come.
     greeting_time: Duration,
+    /// What the last frame asked to have added to timeouts and backoffs.
+    slack: Duration,
     /// Why the latest stream or attempt was of no use.
     last_failure: String,
 }
@@ -97,6 +102,7 @@ impl Planner {
             search: None,
             attempts: 0,
             greeting_time: Duration::ZERO,
+            slack: Duration::ZERO,
             last_failure: "no gateway has answered yet; check the endpoints".into(),
         }
     }
@@ -127,6 +133,7 @@ impl Planner {
     pub fn hear(&mut self, frame: &Replies) {
         let Some(stream) = &mut self.stream else { return };
         stream.waiting_since = None;
+        self.slack = Duration::from_millis(frame.slack_ms.into()).min(SLOWEST_PING);
         stream.ping_after = Duration::from_millis(frame.ping_after_ms.into()).min(SLOWEST_PING);
         if let Some(sent_at) = stream.ping_sent_at.take() {
             stream.smoothed_round_trip = (3 * stream.smoothed_round_trip + (self.now - sent_at)) / 4;
@@ -142,7 +149,10 @@ impl Planner {
                     self.endpoints.learn(&welcome.addresses, &mut self.random);
                 }
                 Body::Addresses(notice) => self.endpoints.learn(&notice.addresses, &mut self.random),
-                Body::Unavailable(notice) => stream.unavailable = Some(notice.problem.clone().unwrap_or_default()),
+                Body::Unavailable(notice) => {
+                    stream.unavailable = Some(notice.problem.clone().unwrap_or_default());
+                    stream.is_told_to_stay = notice.is_provisional;
+                }
                 Body::GoAway(_) => stream.is_told_to_go = true,
                 _ => {}
             }
@@ -203,13 +213,14 @@ impl Planner {
         if let Some(problem) = serving.and_then(|stream| stream.unavailable.as_ref()) {
             // All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
             let spread = Duration::from_millis(problem.retry_after_ms.into()).max(FIRST_BACKOFF);
-            return doubled(spread, self.attempts, 2 * spread);
+            return doubled(spread, self.attempts, (2 * spread).max(OUTAGE_BACKOFF));
         }
         if self.stream.is_none() && self.need == Need::Nothing && !self.address.is_empty() {
             return IDLE_BACKOFF;
         }
         let after_one_round = self.attempts.checked_sub(self.endpoints.addresses().len() as u32);
-        after_one_round.map_or(Duration::ZERO, |attempts| doubled(FIRST_BACKOFF, attempts, LONGEST_BACKOFF))
+        self.slack
+            + after_one_round.map_or(Duration::ZERO, |attempts| doubled(FIRST_BACKOFF, attempts, LONGEST_BACKOFF))
     }
 
     fn longest_timeout(&self) -> Duration {
@@ -227,12 +238,14 @@ impl Planner {
 
     fn silent_at(&self) -> Option<Duration> {
         let stream = self.stream.as_ref()?;
-        let timeout = self.keepalive_timeout / 2 + 2 * stream.smoothed_round_trip;
+        let timeout = self.keepalive_timeout / 2 + self.slack + 2 * stream.smoothed_round_trip;
         Some(stream.ping_sent_at? + timeout.min(self.longest_timeout()))
     }
 
+    /// A ping that was put off has that much less time, so that a call's error is no later.
     fn give_up_at(&self) -> Option<Duration> {
-        Some(self.stream.as_ref()?.ping_sent_at? + self.longest_timeout())
+        let stream = self.stream.as_ref()?;
+        Some(stream.ping_sent_at? + self.longest_timeout() - stream.ping_after)
     }
 
     fn next_step_at(&self) -> Option<Duration> {
@@ -253,7 +266,8 @@ impl Planner {
 
     fn wants_another_gateway(&self) -> bool {
         let Some(stream) = &self.stream else { return true };
-        let may_serve_elsewhere = stream.unavailable.is_some() && self.endpoints.may_lead_elsewhere(&self.address);
+        let may_serve_elsewhere =
+            stream.unavailable.is_some() && !stream.is_told_to_stay && self.endpoints.may_lead_elsewhere(&self.address);
         self.is_silent() || stream.is_told_to_go || may_serve_elsewhere
     }
 
@@ -289,7 +303,7 @@ impl Planner {
             return Action::CancelAttempt;
         }
         let (address, failures) = self.endpoints.take_next(self.stream.as_ref().map(|_| &self.address));
-        let shortest = (3 * self.greeting_time).clamp(self.keepalive_timeout, self.longest_timeout());
+        let shortest = (3 * self.greeting_time + 2 * self.slack).clamp(self.keepalive_timeout, self.longest_timeout());
         let timeout = doubled(shortest, failures, LONGEST_TIMEOUT);
         self.attempts += 1;
         self.search = Some(Search::Attempt { address: address.clone(), since: self.now, timeout });

@@ -3,18 +3,43 @@
 use std::{
     error::Error,
     pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use gavel_proto::{Code, Hello, Problem, Replies, Request, Requests, limits, request};
 use prost::Message;
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    time::{Sleep, sleep},
+};
 use tonic::{Status, Streaming};
 
 use super::{Endpoint, multiplexer::MAX_CALLS};
 
+const LONGEST_FRAME_SPACING_MS: u32 = 1000;
+
 /// A stream, with its first frame.
-pub(super) type Greeted = (mpsc::Sender<Request>, Streaming<Replies>, Replies);
+pub(super) type Greeted = (mpsc::Sender<Request>, Incoming, Replies);
+
+/// The frames that a gateway sends on a stream.
+pub(super) struct Incoming {
+    replies: Streaming<Replies>,
+    frame_spacing_ms: Arc<AtomicU32>,
+}
+
+impl Incoming {
+    pub(super) async fn next(&mut self) -> Result<Replies, Status> {
+        let frame = self.replies.message().await?;
+        let frame = frame.ok_or_else(|| Problem::new(Code::NoQuorum, "the gateway closed the stream"))?;
+        self.frame_spacing_ms.store(frame.frame_spacing_ms.min(LONGEST_FRAME_SPACING_MS), Relaxed);
+        Ok(frame)
+    }
+}
 
 pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -> Result<Greeted, Problem> {
     let endpoint = endpoint?;
@@ -32,9 +57,12 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
     requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
     let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
-    let mut replies = client.exchange(Frames { queued, owes_ping: false }).await.map_err(refused)?.into_inner();
-    let first = replies.message().await.map_err(refused)?;
-    Ok((requests, replies, first.ok_or_else(|| refused(Status::unavailable("it closed the stream")))?))
+    let frame_spacing_ms = Arc::new(AtomicU32::new(0));
+    let frames = Frames { queued, owes_ping: false, frame_spacing_ms: frame_spacing_ms.clone(), pause: None };
+    let replies = client.exchange(frames).await.map_err(refused)?.into_inner();
+    let mut incoming = Incoming { replies, frame_spacing_ms };
+    let first = incoming.next().await.map_err(refused)?;
+    Ok((requests, incoming, first))
 }
 
 /// Sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it.
@@ -42,6 +70,9 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
 struct Frames {
     queued: mpsc::Receiver<Request>,
     owes_ping: bool,
+    /// What a congested gateway has asked for, and the wait for it since the last frame.
+    frame_spacing_ms: Arc<AtomicU32>,
+    pause: Option<Pin<Box<Sleep>>>,
 }
 
 impl tokio_stream::Stream for Frames {
@@ -50,6 +81,9 @@ impl tokio_stream::Stream for Frames {
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Requests>> {
         if std::mem::take(&mut self.owes_ping) {
             return Poll::Ready(Some(Requests::default()));
+        }
+        if let Some(pause) = &mut self.pause {
+            ready!(pause.as_mut().poll(cx));
         }
         let Some(first) = ready!(self.queued.poll_recv(cx)) else { return Poll::Ready(None) };
         let mut next = Some(first);
@@ -66,6 +100,8 @@ impl tokio_stream::Stream for Frames {
                 next = self.queued.try_recv().ok();
             }
         }
+        let spacing = Duration::from_millis(self.frame_spacing_ms.load(Relaxed).into());
+        self.pause = (!spacing.is_zero() && !items.is_empty()).then(|| Box::pin(sleep(spacing)));
         Poll::Ready(Some(Requests { items }))
     }
 }

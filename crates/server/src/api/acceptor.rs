@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeMap,
+    os::fd::{AsRawFd, BorrowedFd, RawFd},
     pin::pin,
     sync::{Arc, Mutex, MutexGuard, atomic::Ordering::Relaxed},
     time::Duration,
@@ -28,8 +29,11 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
-use super::access::{Visit, Visitor};
-use crate::{meters::METERS, trust::Trust};
+use super::{
+    LINK_PATH,
+    access::{Visit, Visitor},
+};
+use crate::{meters::METERS, tcp, trust::Trust};
 
 const RESERVED_FILES: u64 = 512;
 /// More than arrive at one replica when another fails.
@@ -159,17 +163,25 @@ impl Acceptor {
         // These fail only if the connection already has.
         let _ = socket.set_nodelay(true);
         let _ = SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE));
+        let descriptor = socket.as_raw_fd();
         let Some(trust) = &self.trust else {
-            return Box::pin(self.converse(socket, arrival)).await;
+            return Box::pin(self.converse(socket, descriptor, arrival)).await;
         };
         match Box::pin(timeout_at(introduce_by, TlsAcceptor::from(trust.current().api.clone()).accept(socket))).await {
-            Ok(Ok(stream)) => Box::pin(self.converse(Box::new(stream), arrival)).await,
+            Ok(Ok(stream)) => Box::pin(self.converse(Box::new(stream), descriptor, arrival)).await,
             Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
             Err(_) => tracing::debug!("a TLS handshake took too long"),
         }
     }
 
-    async fn converse(&self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, arrival: Arrival) {
+    /// `socket` is the descriptor that `io` owns.
+    #[allow(unsafe_code)]
+    async fn converse(
+        &self,
+        io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        socket: RawFd,
+        arrival: Arrival,
+    ) {
         let visitor = Arc::new(Visitor {
             latest: watch::Sender::default(),
             strangers_calls: self.strangers_calls.clone(),
@@ -178,6 +190,10 @@ impl Acceptor {
         });
         let mut latest = visitor.latest.subscribe();
         let answer = hyper::service::service_fn(|mut request: Request<Incoming>| {
+            if request.uri().path() == LINK_PATH {
+                // SAFETY: the connection owns the socket, and it is the connection that makes this call.
+                tcp::resend_early((&unsafe { BorrowedFd::borrow_raw(socket) }).into());
+            }
             request.extensions_mut().insert(Visit(visitor.clone()));
             self.routes.clone().oneshot(request)
         });

@@ -51,6 +51,7 @@ use service::Service;
 
 /// How long a process that has finished stays up, so that its last answers get out.
 pub(crate) const LAST_ANSWERS: Duration = Duration::from_millis(50);
+const LINK_PATH: &str = "/gavel.v1.Gavel/Link";
 /// When a gateway fails, thousands of its clients arrive here at once.
 const ACCEPT_BACKLOG: u32 = 16_384;
 /// Anybody may send one, and all that it holds is the name of a service.
@@ -160,10 +161,7 @@ fn routes(grpc: Grpc, own_routes: Router, policy: Policy) -> anyhow::Result<(Rou
         .add_service(reflection().build_v1alpha()?.max_decoding_message_size(REFLECTION_REQUEST_BYTES));
     let guard = middleware::from_fn_with_state(policy, access::guard);
     // Without the last step, each request would build its route anew.
-    Ok((
-        grpc.into_axum_router().route_service("/gavel.v1.Gavel/Link", link).merge(http).layer(guard).with_state(()),
-        reporter,
-    ))
+    Ok((grpc.into_axum_router().route_service(LINK_PATH, link).merge(http).layer(guard).with_state(()), reporter))
 }
 
 async fn report_health(reporter: HealthReporter, is_ready: impl AsyncFn() -> bool) {

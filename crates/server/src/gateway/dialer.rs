@@ -11,10 +11,11 @@ use gavel_core::Name;
 use gavel_gateway::{LinkId, tuning::LINK_TIMEOUT};
 use gavel_proto::{Code, Directory, Problem, limits};
 use gavel_sdk::{Credentials, Options};
-use tokio::{sync::watch, time::sleep};
+use tokio::{net::TcpStream, sync::watch, time::sleep};
 use tonic::transport::Channel;
 
 use super::{GatewayHandle, Link};
+use crate::tcp;
 
 /// The mean pause before connecting again to a replica that was lost.
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
@@ -58,7 +59,11 @@ impl Dialer {
         credentials: Credentials,
         local_address: Option<IpAddr>,
     ) -> Result<Arc<Self>, Problem> {
-        let options = Options { credentials, local_address, ..Options::new(replicas) };
+        let configure_socket = |socket: &TcpStream| {
+            tcp::send_bursts_at_once(socket.into());
+            tcp::resend_early(socket.into());
+        };
+        let options = Options { credentials, local_address, configure_socket, ..Options::new(replicas) };
         for address in &options.endpoints {
             options.grpc(address, LINK_TIMEOUT)?;
         }

@@ -33,9 +33,9 @@ pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem>
     Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, is_embedded: false })
 }
 
-pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining }: LinkPing) -> Request {
+pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining, is_congested }: LinkPing) -> Request {
     let delay = Duration::from_micros(delay_us.into());
-    Request::Ping(GatewayReport { is_home, streams: streams as usize, delay, is_draining })
+    Request::Ping(GatewayReport { is_home, streams: streams as usize, delay, is_draining, is_congested })
 }
 
 fn strings(names: &[Name]) -> Vec<String> {

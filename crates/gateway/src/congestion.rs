@@ -1,0 +1,65 @@
+//! Congestion control: a gateway whose own network is full has fewer, larger frames sent, both ways.
+//!
+//! Thousands of quiet streams need a packet for each item, so batches never form by themselves. Worse, a late answer
+//! brings a ping, and a late ping a new connection, so delay adds to the load that caused it (congestion collapse,
+//! RFC 896). The signal is a *standing queue*, as in CoDel: the least delay that any link had over an interval. A slow
+//! replica does not show in that. The response is one figure, the time between two frames on a stream. It doubles for
+//! as long as the queue stands, so a hiccup costs little, and otherwise it decays.
+
+use std::time::Duration;
+
+use crate::tuning::{
+    CONGESTION_HALF_LIFE, CONGESTION_TARGET, FAILOVER_DELAY, LONGEST_FRAME_SPACING, LONGEST_PING_AFTER, PING_EVERY,
+    knob,
+};
+
+/// Long enough to hold several of each link's pings.
+const INTERVAL: Duration = PING_EVERY.saturating_mul(5);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Congestion {
+    /// The least queueing delay in the current interval, and how long that interval has lasted.
+    least_delay: Option<Duration>,
+    interval: Duration,
+    spacing: Duration,
+}
+
+impl Congestion {
+    /// `delay` is the queueing delay of the best link, if any answers, `elapsed` after the last call.
+    pub(crate) fn observe(&mut self, delay: Option<Duration>, elapsed: Duration) {
+        self.least_delay = self.least_delay.into_iter().chain(delay).min();
+        self.interval += elapsed;
+        if self.interval < INTERVAL {
+            return;
+        }
+        let interval = std::mem::take(&mut self.interval);
+        let target = Duration::from_millis(knob!("TARGET", CONGESTION_TARGET.as_millis() as u64));
+        self.spacing = match self.least_delay.take() {
+            Some(standing) if standing > target => {
+                (2 * self.spacing).clamp(Duration::from_millis(knob!("FIRST", 10)), LONGEST_FRAME_SPACING)
+            }
+            _ => self
+                .spacing
+                .mul_f64(0.5f64.powf(interval.div_duration_f64(CONGESTION_HALF_LIFE * knob!("HL", 1) as u32))),
+        };
+    }
+
+    /// The least time between two frames on a client's stream, in whole milliseconds, so that it comes to an end.
+    pub(crate) fn frame_spacing(self) -> Duration {
+        Duration::from_millis(self.spacing.as_millis() as u64)
+    }
+
+    /// The same for shards, whom every transaction waits for, and for the pings on links. They are few.
+    pub(crate) fn urgent_frame_spacing(self) -> Duration {
+        self.frame_spacing().min(FAILOVER_DELAY)
+    }
+
+    /// How much later than usual an answer may be without anything having failed.
+    pub(crate) fn slack(self) -> Duration {
+        (2 * self.frame_spacing()).min(LONGEST_PING_AFTER)
+    }
+
+    pub(crate) fn is_congested(self) -> bool {
+        self.spacing > CONGESTION_TARGET
+    }
+}
