@@ -24,7 +24,7 @@ mod stats;
 mod streams;
 pub mod tuning;
 
-use std::{collections::BTreeMap, sync::Arc, task::Poll, time::Duration};
+use std::{collections::{BTreeMap, VecDeque}, sync::Arc, task::Poll, time::Duration};
 
 use gavel_proto::{
     Code, EncodedRequest, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkRequests, LinkStatus, Problem, Replies,
@@ -40,6 +40,8 @@ use tuning::{DELAY_SMOOTHING, DRAIN_WITHIN, FAILOVER_DELAY, PING_EVERY, RETRY_AF
 
 /// How often the host calls [`Gateway::tick`].
 pub const TICK: Duration = Duration::from_millis(5);
+
+const REPLICAS_REMEMBERED: usize = 16;
 
 /// For keys that the gateway chooses. The hasher is fixed, so that a simulated run follows from its seed.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
@@ -122,6 +124,8 @@ pub struct Gateway {
     /// By their ids on the home link.
     participants: BTreeMap<u64, relay::Participant>,
     links: BTreeMap<LinkId, Link>,
+    /// The least delay of each replica's last link. One that is made while the network is full cannot learn that itself.
+    least_delays: VecDeque<(String, Duration)>,
     home: home::Home,
 
     /// What streams were last told: whether there is a home, whether it follows another replica, is silent or has only
@@ -167,6 +171,7 @@ impl Gateway {
             call_bytes: 0,
             participants: BTreeMap::new(),
             links: BTreeMap::new(),
+            least_delays: VecDeque::new(),
             announced: [false; 4],
             availability: notices::Availability::default(),
             addresses: Vec::new(),
@@ -303,7 +308,10 @@ impl Gateway {
     }
 
     pub fn close_link(&mut self, link: LinkId) {
-        self.links.remove(&link);
+        if let Some(Link { directory, least_delay: Some(least_delay), .. }) = self.links.remove(&link) {
+            self.least_delays.truncate(REPLICAS_REMEMBERED - 1);
+            self.least_delays.push_front((directory.replica, least_delay));
+        }
         self.review_home();
         self.recall_calls(link);
     }
@@ -325,6 +333,10 @@ impl Gateway {
         }
         let has_changed = link.is_serving(self.now) != was_serving || directory.is_some();
         if let Some(directory) = directory {
+            if let Some(place) = self.least_delays.iter().position(|(name, _)| *name == directory.replica) {
+                let earlier = self.least_delays.remove(place).map(|(_, delay)| delay);
+                link.least_delay = link.least_delay.into_iter().chain(earlier).min();
+            }
             link.directory = directory;
         }
         // At once, because a replica that stops serving forgets its participants, however soon it serves again.

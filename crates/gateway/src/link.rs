@@ -46,7 +46,7 @@ pub(crate) struct Link {
     pub(crate) next_ping_at: Duration,
     /// How long the oldest of the pings that were met last took, and the shortest that any has.
     last_delay: Duration,
-    least_delay: Option<Duration>,
+    pub(crate) least_delay: Option<Duration>,
     pub(crate) average_delay: MovingAverage,
 }
 
