@@ -207,7 +207,7 @@ class Member:
     async def _connect(self, endpoint):
         self.crowd.count(endpoint, "dials")
         shortest = max(KEEPALIVE_S, 3 * self.answer_s + 2 * self.slack_s)
-        timeout = min(shortest * 2 ** min(self.failures[endpoint], 3), LONGEST_ATTEMPT_S)
+        timeout = min(shortest * 2 ** min(max(self.failures[endpoint], self.attempts - 2), 3), LONGEST_ATTEMPT_S)
         began, token = time.time(), self.site.token("worker" if self.worker else "client")
         found = await Exchange.open(self.site.address(endpoint), self.crowd.client.tls, token, timeout, **self.hello)
         if found:

@@ -110,7 +110,7 @@ class Exchange:
         self.heard_at, self.last_frame_was_empty = time.time(), not frame["items"]
         self.ping_after_s = min(frame["ping_after_ms"] / 1000, 1)
         self.frame_spacing_s = min(frame["frame_spacing_ms"] / 1000, 1)
-        self.slack_s = min(frame["slack_ms"] / 1000, 1)
+        self.slack_s = min(2 * self.frame_spacing_s, 1)
         for reply in frame["items"]:
             if reply["id"] == GREETING:
                 self._take_greeting(reply)

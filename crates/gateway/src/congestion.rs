@@ -38,7 +38,8 @@ impl Congestion {
             Some(standing) if standing > target => {
                 (2 * self.spacing).clamp(Duration::from_millis(knob!("FIRST", 10)), LONGEST_FRAME_SPACING)
             }
-            _ => self
+            None => self.spacing,
+            Some(_) => self
                 .spacing
                 .mul_f64(0.5f64.powf(interval.div_duration_f64(CONGESTION_HALF_LIFE * knob!("HL", 1) as u32))),
         };

@@ -76,11 +76,11 @@ impl Stream {
         PING_SPACING * streams as u32 * factor
     }
 
-    /// A worker's results hold its slots while they wait.
+    /// A worker's results hold its slots while they wait, and it must have time to move within its lease.
     fn frame_spacing(&self, congestion: Congestion) -> Duration {
         match (self.has_shard, self.has_participants) {
             (true, _) => congestion.urgent_frame_spacing(),
-            (false, true) => congestion.frame_spacing() / 2,
+            (false, true) => congestion.frame_spacing() / 3,
             (false, false) => congestion.frame_spacing(),
         }
     }
@@ -225,11 +225,10 @@ impl Streams {
         }
         let spacing = stream.frame_spacing(congestion);
         stream.next_frame_at = self.now + spacing;
-        let ping_after = (stream.ping_after(self.greeted.len()) + congestion.slack()).min(LONGEST_PING_AFTER);
+        let ping_after = (stream.ping_after(self.greeted.len()) + 2 * spacing).min(LONGEST_PING_AFTER);
         Poll::Ready(Ok(Replies {
             items,
             ping_after_ms: ping_after.as_millis() as u32,
-            slack_ms: congestion.slack().as_millis() as u32,
             frame_spacing_ms: spacing.as_millis() as u32,
         }))
     }

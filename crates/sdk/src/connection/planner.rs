@@ -80,7 +80,7 @@ pub struct Planner {
     attempts: u32,
     /// How long the last greeting took to come.
     greeting_time: Duration,
-    /// What the last frame asked to have added to timeouts and backoffs.
+    /// What is added to timeouts and backoffs, because the last frame came from a congested gateway.
     slack: Duration,
     /// Why the latest stream or attempt was of no use.
     last_failure: String,
@@ -133,7 +133,7 @@ impl Planner {
     pub fn hear(&mut self, frame: &Replies) {
         let Some(stream) = &mut self.stream else { return };
         stream.waiting_since = None;
-        self.slack = Duration::from_millis(frame.slack_ms.into()).min(SLOWEST_PING);
+        self.slack = (2 * Duration::from_millis(frame.frame_spacing_ms.into())).min(SLOWEST_PING);
         stream.ping_after = Duration::from_millis(frame.ping_after_ms.into()).min(SLOWEST_PING);
         if let Some(sent_at) = stream.ping_sent_at.take() {
             stream.smoothed_round_trip = (3 * stream.smoothed_round_trip + (self.now - sent_at)) / 4;
@@ -304,7 +304,8 @@ impl Planner {
         }
         let (address, failures) = self.endpoints.take_next(self.stream.as_ref().map(|_| &self.address));
         let shortest = (3 * self.greeting_time + 2 * self.slack).clamp(self.keepalive_timeout, self.longest_timeout());
-        let timeout = doubled(shortest, failures, LONGEST_TIMEOUT);
+        // When attempts fail everywhere, the likely cause is a storm of them, and each that is given up is wasted.
+        let timeout = doubled(shortest, failures.max(self.attempts.saturating_sub(1)), LONGEST_TIMEOUT);
         self.attempts += 1;
         self.search = Some(Search::Attempt { address: address.clone(), since: self.now, timeout });
         Action::Connect(address)
