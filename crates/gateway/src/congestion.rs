@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use crate::tuning::{
     CONGESTION_HALF_LIFE, CONGESTION_TARGET, FAILOVER_DELAY, LONGEST_FRAME_SPACING, LONGEST_PING_AFTER, PING_EVERY,
-    knob,
 };
 
 /// Long enough to hold several of each link's pings.
@@ -33,15 +32,11 @@ impl Congestion {
             return;
         }
         let interval = std::mem::take(&mut self.interval);
-        let target = Duration::from_millis(knob!("TARGET", CONGESTION_TARGET.as_millis() as u64));
-        self.spacing = match self.least_delay.take() {
-            Some(standing) if standing > target => {
-                (2 * self.spacing).clamp(Duration::from_millis(knob!("FIRST", 10)), LONGEST_FRAME_SPACING)
-            }
-            None => self.spacing,
-            Some(_) => self
-                .spacing
-                .mul_f64(0.5f64.powf(interval.div_duration_f64(CONGESTION_HALF_LIFE * knob!("HL", 1) as u32))),
+        let Some(standing_delay) = self.least_delay.take() else { return };
+        self.spacing = if standing_delay > CONGESTION_TARGET {
+            (2 * self.spacing).clamp(CONGESTION_TARGET / 2, LONGEST_FRAME_SPACING)
+        } else {
+            self.spacing.mul_f64(0.5f64.powf(interval.div_duration_f64(CONGESTION_HALF_LIFE)))
         };
     }
 
@@ -62,5 +57,49 @@ impl Congestion {
 
     pub(crate) fn is_congested(self) -> bool {
         self.spacing > CONGESTION_TARGET
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TICK;
+
+    const fn ms(millis: u64) -> Duration {
+        Duration::from_millis(millis)
+    }
+
+    fn after(mut congestion: Congestion, time: Duration, delay: impl Fn(u32) -> Option<Duration>) -> Congestion {
+        for tick in 0..time.div_duration_f64(TICK) as u32 {
+            congestion.observe(delay(tick), TICK);
+        }
+        congestion
+    }
+
+    fn congested() -> Congestion {
+        after(Congestion::default(), ms(1000), |_| Some(ms(30)))
+    }
+
+    #[test]
+    fn a_standing_queue_brings_the_longest_spacing_within_a_second() {
+        assert_eq!(congested().frame_spacing(), LONGEST_FRAME_SPACING);
+        assert_eq!(congested().urgent_frame_spacing(), FAILOVER_DELAY);
+    }
+
+    #[test]
+    fn a_queue_that_keeps_emptying_is_no_congestion() {
+        let bursts = |tick| Some(if tick % 16 == 0 { ms(1) } else { ms(80) });
+        assert_eq!(after(Congestion::default(), ms(10_000), bursts).frame_spacing(), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_hiccup_costs_little_however_long_its_queue() {
+        assert!(after(Congestion::default(), ms(200), |_| Some(ms(900))).frame_spacing() <= ms(20));
+    }
+
+    #[test]
+    fn the_spacing_ends_once_the_queue_has_gone_but_not_while_no_link_gets_through() {
+        assert_eq!(after(congested(), ms(20_000), |_| Some(ms(1))).frame_spacing(), Duration::ZERO);
+        assert_eq!(after(congested(), ms(20_000), |_| None).frame_spacing(), LONGEST_FRAME_SPACING);
     }
 }

@@ -24,7 +24,12 @@ mod stats;
 mod streams;
 pub mod tuning;
 
-use std::{collections::{BTreeMap, VecDeque}, sync::Arc, task::Poll, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    task::Poll,
+    time::Duration,
+};
 
 use gavel_proto::{
     Code, EncodedRequest, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkRequests, LinkStatus, Problem, Replies,

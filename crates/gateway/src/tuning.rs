@@ -80,11 +80,3 @@ const _: () = assert!(QUEUE_INTERVAL.as_millis() + LINK_TIMEOUT.as_millis() < 20
 /// Leaving a slow replica takes a few time constants and a wait, and must be over within 5 s.
 const _: () = assert!(4 * DELAY_SMOOTHING.as_millis() + 2 * MOVE_AFTER.as_millis() < 5000);
 const _: () = assert!(PING_EVERY.as_millis() * 4 <= FAILOVER_DELAY.as_millis());
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($n).ok().and_then(|v| v.parse().ok()).unwrap_or($d));
-        *V
-    }};
-}
-pub(crate) use knob;

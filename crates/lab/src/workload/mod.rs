@@ -25,7 +25,7 @@ const CLIENTS_THAT_BATCH: u32 = 8;
 /// The sizing rule of `docs/operations.md`.
 const MOST_CONNECTIONS_WITHOUT_GATEWAYS: u32 = 1_000;
 const CONNECTIONS_PER_GATEWAY: u32 = 3_000;
-const PACKETS_PER_OPERATION: f64 = 20.0;
+const PACKETS_PER_OPERATION: f64 = 10.0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -73,6 +73,7 @@ pub(super) fn encode(stats: &Stats, page: &mut Page) -> fmt::Result {
     page.gauge("gavel_gateway_forwarded_calls", "Calls that wait for a replica's answer.", stats.forwarded_calls as u64)?;
     page.gauge("gavel_gateway_queue_delay_seconds", "How long the oldest queued call has waited.", stats.queue_delay.as_secs_f64())?;
     page.gauge("gavel_gateway_delay_seconds", "How much the gateway itself delays its traffic.", stats.own_delay.as_secs_f64())?;
+    page.gauge("gavel_gateway_frame_spacing_seconds", "How long it has clients' frames wait, because its network is full.", stats.frame_spacing.as_secs_f64())?;
 
     let counters = &stats.counters;
     page.counter("gavel_gateway_frames", "Frames sent to replicas.", counters.frames)?;
