@@ -45,7 +45,7 @@ pub struct Pulse {
     pub echo: Option<Duration>,
     /// How long the sender's writes to its log take, on average.
     pub write_delay: Duration,
-    /// The receiver leads, and is much slower than the sender's other peers.
+    /// The receiver is much slower than the sender's other peers.
     pub finds_you_slow: bool,
 }
 

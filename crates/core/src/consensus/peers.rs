@@ -27,6 +27,8 @@ pub(super) struct Peer {
     pub(super) pulse_heard_at: Duration,
     /// How long its latest heartbeat took to bring back word of a message of ours.
     pub(super) round_trip: Duration,
+    /// The shortest of those, which is its distance.
+    pub(super) least_round_trip: Option<Duration>,
     pub(super) delay: AverageDelay,
     /// The commit index that it was last sent.
     pub(super) told_commit: Index,
@@ -105,6 +107,9 @@ impl Consensus {
         let (term, leader) = (pulse.term, pulse.leader);
         peer.pulse_heard_at = self.now;
         peer.round_trip = pulse.echo.map_or(Duration::ZERO, |echo| self.now.saturating_sub(echo));
+        if pulse.echo.is_some() {
+            peer.least_round_trip = peer.least_round_trip.into_iter().chain([peer.round_trip]).min();
+        }
         (peer.pulse, peer.pulse_written_at, peer.counts) = (Some(pulse), written_at, counts);
         if self.leader() == Some(from) && term >= self.term() && leader != Some(from) {
             self.forget_leader();
@@ -123,7 +128,7 @@ impl Consensus {
             hears_you: self.hears(to),
             echo: self.peers.get(&to).and_then(|peer| Some(peer.newest? + (self.now - peer.heard_at?))),
             write_delay: self.write_delay.0,
-            finds_you_slow: self.leader() == Some(to) && self.is_slow(to),
+            finds_you_slow: self.finds_slow(to),
         }
     }
 

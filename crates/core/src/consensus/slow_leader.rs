@@ -2,8 +2,8 @@
 //!
 //! Raft does not wait for its slowest follower, but everything waits for the leader. So each replica keeps an average
 //! of every peer's *delay*: how late its heartbeats come back, plus how long it says that its own writes take. That
-//! covers its processor, its network and its disk. A follower says in its heartbeats whether the leader's delay is far
-//! above the other peers', and a leader hands over when most followers have said so for a while.
+//! covers its processor, its network and its disk. Each heartbeat says whether its receiver's delay is far above the
+//! other peers'. A leader hands over when most have said so for a while, and any replica's gateway sends its streams away.
 
 use std::time::Duration;
 
@@ -76,15 +76,25 @@ impl Consensus {
         self.usual_delay(id).is_some_and(|usual| self.delay_of(id) > 2 * usual + SLOW_MARGIN)
     }
 
+    /// A follower's distance is not held against it, since the clients that it serves may be beside it.
+    pub(super) fn finds_slow(&self, id: ReplicaId) -> bool {
+        let follower = self.peers.get(&id).filter(|_| self.leader() != Some(id));
+        let distance = follower.and_then(|peer| peer.least_round_trip).unwrap_or_default();
+        self.usual_delay(id).is_some_and(|usual| self.delay_of(id) > distance + 2 * usual + SLOW_MARGIN)
+    }
+
+    /// Whether most of the others say that this replica is much slower than the rest.
+    pub(crate) fn is_found_slow(&self) -> bool {
+        let complains = |id: &ReplicaId| self.pulse_of(*id).is_some_and(|pulse| pulse.finds_you_slow);
+        2 * self.other_voters_in_touch().filter(complains).count() > self.other_voters_in_touch().count()
+    }
+
     fn review_reputation(&mut self) {
         if !self.is_leader() {
             self.reputation = Reputation::Unproven { since: self.now, quick_since: self.now };
             return;
         }
-        let complains = |id: &ReplicaId| self.pulse_of(*id).is_some_and(|pulse| pulse.finds_you_slow);
-        let is_slow = 2 * self.other_voters_in_touch().filter(complains).count() > self.other_voters_in_touch().count();
-
-        self.reputation = match (self.reputation, is_slow) {
+        self.reputation = match (self.reputation, self.is_found_slow()) {
             (Reputation::Unproven { since, .. }, true) if self.now > since + SLOW_LEADER_RETRY => {
                 Reputation::Slow { since }
             }

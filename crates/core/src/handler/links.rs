@@ -197,7 +197,9 @@ impl Links {
     /// Marks a gateway that is far slower than most. Only one is ever marked, so that a cause which they share cannot
     /// pile every stream onto a few. It is the first by name and not the slowest, so that every replica marks the same
     /// one, and goes on doing so.
-    pub(super) fn find_outlier(&mut self, now: Duration) {
+    ///
+    /// The embedded gateway has no other home to go to, so it is marked when this replica is slow.
+    pub(super) fn find_outlier(&mut self, is_replica_slow: bool, now: Duration) {
         let is_comparable = |gateway: &Gateway| !gateway.linked.id.is_embedded && now < gateway.heard_at + HOLD;
         let comparable = || self.states().filter(|gateway| is_comparable(gateway)).map(|gateway| &gateway.linked);
         let mut delays: Vec<_> = comparable().map(|gateway| gateway.report.delay).collect();
@@ -209,7 +211,8 @@ impl Links {
 
         for link in self.open.values_mut() {
             if let Some(gateway) = &mut link.gateway {
-                gateway.linked.is_outlier = is_comparable(gateway) && outlier.as_ref() == Some(&gateway.linked.id.name);
+                let is_named = is_comparable(gateway) && outlier.as_ref() == Some(&gateway.linked.id.name);
+                gateway.linked.is_outlier = is_named || (gateway.linked.id.is_embedded && is_replica_slow);
                 gateway.linked.is_silent = now >= gateway.heard_at + HOLD;
             }
         }

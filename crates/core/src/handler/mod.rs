@@ -175,8 +175,8 @@ impl Handler {
     }
 
     /// Compares the gateways, and tells them of any change in the cluster's addresses or its revoked tokens.
-    pub(crate) fn review_gateways(&mut self, replicas: Vec<Name>, state: &State) {
-        self.links.find_outlier(self.now);
+    pub(crate) fn review_gateways(&mut self, replicas: Vec<Name>, is_replica_slow: bool, state: &State) {
+        self.links.find_outlier(is_replica_slow, self.now);
 
         let standalone = self.gateways().filter(|gateway| !gateway.id.is_embedded && !gateway.is_silent);
         let mut gateways: Vec<_> = standalone.map(|gateway| gateway.id.address.clone()).collect();

@@ -22,7 +22,7 @@ impl Replica {
         };
         let peers: Vec<_> = self.consensus.peers().collect();
         self.reports.retain(|peer, _| peers.contains(peer));
-        self.handler.review_gateways(self.addresses(), &self.state);
+        self.handler.review_gateways(self.addresses(), self.consensus.is_found_slow(), &self.state);
         self.watch_for_standstill();
         self.take_any_shortcut(out);
         for peer in peers {

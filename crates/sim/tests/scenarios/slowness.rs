@@ -50,6 +50,26 @@ fn a_slow_follower_is_left_within_five_seconds_and_then_not_felt() {
 }
 
 #[test]
+fn a_slow_followers_own_gateway_is_drained_within_five_seconds_and_then_not_felt() {
+    for slowness in [Slowness::Processor, Slowness::Disk(ms(43)), Slowness::Link(ms(20))] {
+        for seed in 0..3 {
+            let mut world = World::calm_with_gateways(5, 0, HomePolicy::Follower, seed);
+            let leader = world.leader().expect("the world is calm");
+            let slow = (leader + 1) % 5;
+            world.attach(SHARD, slow);
+            let client = world.add_client(leader);
+            let usual = worst_wait(&mut world, client, ms(1000));
+
+            world.inject(SlowDown(slow, slowness));
+            worst_wait(&mut world, client, ms(4800));
+            let later = worst_wait(&mut world, client, ms(3000));
+            assert!(later < usual * 3 / 2, "{slowness:?} must not be felt: {later:?} against {usual:?}");
+            world.finish();
+        }
+    }
+}
+
+#[test]
 fn a_slow_gateway_is_drained_within_five_seconds_and_then_not_felt() {
     for slowness in [Slowness::Processor, Slowness::Link(ms(20))] {
         gateway_story(|world, _| {
