@@ -1,7 +1,6 @@
 """Which addresses an SDK learns from the gateways, and in what order it tries them."""
 
 import socket
-import statistics
 import time
 from collections.abc import Iterator
 
@@ -174,17 +173,14 @@ def test_addresses_that_are_out_of_reach_cost_little(
     members.listed = voids
     sdk.keepalive_timeout = None
     client = sdk.client([a, b, c])
-    assert {members.after_a_cut(client).endpoint for _ in range(3)} <= {a, b, c}
+    visited = [members.after_a_cut(client).endpoint for _ in range(3)]
+    assert set(visited) == {a, b, c}
 
-    def time_to_reach_b() -> float:
-        time.sleep(1)  # A stream must last so long to reset the backoff.
-        began = time.monotonic()
-        assert members.after_a_cut(client).endpoint == b
-        return time.monotonic() - began
-
-    members.closed = {a, c}
-    times = [time_to_reach_b() for _ in range(3)]
-    assert statistics.median(times) < 4 / 3 and max(times) < 4, times
+    # The only one that works is the one being left, which is tried last.
+    members.closed = set(visited[:2])
+    began = time.monotonic()
+    assert [members.after_a_cut(client).endpoint for _ in range(3)] == [visited[2]] * 3
+    assert time.monotonic() - began < 4
 
 
 def test_addresses_that_are_out_of_reach_do_not_hide_a_refusal(sdk: Sdk, proxy: Proxy, members: Members) -> None:

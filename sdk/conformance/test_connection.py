@@ -152,6 +152,34 @@ def test_after_go_away_it_is_served_until_it_has_moved_and_no_call_fails(sdk: Sd
     assert proxy.stream_that_read(name).gateway != old.gateway
 
 
+@pytest.mark.parametrize(("notice", "moves"), [("go_away", 1), ("unavailable", 1), ("go_away", 2)])
+def test_a_call_may_finish_on_a_stream_that_was_left(
+    sdk: Sdk, proxy: Proxy, name: str, notice: str, moves: int
+) -> None:
+    client, old = connect(sdk, proxy, name)
+    key = f"{name}-late"
+    proxy.on_reply = lambda stream, reply: [] if stream is old and reply.job.key == key else [reply]
+    late = client.send("enqueue", key=key, queue=name, payload=1)
+    answers = until("it is saved", lambda: [reply for reply in old.replies if reply.job.key == key])
+
+    def send_away(stream: Stream) -> Stream:
+        stream.inject(GO_AWAY if notice == "go_away" else unavailable())
+        return until("it has moved", lambda: None if (now := serving()) is stream else now)
+
+    def serving() -> Stream:
+        return proxy.stream_that_read(client.call("get_job", key=gavel.new_key())["key"])
+
+    time.sleep(1)  # A stream must last so long to reset the backoff.
+    stream = old
+    for _ in range(moves):
+        stream = send_away(stream)
+    moved_at = time.monotonic()
+    old.inject(*answers)
+    assert (client.answer(late)["state"], client.answer(late)["duplicate"]) == ("waiting", False)
+    assert [sent.job.key for sent in proxy.sent("submit_job")].count(key) == 1
+    assert old.until_cut() - moved_at < 3
+
+
 def test_behind_one_address_it_moves_only_when_another_gateway_answers(sdk: Sdk, proxy: Proxy, name: str) -> None:
     sdk.learns = False
     client = sdk.client(proxy.endpoints[:1])

@@ -13,13 +13,13 @@ SPREAD_MS = 500
 class Outage:
     """Every gateway says that it is unavailable, until the test has one welcome a stream."""
 
-    def __init__(self, proxy: Proxy, stream_with: str) -> None:
+    def __init__(self, proxy: Proxy, stream_with: str, spread_ms: int = SPREAD_MS) -> None:
         self._proxy = proxy
         self.stream = proxy.until_stream_with(stream_with)
         self._earlier_streams = len(proxy.streams)
         self._began = time.monotonic()
-        proxy.on_reply = lambda stream, reply: [unavailable(SPREAD_MS) if reply.HasField("welcome") else reply]
-        self.stream.inject(unavailable(SPREAD_MS))
+        proxy.on_reply = lambda stream, reply: [unavailable(spread_ms) if reply.HasField("welcome") else reply]
+        self.stream.inject(unavailable(spread_ms))
 
     def probes(self) -> list[Stream]:
         return self._proxy.streams[self._earlier_streams :]
@@ -63,6 +63,30 @@ def test_an_idle_client_probes_as_slowly(sdk: Sdk, proxy: Proxy, name: str) -> N
     outage = Outage(proxy, "job")
     time.sleep(2)
     outage.assert_calm()
+
+
+def test_probes_slow_down_however_soon_the_gateway_allows_the_first(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    sdk.client().call("enqueue", queue=name, payload=1)
+    outage = Outage(proxy, "job", spread_ms=50)
+    time.sleep(3)
+    # Seven have limits under 4 s, and chance passes the rest less than once in a million runs.
+    assert 1 <= len(outage.probes()) <= 16
+
+
+def test_it_looks_for_no_other_gateway_while_the_outage_is_provisional(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    client = sdk.client()
+    client.call("enqueue", key=name, queue=name, payload=1)
+    old = proxy.until_stream_with("job")
+    streams = len(proxy.streams)
+    old.inject(unavailable(is_provisional=True))
+    time.sleep(0.5)
+    hasty = client.call("get_job", key=name, deadline_ms=500)
+    assert (hasty.get("kind"), hasty.get("code")) == ("refused", "recovering")
+    assert len(proxy.streams) == streams
+
+    old.inject(unavailable())
+    assert client.call("get_job", key=name)["state"] == "waiting"
+    assert proxy.stream_that_read(name) is not old
 
 
 def test_new_calls_are_held_and_those_in_flight_are_still_answered(
@@ -117,6 +141,6 @@ def test_it_moves_to_the_first_gateway_that_recovers(sdk: Sdk, proxy: Proxy, nam
     recovered.append(next(endpoint for endpoint in proxy.endpoints if endpoint != old.endpoint))
     began = time.monotonic()
     assert client.answer(call)["state"] == "waiting"
-    # A round is three waits of at most 0.8 s.
+    # It is one of the next two, which come after at most 0.8 and 1.6 s.
     assert time.monotonic() - began < 5
     until("the old stream is closed", lambda: old.is_cut)

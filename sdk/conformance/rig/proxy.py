@@ -20,9 +20,9 @@ _CHANNEL_OPTIONS = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_p
 GO_AWAY = pb.Reply(go_away=pb.GoAway(reason="says the proxy"))
 
 
-def unavailable(retry_after_ms: int = 100) -> pb.Reply:
+def unavailable(retry_after_ms: int = 100, is_provisional: bool = False) -> pb.Reply:
     problem = types.Problem(code=types.CODE_RECOVERING, detail="says the proxy", retry_after_ms=retry_after_ms)
-    return pb.Reply(unavailable=pb.Unavailable(problem=problem))
+    return pb.Reply(unavailable=pb.Unavailable(problem=problem, is_provisional=is_provisional))
 
 
 class Stream:
@@ -34,8 +34,13 @@ class Stream:
         self.opened_at = time.monotonic()
         self.requests: list[pb.Request] = []
         self.pings = 0
+        self.request_frames = 0
+        self.ping_after_ms = 0
+        self.frame_spacing_ms = 0
+        """What its frames ask of the SDK, whatever the gateway's did."""
         self.replies: list[pb.Reply] = []
         self.is_cut = False
+        self._cut_at = 0.0
         self.flowing = threading.Event()
         """While it is clear, the gateway's frames pile up and the SDK hears nothing of them."""
         self.flowing.set()
@@ -46,9 +51,15 @@ class Stream:
         return [getattr(request, kind) for request in self.requests if request.WhichOneof("body") == kind]
 
     def inject(self, *replies: pb.Reply) -> None:
-        self.frames.put(pb.Replies(items=replies))
+        frame = pb.Replies(items=replies, ping_after_ms=self.ping_after_ms, frame_spacing_ms=self.frame_spacing_ms)
+        self.frames.put(frame)
+
+    def until_cut(self) -> float:
+        """Returns when that happened."""
+        return until("the stream is closed", lambda: self._cut_at)
 
     def cut(self) -> None:
+        self._cut_at = self._cut_at or time.monotonic()
         self.is_cut = True
         self.frames.put(None)
         self.flowing.set()
@@ -118,6 +129,7 @@ class Proxy:
             for frame in frames:
                 stream.requests.extend(frame.items)
                 stream.pings += not frame.items
+                stream.request_frames += bool(frame.items)
                 requests = [request for request in frame.items if self.on_request(stream, request)]
                 # A frame that has been emptied would be taken for a ping.
                 if requests or not frame.items:

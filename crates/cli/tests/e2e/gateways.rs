@@ -195,8 +195,7 @@ async fn without_a_majority_errors_come_in_time_on_the_open_connection_and_the_s
 async fn stopping_each_gateway_in_turn_reaches_no_sdk_caller() {
     let mut cluster = Cluster::start("--replicas 1 --gateways 2 --shards 2 --workers 1").await;
     let gateways = ["gateway-1", "gateway-2"];
-    // It moves by sending its calls again under the same keys, so its retries are left on.
-    let client = Client::new(connect_only_to(gateways.map(|name| cluster.http(name).0)));
+    let client = Client::new(connect_only_to(gateways.map(|name| cluster.http(name).0))).retry_for(Duration::ZERO);
     client.connection().ready().await.unwrap();
     let (done, should_stop) = (Cell::new(0), Cell::new(false));
 
@@ -216,7 +215,8 @@ async fn stopping_each_gateway_in_turn_reaches_no_sdk_caller() {
         }
         should_stop.set(true);
     };
-    // It waits through both restarts, and so must move with its stream.
+    // It waits for longer than either gateway lives, and so is the one call that must be sent again.
+    let retrying = Client::new(client.connection().clone());
     let waiting = async {
         let spec = movement("first", &[(0, 1), (1, 1)]).job(JobSpec::new("late", "").key("waited-for").delay(PATIENCE));
         client.submit_transaction(spec, TransactionWait::Applied).await.unwrap();
@@ -224,7 +224,7 @@ async fn stopping_each_gateway_in_turn_reaches_no_sdk_caller() {
             until("the restarts are over", async || should_stop.get()).await;
             client.cancel_job("waited-for").await.unwrap();
         };
-        tokio::join!(client.wait_for_job("waited-for", JobWait::Finished), cancel).0.unwrap()
+        tokio::join!(retrying.wait_for_job("waited-for", JobWait::Finished), cancel).0.unwrap()
     };
     let (_, waited_for, ()) = tokio::join!(restarts, waiting, keep_committing(&client, &done, &should_stop));
 

@@ -2,8 +2,11 @@
 
 use std::{pin::Pin, sync::Arc, time::Duration};
 
-use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, reply};
-use tokio::time::{Instant, sleep_until, timeout};
+use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, Request, reply};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep_until, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -110,9 +113,8 @@ impl Driver {
             return;
         }
         self.options.report(StreamEvent::Adopted);
-        let last_call = self.multiplexer.replace_stream(Some(requests), self.planner.problem());
-        let old = self.replies.replace(replies);
-        self.leave(old, last_call, was_silent);
+        self.leave(Some(requests), was_silent);
+        self.replies = Some(replies);
         self.take_frame(frame);
     }
 
@@ -120,8 +122,7 @@ impl Driver {
         tracing::debug!(%why, "lost the stream");
         self.planner.lose_stream(why);
         self.replies = None;
-        let last_call = self.multiplexer.replace_stream(None, self.planner.problem());
-        self.multiplexer.fail_calls_through(last_call);
+        self.leave(None, true);
     }
 
     fn perform(&mut self, action: Action) {
@@ -137,26 +138,23 @@ impl Driver {
                 };
                 self.attempt = Some(Box::pin(connect(self.options.endpoint(&address), hello)));
             }
-            Action::GiveUp => {
-                let last_call = self.multiplexer.replace_stream(None, self.planner.problem());
-                let old = self.replies.take();
-                self.leave(old, last_call, true);
-            }
+            Action::GiveUp => self.leave(None, true),
         }
     }
 
-    /// Reads the old stream for a while. A gateway that is well answers its calls, which then need not be in doubt.
-    /// A silent one may only have been paused, and what it sends is committed work. If its replica has been deposed
-    /// meanwhile, the participant's fence rejects that, and counts it.
-    fn leave(&mut self, old: Option<Incoming>, last_call: u64, is_silent: bool) {
+    /// Sends on `next` from now on, and reads the old stream for a while. A gateway that is well answers its calls,
+    /// which then need not be in doubt. A silent one may only have been paused, and what it sends is committed work.
+    /// If its replica has been deposed meanwhile, the participant's fence rejects that, and counts it.
+    fn leave(&mut self, next: Option<mpsc::Sender<Request>>, is_silent: bool) {
         let multiplexer = self.multiplexer.clone();
+        let last_call = multiplexer.replace_stream(next, self.planner.problem());
         if is_silent {
             multiplexer.fail_calls_through(last_call);
         }
-        let is_wanted = multiplexer.has_calls() || (is_silent && multiplexer.need() == Need::Deliveries);
-        let Some(mut old) = old.filter(|_| is_wanted) else { return };
+        let is_wanted = if is_silent { multiplexer.need() == Need::Deliveries } else { multiplexer.has_calls() };
+        let Some(mut old) = self.replies.take().filter(|_| is_wanted) else { return };
         let options = self.options.clone();
-        let linger = async move {
+        let linger = tokio::spawn(async move {
             let read = async {
                 while let Ok(frame) = old.next().await {
                     options.observe(&frame);
@@ -165,7 +163,10 @@ impl Driver {
             };
             _ = timeout(if is_silent { LINGER } else { FINISH_CALLS_WITHIN }, read).await;
             multiplexer.fail_calls_through(last_call);
-        };
-        self.lingering = Some(AbortOnDropHandle::new(tokio::spawn(linger)));
+        });
+        // Only the last silent stream is kept. The others end soon, and another move must not cut their calls short.
+        if is_silent {
+            self.lingering = Some(AbortOnDropHandle::new(linger));
+        }
     }
 }

@@ -19,15 +19,13 @@ pub(super) struct Endpoints {
     /// The next to be tried is first.
     known: Vec<Known>,
     learns: bool,
-    /// A learned address has just failed. They may all be out of reach from here, and must not hold up the given ones.
-    prefers_given: bool,
 }
 
 impl Endpoints {
     pub(super) fn new(mut given: Vec<String>, learns: bool, random: &mut fastrand::Rng) -> Self {
         random.shuffle(&mut given);
         let known = given.into_iter().map(|address| Known { address, is_given: true, ..Known::default() });
-        Self { known: known.collect(), learns, prefers_given: false }
+        Self { known: known.collect(), learns }
     }
 
     pub(super) fn addresses(&self) -> impl ExactSizeIterator<Item = &String> {
@@ -57,15 +55,13 @@ impl Endpoints {
     /// Puts those that are not listed after the rest, then those that failed, and the one that is being left last.
     pub(super) fn start_round(&mut self, leaving: &str) {
         self.known.sort_by_key(|known| (known.address == leaving, known.failures > 0, !known.is_listed));
-        self.prefers_given = false;
     }
 
     /// Moves the next address to the end of the round. Returns it, and how often it has failed.
     /// The current stream's address is passed over if it is listed, since it is then no balancer's.
     pub(super) fn take_next(&mut self, current: Option<&String>) -> (String, u32) {
         let is_own = |known: &Known| known.is_listed && Some(&known.address) == current;
-        let rank = |known: &Known| (is_own(known), self.prefers_given && !known.is_given);
-        let place = (0..self.known.len()).min_by_key(|&place| rank(&self.known[place])).unwrap_or(0);
+        let place = self.known.iter().position(|known| !is_own(known)).unwrap_or(0);
         self.known[place..].rotate_left(1);
         let next = self.known.last().expect("a given address is never dropped");
         (next.address.clone(), next.failures)
@@ -76,7 +72,17 @@ impl Endpoints {
         let Some(known) = self.known.iter_mut().find(|known| known.address == address) else { return };
         known.failures = if failure.is_some() { known.failures + 1 } else { 0 };
         known.refusal = failure.filter(|problem| !problem.code().is_retryable()).cloned();
-        self.prefers_given = failure.is_some() && !known.is_given;
+        if failure.is_some() && !known.is_given {
+            // The learned addresses may all be out of reach from here, and must not hold up the given ones.
+            self.known.sort_by_key(|known| !known.is_given);
+        }
+    }
+
+    /// The given addresses may all have been retired, so once one has cost a timeout, the learned ones go first.
+    pub(super) fn note_timeout(&mut self, address: &str) {
+        if self.known.iter().any(|known| known.address == address && known.is_given) {
+            self.known.sort_by_key(|known| known.is_given);
+        }
     }
 
     /// Once a gateway has taken the stream, the others may have changed their minds too, as with a new token.

@@ -78,6 +78,8 @@ pub struct Planner {
     search: Option<Search>,
     /// How many have been made since the backoff was reset.
     attempts: u32,
+    /// How many attempts of this search have run out of time.
+    timeouts: u32,
     /// How long the last greeting took to come.
     greeting_time: Duration,
     /// What is added to timeouts and backoffs, because the last frame came from a congested gateway.
@@ -101,6 +103,7 @@ impl Planner {
             opened_at: Duration::ZERO,
             search: None,
             attempts: 0,
+            timeouts: 0,
             greeting_time: Duration::ZERO,
             slack: Duration::ZERO,
             last_failure: "no gateway has answered yet; check the endpoints".into(),
@@ -291,6 +294,7 @@ impl Planner {
             if self.now >= self.opened_at + STABLE_AFTER {
                 self.attempts = 0;
             }
+            self.timeouts = 0;
             self.endpoints.start_round(&self.address);
             self.back_off();
         }
@@ -299,13 +303,15 @@ impl Planner {
 
     fn take_step(&mut self) -> Action {
         if let Some(Search::Attempt { address, .. }) = &self.search {
+            self.timeouts += 1;
+            self.endpoints.note_timeout(address);
             self.fail_attempt(no_answer(address));
             return Action::CancelAttempt;
         }
         let (address, failures) = self.endpoints.take_next(self.stream.as_ref().map(|_| &self.address));
         let shortest = (3 * self.greeting_time + 2 * self.slack).clamp(self.keepalive_timeout, self.longest_timeout());
-        // When attempts fail everywhere, the likely cause is a storm of them, and each that is given up is wasted.
-        let timeout = doubled(shortest, failures.max(self.attempts.saturating_sub(1)), LONGEST_TIMEOUT);
+        // When attempts time out everywhere, the likely cause is a storm of them, and each that is given up is wasted.
+        let timeout = doubled(shortest, failures.max(self.timeouts.saturating_sub(1)), LONGEST_TIMEOUT);
         self.attempts += 1;
         self.search = Some(Search::Attempt { address: address.clone(), since: self.now, timeout });
         Action::Connect(address)

@@ -11,8 +11,6 @@ import (
 type endpoints struct {
 	known  []*endpoint // the next to be tried is first
 	learns bool
-	// A learned address has just failed. They may all be out of reach from here, and must not hold up the given ones.
-	prefersGiven bool
 }
 
 type endpoint struct {
@@ -45,8 +43,7 @@ func (e *endpoints) learn(listed []string) {
 		return !known.isGiven && !slices.Contains(listed, known.address)
 	})
 	for _, address := range listed {
-		isKnown := slices.ContainsFunc(e.known, func(known *endpoint) bool { return known.address == address })
-		if e.learns && !isKnown && isAddress(address) {
+		if e.learns && isAddress(address) && !slices.Contains(e.addresses(), address) {
 			e.known = slices.Insert(e.known, rand.N(len(e.known)+1), &endpoint{address: address})
 		}
 	}
@@ -64,42 +61,38 @@ func (e *endpoints) mayLeadElsewhere(current string) bool {
 	})
 }
 
+// putLast moves some endpoints to the end of the round, and otherwise keeps its order.
+func (e *endpoints) putLast(isMoved func(*endpoint) bool) {
+	moved := slices.DeleteFunc(slices.Clone(e.known), func(known *endpoint) bool { return !isMoved(known) })
+	e.known = append(slices.DeleteFunc(e.known, isMoved), moved...)
+}
+
 // startRound puts those that are not listed after the rest, then those that failed, and the one that is being left last.
 func (e *endpoints) startRound(leaving string) {
-	rank := func(known *endpoint) int {
-		return penalty(known.address == leaving, known.failures > 0, !known.isListed)
-	}
-	slices.SortStableFunc(e.known, func(a, b *endpoint) int { return rank(a) - rank(b) })
-	e.prefersGiven = false
+	e.putLast(func(known *endpoint) bool { return !known.isListed })
+	e.putLast(func(known *endpoint) bool { return known.failures > 0 })
+	e.putLast(func(known *endpoint) bool { return known.address == leaving })
 }
 
 // takeNext moves the next endpoint to the end of the round, and returns it.
 // The current stream's address is passed over if it is listed, since it is then no balancer's.
 func (e *endpoints) takeNext(last string, hasStream bool) *endpoint {
-	rank := func(known *endpoint) int {
-		return penalty(hasStream && known.isListed && known.address == last, e.prefersGiven && !known.isGiven)
-	}
-	next := slices.MinFunc(e.known, func(a, b *endpoint) int { return rank(a) - rank(b) })
-	e.known = append(slices.DeleteFunc(e.known, func(known *endpoint) bool { return known == next }), next)
+	isOther := func(known *endpoint) bool { return !hasStream || !known.isListed || known.address != last }
+	next := e.known[max(slices.IndexFunc(e.known, isOther), 0)]
+	e.putLast(func(known *endpoint) bool { return known == next })
 	return next
 }
 
-// penalty is higher the earlier the first drawback that holds.
-func penalty(drawbacks ...bool) int {
-	return len(drawbacks) - slices.Index(append(drawbacks, true), true)
-}
-
-// note records how an attempt ended: with a greeting, or else with this problem.
-func (e *endpoints) note(tried *endpoint, failure *pb.Problem) {
-	e.prefersGiven = failure != nil && !tried.isGiven
-	tried.refusal = nil
-	if failure == nil {
-		tried.failures = 0
-		return
-	}
+// noteFailure records why an attempt got no greeting.
+func (e *endpoints) noteFailure(tried *endpoint, failure *pb.Problem) {
 	tried.failures++
+	tried.refusal = nil
 	if !failure.IsRetryable() {
 		tried.refusal = failure
+	}
+	if !tried.isGiven {
+		// The learned addresses may all be out of reach from here, and must not hold up the given ones.
+		e.putLast(func(known *endpoint) bool { return !known.isGiven })
 	}
 }
 

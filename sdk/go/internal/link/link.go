@@ -1,7 +1,7 @@
 // Package link keeps one stream to one gateway at a time, and moves it when another would serve it better.
 //
-// A link never repeats a message. When it moves, it fails the calls in flight and tells its participant,
-// and they decide what to send again.
+// A link never repeats a message. When it moves, it fails the calls that the old stream will not answer and tells
+// its participant, and they decide what to send again.
 package link
 
 import (
@@ -21,17 +21,17 @@ const (
 
 // A Link carries the calls of a client, or the messages of one shard or worker.
 type Link struct {
-	events chan *pb.Reply
-	wanted chan struct{} // tells the driver that somebody has begun to wait
-	cancel context.CancelFunc
-	done   chan struct{}
-	lastID atomic.Uint64
-	onward atomic.Pointer[Options]
+	events  chan *pb.Reply
+	wanted  chan struct{} // tells the driver that somebody has begun to wait
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	onward  atomic.Pointer[Options]
 
 	mu      sync.Mutex
 	stream  *stream
 	trouble *pb.Problem   // why calls cannot be sent, if they cannot
 	changed chan struct{} // closed and replaced when they can, or never will
+	lastID  uint64
 	calls   map[uint64]chan *pb.Reply
 	held    int // how many calls are waiting for a gateway that serves
 }
@@ -58,26 +58,24 @@ func open(options Options, events chan *pb.Reply) (*Link, error) {
 		events:  events,
 		wanted:  make(chan struct{}, 1),
 		cancel:  cancel,
-		done:    make(chan struct{}),
+		stream:  noStream,
 		trouble: pb.Problemf(pb.Code_CODE_NO_QUORUM, "no gateway has answered yet; check the endpoints"),
 		changed: make(chan struct{}),
+		lastID:  participantID,
 		calls:   map[uint64]chan *pb.Reply{},
 	}
-	l.lastID.Store(participantID)
 	l.onward.Store(&options)
 	known := newEndpoints(options.Endpoints, !options.FixedEndpoints)
-	plan := planner{endpoints: known, options: options, lastFailure: l.trouble.Detail}
-	go func() {
-		defer close(l.done)
-		(&driver{Link: l, planner: plan, creds: creds}).run(ctx)
-	}()
+	plan := planner{endpoints: known, options: options, stream: closed, lastFailure: l.trouble.Detail}
+	d := driver{Link: l, planner: plan, creds: creds, current: noStream, attempt: noStream}
+	l.running.Go(func() { d.run(ctx) })
 	return l, nil
 }
 
 // Close ends every stream, and fails the calls in flight.
 func (l *Link) Close() {
 	l.cancel()
-	<-l.done
+	l.running.Wait()
 }
 
 // Onward returns the options for another link to the same cluster, with what this one has learned.
@@ -97,37 +95,28 @@ func (l *Link) Send(request *pb.Request) {
 // Call waits for a gateway that serves, sends one request and waits for its reply.
 // Once the request is on its way, the only problem that the link itself reports is outcome_unknown.
 func (l *Link) Call(ctx context.Context, build func() *pb.Request) (*pb.Reply, *pb.Problem) {
-	id := l.lastID.Add(1)
-	defer l.forget(id)
-	answer, problem := l.place(ctx, id, build)
+	answer := make(chan *pb.Reply, 1)
+	s, id, problem := l.place(ctx, build, answer)
 	if problem != nil {
 		return nil, problem
 	}
-	why := "the gateway was lost before it answered"
-	select {
-	case reply, ok := <-answer:
-		if ok {
-			return reply, reply.GetProblem()
-		}
-	case <-ctx.Done():
-		why = "the wait ended with no answer"
+	failWhenDone := func(ctx context.Context, why string) (stop func() bool) {
+		return context.AfterFunc(ctx, func() {
+			unknown := pb.Problemf(pb.Code_CODE_OUTCOME_UNKNOWN, "%s; try again with the same key", why)
+			l.answer(&pb.Reply{Id: id, Body: &pb.Reply_Problem{Problem: unknown}})
+		})
 	}
-	return nil, pb.Problemf(pb.Code_CODE_OUTCOME_UNKNOWN, "%s; try again with the same key", why)
+	defer failWhenDone(s.ctx, "the gateway was lost before it answered")()
+	defer failWhenDone(ctx, "the wait ended with no answer")()
+	reply := <-answer
+	return reply, reply.GetProblem()
 }
 
-func (l *Link) forget(id uint64) {
+// place returns the stream on which it has sent the request, and the id that it gave it.
+func (l *Link) place(ctx context.Context, build func() *pb.Request, answer chan *pb.Reply) (*stream, uint64, *pb.Problem) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.calls, id)
-}
-
-func (l *Link) place(ctx context.Context, id uint64, build func() *pb.Request) (<-chan *pb.Reply, *pb.Problem) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	select {
-	case l.wanted <- struct{}{}:
-	default:
-	}
+	trySend(l.wanted, struct{}{})
 	for l.trouble.IsRetryable() && ctx.Err() == nil {
 		changed := l.changed
 		l.held++
@@ -140,19 +129,21 @@ func (l *Link) place(ctx context.Context, id uint64, build func() *pb.Request) (
 		l.held--
 	}
 	if l.trouble != nil {
-		return nil, l.trouble
+		return nil, 0, l.trouble
 	} else if ctx.Err() != nil {
-		return nil, pb.Problemf(pb.Code_CODE_NO_QUORUM, "the context ended before the request was sent")
+		return nil, 0, pb.Problemf(pb.Code_CODE_NO_QUORUM, "the context ended before the request was sent")
 	}
+	l.lastID++
 	request := build()
-	request.Id = id
-	if len(l.calls) >= maxCalls || !l.stream.send(request) {
-		return nil, pb.Problemf(pb.Code_CODE_OVERLOADED, "this client has too many calls in flight; send fewer")
+	request.Id = l.lastID
+	if len(l.calls) >= maxCalls || !trySend(l.stream.requests, request) {
+		return nil, 0, pb.Problemf(pb.Code_CODE_OVERLOADED, "this client has too many calls in flight; send fewer")
 	}
-	l.calls[id] = make(chan *pb.Reply, 1)
-	return l.calls[id], nil
+	l.calls[request.Id] = answer
+	return l.stream, request.Id, nil
 }
 
+// answer ends a call with the first reply that it is given.
 func (l *Link) answer(reply *pb.Reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -173,25 +164,14 @@ func (l *Link) currentNeed() need {
 	return needsNothing
 }
 
-// setTrouble says why calls cannot be sent, or with nil that they can.
-func (l *Link) setTrouble(trouble *pb.Problem) {
+// publish says which stream is current, and why calls cannot be sent, if they cannot.
+func (l *Link) publish(s *stream, trouble *pb.Problem) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.trouble.IsRetryable() && !trouble.IsRetryable() {
 		close(l.changed)
 		l.changed = make(chan struct{})
 	}
-	l.trouble = trouble
-}
-
-// switchTo makes a stream current, or none, and fails the calls in flight. New ones get the trouble until that is lifted.
-func (l *Link) switchTo(s *stream, trouble *pb.Problem) {
-	l.setTrouble(trouble)
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.stream = s
-	for _, caller := range l.calls {
-		close(caller)
-	}
-	clear(l.calls)
+	l.trouble = trouble
 }

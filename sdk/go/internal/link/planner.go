@@ -19,6 +19,10 @@ const (
 	longestBackoff = time.Second
 	// That limit for a link that nobody is waiting for, so that thousands of idle clients let the others go first.
 	idleBackoff = 2 * time.Second
+	// What that limit grows to while the gateway is unavailable, since the others then most likely are too.
+	outageBackoff = 4 * time.Second
+	// The most that a congested gateway can add to timeouts and backoffs.
+	mostSlack = time.Second
 	// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
 	stableAfter = time.Second
 	// A time that does not come, even when a timeout is added to it.
@@ -52,20 +56,24 @@ type planner struct {
 	options   Options
 	now       time.Duration
 	need      need
-	stream    *streamState
+	stream    streamState
 	// The address of the current stream, or of the last, and when that opened.
 	address      string
 	openedAt     time.Duration
 	search       *search
 	attempts     int           // how many have been made since the backoff was reset
+	timeouts     int           // how many attempts of this search have run out of time
+	slack        time.Duration // added to timeouts and backoffs, because the last frame came from a congested gateway
 	greetingTime time.Duration // how long the last greeting took to come
 	lastFailure  string        // why the latest stream or attempt was of no use
 }
 
 type streamState struct {
-	gateway     string
-	unavailable *pb.Problem
-	isToldToGo  bool
+	isOpen       bool
+	gateway      string
+	unavailable  *pb.Problem
+	isToldToStay bool
+	isToldToGo   bool
 	// When somebody first waited after the last frame. It outlasts the wait, so that short deadlines hide no silence.
 	waitingSince      time.Duration
 	emptyFrames       int           // how many in a row, with no call between them
@@ -73,6 +81,9 @@ type streamState struct {
 	pingSentAt        time.Duration
 	smoothedRoundTrip time.Duration
 }
+
+// closed is the state while there is no stream, in which none of a stream's timers is due.
+var closed = streamState{waitingSince: never, pingSentAt: never}
 
 // A search is making an attempt if it has a target. Otherwise it waits for a fraction of the backoff's limit.
 type search struct {
@@ -93,21 +104,18 @@ func (p *planner) advance(now time.Duration, need need) {
 	p.need = need
 }
 
-func (p *planner) noteCall() {
-	if p.stream != nil {
-		p.stream.emptyFrames = 0
-	}
-}
+func (p *planner) noteCall() { p.stream.emptyFrames = 0 }
 
 // hear takes a frame from the current stream.
 func (p *planner) hear(frame *pb.Replies) {
-	s := p.stream
+	s := &p.stream
 	if s.pingSentAt != never {
 		s.smoothedRoundTrip = (3*s.smoothedRoundTrip + p.now - s.pingSentAt) / 4
 	}
 	s.waitingSince = never
 	s.pingSentAt = never
 	s.pingAfter = min(time.Duration(frame.PingAfterMs)*time.Millisecond, slowestPing)
+	p.slack = min(2*time.Duration(frame.FrameSpacingMs)*time.Millisecond, mostSlack)
 	s.emptyFrames++
 	if len(frame.Items) > 0 || p.need != needsAnswers {
 		s.emptyFrames = 0
@@ -122,6 +130,7 @@ func (p *planner) hear(frame *pb.Replies) {
 			p.endpoints.learn(body.Addresses.Addresses)
 		case *pb.Reply_Unavailable:
 			s.unavailable = cmp.Or(body.Unavailable.Problem, &pb.Problem{Code: pb.Code_CODE_NO_QUORUM})
+			s.isToldToStay = body.Unavailable.IsProvisional
 		case *pb.Reply_GoAway:
 			s.isToldToGo = true
 		}
@@ -129,7 +138,7 @@ func (p *planner) hear(frame *pb.Replies) {
 }
 
 func (p *planner) loseStream(why *pb.Problem) {
-	p.stream = nil
+	p.stream = closed
 	p.lastFailure = why.Detail
 }
 
@@ -144,16 +153,15 @@ func (p *planner) takeGreeting(frame *pb.Replies) bool {
 		p.failAttempt(why)
 		return false
 	}
-	p.endpoints.note(p.search.target, nil)
-	takesAny := p.stream == nil || p.isSilent()
+	p.search.target.failures = 0
+	p.search.target.refusal = nil
 	isBetter := false
 	if notice := greeting.GetUnavailable(); notice != nil {
 		// As an outage ends, the backlog makes gateways late, and all of them say that they are recovering.
 		isRecovering := notice.GetProblem().GetCode() == pb.Code_CODE_RECOVERING
-		isBetter = p.stream == nil || (p.isSilent() && !isRecovering)
-	}
-	if welcome := greeting.GetWelcome(); welcome != nil {
-		isBetter = takesAny || welcome.Gateway != p.stream.gateway
+		isBetter = !p.stream.isOpen || (p.isSilent() && !isRecovering)
+	} else if welcome := greeting.GetWelcome(); welcome != nil {
+		isBetter = !p.stream.isOpen || p.isSilent() || welcome.Gateway != p.stream.gateway
 	}
 	if !isBetter {
 		p.backOff()
@@ -161,7 +169,7 @@ func (p *planner) takeGreeting(frame *pb.Replies) bool {
 	}
 	p.address = p.search.target.address
 	p.openedAt = p.now
-	p.stream = &streamState{waitingSince: never, pingSentAt: never}
+	p.stream = streamState{isOpen: true, waitingSince: never, pingSentAt: never}
 	p.search = nil
 	p.endpoints.forgetRefusals()
 	return true
@@ -169,7 +177,7 @@ func (p *planner) takeGreeting(frame *pb.Replies) bool {
 
 // failAttempt is for an attempt that got no greeting. A problem that is not retryable is that gateway's last word.
 func (p *planner) failAttempt(why *pb.Problem) {
-	p.endpoints.note(p.search.target, why)
+	p.endpoints.noteFailure(p.search.target, why)
 	p.lastFailure = why.Detail
 	p.backOff()
 }
@@ -178,16 +186,16 @@ func (p *planner) backOff() { p.search = &search{since: p.now, fraction: rand.Fl
 
 func (p *planner) backoffLimit() time.Duration {
 	switch s := p.stream; {
-	case s != nil && s.unavailable != nil && !s.isToldToGo:
+	case s.unavailable != nil && !s.isToldToGo:
 		// All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
 		spread := max(time.Duration(s.unavailable.RetryAfterMs)*time.Millisecond, firstBackoff)
-		return doubled(spread, p.attempts, 2*spread)
-	case s == nil && p.need == needsNothing && p.address != "":
+		return doubled(spread, p.attempts, max(2*spread, outageBackoff))
+	case !s.isOpen && p.need == needsNothing && p.address != "":
 		return idleBackoff
 	case p.attempts < len(p.endpoints.known):
-		return 0
+		return p.slack
 	}
-	return doubled(firstBackoff, p.attempts-len(p.endpoints.known), longestBackoff)
+	return p.slack + doubled(firstBackoff, p.attempts-len(p.endpoints.known), longestBackoff)
 }
 
 func (p *planner) longestTimeout() time.Duration {
@@ -195,7 +203,7 @@ func (p *planner) longestTimeout() time.Duration {
 }
 
 func (p *planner) pingAt() time.Duration {
-	if p.stream == nil || p.stream.pingSentAt != never {
+	if p.stream.pingSentAt != never {
 		return never
 	}
 	doublings := p.stream.emptyFrames
@@ -207,17 +215,13 @@ func (p *planner) pingAt() time.Duration {
 }
 
 func (p *planner) silentAt() time.Duration {
-	if p.stream == nil {
-		return never
-	}
-	return p.stream.pingSentAt + min(p.options.KeepaliveTimeout/2+2*p.stream.smoothedRoundTrip, p.longestTimeout())
+	timeout := p.options.KeepaliveTimeout/2 + p.slack + 2*p.stream.smoothedRoundTrip
+	return p.stream.pingSentAt + min(timeout, p.longestTimeout())
 }
 
+// giveUpAt leaves a ping that was put off that much less time, so that a call's error is no later.
 func (p *planner) giveUpAt() time.Duration {
-	if p.stream == nil {
-		return never
-	}
-	return p.stream.pingSentAt + p.longestTimeout()
+	return p.stream.pingSentAt + p.longestTimeout() - p.stream.pingAfter
 }
 
 func (p *planner) nextStepAt() time.Duration {
@@ -230,21 +234,16 @@ func (p *planner) nextStepAt() time.Duration {
 }
 
 // isSilent is false for a stream that is unavailable, which would gain nothing by moving to another like it.
-func (p *planner) isSilent() bool {
-	return p.stream != nil && p.stream.unavailable == nil && p.now >= p.silentAt()
-}
+func (p *planner) isSilent() bool { return p.stream.unavailable == nil && p.now >= p.silentAt() }
 
 func (p *planner) wantsAnotherGateway() bool {
-	if p.stream == nil {
-		return true
-	}
-	mayServeElsewhere := p.stream.unavailable != nil && p.endpoints.mayLeadElsewhere(p.address)
-	return p.stream.isToldToGo || p.isSilent() || mayServeElsewhere
+	mayServeElsewhere := p.stream.unavailable != nil && !p.stream.isToldToStay && p.endpoints.mayLeadElsewhere(p.address)
+	return !p.stream.isOpen || p.stream.isToldToGo || p.isSilent() || mayServeElsewhere
 }
 
 // poll returns the next thing to do. Call it until there is none.
 func (p *planner) poll() action {
-	if p.stream != nil && p.need != needsNothing {
+	if p.stream.isOpen && p.need != needsNothing {
 		p.stream.waitingSince = min(p.stream.waitingSince, p.now)
 	}
 	switch {
@@ -268,6 +267,7 @@ func (p *planner) goOnSearching() action {
 		if p.now >= p.openedAt+stableAfter {
 			p.attempts = 0
 		}
+		p.timeouts = 0
 		p.endpoints.startRound(p.address)
 		p.backOff()
 	}
@@ -275,13 +275,20 @@ func (p *planner) goOnSearching() action {
 		return doNothing
 	}
 	if p.search.target != nil {
+		p.timeouts++
+		if p.search.target.isGiven {
+			// The given addresses may all have been retired, and must not hold up the learned ones.
+			p.endpoints.putLast(func(known *endpoint) bool { return known.isGiven })
+		}
 		p.failAttempt(unreachable(p.search.target.address, "it does not answer"))
 		return doCancelAttempt
 	}
-	target := p.endpoints.takeNext(p.address, p.stream != nil)
-	shortest := min(max(3*p.greetingTime, p.options.KeepaliveTimeout), p.longestTimeout())
+	target := p.endpoints.takeNext(p.address, p.stream.isOpen)
+	shortest := min(max(3*p.greetingTime+2*p.slack, p.options.KeepaliveTimeout), p.longestTimeout())
+	// When attempts time out everywhere, the likely cause is a storm of them, and each that is given up is wasted.
+	timeout := doubled(shortest, max(target.failures, p.timeouts-1), longestTimeout)
 	p.attempts++
-	p.search = &search{since: p.now, target: target, timeout: doubled(shortest, target.failures, longestTimeout)}
+	p.search = &search{since: p.now, target: target, timeout: timeout}
 	return doConnect
 }
 
@@ -296,7 +303,7 @@ func (p *planner) wakeAt() time.Duration {
 
 // problem is why calls cannot be sent now, if they cannot. One that is not retryable is final.
 func (p *planner) problem() *pb.Problem {
-	if p.stream != nil {
+	if p.stream.isOpen {
 		return p.stream.unavailable
 	}
 	return cmp.Or(p.endpoints.finalRefusal(), &pb.Problem{Code: pb.Code_CODE_NO_QUORUM, Detail: p.lastFailure})
@@ -304,8 +311,5 @@ func (p *planner) problem() *pb.Problem {
 
 // doubled is first doubled so many times, but not beyond most, unless it began there.
 func doubled(first time.Duration, times int, most time.Duration) time.Duration {
-	for ; times > 0 && 0 < first && first < most; times-- {
-		first = min(2*first, most)
-	}
-	return first
+	return max(min(first<<min(times, 10), most), first)
 }

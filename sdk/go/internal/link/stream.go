@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,8 +18,9 @@ import (
 const (
 	exchangeMethod = "/gavel.v1.Gavel/Exchange"
 	// A frame is closed once it is this big.
-	frameTargetBytes = 256 << 10
-	maxUnsent        = 1 << 14
+	frameTargetBytes    = 256 << 10
+	maxUnsent           = 1 << 14
+	longestFrameSpacing = time.Second
 )
 
 // LargestRequest leaves room in a frame for the items before it.
@@ -26,16 +28,21 @@ const LargestRequest = pb.FrameBytes - 2*frameTargetBytes
 
 // A stream is one Exchange call, on a connection of its own to one gateway.
 type stream struct {
-	requests chan *pb.Request // nil stands for a ping
-	frames   chan *pb.Replies // closed when the stream has ended
-	ending   *pb.Problem      // why, once frames is closed
-	cancel   context.CancelFunc
+	requests       chan *pb.Request // nil stands for a ping
+	frames         chan *pb.Replies // closed when the stream has ended
+	ending         *pb.Problem      // why, once frames is closed
+	frameSpacingMs atomic.Uint32    // how long a congested gateway wants between two frames of requests
+	ctx            context.Context  // ends when the stream is closed, and the calls in flight on it fail then
+	close          context.CancelFunc
 }
+
+// noStream stands in for a stream when there is none. It brings no frame, and has room for no request.
+var noStream = &stream{close: func() {}}
 
 // dial starts to open a stream. If that fails, the stream ends.
 func dial(ctx context.Context, address string, creds credentials, hello *pb.Hello) *stream {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &stream{requests: make(chan *pb.Request, maxUnsent), frames: make(chan *pb.Replies), cancel: cancel}
+	s := &stream{requests: make(chan *pb.Request, maxUnsent), frames: make(chan *pb.Replies), ctx: ctx, close: cancel}
 	s.requests <- &pb.Request{Body: &pb.Request_Hello{Hello: hello}}
 	go func() {
 		defer close(s.frames)
@@ -76,6 +83,7 @@ func (s *stream) run(ctx context.Context, address string, creds credentials) err
 		if err := call.RecvMsg(frame); err != nil {
 			return err
 		}
+		s.frameSpacingMs.Store(frame.FrameSpacingMs)
 		select {
 		case s.frames <- frame:
 		case <-ctx.Done():
@@ -106,36 +114,24 @@ func (s *stream) write(ctx context.Context, call grpc.ClientStream) {
 			_ = call.SendMsg(frame)
 			frame = new(pb.Requests)
 			size = 0
+			time.Sleep(min(time.Duration(s.frameSpacingMs.Load())*time.Millisecond, longestFrameSpacing))
 		}
 	}
 }
 
-// send reports whether there was room for the request.
-func (s *stream) send(request *pb.Request) bool {
+// sendOrClose is for a message that must not be lost while the stream goes on.
+func (s *stream) sendOrClose(request *pb.Request) {
+	if !trySend(s.requests, request) {
+		s.close()
+	}
+}
+
+// trySend reports whether there was room for the value.
+func trySend[T any](to chan<- T, value T) bool {
 	select {
-	case s.requests <- request:
+	case to <- value:
 		return true
 	default:
 		return false
-	}
-}
-
-// sendOrClose is for a message that must not be lost while the stream goes on. Like those below, it allows a nil stream.
-func (s *stream) sendOrClose(request *pb.Request) {
-	if s != nil && !s.send(request) {
-		s.cancel()
-	}
-}
-
-func (s *stream) incoming() <-chan *pb.Replies {
-	if s == nil {
-		return nil
-	}
-	return s.frames
-}
-
-func (s *stream) close() {
-	if s != nil {
-		s.cancel()
 	}
 }

@@ -136,9 +136,12 @@ type Replies struct {
 	// There are none in the answer to a ping, if there is nothing else to say.
 	Items []*Reply `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// Do not ping sooner than this after you start to wait. It grows with the gateway's streams, to cap what pings cost it.
-	PingAfterMs   uint32 `protobuf:"varint,6,opt,name=ping_after_ms,json=pingAfterMs,proto3" json:"ping_after_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PingAfterMs uint32 `protobuf:"varint,6,opt,name=ping_after_ms,json=pingAfterMs,proto3" json:"ping_after_ms,omitempty"`
+	// The gateway's network is full. Let this long pass between two frames of requests, so that they are fewer and larger,
+	// and add twice as much to timeouts and backoffs, so that late answers do not bring more traffic.
+	FrameSpacingMs uint32 `protobuf:"varint,7,opt,name=frame_spacing_ms,json=frameSpacingMs,proto3" json:"frame_spacing_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Replies) Reset() {
@@ -181,6 +184,13 @@ func (x *Replies) GetItems() []*Reply {
 func (x *Replies) GetPingAfterMs() uint32 {
 	if x != nil {
 		return x.PingAfterMs
+	}
+	return 0
+}
+
+func (x *Replies) GetFrameSpacingMs() uint32 {
+	if x != nil {
+		return x.FrameSpacingMs
 	}
 	return 0
 }
@@ -830,7 +840,9 @@ func (x *Addresses) GetAddresses() []string {
 type Unavailable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Spread your first attempt at another gateway over its retry_after_ms.
-	Problem       *Problem `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem *Problem `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The other gateways may only be later to notice, so look for none until this is said again without the flag.
+	IsProvisional bool `protobuf:"varint,2,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +882,13 @@ func (x *Unavailable) GetProblem() *Problem {
 		return x.Problem
 	}
 	return nil
+}
+
+func (x *Unavailable) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
 }
 
 // The gateway is stopping, or is slow. It goes on serving while you find another.
@@ -2151,10 +2170,11 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\n" +
 	"\x17gavel/v1/exchange.proto\x12\bgavel.v1\x1a\x14gavel/v1/types.proto\"3\n" +
 	"\bRequests\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.gavel.v1.RequestR\x05items\"Z\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.gavel.v1.RequestR\x05items\"\x84\x01\n" +
 	"\aReplies\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.gavel.v1.ReplyR\x05items\x12\"\n" +
-	"\rping_after_ms\x18\x06 \x01(\rR\vpingAfterMsJ\x04\b\x02\x10\x06\"\xb8\x05\n" +
+	"\rping_after_ms\x18\x06 \x01(\rR\vpingAfterMs\x12(\n" +
+	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMsJ\x04\b\x02\x10\x06\"\xb8\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +
@@ -2201,9 +2221,10 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\")\n" +
 	"\tAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\":\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"a\n" +
 	"\vUnavailable\x12+\n" +
-	"\aproblem\x18\x01 \x01(\v2\x11.gavel.v1.ProblemR\aproblem\" \n" +
+	"\aproblem\x18\x01 \x01(\v2\x11.gavel.v1.ProblemR\aproblem\x12%\n" +
+	"\x0eis_provisional\x18\x02 \x01(\bR\risProvisional\" \n" +
 	"\x06GoAway\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"\x95\x01\n" +
 	"\x05Claim\x12\x12\n" +

@@ -17,7 +17,11 @@ fn welcome(gateway: &str, listed: &[&str]) -> Replies {
 
 fn unavailable(retry_after_ms: u32) -> Replies {
     let problem = Problem { retry_after_ms, ..Problem::new(Code::NoQuorum, "no quorum") };
-    frame(Body::Unavailable(Unavailable { problem: Some(problem) }))
+    frame(Body::Unavailable(Unavailable { problem: Some(problem), is_provisional: false }))
+}
+
+fn congested(frame_spacing_ms: u32) -> Replies {
+    Replies { frame_spacing_ms, ..Replies::default() }
 }
 
 fn broken() -> Problem {
@@ -135,7 +139,8 @@ fn a_silent_gateway_is_left_after_the_keepalive_timeout() {
 
 #[test]
 fn a_silent_gateway_is_not_left_for_one_that_is_recovering_until_it_is_given_up() {
-    let recovering = frame(Body::Unavailable(Unavailable { problem: Some(Problem::new(Code::Recovering, "")) }));
+    let problem = Some(Problem::new(Code::Recovering, ""));
+    let recovering = frame(Body::Unavailable(Unavailable { problem, is_provisional: false }));
     let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
     rig.next();
     rig.next_attempt();
@@ -240,11 +245,11 @@ fn an_outage_moves_nothing_and_is_probed_as_slowly_as_the_gateway_asks() {
     let mut total = Duration::ZERO;
     for attempt in 0..200 {
         let (wait, _) = rig.next_attempt();
-        assert!(wait <= ms(1000 << attempt.min(3)));
+        assert!(wait <= ms(1000 << attempt.min(2)));
         assert!(!rig.greet(&unavailable(1000)));
         total += wait;
     }
-    assert!(total > 200 * ms(3500));
+    assert!(total > 200 * ms(1750));
 
     rig.planner.hear(&welcome(&first, &[]));
     assert_eq!(rig.planner.problem(), None);
@@ -396,5 +401,125 @@ fn a_ping_waits_as_long_as_the_gateway_asks_within_a_limit() {
         let (mut rig, _) = Rig::connected(&["a:1"], Need::Deliveries, 1);
         rig.planner.hear(&Replies { ping_after_ms: asked, ..Replies::default() });
         assert_eq!(rig.next(), (ms(waited), Action::Ping));
+    }
+}
+
+#[test]
+fn a_ping_that_is_put_off_does_not_put_off_giving_up() {
+    for asked in [600, 60_000] {
+        let (mut rig, _) = Rig::connected(&["a"], Need::Deliveries, 0);
+        rig.planner.hear(&Replies { ping_after_ms: asked, ..Replies::default() });
+        let heard_at = rig.now;
+        while rig.next().1 != Action::GiveUp {}
+        assert_eq!(rig.now, heard_at + ms(2000));
+    }
+}
+
+#[test]
+fn a_congested_gateway_may_be_silent_for_longer_until_its_next_frame() {
+    for (spacings, slack) in [(&[100][..], 200), (&[60_000], 1000), (&[100, 0], 0)] {
+        let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
+        spacings.iter().for_each(|&spacing| rig.planner.hear(&congested(spacing)));
+        assert_eq!(rig.next(), (ms(125), Action::Ping));
+        rig.pass(ms(125 + slack - 1));
+        assert!(!rig.planner.is_silent());
+        rig.pass(ms(1));
+        assert!(rig.planner.is_silent());
+    }
+}
+
+#[test]
+fn the_slack_outlasts_its_stream_to_spread_attempts_out_and_give_them_longer() {
+    let mut waits = Vec::new();
+    for seed in 0..200 {
+        let (mut rig, _) = Rig::connected(&["a", "b"], Need::Answers, seed);
+        rig.planner.hear(&congested(200));
+        rig.planner.lose_stream(broken());
+        waits.push(rig.next_attempt().0);
+        assert_eq!(rig.next(), (ms(800), Action::CancelAttempt));
+    }
+    assert!(*waits.iter().min().unwrap() < ms(40));
+    assert!((ms(360)..=ms(400)).contains(waits.iter().max().unwrap()));
+}
+
+#[test]
+fn a_provisional_outage_holds_calls_and_starts_no_search_unless_it_is_told_to_go() {
+    let provisional = frame(Body::Unavailable(Unavailable { problem: Some(broken()), is_provisional: true }));
+    for notice in [unavailable(100), frame(Body::GoAway(GoAway::default()))] {
+        let (mut rig, _) = Rig::connected(&["a", "b"], Need::Nothing, 0);
+        rig.planner.hear(&provisional);
+        assert_eq!(rig.planner.problem(), Some(broken()));
+        assert!(rig.is_idle());
+        rig.planner.hear(&notice);
+        assert!(rig.next_attempt().0 <= ms(100));
+    }
+}
+
+#[test]
+fn the_backoff_in_an_outage_grows_to_four_seconds_or_twice_what_was_asked() {
+    for (asked, limits) in [(500, [500, 1000, 2000, 4000, 4000]), (3000, [3000, 6000, 6000, 6000, 6000])] {
+        let mut longest = [Duration::ZERO; 5];
+        for seed in 0..200 {
+            let (mut rig, _) = Rig::connected(&["a", "b"], Need::Nothing, seed);
+            rig.planner.hear(&unavailable(asked));
+            for longest in &mut longest {
+                *longest = rig.next_attempt().0.max(*longest);
+                assert!(!rig.greet(&unavailable(asked)));
+            }
+        }
+        for (longest, limit) in longest.iter().zip(limits.map(ms)) {
+            assert!((limit * 9 / 10..=limit).contains(longest), "{longest:?} of {limit:?}");
+        }
+    }
+}
+
+#[test]
+fn timeouts_at_any_address_lengthen_the_later_attempts_of_that_search_alone() {
+    let mut rig = Rig::new(&["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"], Need::Answers, 0);
+    for _ in 0..2 {
+        rig.next_attempt();
+        rig.planner.fail_attempt(broken());
+    }
+    for timeout in [250, 250, 500, 1000, 2000, 2000] {
+        rig.next_attempt();
+        assert_eq!(rig.next(), (ms(timeout), Action::CancelAttempt));
+    }
+    rig.next_attempt();
+    assert!(rig.greet(&welcome("a", &[])));
+    rig.planner.lose_stream(broken());
+    rig.next_attempt();
+    assert_eq!(rig.next(), (ms(250), Action::CancelAttempt));
+}
+
+#[test]
+fn learned_addresses_that_never_answer_cost_one_timeout_before_every_given_one_is_tried() {
+    for seed in 0..50 {
+        let (mut rig, first) = Rig::connected(&["a", "b", "c"], Need::Answers, seed);
+        rig.planner.hear(&welcome(&first, &["x", "y", "z"]));
+        rig.planner.lose_stream(broken());
+        assert!(["x", "y", "z"].contains(&&*rig.next_attempt().1));
+        assert_eq!(rig.next(), (ms(250), Action::CancelAttempt));
+        for _ in 0..2 {
+            assert!(["a", "b", "c"].contains(&&*rig.next_attempt().1));
+            rig.planner.fail_attempt(broken());
+        }
+        assert_eq!(rig.next_attempt(), (Duration::ZERO, first));
+    }
+}
+
+#[test]
+fn given_addresses_that_never_answer_cost_one_timeout_before_the_next_learned_one() {
+    for seed in 0..50 {
+        let (mut rig, first) = Rig::connected(&["a", "b", "c"], Need::Answers, seed);
+        rig.planner.hear(&welcome(&first, &["x", "y", "z"]));
+        rig.planner.lose_stream(broken());
+        let mut tried = Vec::new();
+        for _ in 0..6 {
+            tried.push(rig.next_attempt().1);
+            assert_eq!(rig.next().1, Action::CancelAttempt);
+        }
+        assert!(tried.chunks(2).all(|pair| ["x", "y", "z"].contains(&&*pair[0])), "{tried:?}");
+        tried.sort();
+        assert_eq!(tried, ["a", "b", "c", "x", "y", "z"]);
     }
 }

@@ -34,8 +34,6 @@ class Endpoints:
         self._learns = learns
         self._known = [Endpoint(address, is_given=True) for address in RANDOM.sample(given, len(given))]
         """The next to be tried is first."""
-        self._prefers_given = False
-        """A learned address has just failed. They may all be out of reach, and must not hold up the given ones."""
 
     def addresses(self) -> list[str]:
         return [known.address for known in self._known]
@@ -56,18 +54,17 @@ class Endpoints:
     def start_round(self, leaving: str) -> None:
         """Puts those that are not listed after the rest, then those that failed, and last the one being left."""
         self._known.sort(key=lambda known: (known.address == leaving, known.failures > 0, not known.is_listed))
-        self._prefers_given = False
+
+    def put_first(self, given: bool) -> None:
+        """Moves all the given addresses, or all the learned ones, to the front of the round."""
+        self._known.sort(key=lambda known: known.is_given != given)
 
     def take_next(self, current: str | None) -> Endpoint:
         """Moves the next endpoint to the end of the round, and returns it.
 
         The current stream's address is passed over if it is listed, since it is then no balancer's.
         """
-
-        def rank(known: Endpoint) -> tuple[bool, bool]:
-            return known.is_listed and known.address == current, self._prefers_given and not known.is_given
-
-        endpoint = min(self._known, key=rank)
+        endpoint = min(self._known, key=lambda known: known.is_listed and known.address == current)
         self._known.remove(endpoint)
         self._known.append(endpoint)
         return endpoint
@@ -76,7 +73,9 @@ class Endpoints:
         """Records how an attempt ended: with a greeting, or else with this error."""
         tried.failures = tried.failures + 1 if failure else 0
         tried.refusal = failure if failure and not _wire.is_retryable(failure) else None
-        self._prefers_given = failure is not None and not tried.is_given
+        if failure and not tried.is_given:
+            # The learned addresses may all be out of reach from here, and must not hold up the given ones.
+            self.put_first(given=True)
 
     def forget_refusals(self) -> None:
         """Once a gateway has taken the stream, the others may have changed their minds too, as with a new token."""

@@ -19,6 +19,8 @@ from .stream import Stream
 
 _PARTICIPANT_ID = 1
 _MAX_CALLS = 1 << 17
+_FINISH_CALLS_WITHIN = 1.0
+"""How long the calls on a stream that was left, and is not silent, may take to finish there."""
 _WARN_AFTER_FAILURES = 3
 """How many attempts at one address must fail before a participant with no stream logs a warning."""
 
@@ -38,8 +40,8 @@ class Participant(Protocol):
 class Link:
     """Carries a client's calls, or one worker's messages.
 
-    It never repeats a message. When it moves, it fails the calls in flight and tells its participant, and they decide
-    what to send again.
+    It never repeats a message. When it moves, it fails the calls that the old stream will not answer and tells its
+    participant, and they decide what to send again.
     """
 
     def __init__(self, options: Options, participant: Participant | None = None) -> None:
@@ -48,11 +50,12 @@ class Link:
         self._planner = Planner(options)
         self._participant = participant
         self._ids = itertools.count(_PARTICIPANT_ID + 1)
-        self._calls: dict[int, asyncio.Future[pb.Reply | None]] = {}
         self._held = 0
         """How many calls have yet to be sent."""
         self._stream: Stream | None = None
         self._attempt: Stream | None = None
+        self._finishing: set[Stream] = set()
+        """The streams that it has just left, and still reads for the answers to their calls."""
         self._timer: asyncio.TimerHandle | None = None
         self._is_settled = asyncio.Event()
         """Calls can be sent now, or never will be."""
@@ -86,6 +89,8 @@ class Link:
         self._cancel_timer()
         self._cancel_attempt()
         self._replace_stream(None)
+        for stream in list(self._finishing):
+            self._stop_reading(stream)
 
     def send(self, request: pb.Request) -> None:
         """A participant's message is either sent or followed by a `Welcome`, never just dropped."""
@@ -107,7 +112,7 @@ class Link:
         try:
             return await self._exchange(stream, request, deadline)
         finally:
-            self._calls.pop(request.id, None)
+            stream.calls.pop(request.id, None)
 
     async def _serving_stream(self, deadline: float) -> Stream:
         now = asyncio.get_running_loop().time
@@ -122,11 +127,11 @@ class Link:
         return self._stream
 
     async def _exchange(self, stream: Stream, request: pb.Request, deadline: float) -> pb.Reply:
-        if len(self._calls) >= _MAX_CALLS or not stream.send(request):
+        if len(stream.calls) >= _MAX_CALLS or not stream.send(request):
             raise Unavailable("overloaded", "this client has too many calls in flight; send fewer")
         loop = asyncio.get_running_loop()
         answer: asyncio.Future[pb.Reply | None] = loop.create_future()
-        self._calls[request.id] = answer
+        stream.calls[request.id] = answer
         await asyncio.wait([answer], timeout=deadline - loop.time())
         if not answer.done():
             raise OutcomeUnknown("outcome_unknown", "the deadline passed with no answer; try again with the same key")
@@ -137,7 +142,7 @@ class Link:
         return reply
 
     def _advance(self) -> None:
-        need = Need.ANSWERS if self._held or self._calls else Need.NOTHING
+        need = Need.ANSWERS if self._held or (self._stream and self._stream.calls) else Need.NOTHING
         self._planner.advance(asyncio.get_running_loop().time(), Need.DELIVERIES if self._participant else need)
 
     def _perform(self, action: Action | Endpoint) -> None:
@@ -169,26 +174,32 @@ class Link:
                 self._planner.lose_stream(news)
                 self._replace_stream(None)
             else:
-                self._take_frame(news)
+                self._take_frame(stream, news)
+        elif isinstance(news, Error):
+            self._stop_reading(stream)
+        else:
+            for reply in news.items:
+                stream.answer(reply)
         self.poll()
 
     def _end_attempt(self, stream: Stream, news: pb.Replies | Error) -> None:
+        was_silent = self._planner.is_silent()
         if isinstance(news, Error):
             self._planner.fail_attempt(news)
         elif self._planner.take_greeting(news):
             self._attempt = None
-            self._replace_stream(stream)
+            self._replace_stream(stream, lets_calls_finish=not was_silent)
         self._cancel_attempt()
 
-    def _take_frame(self, frame: pb.Replies) -> None:
+    def _take_frame(self, stream: Stream, frame: pb.Replies) -> None:
         self._planner.hear(frame)
         for reply in frame.items:
             if reply.id == 0:
                 self._take_notice(reply)
             elif reply.id == _PARTICIPANT_ID and self._participant:
                 self._participant.receive(reply)
-            elif answer := self._calls.pop(reply.id, None):
-                answer.set_result(reply)
+            else:
+                stream.answer(reply)
 
     def _take_notice(self, notice: pb.Reply) -> None:
         onward = copy.copy(self.onward)
@@ -213,10 +224,15 @@ class Link:
             self._attempt.close()
         self._attempt = None
 
-    def _replace_stream(self, stream: Stream | None) -> None:
-        if self._stream:
+    def _replace_stream(self, stream: Stream | None, lets_calls_finish: bool = False) -> None:
+        if self._stream and self._stream.calls and lets_calls_finish:
+            self._finishing.add(self._stream)
+            asyncio.get_running_loop().call_later(_FINISH_CALLS_WITHIN, self._stop_reading, self._stream)
+        elif self._stream:
             self._stream.close()
         self._stream = stream
-        for answer in self._calls.values():
-            answer.set_result(None)
-        self._calls.clear()
+
+    def _stop_reading(self, stream: Stream) -> None:
+        if stream in self._finishing:
+            self._finishing.remove(stream)
+            stream.close()

@@ -22,6 +22,9 @@ _LONGEST_BACKOFF = 1.0
 """The range of the limit on the random wait before an attempt (exponential backoff with full jitter)."""
 _IDLE_BACKOFF = 2.0
 """That limit for a link that nobody is waiting for, so that thousands of idle clients let the others go first."""
+_OUTAGE_BACKOFF = 4.0
+"""What that limit grows to while the gateway is unavailable, since the others then most likely are too."""
+_MOST_SLACK = 1.0
 _STABLE_AFTER = 1.0
 """How long a stream must last to reset the backoff, or gateways that drop each one would be called in a tight loop."""
 _MOST_DOUBLINGS = 16
@@ -50,6 +53,7 @@ class Action(Enum):
 class _Stream:
     gateway: str = ""
     unavailable: Error | None = None
+    is_told_to_stay: bool = False
     is_told_to_go: bool = False
     waiting_since: float = inf
     """When somebody first waited after the last frame. It outlasts the wait, so short deadlines hide no silence."""
@@ -89,6 +93,10 @@ class Planner:
         self.endpoints = Endpoints(options.endpoints, learns=not options.fixed_endpoints)
         self._attempts = 0
         """How many have been made since the backoff was reset."""
+        self._timeouts = 0
+        """How many attempts of this search have run out of time."""
+        self._slack = 0.0
+        """What is added to timeouts and backoffs, because the last frame came from a congested gateway."""
         self._keepalive_timeout = options.keepalive_timeout
         self._longest_timeout = max(_LONGEST_TIMEOUT, options.keepalive_timeout)
         self._now = 0.0
@@ -129,6 +137,7 @@ class Planner:
         stream.waiting_since = inf
         stream.ping_sent_at = inf
         stream.ping_after = min(frame.ping_after_ms / 1000, _SLOWEST_PING)
+        self._slack = min(2 * frame.frame_spacing_ms / 1000, _MOST_SLACK)
         is_long_wait = not frame.items and self._need is Need.ANSWERS
         stream.empty_frames = stream.empty_frames + 1 if is_long_wait else 0
 
@@ -142,6 +151,7 @@ class Planner:
                     self.endpoints.learn(notice.addresses.addresses)
                 case "unavailable":
                     stream.unavailable = _wire.error(notice.unavailable.problem)
+                    stream.is_told_to_stay = notice.unavailable.is_provisional
                 case "go_away":
                     stream.is_told_to_go = True
 
@@ -158,7 +168,7 @@ class Planner:
             self.fail_attempt(_wire.error(greeting.problem))
             return False
         self.endpoints.note(self._search.target, None)
-        if self._stream and not self._is_silent():
+        if self._stream and not self.is_silent():
             is_better = greeting.HasField("welcome") and greeting.welcome.gateway != self._stream.gateway
         elif self._stream and greeting.HasField("unavailable"):
             # As an outage ends, the backlog makes gateways late, and all of them say that they are recovering.
@@ -199,6 +209,7 @@ class Planner:
         if self._search is None:
             if self._now >= self._opened_at + _STABLE_AFTER:
                 self._attempts = 0
+            self._timeouts = 0
             self.endpoints.start_round(self._address)
             self._back_off()
         return self._take_step() if self._now >= self._next_step_at() else None
@@ -218,17 +229,24 @@ class Planner:
         stream = self._stream
         if stream is None:
             return True
-        may_serve_elsewhere = stream.unavailable is not None and self.endpoints.may_lead_elsewhere(self._address)
-        return stream.is_told_to_go or self._is_silent() or may_serve_elsewhere
+        may_leave = stream.unavailable is not None and not stream.is_told_to_stay
+        may_serve_elsewhere = may_leave and self.endpoints.may_lead_elsewhere(self._address)
+        return stream.is_told_to_go or self.is_silent() or may_serve_elsewhere
 
     def _take_step(self) -> Action | Endpoint:
         if isinstance(self._search, _Attempt):
+            self._timeouts += 1
+            if self._search.target.is_given:
+                # The given addresses may all have been retired, and must not hold up the learned ones.
+                self.endpoints.put_first(given=False)
             self.fail_attempt(unreachable(self._search.target.address))
             return Action.CANCEL_ATTEMPT
         target = self.endpoints.take_next(self._address if self._stream else None)
-        shortest = min(max(3 * self._greeting_time, self._keepalive_timeout), self._longest_timeout)
+        shortest = min(max(3 * self._greeting_time + 2 * self._slack, self._keepalive_timeout), self._longest_timeout)
+        # When attempts time out everywhere, the likely cause is a storm of them, and each that is given up is wasted.
+        doublings = max(target.failures, self._timeouts - 1)
         self._attempts += 1
-        self._search = _Attempt(self._now, target, _doubled(shortest, target.failures, _LONGEST_TIMEOUT))
+        self._search = _Attempt(self._now, target, _doubled(shortest, doublings, _LONGEST_TIMEOUT))
         return target
 
     def _back_off(self) -> None:
@@ -239,11 +257,11 @@ class Planner:
         if stream and stream.unavailable and not stream.is_told_to_go:
             # All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
             spread = max(stream.unavailable.retry_after, _FIRST_BACKOFF)
-            return _doubled(spread, self._attempts, 2 * spread)
+            return _doubled(spread, self._attempts, max(2 * spread, _OUTAGE_BACKOFF))
         if stream is None and self._need is Need.NOTHING and self._address:
             return _IDLE_BACKOFF
         after_one_round = self._attempts - len(self.endpoints.addresses())
-        return 0 if after_one_round < 0 else _doubled(_FIRST_BACKOFF, after_one_round, _LONGEST_BACKOFF)
+        return self._slack + (0 if after_one_round < 0 else _doubled(_FIRST_BACKOFF, after_one_round, _LONGEST_BACKOFF))
 
     def _next_step_at(self) -> float:
         if isinstance(self._search, _Attempt):
@@ -261,12 +279,13 @@ class Planner:
     def _silent_at(self) -> float:
         if self._stream is None:
             return inf
-        timeout = self._keepalive_timeout / 2 + 2 * self._stream.smoothed_round_trip
+        timeout = self._keepalive_timeout / 2 + self._slack + 2 * self._stream.smoothed_round_trip
         return self._stream.ping_sent_at + min(timeout, self._longest_timeout)
 
-    def _is_silent(self) -> bool:
+    def is_silent(self) -> bool:
         """Never for a stream that is unavailable, which would gain nothing by moving to another like it."""
         return self._stream is not None and self._stream.unavailable is None and self._now >= self._silent_at()
 
     def _give_up_at(self) -> float:
-        return self._stream.ping_sent_at + self._longest_timeout if self._stream else inf
+        """A ping that was put off has that much less time, so that a call's error is no later."""
+        return self._stream.ping_sent_at + self._longest_timeout - self._stream.ping_after if self._stream else inf

@@ -13,6 +13,7 @@ from .planner import unreachable
 
 _FRAME_TARGET_BYTES = 256 << 10
 _MAX_UNSENT = 1 << 14
+_LONGEST_FRAME_SPACING = 1.0
 LARGEST_REQUEST = _wire.FRAME_BYTES - 2 * _FRAME_TARGET_BYTES
 """Leaves room in a frame for the items before it."""
 
@@ -44,7 +45,11 @@ class Stream:
         on_news: Callable[["Stream", pb.Replies | Error], None],
     ) -> None:
         self.address = address
+        self.calls: dict[int, asyncio.Future[pb.Reply | None]] = {}
+        """Those in flight. Each gets None if the stream is closed first."""
         self._on_news = on_news
+        self._frame_spacing = 0.0
+        """How long a congested gateway wants between two frames of requests."""
         self._unsent: asyncio.Queue[pb.Request | None] = asyncio.Queue(_MAX_UNSENT)
         ca, token = credentials._read_files()
         self._channel = _connect(address, ca)
@@ -67,11 +72,19 @@ class Stream:
             task.cancel()
         self._call.cancel()
         _thread.spawn(self._channel.close())
+        for answer in self.calls.values():
+            answer.set_result(None)
+        self.calls.clear()
+
+    def answer(self, reply: pb.Reply) -> None:
+        if answer := self.calls.pop(reply.id, None):
+            answer.set_result(reply)
 
     async def _read(self) -> None:
         ending: Error = unreachable(self.address, "it closed the stream")
         try:
             while isinstance(frame := await self._call.read(), pb.Replies):
+                self._frame_spacing = min(frame.frame_spacing_ms / 1000, _LONGEST_FRAME_SPACING)
                 self._on_news(self, frame)
         except grpc.aio.AioRpcError as error:
             ending = unreachable(self.address, error.details())
@@ -95,5 +108,7 @@ class Stream:
                     await self._call.write(pb.Requests(items=items))
                     items = []
                     size = 0
+                    if self._frame_spacing:
+                        await asyncio.sleep(self._frame_spacing)
         except (grpc.aio.BaseError, asyncio.InvalidStateError):
             return  # The call has ended, which the reader sees.

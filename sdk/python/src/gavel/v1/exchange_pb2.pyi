@@ -14,12 +14,14 @@ class Requests(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ("items", "ping_after_ms")
+    __slots__ = ("items", "ping_after_ms", "frame_spacing_ms")
     ITEMS_FIELD_NUMBER: _ClassVar[int]
     PING_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
+    FRAME_SPACING_MS_FIELD_NUMBER: _ClassVar[int]
     items: _containers.RepeatedCompositeFieldContainer[Reply]
     ping_after_ms: int
-    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., ping_after_ms: _Optional[int] = ...) -> None: ...
+    frame_spacing_ms: int
+    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., ping_after_ms: _Optional[int] = ..., frame_spacing_ms: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory")
@@ -104,10 +106,12 @@ class Addresses(_message.Message):
     def __init__(self, addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Unavailable(_message.Message):
-    __slots__ = ("problem",)
+    __slots__ = ("problem", "is_provisional")
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    IS_PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
     problem: _types_pb2.Problem
-    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ...) -> None: ...
+    is_provisional: bool
+    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., is_provisional: bool = ...) -> None: ...
 
 class GoAway(_message.Message):
     __slots__ = ("reason",)
