@@ -10,5 +10,5 @@ These two are new, and were altered after they first failed.
 
 | test | what it demanded | now | why |
 | --- | --- | --- | --- |
-| `gateways::stopping_each_gateway_in_turn_reaches_no_sdk_caller` | no error for a client with retries turned off | no error with the default retries, and no call over 5 s; a waiting HTTP call, which nothing retries, must get its answer | **weaker in one respect:** a client with retries off does get `outcome_unknown`, because resending is how an SDK moves. The HTTP call is what tells a graceful stop from a kill |
+| `gateways::stopping_each_gateway_in_turn_reaches_no_sdk_caller` | no error for a client with retries turned off | the same, and no call over 5 s; a waiting HTTP call, which nothing retries, must get its answer | it ran with retries for a time, and now has them off. Only the one wait that outlives both gateways has them on, as it cannot end well without being sent again |
 | `security::links::calls_far_beyond_the_window_are_refused` | the first answer is `overloaded`, with the followers paused | the same, with `--failure-timeout 3s` | the pause is only there to stop calls being saved. The leader stepped down first, so the window was never tested |

@@ -23,8 +23,14 @@ The proxy used to ask for 2 s of patience, so that a slow machine moved no strea
 | addresses: `an_idle_client_follows…`, `with_fixed_endpoints…`, `a_move_that_comes_with_the_welcome…`, `…do_not_hide_a_refusal` | | nearly the same names | the same demands, with `GoAway`, `Addresses` or a cut in place of `Leave` |
 | addresses: `one_endpoint_is_enough_to_be_moved`, `two_spellings_are_one_replica` | learned addresses are used, and evenly | `one_endpoint_however_it_is_spelled_is_enough_to_go_round_all` | as even, over 6 moves where there were 12 |
 | addresses: `dead_endpoints_do_not_slow_a_failover` | three failovers in 5 s | the same | the same limit, and no dead endpoint may be tried at all |
-| addresses: `addresses_that_are_out_of_reach_cost_little` | three failovers in 4 s, past 12 silent addresses | the same | **Looser:** the limit is 4/3 s for the median, with a second between failovers, and it need not visit all three given addresses. Each silent address now costs 250 ms once, as attempts are made one at a time |
+| addresses: `addresses_that_are_out_of_reach_cost_little` | three failovers in 4 s, past 12 silent addresses | the same | it was eased for a time, and again demands three failovers in 4 s with no rests, after visiting all three given addresses. There is no `MoveTo` to send it to the one that stays open, so that is the one visited last |
 | worker: `a_stale_epoch_is_rejected_on_the_current_stream_and_on_an_abandoned_one` | no forged job starts; work on the old stream is done | the same | no forged job starts. **Looser:** the real job also comes on the current stream, since reading the old one is optional |
 | worker: `a_move_for_balance_neither_stops_a_job…` | | `a_move_neither_stops_a_job…` | the same, with `GoAway` |
 
 test_gateways.py is new: a paused gateway, a change of home, a lost quorum and a rolling restart, with real processes.
+
+## With congestion control
+
+| test | what it demanded | now | why it is no weaker |
+| --- | --- | --- | --- |
+| planner: `an_outage_moves_nothing_and_is_probed_as_slowly…` | waits of up to 8 s, and a mean above 3.5 s | up to 4 s, and a mean above 1.75 s | **it allows twice the probes,** because the protocol's limit is 4 s. The upper bound is tighter, and `the_backoff_in_an_outage_grows…` checks each limit from both sides |

@@ -48,4 +48,4 @@ Items 3, 4 and 7 are missing from the authors' lists of changed tests, and items
 
 ## Since the review
 
-Item 5 has been restored as it asks. The other eleven concern only the gateways, and are one reason why [those are not in use yet](gateways.md).
+Items 5, 9 and 10 have been restored as they ask. The other nine concern only the gateways, and are one reason why [those are not in use yet](gateways.md).
