@@ -44,7 +44,7 @@ and a process that is told to die with its parent dies with that thread.
 
 | | before | after | with congestion control, and calls that finish on the old stream |
 | --- | --: | --: | --: |
-| Rust | 919, 846 | 833, 709 | 901, 781 |
+| Rust | 919, 846 | 833, 709 | 902, 782 |
 | Go | 1,032, 907 | 822, 700 | 824, 702 |
 | Python | 556, 527 | 489, 460 | 538, 509 |
 

@@ -174,9 +174,10 @@ impl Multiplexer {
     pub(super) fn route_late(&self, replies: Vec<Reply>) {
         let mut users = self.users();
         for Reply { id, body } in replies {
+            let Some(body) = body else { continue };
             if let Some(caller) = users.calls.remove(&id) {
-                _ = body.map(|body| caller.send(body));
-            } else if let Some((events, event)) = users.participants.get(&id).zip(body.and_then(Event::late)) {
+                _ = caller.send(body);
+            } else if let Some((events, event)) = users.participants.get(&id).zip(Event::late(body)) {
                 // The current stream brings all the same work, so nothing is lost if there is no room.
                 let _ = events.try_send(event);
             }
