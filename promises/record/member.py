@@ -175,7 +175,7 @@ class Member:
         if stream and stream.unavailable and not stream.go_away_at:
             retry_after_s = stream.unavailable.get("problem", {}).get("retry_after_ms", 0) / 1000
             spread_s = max(retry_after_s, FIRST_BACKOFF_S)
-            return min(spread_s * 2 ** min(self.attempts, 8), max(2 * spread_s, 4))
+            return min(spread_s * 2 ** min(self.attempts, 8), 2 * spread_s)
         if self.attempts < len(self.round):
             return self.slack_s
         return self.slack_s + min(FIRST_BACKOFF_S * 2 ** min(self.attempts - len(self.round), 8), LONGEST_BACKOFF_S)

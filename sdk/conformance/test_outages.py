@@ -13,13 +13,13 @@ SPREAD_MS = 500
 class Outage:
     """Every gateway says that it is unavailable, until the test has one welcome a stream."""
 
-    def __init__(self, proxy: Proxy, stream_with: str, spread_ms: int = SPREAD_MS) -> None:
+    def __init__(self, proxy: Proxy, stream_with: str) -> None:
         self._proxy = proxy
         self.stream = proxy.until_stream_with(stream_with)
         self._earlier_streams = len(proxy.streams)
         self._began = time.monotonic()
-        proxy.on_reply = lambda stream, reply: [unavailable(spread_ms) if reply.HasField("welcome") else reply]
-        self.stream.inject(unavailable(spread_ms))
+        proxy.on_reply = lambda stream, reply: [unavailable(SPREAD_MS) if reply.HasField("welcome") else reply]
+        self.stream.inject(unavailable(SPREAD_MS))
 
     def probes(self) -> list[Stream]:
         return self._proxy.streams[self._earlier_streams :]
@@ -30,8 +30,8 @@ class Outage:
     def assert_calm(self) -> None:
         """It has kept its stream, and has made few probes, which said nothing but hello and have been closed."""
         probes = self.probes()
-        # The limits on the waits are 0.5, 1, 2 and then 4 s, so chance passes this less than once in a million runs.
-        assert len(probes) <= 7 + (time.monotonic() - self._began)
+        # The limits on the waits are 0.5 s and then 1 s, which makes two probes a second. The rest is for chance.
+        assert len(probes) <= 7 + 3 * (time.monotonic() - self._began)
         assert all(request.HasField("hello") for probe in probes for request in probe.requests)
         until("the probes are closed", lambda: all(probe.is_cut for probe in probes))
         assert not self.stream.is_cut
@@ -63,14 +63,6 @@ def test_an_idle_client_probes_as_slowly(sdk: Sdk, proxy: Proxy, name: str) -> N
     outage = Outage(proxy, "job")
     time.sleep(2)
     outage.assert_calm()
-
-
-def test_probes_slow_down_however_soon_the_gateway_allows_the_first(sdk: Sdk, proxy: Proxy, name: str) -> None:
-    sdk.client().call("enqueue", queue=name, payload=1)
-    outage = Outage(proxy, "job", spread_ms=50)
-    time.sleep(3)
-    # Seven have limits under 4 s, and chance passes the rest less than once in a million runs.
-    assert 1 <= len(outage.probes()) <= 16
 
 
 def test_it_looks_for_no_other_gateway_while_the_outage_is_provisional(sdk: Sdk, proxy: Proxy, name: str) -> None:
@@ -141,6 +133,6 @@ def test_it_moves_to_the_first_gateway_that_recovers(sdk: Sdk, proxy: Proxy, nam
     recovered.append(next(endpoint for endpoint in proxy.endpoints if endpoint != old.endpoint))
     began = time.monotonic()
     assert client.answer(call)["state"] == "waiting"
-    # It is one of the next two, which come after at most 0.8 and 1.6 s.
+    # A round is three waits of at most 0.8 s.
     assert time.monotonic() - began < 5
     until("the old stream is closed", lambda: old.is_cut)

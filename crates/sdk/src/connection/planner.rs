@@ -16,8 +16,6 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 /// That limit for a connection that nobody is waiting for, so that thousands of idle clients let the others go first.
 const IDLE_BACKOFF: Duration = Duration::from_secs(2);
-/// What that limit grows to while the gateway is unavailable, since the others then most likely are too.
-const OUTAGE_BACKOFF: Duration = Duration::from_secs(4);
 /// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
 const STABLE_AFTER: Duration = Duration::from_secs(1);
 
@@ -216,7 +214,7 @@ impl Planner {
         if let Some(problem) = serving.and_then(|stream| stream.unavailable.as_ref()) {
             // All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
             let spread = Duration::from_millis(problem.retry_after_ms.into()).max(FIRST_BACKOFF);
-            return doubled(spread, self.attempts, (2 * spread).max(OUTAGE_BACKOFF));
+            return doubled(spread, self.attempts, 2 * spread);
         }
         if self.stream.is_none() && self.need == Need::Nothing && !self.address.is_empty() {
             return IDLE_BACKOFF;

@@ -19,8 +19,6 @@ const (
 	longestBackoff = time.Second
 	// That limit for a link that nobody is waiting for, so that thousands of idle clients let the others go first.
 	idleBackoff = 2 * time.Second
-	// What that limit grows to while the gateway is unavailable, since the others then most likely are too.
-	outageBackoff = 4 * time.Second
 	// The most that a congested gateway can add to timeouts and backoffs.
 	mostSlack = time.Second
 	// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
@@ -189,7 +187,7 @@ func (p *planner) backoffLimit() time.Duration {
 	case s.unavailable != nil && !s.isToldToGo:
 		// All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
 		spread := max(time.Duration(s.unavailable.RetryAfterMs)*time.Millisecond, firstBackoff)
-		return doubled(spread, p.attempts, max(2*spread, outageBackoff))
+		return doubled(spread, p.attempts, 2*spread)
 	case !s.isOpen && p.need == needsNothing && p.address != "":
 		return idleBackoff
 	case p.attempts < len(p.endpoints.known):

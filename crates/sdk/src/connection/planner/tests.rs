@@ -245,11 +245,11 @@ fn an_outage_moves_nothing_and_is_probed_as_slowly_as_the_gateway_asks() {
     let mut total = Duration::ZERO;
     for attempt in 0..200 {
         let (wait, _) = rig.next_attempt();
-        assert!(wait <= ms(1000 << attempt.min(2)));
+        assert!(wait <= ms(1000 << attempt.min(1)));
         assert!(!rig.greet(&unavailable(1000)));
         total += wait;
     }
-    assert!(total > 200 * ms(1750));
+    assert!(total > 200 * ms(875));
 
     rig.planner.hear(&welcome(&first, &[]));
     assert_eq!(rig.planner.problem(), None);
@@ -456,8 +456,8 @@ fn a_provisional_outage_holds_calls_and_starts_no_search_unless_it_is_told_to_go
 }
 
 #[test]
-fn the_backoff_in_an_outage_grows_to_four_seconds_or_twice_what_was_asked() {
-    for (asked, limits) in [(500, [500, 1000, 2000, 4000, 4000]), (3000, [3000, 6000, 6000, 6000, 6000])] {
+fn the_backoff_in_an_outage_grows_to_twice_what_was_asked() {
+    for (asked, limits) in [(500, [500, 1000, 1000, 1000, 1000]), (3000, [3000, 6000, 6000, 6000, 6000])] {
         let mut longest = [Duration::ZERO; 5];
         for seed in 0..200 {
             let (mut rig, _) = Rig::connected(&["a", "b"], Need::Nothing, seed);

@@ -22,8 +22,6 @@ _LONGEST_BACKOFF = 1.0
 """The range of the limit on the random wait before an attempt (exponential backoff with full jitter)."""
 _IDLE_BACKOFF = 2.0
 """That limit for a link that nobody is waiting for, so that thousands of idle clients let the others go first."""
-_OUTAGE_BACKOFF = 4.0
-"""What that limit grows to while the gateway is unavailable, since the others then most likely are too."""
 _MOST_SLACK = 1.0
 _STABLE_AFTER = 1.0
 """How long a stream must last to reset the backoff, or gateways that drop each one would be called in a tight loop."""
@@ -257,7 +255,7 @@ class Planner:
         if stream and stream.unavailable and not stream.is_told_to_go:
             # All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
             spread = max(stream.unavailable.retry_after, _FIRST_BACKOFF)
-            return _doubled(spread, self._attempts, max(2 * spread, _OUTAGE_BACKOFF))
+            return _doubled(spread, self._attempts, 2 * spread)
         if stream is None and self._need is Need.NOTHING and self._address:
             return _IDLE_BACKOFF
         after_one_round = self._attempts - len(self.endpoints.addresses())
