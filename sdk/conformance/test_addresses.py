@@ -142,6 +142,17 @@ def test_a_go_away_that_comes_with_the_welcome_is_obeyed(sdk: Sdk, proxy: Proxy,
     until("it has moved", lambda: members.serving(client).endpoint != a)
 
 
+def test_a_go_away_can_name_the_gateway_to_try_first(sdk: Sdk, proxy: Proxy, members: Members) -> None:
+    a, b, c = proxy.endpoints
+    client = sdk.client([a])
+    # Left to itself, it would go round all three.
+    for destination in (b, a, c, a):
+        old = members.serving(client)
+        old.inject(pb.Reply(go_away=pb.GoAway(try_first=destination)))
+        until("it has moved", lambda old=old: old.is_cut)  # type: ignore[misc]
+        assert members.serving(client).endpoint == destination
+
+
 def test_dead_endpoints_do_not_slow_a_failover(sdk: Sdk, proxy: Proxy, members: Members) -> None:
     # They end the first search's streams at once, and fall silent after it.
     dead = Proxy([proxy.gateways[0]] * 12)

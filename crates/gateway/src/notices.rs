@@ -19,6 +19,9 @@ const LONGEST_SEARCH_SPREAD: Duration = Duration::from_secs(3);
 pub(crate) struct Drain {
     reason: &'static str,
     untold: VecDeque<StreamId>,
+    /// The gateways that were underused when it began, for streams to try in turn. Streams that chose at random would
+    /// pile up, in a rolling restart, on the gateways that are restarted last.
+    destinations: VecDeque<String>,
     spacing: Duration,
     next_at: Duration,
 }
@@ -190,17 +193,28 @@ impl Gateway {
             self.drain = None;
             return;
         };
+        let home = self.home.link.and_then(|home| self.links.get(&home)).filter(|_| !self.settings.is_embedded);
         let drain = self.drain.get_or_insert_with(|| {
+            let underused = home.iter().flat_map(|link| &link.directory.underused);
+            let destinations = underused.filter(|&address| *address != self.settings.address).cloned().collect();
             let streams = self.streams.greeted.len() as u32;
             tracing::info!(streams, reason, "asking streams to move to other gateways");
             let spacing = MOVE_SPACING.min(DRAIN_WITHIN / 2 / streams.max(1));
-            Drain { reason, untold: self.streams.greeted.iter().copied().collect(), spacing, next_at: self.now }
+            Drain {
+                reason,
+                untold: self.streams.greeted.iter().copied().collect(),
+                destinations,
+                spacing,
+                next_at: self.now,
+            }
         });
         while drain.next_at <= self.now
             && let Some(stream) = drain.untold.pop_front()
         {
             drain.next_at += drain.spacing;
-            self.streams.send(stream, 0, Body::GoAway(GoAway { reason: drain.reason.into() }));
+            let try_first = drain.destinations.front().cloned().unwrap_or_default();
+            drain.destinations.rotate_left(drain.destinations.len().min(1));
+            self.streams.send(stream, 0, Body::GoAway(GoAway { reason: drain.reason.into(), try_first }));
         }
     }
 }

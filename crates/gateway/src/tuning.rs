@@ -51,9 +51,9 @@ pub const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// sent away this far apart, and asked to spread their attempts as widely. Metric: `gavel_gateway_streams`.
 pub const MOVE_SPACING: Duration = Duration::from_micros(500);
 
-/// The time that each stream adds to the interval between pings that a gateway asks of its clients: 10,000 pings a second
+/// The time that each stream adds to the interval between pings that a gateway asks of its clients: 13,000 pings a second
 /// at most. An idle stream's pings otherwise cost more than a busy one's calls. Metric: `gavel_gateway_streams`.
-pub const PING_SPACING: Duration = Duration::from_micros(100);
+pub const PING_SPACING: Duration = Duration::from_micros(75);
 
 /// How many times longer that interval is for workers. A transaction waits for one shard, so shards are never slowed,
 /// but a job can go to any worker. Metric: `gavel_gateway_streams`.

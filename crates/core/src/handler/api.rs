@@ -73,6 +73,8 @@ pub struct LinkStatus {
 pub struct Directory {
     pub replicas: Vec<Name>,
     pub gateways: Vec<Name>,
+    /// Those of the gateways that have far fewer streams than the others, and could take more.
+    pub underused: Vec<Name>,
     pub revoked: Vec<Name>,
 }
 

@@ -178,17 +178,23 @@ impl Handler {
     pub(crate) fn review_gateways(&mut self, replicas: Vec<Name>, is_replica_slow: bool, state: &State) {
         self.links.find_outlier(is_replica_slow, self.now);
 
-        let standalone = self.gateways().filter(|gateway| !gateway.id.is_embedded && !gateway.is_silent);
-        let mut gateways: Vec<_> = standalone.map(|gateway| gateway.id.address.clone()).collect();
+        let standalone = || self.gateways().filter(|gateway| !gateway.id.is_embedded && !gateway.is_silent);
+        let mut gateways: Vec<_> = standalone().map(|gateway| gateway.id.address.clone()).collect();
         // An address that several advertise is listed for each, which is how an SDK knows it for a balancer's.
         gateways.sort_unstable();
+
+        let all_streams: usize = standalone().map(|gateway| gateway.report.streams).sum();
+        let has_room =
+            |report: &GatewayReport| !report.is_draining && 2 * report.streams * gateways.len() < all_streams;
+        let underused = standalone().filter(|gateway| has_room(&gateway.report));
+        let underused: Vec<_> = underused.map(|gateway| gateway.id.address.clone()).collect();
+
         let told = self.links.directory();
-        if (&told.replicas, &told.gateways, told.revoked.len()) != (&replicas, &gateways, state.revoked().len()) {
-            self.links.set_directory(Directory {
-                replicas,
-                gateways,
-                revoked: state.revoked().iter().cloned().collect(),
-            });
+        let has_same_addresses =
+            (&told.replicas, &told.gateways, &told.underused) == (&replicas, &gateways, &underused);
+        if !has_same_addresses || told.revoked.len() != state.revoked().len() {
+            let revoked = state.revoked().iter().cloned().collect();
+            self.links.set_directory(Directory { replicas, gateways, underused, revoked });
         }
     }
 

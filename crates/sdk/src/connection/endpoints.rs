@@ -53,8 +53,9 @@ impl Endpoints {
     }
 
     /// Puts those that are not listed after the rest, then those that failed, and the one that is being left last.
-    pub(super) fn start_round(&mut self, leaving: &str) {
+    pub(super) fn start_round(&mut self, leaving: &str, try_first: &str) {
         self.known.sort_by_key(|known| (known.address == leaving, known.failures > 0, !known.is_listed));
+        self.known.sort_by_key(|known| known.address != try_first);
     }
 
     /// Moves the next address to the end of the round. Returns it, and how often it has failed.

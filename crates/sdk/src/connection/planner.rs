@@ -47,6 +47,7 @@ struct Stream {
     unavailable: Option<Problem>,
     is_told_to_stay: bool,
     is_told_to_go: bool,
+    try_first: String,
     /// When somebody first waited after the last frame. It outlasts the wait, so that short deadlines hide no silence.
     waiting_since: Option<Duration>,
     /// How many frames in a row have been empty, with no call between them.
@@ -154,7 +155,10 @@ impl Planner {
                     stream.unavailable = Some(notice.problem.clone().unwrap_or_default());
                     stream.is_told_to_stay = notice.is_provisional;
                 }
-                Body::GoAway(_) => stream.is_told_to_go = true,
+                Body::GoAway(notice) => {
+                    stream.is_told_to_go = true;
+                    stream.try_first.clone_from(&notice.try_first);
+                }
                 _ => {}
             }
         }
@@ -293,7 +297,7 @@ impl Planner {
                 self.attempts = 0;
             }
             self.timeouts = 0;
-            self.endpoints.start_round(&self.address);
+            self.endpoints.start_round(&self.address, self.stream.as_ref().map_or("", |stream| &stream.try_first));
             self.back_off();
         }
         self.is_due(self.next_step_at()).then(|| self.take_step())

@@ -62,6 +62,7 @@ impl Sender {
             replica: self.replica.clone(),
             replicas: strings(&directory.replicas),
             gateways: strings(&directory.gateways),
+            underused: strings(&directory.underused),
             revoked: strings(&directory.revoked),
         });
         LinkReplies { status, directory, items: Vec::new() }

@@ -68,10 +68,11 @@ func (e *endpoints) putLast(isMoved func(*endpoint) bool) {
 }
 
 // startRound puts those that are not listed after the rest, then those that failed, and the one that is being left last.
-func (e *endpoints) startRound(leaving string) {
+func (e *endpoints) startRound(leaving, tryFirst string) {
 	e.putLast(func(known *endpoint) bool { return !known.isListed })
 	e.putLast(func(known *endpoint) bool { return known.failures > 0 })
 	e.putLast(func(known *endpoint) bool { return known.address == leaving })
+	e.putLast(func(known *endpoint) bool { return known.address != tryFirst })
 }
 
 // takeNext moves the next endpoint to the end of the round, and returns it.

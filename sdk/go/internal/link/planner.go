@@ -72,6 +72,7 @@ type streamState struct {
 	unavailable  *pb.Problem
 	isToldToStay bool
 	isToldToGo   bool
+	tryFirst     string
 	// When somebody first waited after the last frame. It outlasts the wait, so that short deadlines hide no silence.
 	waitingSince      time.Duration
 	emptyFrames       int           // how many in a row, with no call between them
@@ -131,6 +132,7 @@ func (p *planner) hear(frame *pb.Replies) {
 			s.isToldToStay = body.Unavailable.IsProvisional
 		case *pb.Reply_GoAway:
 			s.isToldToGo = true
+			s.tryFirst = body.GoAway.TryFirst
 		}
 	}
 }
@@ -266,7 +268,7 @@ func (p *planner) goOnSearching() action {
 			p.attempts = 0
 		}
 		p.timeouts = 0
-		p.endpoints.startRound(p.address)
+		p.endpoints.startRound(p.address, p.stream.tryFirst)
 		p.backOff()
 	}
 	if p.now < p.nextStepAt() {

@@ -893,8 +893,10 @@ func (x *Unavailable) GetIsProvisional() bool {
 
 // The gateway is stopping, or is slow. It goes on serving while you find another.
 type GoAway struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// A listed address whose gateway has few streams, if there is one.
+	TryFirst      string `protobuf:"bytes,2,opt,name=try_first,json=tryFirst,proto3" json:"try_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +934,13 @@ func (*GoAway) Descriptor() ([]byte, []int) {
 func (x *GoAway) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *GoAway) GetTryFirst() string {
+	if x != nil {
+		return x.TryFirst
 	}
 	return ""
 }
@@ -2224,9 +2233,10 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"a\n" +
 	"\vUnavailable\x12+\n" +
 	"\aproblem\x18\x01 \x01(\v2\x11.gavel.v1.ProblemR\aproblem\x12%\n" +
-	"\x0eis_provisional\x18\x02 \x01(\bR\risProvisional\" \n" +
+	"\x0eis_provisional\x18\x02 \x01(\bR\risProvisional\"=\n" +
 	"\x06GoAway\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\"\x95\x01\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1b\n" +
+	"\ttry_first\x18\x02 \x01(\tR\btryFirst\"\x95\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +

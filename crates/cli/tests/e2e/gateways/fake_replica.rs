@@ -72,6 +72,7 @@ fn odd_frame(requests: LinkRequests, real_replica: &str, random: &mut Rng, answe
         replica: ["", "\"}\n", "fake"][random.usize(..3)].into(),
         replicas: vec![String::new(), "no port".into(), if is_over { real_replica.into() } else { "://".into() }],
         gateways: vec![String::new(); random.usize(..3)],
+        underused: vec![String::new(); random.usize(..3)],
         revoked: vec![String::new()],
     };
     let directory = Some(directory).filter(|_| is_over || random.u8(..10) == 0);

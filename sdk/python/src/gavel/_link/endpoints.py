@@ -51,9 +51,10 @@ class Endpoints:
         """Whether any address could lead to another gateway than the one at `current`."""
         return any(known.address != current or not known.is_exclusive for known in self._known)
 
-    def start_round(self, leaving: str) -> None:
+    def start_round(self, leaving: str, try_first: str) -> None:
         """Puts those that are not listed after the rest, then those that failed, and last the one being left."""
         self._known.sort(key=lambda known: (known.address == leaving, known.failures > 0, not known.is_listed))
+        self._known.sort(key=lambda known: known.address != try_first)
 
     def put_first(self, given: bool) -> None:
         """Moves all the given addresses, or all the learned ones, to the front of the round."""

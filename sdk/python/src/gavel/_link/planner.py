@@ -53,6 +53,7 @@ class _Stream:
     unavailable: Error | None = None
     is_told_to_stay: bool = False
     is_told_to_go: bool = False
+    try_first: str = ""
     waiting_since: float = inf
     """When somebody first waited after the last frame. It outlasts the wait, so short deadlines hide no silence."""
     empty_frames: int = 0
@@ -152,6 +153,7 @@ class Planner:
                     stream.is_told_to_stay = notice.unavailable.is_provisional
                 case "go_away":
                     stream.is_told_to_go = True
+                    stream.try_first = notice.go_away.try_first
 
     def lose_stream(self, why: Error) -> None:
         self._stream = None
@@ -208,7 +210,7 @@ class Planner:
             if self._now >= self._opened_at + _STABLE_AFTER:
                 self._attempts = 0
             self._timeouts = 0
-            self.endpoints.start_round(self._address)
+            self.endpoints.start_round(self._address, self._stream.try_first if self._stream else "")
             self._back_off()
         return self._take_step() if self._now >= self._next_step_at() else None
 

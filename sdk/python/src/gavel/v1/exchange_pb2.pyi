@@ -114,10 +114,12 @@ class Unavailable(_message.Message):
     def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., is_provisional: bool = ...) -> None: ...
 
 class GoAway(_message.Message):
-    __slots__ = ("reason",)
+    __slots__ = ("reason", "try_first")
     REASON_FIELD_NUMBER: _ClassVar[int]
+    TRY_FIRST_FIELD_NUMBER: _ClassVar[int]
     reason: str
-    def __init__(self, reason: _Optional[str] = ...) -> None: ...
+    try_first: str
+    def __init__(self, reason: _Optional[str] = ..., try_first: _Optional[str] = ...) -> None: ...
 
 class Claim(_message.Message):
     __slots__ = ("name", "incarnation", "resume", "replace", "serial")
