@@ -2,7 +2,7 @@
 //!
 //! Thousands of quiet streams need a packet for each item, so batches never form by themselves. Worse, a late answer
 //! brings a ping, and a late ping a new connection, so delay adds to the load that caused it (congestion collapse,
-//! RFC 896). The signal is a *standing queue*, as in CoDel: the least delay that any link had over an interval. A slow
+//! RFC 896). The signal is a *standing queue*, as in CoDel: the least delay that the better links had over an interval. A slow
 //! replica does not show in that. The response is one figure, the time between two frames on a stream. It doubles for
 //! as long as the queue stands, so a hiccup costs little, and otherwise it decays.
 
@@ -24,7 +24,7 @@ pub(crate) struct Congestion {
 }
 
 impl Congestion {
-    /// `delay` is the queueing delay of the best link, if any answers, `elapsed` after the last call.
+    /// `delay` is the network's queueing delay, if any link answers, `elapsed` after the last call.
     pub(crate) fn observe(&mut self, delay: Option<Duration>, elapsed: Duration) {
         self.least_delay = self.least_delay.into_iter().chain(delay).min();
         self.interval += elapsed;

@@ -199,8 +199,7 @@ impl Gateway {
         for link in self.links.values_mut() {
             link.average_delay.add(link.delay(self.now), elapsed.min(PING_EVERY));
         }
-        let answering = self.links.values().filter(|link| link.is_answering(self.now));
-        self.congestion.observe(answering.map(|link| link.queueing_delay_now(self.now)).min(), elapsed.min(PING_EVERY));
+        self.congestion.observe(self.network_delay(), elapsed.min(PING_EVERY));
 
         self.review_home();
         let is_lost = |link: &Link| link.has_timed_out(self.now) || home::is_failing(link, &self.links, self.now);
@@ -390,6 +389,15 @@ impl Gateway {
     fn own_delay(&self) -> Duration {
         let answering = self.links.values().filter(|link| link.is_answering(self.now));
         self.scheduling_delay.get() + answering.map(Link::queueing_delay).min().unwrap_or_default()
+    }
+
+    /// The queueing delay of its second best link, since the best may lead to a replica on the same machine.
+    /// With fewer than three links, the second may as well be a slow replica's, so it is that of the best.
+    fn network_delay(&self) -> Option<Duration> {
+        let answering = self.links.values().filter(|link| link.is_answering(self.now));
+        let mut delays = Vec::from_iter(answering.map(|link| link.queueing_delay_now(self.now)));
+        delays.sort_unstable();
+        delays.get(usize::from(delays.len() >= 3)).copied()
     }
 
     fn home_link(&self) -> Option<&Link> {
