@@ -45,6 +45,12 @@ def _gateways(text):
     return count
 
 
+def _gateway_count(options, scenario):
+    if options.gateways is not None:
+        return options.gateways
+    return plan.CROWD_GATEWAYS if scenario == "crowd" else plan.GATEWAYS
+
+
 def _parser():
     gavel = argparse.ArgumentParser(add_help=False)
     gavel.add_argument(
@@ -54,8 +60,7 @@ def _parser():
     pool.add_argument(
         "--gateways",
         type=_gateways,
-        default=plan.GATEWAYS,
-        help="how many run by themselves, each on a machine of its own",
+        help=f"how many run by themselves, each on a machine of its own: {plan.GATEWAYS}, or {plan.CROWD_GATEWAYS} in `crowd`",
     )
     load = argparse.ArgumentParser(add_help=False, parents=[pool])
     load.add_argument("--seed", type=int, default=1, help="chooses the order of the faults, and their victims")
@@ -96,7 +101,8 @@ def _parser():
 
 
 def _record(options, name, route):
-    folder, gateways = options.out / f"{name}-{route}", options.gateways if route == "standalone" else 0
+    folder = options.out / f"{name}-{route}"
+    gateways = _gateway_count(options, name) if route == "standalone" else 0
     arguments = ["--gavel", options.gavel, "--gateways", str(gateways)]
     if name == "fences":
         return subprocess.run([*local.RUN, "fences", folder / "record", *arguments])
@@ -123,6 +129,8 @@ def _all(options):
         flush=True,
     )
 
+    excuses = []
+
     def lane(runs):
         codes = []
         for name, route in runs:
@@ -131,6 +139,7 @@ def _all(options):
             checked = subprocess.run([*local.RUN, "check", folder / "record"], stdout=subprocess.PIPE, text=True)
             print(checked.stdout, flush=True)
             codes.append(checked.returncode)
+            excuses.extend(line for line in checked.stdout.splitlines() if line.startswith(verdict.EXCUSE))
             if checked.returncode in (0, 3):
                 shutil.rmtree(folder / "data", ignore_errors=True)
         return codes
@@ -144,6 +153,8 @@ def _all(options):
         lanes = list(pool.map(lane, [runs(names, [route]) for names in light for route in options.through]))
     lanes.append(lane(runs(["crowd"], options.through)))
     worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index)
+    for line in excuses:
+        print(line)
     print(
         ["every promise was kept", "SAFETY WAS BREACHED", "THE CHECK DID NOT FINISH", "safe, but TIMING WAS MISSED"][
             worst
@@ -170,6 +181,7 @@ def main():
         return 2
     if options.command == "all":
         return _all(options)
+    options.gateways = _gateway_count(options, options.scenario if options.command == "machine" else None)
     if options.command == "machine" and len(options.addresses) - options.gateways < len(plan.FOUNDERS) + (
         options.scenario == "crowd"
     ):

@@ -1,6 +1,5 @@
 """What every machine, and later the checker, works out alike from the seed: who runs where, and the timetable of faults."""
 
-import math
 import random
 from dataclasses import dataclass, field
 
@@ -15,8 +14,8 @@ CROWD, CROWD_MACHINES = 2100, 7
 CALM_S, LEAD_S = 4, 1.5
 # How long the load goes on after the last step.
 LAST_CALM_S = 10
-# What docs/operations.md asks for at the crowd's size, which is also the fewest that it ever asks for.
-GATEWAYS = max(2, math.ceil(CROWD / 3000)) + 1
+# The fewest that docs/operations.md ever asks for, and the fewest that have carried the crowd at 2,000 packets a second each.
+GATEWAYS, CROWD_GATEWAYS = 3, 7
 
 
 def gateway_names(count):

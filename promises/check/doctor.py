@@ -94,6 +94,14 @@ def a_first_try_is_called_a_duplicate(h):
     return ([(key.submissions[0], {"duplicate": True})] for key in _saved_at_first_try(h) if len(key.submissions) == 1)
 
 
+@forges(keys.a_duplicate_has_an_original)
+def a_gateway_says_resent_without_a_cause(h):
+    causes = keys.causes_of_resending(h)
+    for key in _saved_at_first_try(h):
+        if not keys.may_have_been_resent(key.submissions[0], causes):
+            yield [(key.submissions[0], {"duplicate": True, "resent": True})]
+
+
 @forges(keys.the_first_try_to_be_saved_stands)
 def a_retry_replaces_the_trace(h):
     for event, key in h.traced_effects():
@@ -297,6 +305,16 @@ def a_gateway_lingers(h):
 @forges(timing.elections_rerun_nothing)
 def an_election_reruns_jobs(h):
     yield [(call, {"attempts": call["attempts"] + 1}) for job in _firm(h.jobs, "succeeded") for call in job.answers]
+
+
+@forges(timing.elections_rerun_nothing)
+def a_gateway_sits_on_a_dispatch(h):
+    """It was sent before the last fault on its worker ended, starts just over a lease after that, and is run again."""
+    if fault := max(timing.faults_on_workers(h), key=lambda fault: fault["at"], default=None):
+        late = {"worker": f"worker-{fault['machine']}", "token": 0, "at": fault["at"] + timing.LEASE_S + 0.1}
+        for job in _firm(h.jobs, "succeeded"):
+            if job.work["queue"] == "programs" and job.work["payload"].endswith(" 0 -") and job.last["attempts"] == 1:
+                yield [(job.starts[0], late), *((call, {"attempts": 2}) for call in job.answers)]
 
 
 @forges(crowd.the_crowd_was_short_of_packets)

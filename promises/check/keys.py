@@ -1,6 +1,10 @@
 """Promises about any key. Each check calls `expect(holds, what, *evidence)` once for each thing that it examines."""
 
+from ..plan import REPLICAS
 from .history import FINISHED, REFUSALS, SKEW_S, grouped
+
+# A change of leader or of home is seen by polling, or on another stream, and so up to this long after it happened.
+NOTICED_WITHIN_S = 1
 
 
 def saved_work_is_never_lost(history, expect):
@@ -82,8 +86,30 @@ def first_duplicates(history):
             yield key, saved[0]
 
 
+def causes_of_resending(history):
+    """By endpoint, (begin, end) of each fault on it or on a replica, each change of leader, and each change of its home."""
+    statuses = history.events["status"]
+    led = grouped((status for status in statuses if status["role"] == "leader"), "epoch")
+    firsts = [*grouped(statuses, "epoch").values(), *led.values()]
+    elections = [min(status["at"] for status in same_epoch) for same_epoch in firsts]
+    greetings, causes = grouped(history.events["greeted_again"], "endpoint"), {}
+    for endpoint in REPLICAS + history.gateways:
+        faults = [f for f in history.events["fault"] if f["whole_machine"] or f["node"] in (endpoint, *REPLICAS)]
+        noticed = elections + [greeting["at"] for greeting in greetings[endpoint]]
+        causes[endpoint] = [(f["asked"], f["at"]) for f in faults] + [(at - NOTICED_WITHIN_S, at) for at in noticed]
+    return causes
+
+
+def may_have_been_resent(call, causes):
+    return any(begin - SKEW_S < call["at"] and call["began"] < end + SKEW_S for begin, end in causes[call["endpoint"]])
+
+
 def a_duplicate_has_an_original(history, expect):
     """Otherwise a refused try was saved, or a caller is told that its own work was somebody else's."""
+    causes = causes_of_resending(history)
+    for call in history.events["call"]:
+        if call.get("resent"):
+            expect(may_have_been_resent(call, causes), "resent, with no fault and no change of leader or home", call)
     for key, call in first_duplicates(history):
         copies = len(key.possible_tries(call["at"])) + bool(call.get("resent"))
         expect(copies > 1, "a duplicate of nothing", *key.submissions[:8])

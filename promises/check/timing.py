@@ -54,9 +54,13 @@ def writes_are_refused_within_2_s(history, expect):
         expect(seconds <= REFUSE_S, f"the error took {seconds:.2f} s", call)
 
 
+def faults_on_workers(history):
+    return [fault for fault in history.events["fault"] if fault["whole_machine"] or "worker" in fault["node"]]
+
+
 def elections_rerun_nothing(history, expect):
     """An attempt that would have succeeded is followed by another only if its own worker or machine was hit."""
-    hits = grouped((f for f in history.events["fault"] if f["whole_machine"] or "worker" in f["node"]), "machine")
+    hits = grouped(faults_on_workers(history), "machine")
     # Tokens rise with the log, so these show which attempts had been sent by the end of each fault.
     sent_by = {
         f["at"]: max((start["token"] for start in history.events["start"] if start["at"] < f["at"]), default=0)
@@ -66,7 +70,7 @@ def elections_rerun_nothing(history, expect):
 
     def was_hit(start, fault):
         sent_by_its_end = start["at"] < fault["at"] + 1 or start["token"] < sent_by[fault["at"]]
-        return fault["asked"] - LEASE_S < start["at"] and sent_by_its_end
+        return fault["asked"] - LEASE_S < start["at"] < fault["at"] + LEASE_S and sent_by_its_end
 
     for job in history.jobs:
         _, failures, shard = job.work["payload"].split()

@@ -10,6 +10,16 @@ from . import crowd, doctor, effects, keys, timing
 from .history import History, grouped, read
 
 SHOWN = 3
+# These time an answer that crosses the full network. guarantees.md withdraws that for a crowd on embedded gateways, and nothing else.
+NEED_STANDALONE_GATEWAYS = [
+    timing.service_resumes_within_5_s,
+    timing.writes_are_refused_within_2_s,
+    crowd.most_calls_are_answered_within_1_s,
+    crowd.most_streams_leave_a_minority_within_5_s,
+    crowd.waiting_streams_mostly_hear_within_2_s,
+    crowd.the_crowd_is_served_within_5_s,
+]
+EXCUSE = "MISSED by a crowd on embedded gateways, to which guarantees.md does not promise it"
 
 
 def _run(check, history):
@@ -41,6 +51,8 @@ def the_record_is_whole(history, expect):
         expect(heard, "not read back from every replica and shard", key.name)
     for event in history.events["admin"]:
         expect(event["ok"] or event["command"] == "lead", "an operator's command kept failing", event)
+    for event in history.events["flushed"]:
+        expect(not event["sockets"], "requests were still on their way when the final reads began", event)
     for drained in history.events["drained"]:
         for status in filter(None, drained["statuses"].values()):
             expect(sorted(status["replicas"]) == history.members, "the members are not as planned", status["replicas"])
@@ -78,6 +90,7 @@ def _describe(history):
     )
     gap, step = max(timing.gaps(history), default=(0, "none"))
     refusal = max((seconds for seconds, _ in timing.refusal_times(history)), default=0)
+    flush_s = max((event["at"] - event["began"] for event in events["flushed"]), default=0)
     yield "transactions", _tally(key.outcome or "absent or forgotten" for key in history.transactions)
     yield "jobs", _tally(key.outcome or "absent" for key in history.jobs)
     yield "calls", _tally(call["code"] for call in events["call"] if not call.get("final"))
@@ -100,6 +113,7 @@ def _describe(history):
     )
     yield "longest gap", f"{gap:.2f} s, at '{step}'"
     yield "slowest refusal", f"{refusal:.2f} s"
+    yield "longest wait for TCP before the final reads", f"{flush_s:.1f} s"
     yield "this machine", _describe_load(events["load"], history)
     if events["crowd"]:
         yield from _describe_crowd(history)
@@ -157,6 +171,7 @@ def judge(folders):
     for label, text in _describe(history) if history.steps else []:
         print(f"{label}: {text}")
     found = {}
+    is_embedded_crowd = history.run["scenario"] == "crowd" and not history.gateways
     for group, checks in {
         "record": [
             the_record_is_whole,
@@ -176,13 +191,14 @@ def judge(folders):
             for breach in breaches[:SHOWN]:
                 print(f"    {breach['what']}: {json.dumps(breach['evidence'])[:1200]}")
             if breaches:
-                found.setdefault(group, {})[check.__name__] = breaches
+                is_excused = is_embedded_crowd and check in NEED_STANDALONE_GATEWAYS
+                found.setdefault("excused" if is_excused else group, {})[check.__name__] = breaches
     forgeries = list(doctor.examine(events, lambda check, history: _run(check, history)[1]))
     missed = [name for name, caught in forgeries if not caught]
     print(f"doctored records: {len(forgeries) - len(missed)} of {len(forgeries)} caught", *missed, sep="; MISSED ")
     if found:
         (folders[0] / "breaches.json").write_text(json.dumps(found, indent=1))
         print(f"every breach is in {folders[0]}/breaches.json")
-    if history.run["scenario"] == "crowd" and not history.gateways and found.pop("timing", None):
-        print("that timing is not promised: the documents ask for standalone gateways for so many connections")
+    if excused := found.pop("excused", None):
+        print(f"{EXCUSE}: {'; '.join(excused).replace('_', ' ')}")
     return 1 if "safety" in found else 2 if "record" in found or missed else 3 if found else 0

@@ -8,7 +8,7 @@ from .. import plan
 from . import host, nodes
 from .client import Client
 from .faults import Faults
-from .machine import FINISH_S, SET_UP_S
+from .machine import FINISH_S, QUIET_S, SET_UP_S
 from .signals import Signals
 from .site import Site, sleep_until
 
@@ -31,6 +31,9 @@ class GatewayMachine:
             async with asyncio.TaskGroup() as group:
                 watcher = group.create_task(host.watch_load(site))
                 await self._break(float(await asyncio.wait_for(self.signals.wait_for("start"), 2 * SET_UP_S)))
+                await self.signals.wait_for_all("quiet", QUIET_S)
+                await host.flush_requests(site)
+                await self.signals.post(f"quiet-{self.gateway.name}")
                 await self.signals.wait_for_all("done", FINISH_S)
                 site.note("done")
                 watcher.cancel()

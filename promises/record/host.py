@@ -17,6 +17,8 @@ LINK_PORTS, PEER_PORTS = f"{API_PORT}-{GATEWAY_PORT - 1}", f"{PEER_PORT}-{SHARD_
 ALL_PORTS = f"{API_PORT}-{SHARD_PORT}"
 # Every packet is charged as if it were this large.
 PACKET_BYTES, QUEUE_S = 60000, 0.25
+# TCP's longest pause between two retransmissions, and a little more.
+FLUSH_S = 125
 
 
 class Disk:
@@ -58,6 +60,25 @@ async def cut(hosts, ports, one_way=False):
 
 async def heal():
     await command("nft", "-f", "-", stdin=f"table {TABLE}\ndelete table {TABLE}\n")
+
+
+async def _sockets_with_unacknowledged_requests():
+    """Closed sockets count, since the kernel goes on sending what they held. A queue of 1 is only a SYN or a FIN."""
+    _, listing = await command("ss", "-Htn", f"dport >= :{API_PORT} and dport <= :{GATEWAY_PORT}")
+    rows = map(str.split, listing.splitlines())
+    return {(local, peer) for _, _, queued, local, peer in rows if int(queued) > 1}
+
+
+async def flush_requests(site):
+    """Waits until every request that this machine has sent has arrived, or never will.
+
+    One that arrived amid the final reads would look like replicas that disagree. To reset its socket instead would spare Gavel a late request.
+    """
+    began, sockets = time.time(), await _sockets_with_unacknowledged_requests()
+    while sockets and time.time() < began + FLUSH_S:
+        await asyncio.sleep(0.1)
+        sockets &= await _sockets_with_unacknowledged_requests()
+    site.note("flushed", began=began, sockets=sorted(sockets))
 
 
 def _seconds_queued():

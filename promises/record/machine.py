@@ -16,7 +16,8 @@ from .refusals import Refusals
 from .signals import Signals
 from .site import Site, command, sleep_until
 
-SET_UP_S, FINISH_S = 120, 270
+SET_UP_S, QUIET_S = 120, 60 + host.FLUSH_S
+FINISH_S = 2 * QUIET_S + 210
 
 
 class Machine:
@@ -105,7 +106,11 @@ class Machine:
         self.load.endpoints = site.gateways or self.members
         self.signals.replicas = self.members
         await ending.repeat_keys(self.load)
-        await self.signals.meet("quiet", 60)
+        await host.flush_requests(site)
+        await self.signals.meet("quiet", QUIET_S)
+        deadline = time.time() + QUIET_S
+        for gateway in site.gateways:
+            await self.signals.wait_for(f"quiet-{gateway}", deadline)
         await ending.drain(site, client, self.members)
         await ending.read_everything(client, self.load, self.members)
         if site.probe_shards:

@@ -10,7 +10,7 @@ from collections import Counter
 
 from ..wire.exchange import GREETING, Exchange
 
-HEARTBEAT_S, LINGER_S = 0.8, 30
+HEARTBEAT_S, LINGER_S, LAST_ANSWERS_S = 0.8, 30, 1
 PING_S, LONGEST_PING_S, KEEPALIVE_S, GIVE_UP_S = 0.125, 1, 0.25, 2
 LONGEST_ATTEMPT_S, FIRST_BACKOFF_S, LONGEST_BACKOFF_S, IDLE_BACKOFF_S = 2, 0.05, 1, 2
 
@@ -97,6 +97,8 @@ class Member:
         if self.worker:
             self.worker.hear(stream, reply)
         if stream is self.stream and reply["id"] == GREETING:
+            if "welcome" in reply or "unavailable" in reply:
+                self.site.note("greeted_again", endpoint=self.endpoint)
             self._note_greeting(reply)
 
     def _note_greeting(self, reply):
@@ -216,8 +218,10 @@ class Member:
         return found
 
     def _is_better(self, found):
-        if not self.stream or time.time() >= self.silent_at:
+        if not self.stream:
             return True
+        if time.time() >= self.silent_at:
+            return found.welcome or found.unavailable.get("problem", {}).get("code") != "recovering"
         return found.welcome and found.welcome["gateway"] != self.stream.gateway
 
     def _move(self, endpoint, found):
@@ -225,6 +229,8 @@ class Member:
             self._leave("silent" if time.time() >= self.silent_at else "moved")
         self.endpoint, self.stream = endpoint, found
         self.opened_at, self.waiting_since = time.time(), None
+        self.slack_s = found.slack_s
+        found.spaces_frames = True
         found.listener, found.on_change = self._hear, self._on_change
         self._note_greeting({"welcome": found.welcome} if found.welcome else {"unavailable": found.unavailable})
         if self.worker:
@@ -239,6 +245,10 @@ class Member:
         self._end_wait(why)
         stream, self.stream = self.stream, None
         stream.on_change = None
+        stream.stop_sending()
+        if why == "moved" and stream.has_calls:
+            asyncio.get_running_loop().call_later(LAST_ANSWERS_S, stream.close)
+            return
         stream.abandon_calls()
         if self.worker and why == "silent":
             asyncio.get_running_loop().call_later(LINGER_S, stream.close)

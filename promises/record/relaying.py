@@ -12,8 +12,8 @@ from ..wire.grpc import Call
 REFUSALS = "no_quorum", "recovering", "overloaded", "conflict", "shard_unavailable"
 CLAIM = {"name": "victim", "incarnation": 7, "serial": 1}
 SUBMISSION = {"submit_job": {"job": {"key": "key", "queue": "default"}, "wait_ms": 3000}}
-# The documents give no figure. A buffer that takes this much is taken to have no bound.
-UNBOUNDED_MIB = 512
+# docs/security.md allows a stream 2 MiB of unread replies, and 256 more. The rest is for what two TCP connections hold.
+MOST_UNREAD_MIB = 2 + 256 + 14
 
 
 async def until(condition, patience_s=20):
@@ -205,14 +205,15 @@ async def _unread(rig, in_turns):
     home, _, id_ = await rig.open_session("open_shard", deaf)
     deaf.call.writer.transport.pause_reading()
     sent = 0
-    while sent < 2 * UNBOUNDED_MIB and id_ not in home.released:
+    while sent < 2 * MOST_UNREAD_MIB and id_ not in home.released:
         sent += 1
         home.reply(id_, _deliveries(5, sent, payload=bytes(1 << 19)), has_more=in_turns)
         if not await until(lambda sent=sent: home.mores >= sent if in_turns else not home.link.outbox, 2):
             break
         await asyncio.sleep(0)
     how = "in turns" if in_turns else "unasked"
-    yield f"a shard that does not read is sent a bounded amount {how}", [True], sent < 2 * UNBOUNDED_MIB
+    what = f"a shard that does not read is sent a bounded amount {how}: {sent / 2} MiB"
+    yield what, [True], sent < 2 * MOST_UNREAD_MIB
     for replica in rig.replicas:
         replica.refusal = "conflict"
     yield f"another stream's call after that, {how}", ["conflict"], await _code(rig.stream.ask(SUBMISSION))

@@ -26,6 +26,9 @@ class Exchange:
         self.heard_at = time.time()
         self.last_frame_was_empty = self.ended = False
         self.ping_after_s = self.slack_s = self.frame_spacing_s = self.flushed_at = 0
+        # Only the crowd's streams heed congestion. The others stand for clients that use no SDK.
+        self.spaces_frames = False
+        self.may_send = True
         reading = asyncio.create_task(self._read())
         _reading.add(reading)
         reading.add_done_callback(_reading.discard)
@@ -51,15 +54,18 @@ class Exchange:
         return any(not waiter.done() for waiter in self.waiting.values())
 
     def tell(self, body, id_=PARTICIPANT):
+        if not self.may_send:
+            return
         if not self.queued:
-            asyncio.get_running_loop().call_later(self.flushed_at + self.frame_spacing_s - time.time(), self._flush)
+            wait_s = self.flushed_at + self.frame_spacing_s - time.time() if self.spaces_frames else 0
+            asyncio.get_running_loop().call_later(wait_s, self._flush)
         self.queued.append({"id": id_} | body)
 
     def ping(self):
         self.call.send({})
 
     async def ask(self, body, id_=None):
-        if self.ended:
+        if self.ended or not self.may_send:
             raise EOFError
         id_ = next(self.ids) if id_ is None else id_
         self.waiting[id_] = asyncio.get_running_loop().create_future()
@@ -72,6 +78,12 @@ class Exchange:
         if reply is None:
             raise EOFError
         return reply
+
+    def stop_sending(self):
+        self.may_send = False
+        for item in self.queued:
+            self._answer(self.waiting.get(item["id"]), None)
+        self.queued = []
 
     def abandon_calls(self):
         for waiter in self.waiting.values():
