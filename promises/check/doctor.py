@@ -1,6 +1,7 @@
 """Shows that each check can fail, by planting in the record at hand what a broken Gavel would have left there.
 
 A forgery yields lists of (event, changes) to try. Changes of None remove the event, and {"again": True, ...} adds a copy.
+One that turns an answer into a refusal spares keys from before a restore, which without that answer would not be judged.
 """
 
 import zlib
@@ -74,7 +75,7 @@ def _refused_try_takes_effect(code):
         """A later try of the same key succeeds, which hides it from a check by key."""
         for event, key in h.traced_effects():
             saved = [call for call in key.submissions if call["code"] == "ok"]
-            if len(saved) > 1 and not key.shaken:
+            if len(saved) > 1 and not key.restored_at:
                 yield [(call, {"code": code}) for call in saved if call["trace"] == event["trace"]]
 
     forgery.__name__ = f"a_try_takes_effect_after_{code}"
@@ -112,7 +113,7 @@ def a_retry_replaces_the_trace(h):
 def _retry_is_taken_for_another_request(field):
     def forgery(h):
         for first, call in keys.respelt_retries(h):
-            if first[field] != call[field] and call["code"] not in REFUSALS:
+            if first[field] != call[field] and call["code"] not in REFUSALS and not h.keys[call["key"]].restored_at:
                 yield [(call, {"code": "key_reused"})]
 
     forgery.__name__ = f"another_{field}_is_another_request"

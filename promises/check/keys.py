@@ -3,7 +3,7 @@
 from ..plan import REPLICAS
 from .history import FINISHED, REFUSALS, SKEW_S, grouped
 
-# A change of leader or of home is seen by polling, or on another stream, and so up to this long after it happened.
+# A change of leader is seen by polling, and so up to this long after it happened.
 NOTICED_WITHIN_S = 1
 
 
@@ -92,11 +92,13 @@ def causes_of_resending(history):
     led = grouped((status for status in statuses if status["role"] == "leader"), "epoch")
     firsts = [*grouped(statuses, "epoch").values(), *led.values()]
     elections = [min(status["at"] for status in same_epoch) for same_epoch in firsts]
-    greetings, causes = grouped(history.events["greeted_again"], "endpoint"), {}
+    changes_of_home = grouped(history.events["home_changed"], "endpoint")
+    causes = {}
     for endpoint in REPLICAS + history.gateways:
         faults = [f for f in history.events["fault"] if f["whole_machine"] or f["node"] in (endpoint, *REPLICAS)]
-        noticed = elections + [greeting["at"] for greeting in greetings[endpoint]]
-        causes[endpoint] = [(f["asked"], f["at"]) for f in faults] + [(at - NOTICED_WITHIN_S, at) for at in noticed]
+        causes[endpoint] = [(fault["asked"], fault["at"]) for fault in faults]
+        causes[endpoint] += [(at - NOTICED_WITHIN_S, at) for at in elections]
+        causes[endpoint] += [(change["began"], change["at"]) for change in changes_of_home[endpoint]]
     return causes
 
 

@@ -6,7 +6,7 @@ import random
 import time
 
 from ..plan import REPLICAS
-from ..wire.exchange import GREETING, Exchange
+from ..wire.exchange import Exchange
 from ..wire.grpc import Call
 from ..wire.http import Http, Unsent
 from .spelling import SPELLINGS, new_trace, spell, traceparent, vary
@@ -113,16 +113,9 @@ class Client:
         """Unlike an SDK, this sends calls on a stream that is unavailable or going away, to see what becomes of them."""
         dial = self.streams.get(endpoint)
         if not dial or (dial.done() and (not dial.result() or dial.result().ended)):
-            dial = self.streams[endpoint] = asyncio.create_task(self._open(endpoint))
+            dial = self.streams[endpoint] = asyncio.create_task(
+                Exchange.open(self.site.address(endpoint), self.tls, self.token)
+            )
         if stream := await asyncio.shield(dial):
             return stream
         raise Unsent
-
-    async def _open(self, endpoint):
-        def note_change_of_home(_, reply):
-            if reply["id"] == GREETING and ("welcome" in reply or "unavailable" in reply):
-                self.site.note("greeted_again", endpoint=endpoint)
-
-        if stream := await Exchange.open(self.site.address(endpoint), self.tls, self.token):
-            stream.listener = note_change_of_home
-        return stream

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import re
 import signal
+import time
 
 from .. import plan
 from . import host, nodes
@@ -29,19 +31,33 @@ class GatewayMachine:
             await host.heal()
             await self.gateway.start()
             async with asyncio.TaskGroup() as group:
-                watcher = group.create_task(host.watch_load(site))
+                watchers = [group.create_task(each) for each in (host.watch_load(site), self._watch_home())]
                 await self._break(float(await asyncio.wait_for(self.signals.wait_for("start"), 2 * SET_UP_S)))
                 await self.signals.wait_for_all("quiet", QUIET_S)
                 await host.flush_requests(site)
                 await self.signals.post(f"quiet-{self.gateway.name}")
                 await self.signals.wait_for_all("done", FINISH_S)
                 site.note("done")
-                watcher.cancel()
+                for watcher in watchers:
+                    watcher.cancel()
             await asyncio.sleep(2)
         finally:
             await self.gateway.kill()
             site.file.close()
             await host.heal()
+
+    async def _watch_home(self):
+        """Notes each interval in which the gateway changed its home. Clients are not always sent a Welcome for that."""
+        name, counts, counted_at = self.gateway.name, [], time.time()
+        while True:
+            asked_at = time.time()
+            if metrics := await self.client.http[name].get("/metrics", self.client.admin_token, parse=bytes.decode):
+                latest = re.findall(r"(?m)^gavel_gateway_home_changes_total.*", metrics)
+                if latest != counts:
+                    self.site.note("home_changed", endpoint=name, began=counted_at)
+                counts = latest
+                counted_at = asked_at
+            await asyncio.sleep(0.25)
 
     async def _break(self, start):
         site = self.site

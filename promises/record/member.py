@@ -97,8 +97,6 @@ class Member:
         if self.worker:
             self.worker.hear(stream, reply)
         if stream is self.stream and reply["id"] == GREETING:
-            if "welcome" in reply or "unavailable" in reply:
-                self.site.note("greeted_again", endpoint=self.endpoint)
             self._note_greeting(reply)
 
     def _note_greeting(self, reply):

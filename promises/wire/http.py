@@ -15,7 +15,7 @@ class Http:
     def __init__(self, address, tls=None):
         self.address, self.tls, self.idle = address, tls, []
 
-    async def request(self, method, path, body=None, token=None, timeout=5, traceparent=None):
+    async def request(self, method, path, body=None, token=None, timeout=5, traceparent=None, parse=json.loads):
         """The status and the JSON of the answer. Raises Unsent, or another OSError or EOFError if it may have arrived."""
         reader, writer = await self._connection()
         content = body or b""
@@ -35,12 +35,12 @@ class Http:
             self.idle.append((reader, writer, time.time()))
         else:
             writer.transport.abort()
-        return int(status.split()[1]), json.loads(answer)
+        return int(status.split()[1]), parse(answer)
 
-    async def get(self, path, token=None, timeout=2):
+    async def get(self, path, token=None, timeout=2, parse=json.loads):
         """The JSON of a successful answer, or None."""
         try:
-            status, answer = await self.request("GET", path, token=token, timeout=timeout)
+            status, answer = await self.request("GET", path, token=token, timeout=timeout, parse=parse)
         except (OSError, EOFError):
             return None
         return answer if status == 200 else None
