@@ -10,7 +10,7 @@ from . import crowd, doctor, effects, keys, timing
 from .history import History, grouped, read
 
 SHOWN = 3
-# These time an answer that crosses the full network. guarantees.md withdraws that for a crowd on embedded gateways, and nothing else.
+# These time an answer that crosses the full network. guarantees.md withdraws that for a crowd on embedded gateways.
 NEED_STANDALONE_GATEWAYS = [
     timing.service_resumes_within_5_s,
     timing.writes_are_refused_within_2_s,

@@ -24,7 +24,8 @@ class Member:
         self.held_calls, self.running = 0, False
         self.hello, self.failures, self.answer_s = {}, Counter(), 0
         self.attempts, self.opened_at, self.listed = 0, 0, []
-        self.ping_s, self.round_trip_s, self.slack_s = PING_S, 0, 0
+        self.ping_s, self.round_trip_s = PING_S, 0
+        self.slack_s = self.timeouts = 0
         self.waiting_since = self.unavailable_since = self.unserved_since = None
         self.pinged_at, self.silent_at = None, math.inf
         self.due = self.heartbeat_at = math.inf
@@ -192,7 +193,10 @@ class Member:
     async def _look(self):
         if time.time() - self.opened_at >= 1:
             self.attempts = 0
+        self.timeouts = 0
         order = sorted(self.round, key=lambda e: (e == self.endpoint, self.failures[e] > 0, not self._is_listed(e)))
+        if self.stream:
+            order.sort(key=lambda e: self.site.listen(e) != self.stream.try_first)
         for endpoint in itertools.cycle(order):
             if endpoint == self.endpoint and self.stream and self._is_listed(endpoint):
                 continue
@@ -207,11 +211,13 @@ class Member:
     async def _connect(self, endpoint):
         self.crowd.count(endpoint, "dials")
         shortest = max(KEEPALIVE_S, 3 * self.answer_s + 2 * self.slack_s)
-        timeout = min(shortest * 2 ** min(max(self.failures[endpoint], self.attempts - 2), 3), LONGEST_ATTEMPT_S)
+        timeout = min(shortest * 2 ** min(max(self.failures[endpoint], self.timeouts - 1), 3), LONGEST_ATTEMPT_S)
         began, token = time.time(), self.site.token("worker" if self.worker else "client")
         found = await Exchange.open(self.site.address(endpoint), self.crowd.client.tls, token, timeout, **self.hello)
         if found:
             self.answer_s = time.time() - began
+        elif time.time() - began >= timeout:
+            self.timeouts += 1
         self.failures[endpoint] = 0 if found else self.failures[endpoint] + 1
         return found
 

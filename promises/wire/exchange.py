@@ -22,7 +22,7 @@ class Exchange:
         self.greeted = asyncio.Event()
         # What the gateway last said of itself. Exactly one of the first two is set on a stream that is open.
         self.welcome = self.unavailable = self.go_away_at = None
-        self.gateway = None
+        self.gateway = self.try_first = None
         self.heard_at = time.time()
         self.last_frame_was_empty = self.ended = False
         self.ping_after_s = self.slack_s = self.frame_spacing_s = self.flushed_at = 0
@@ -111,6 +111,7 @@ class Exchange:
             self.welcome, self.unavailable = reply.get("welcome"), reply.get("unavailable")
         elif "go_away" in reply:
             self.go_away_at = self.go_away_at or self.heard_at
+            self.try_first = reply["go_away"]["try_first"]
         elif "problem" in reply:
             self.close()
         if self.welcome:
