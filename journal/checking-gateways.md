@@ -53,6 +53,34 @@ Such a run cannot pass "the crowd was short of packets". The first two rows miss
 
 **3. Smaller things.** One shard that does not read can hold 256 MiB of deliveries in a gateway, which then took 740 MB. An embedded gateway goes on delivering after a `Welcome`, although exchange.proto says that it then knows of no participant.
 
+## With congestion control
+
+**Seven gateways carry the crowd. Five do not, although five replicas with the same 2,000 packets each used to.** `crowd` now starts seven. That number was chosen after five and six had failed, so a pass shows that the load is carried
+with 14,000 packets a second at the gateways, and the replicas' 10,000 besides. It does not show that Gavel bears a shortage as well as it did on 10,000 in all. With six, the system's author saw healthy workers lose 69 of 8,647 attempts.
+
+These are all the checker's own runs of `crowd`, on one release build from about 5912efe, at seed 1. The machine was busy during the first.
+
+| gateways | calls that succeeded | longest gap; for the crowd | errors over 2 s; the slowest | healthy workers' attempts that were lost | proof of the shortage |
+| --- | --: | --: | --: | --: | --- |
+| 5 | 202,549 | 1.53 s; **7.44 s** | **162** of 1,631; 4.49 s | **226** of 5,882 | passed |
+| embedded only | 48,825 | **44 s; 44 s** | **24** of 2,094; 5.00 s | 0 of 1,719 | **missed:** each replica served a crowd for 1 to 7 s, of the 10 asked |
+| 7 | 667,912 | 0.61 s; 1.28 s | 0 of 1,897; 1.48 s | 0 of 8,731 | **missed:** 48.7% of one gateway's packets waited, where over half must |
+| 7, after the check of `resent` was mended | 664,660 | 0.50 s; 1.22 s | 0 of 1,919; 1.59 s | 0 of 8,504 | passed, with 50.6% |
+| 7, after our client followed later changes to the protocol | 658,708 | 0.73 s; 1.26 s | 0 of 2,037; 1.51 s | 0 of 8,597 | passed, with 51.2% |
+
+So there is no room on either side: six gateways fail, and seven are only just short of packets. The proof was not eased.
+
+The whole command was run once, in 14 minutes, and exited with 1. No work was lost, repeated or half done. Outside `crowd`, the longest gap was 0.82 s and the slowest refusal 0.76 s. Besides the two proofs above, it found:
+
+- **Two answers were `resent` although no replica had failed.** Each call was waiting at a gateway that changed its home by choice, once for balance and once for slowness, and was answered after 3.1 s. One was a first and only try.
+  types.proto and guarantees.md give a replica's failure as the only cause. Nor did those clients' streams get the `Welcome` that exchange.proto promises for every change of home; participants' streams did.
+  The check had relied on that `Welcome`, and now reads the gateway's metrics. Every scenario was then run again through standalone gateways, and passed.
+- Eight forgeries were missed in `restore`. That was the forger's mistake: it took away the answer by which a key was known to have finished before the backup, so the key was no longer judged.
+
+**Late requests and the final reads.** A closed socket goes on sending what it held. The author saw such requests arrive amid the final reads of two collapsed runs, which set off safety checks. The other scenarios mostly end in a blackout, and `crowd` does not.
+Resetting the sockets would spare Gavel those requests, and excusing the keys would hide a real breach. So clients' machines, and then gateways', wait until TCP has nothing of theirs left to send. The run fails if that takes over 125 s.
+The longest wait was 3.1 s, in the embedded `crowd`. The alarm did not recur, but we never reproduced it, so its cause is the author's reading. A request on a closed socket behind a 2 s cut was waited for, as it should be.
+
 ## Wrong guesses
 
 - Our crowd at first sent a ping after every answered call. A run with six gateways had that fault, and is left out above.
