@@ -15,6 +15,9 @@ use crate::tuning::{
 /// Long enough to hold several of each link's pings.
 const INTERVAL: Duration = PING_EVERY.saturating_mul(5);
 
+/// A few hundred frames a second fill no network, so a gateway with few streams gains nothing by making them wait long.
+const SPACING_PER_STREAM: Duration = Duration::from_millis(3);
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Congestion {
     /// The least queueing delay in the current interval, and how long that interval has lasted.
@@ -25,16 +28,19 @@ pub(crate) struct Congestion {
 
 impl Congestion {
     /// `delay` is the network's queueing delay, if any link answers, `elapsed` after the last call.
-    pub(crate) fn observe(&mut self, delay: Option<Duration>, elapsed: Duration) {
+    pub(crate) fn observe(&mut self, delay: Option<Duration>, streams: usize, elapsed: Duration) {
         self.least_delay = self.least_delay.into_iter().chain(delay).min();
         self.interval += elapsed;
         if self.interval < INTERVAL {
             return;
         }
         let interval = std::mem::take(&mut self.interval);
+        self.spacing = self.spacing.min(SPACING_PER_STREAM * streams as u32);
         let Some(standing_delay) = self.least_delay.take() else { return };
         self.spacing = if standing_delay > CONGESTION_TARGET {
-            (2 * self.spacing).clamp(CONGESTION_TARGET / 2, LONGEST_FRAME_SPACING)
+            (2 * self.spacing)
+                .clamp(CONGESTION_TARGET / 2, LONGEST_FRAME_SPACING)
+                .min(SPACING_PER_STREAM * streams as u32)
         } else {
             self.spacing.mul_f64(0.5f64.powf(interval.div_duration_f64(CONGESTION_HALF_LIFE)))
         };
@@ -71,7 +77,7 @@ mod tests {
 
     fn after(mut congestion: Congestion, time: Duration, delay: impl Fn(u32) -> Option<Duration>) -> Congestion {
         for tick in 0..time.div_duration_f64(TICK) as u32 {
-            congestion.observe(delay(tick), TICK);
+            congestion.observe(delay(tick), 1000, TICK);
         }
         congestion
     }
@@ -90,6 +96,13 @@ mod tests {
     fn a_queue_that_keeps_emptying_is_no_congestion() {
         let bursts = |tick| Some(if tick % 16 == 0 { ms(1) } else { ms(80) });
         assert_eq!(after(Congestion::default(), ms(10_000), bursts).frame_spacing(), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_few_streams_are_never_made_to_wait_long() {
+        let mut congestion = congested();
+        congestion.observe(Some(ms(900)), 4, INTERVAL);
+        assert_eq!(congestion.frame_spacing(), ms(12));
     }
 
     #[test]

@@ -199,7 +199,7 @@ impl Gateway {
         for link in self.links.values_mut() {
             link.average_delay.add(link.delay(self.now), elapsed.min(PING_EVERY));
         }
-        self.congestion.observe(self.network_delay(), elapsed.min(PING_EVERY));
+        self.congestion.observe(self.network_delay(), self.streams.greeted.len(), elapsed.min(PING_EVERY));
 
         self.review_home();
         let is_lost = |link: &Link| link.has_timed_out(self.now) || home::is_failing(link, &self.links, self.now);
@@ -393,7 +393,12 @@ impl Gateway {
 
     /// The queueing delay of its second best link, since the best may lead to a replica on the same machine.
     /// With fewer than three links, the second may as well be a slow replica's, so it is that of the best.
+    /// An embedded gateway's link crosses no network, so it takes its replica's word.
     fn network_delay(&self) -> Option<Duration> {
+        if self.settings.is_embedded {
+            let status = self.links.values().find_map(|link| link.status.as_ref())?;
+            return status.network_delay_us.map(|delay| Duration::from_micros(delay.into()));
+        }
         let answering = self.links.values().filter(|link| link.is_answering(self.now));
         let mut delays = Vec::from_iter(answering.map(|link| link.queueing_delay_now(self.now)));
         delays.sort_unstable();

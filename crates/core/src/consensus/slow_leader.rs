@@ -112,6 +112,15 @@ impl Consensus {
         matches!(self.reputation, Reputation::Slow { since } if self.now > since + SLOW_LEADER_FOR)
     }
 
+    /// How much longer than its distance even the quickest peer takes to answer, which is this machine's own doing.
+    pub(crate) fn network_delay(&self) -> Option<Duration> {
+        let queueing_delay = |id| {
+            let peer = self.peers.get(&id)?;
+            Some(peer.round_trip.saturating_sub(peer.least_round_trip?))
+        };
+        self.other_voters_in_touch().filter_map(queueing_delay).min()
+    }
+
     /// Each peer's average delay, and how long it may be silent while it leads.
     pub(crate) fn peer_timings(&self) -> impl Iterator<Item = (ReplicaId, Duration, Duration)> {
         self.peers().map(|id| (id, self.delay_of(id), self.failure_timeout_of(id)))

@@ -66,6 +66,8 @@ pub struct LinkStatus {
     pub follows: bool,
     pub other_gateways: usize,
     pub is_outlier: bool,
+    /// How long packets queue in this replica's own network, if it hears any other replica.
+    pub network_delay: Option<Duration>,
 }
 
 /// The addresses at which clients reach the cluster, and the ids of the tokens that it has revoked.

@@ -66,6 +66,7 @@ pub(super) struct Links {
     unsaved_bytes: usize,
     announced: Availability,
     directory: Arc<Directory>,
+    pub(super) network_delay: Option<Duration>,
 }
 
 impl LinkedGateway {
@@ -271,6 +272,7 @@ impl Links {
                 follows,
                 other_gateways: busy_gateways - usize::from(gateway.is_busy_here()),
                 is_outlier: gateway.linked.is_outlier,
+                network_delay: self.network_delay,
             };
             let directory = (!mem::replace(&mut gateway.has_directory, true)).then(|| self.directory.clone());
             out(Output::Reply(stream, Frame { status: Some(status), directory, items: mem::take(&mut link.replies) }));

@@ -198,6 +198,10 @@ impl Handler {
         }
     }
 
+    pub(crate) fn set_network_delay(&mut self, delay: Option<Duration>) {
+        self.links.network_delay = delay;
+    }
+
     pub(crate) fn gateways(&self) -> impl Iterator<Item = &LinkedGateway> {
         self.links.gateways()
     }

@@ -23,6 +23,7 @@ impl Replica {
         let peers: Vec<_> = self.consensus.peers().collect();
         self.reports.retain(|peer, _| peers.contains(peer));
         self.handler.review_gateways(self.addresses(), self.consensus.is_found_slow(), &self.state);
+        self.handler.set_network_delay(self.consensus.network_delay());
         self.watch_for_standstill();
         self.take_any_shortcut(out);
         for peer in peers {
