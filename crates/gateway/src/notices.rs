@@ -266,7 +266,11 @@ mod tests {
         /// What the stream has been told since it was last read.
         fn news(&mut self, stream: StreamId) -> Vec<&'static str> {
             let Poll::Ready(Ok(frame)) = self.gateway.poll_stream(stream) else { return Vec::new() };
-            let name = |body| if matches!(body, Body::Welcome(_)) { "welcome" } else { "unavailable" };
+            let name = |body| match body {
+                Body::Welcome(_) => "welcome",
+                Body::Unavailable(notice) if notice.is_provisional => "provisionally unavailable",
+                _ => "unavailable",
+            };
             frame.items.into_iter().filter_map(|reply| reply.body).map(name).collect()
         }
     }
@@ -279,9 +283,9 @@ mod tests {
 
         fixture.hear(Some(crate::unreachable()));
         let visitor = fixture.connect();
-        assert_eq!(fixture.news(visitor), ["unavailable"]);
+        assert_eq!(fixture.news(visitor), ["provisionally unavailable"]);
         fixture.wait(MOVE_AFTER / 2);
-        assert!(fixture.news(stream).is_empty());
+        assert_eq!(fixture.news(stream), ["provisionally unavailable"]);
         fixture.wait(MOVE_AFTER);
         assert_eq!(fixture.news(stream), ["unavailable"]);
     }

@@ -70,7 +70,7 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
     } else if seed >= REGROUPING_SEEDS {
         profile.add_regrouping(&mut random);
     }
-    if (GATEWAY_SEEDS..RESTORING_SEEDS).contains(&seed) || random.bool() {
+    if profile.gateways == 0 && random.bool() {
         profile.add_gateways(random.usize(1..=3), &mut random);
     }
     tracing::info!(?profile);
@@ -193,7 +193,7 @@ impl World {
     /// Heals everything, waits until all work has finished, and has the referee check the result.
     pub fn finish(&mut self) {
         self.heal();
-        for party in &mut self.parties {
+        for party in self.parties.iter_mut() {
             if let Role::Client(client) = &mut party.role {
                 client.next_idea_at = None;
             }
@@ -243,7 +243,8 @@ impl World {
             self.machines.iter().map(|machine| machine.replica().map(|replica| (replica.status(), replica.refusal())));
         let (transactions, jobs) = (model.open_transactions(), model.open_jobs());
         let waiting = Vec::from_iter((0..self.parties.len()).filter(|&party| !self.parties[party].is_done()));
-        let streams = Vec::from_iter(self.parties.iter().map(|party| party.gateway()));
+        let active = self.parties.iter().take(self.parties.len() - self.env.profile.idle_clients);
+        let streams = Vec::from_iter(active.map(|party| party.gateway()));
         let homes = Vec::from_iter((0..self.env.profile.nodes()).map(|node| self.home_of(node)));
         format!(
             "{transactions} transactions and {jobs} jobs are open; parties {waiting:?} are waiting; the parties' \

@@ -19,6 +19,8 @@ pub(crate) struct Profile {
     pub(crate) clients: usize,
     /// How many of the clients use HTTP, and not the SDK.
     pub(crate) http_clients: usize,
+    /// Further clients, which hold a stream and send nothing, so that their gateways behave as crowded ones.
+    pub(crate) idle_clients: usize,
     /// Standalone gateways.
     pub(crate) gateways: usize,
     pub(crate) home_policy: HomePolicy,
@@ -63,13 +65,17 @@ pub(crate) struct Profile {
 /// The key retentions that replicas may be given.
 pub(crate) const KEY_RETENTIONS: [Duration; 3] = [ms(1500), ms(4000), ms(3_600_000)];
 
+/// It carries as few as 40 calls a second, so it gets a lighter load, or its backlog could never clear.
+const TINY_WINDOW_BYTES: u32 = 600;
+
 fn pick<T: Copy>(random: &mut fastrand::Rng, choices: &[T]) -> T {
     choices[random.usize(..choices.len())]
 }
 
 fn draw_settings(random: &mut fastrand::Rng) -> Settings {
+    let default_timeout = Settings::default().failure_timeout;
     Settings {
-        failure_timeout: pick(random, &[ms(150), ms(200), ms(200), ms(300)]),
+        failure_timeout: pick(random, &[default_timeout, default_timeout, ms(150), ms(200), ms(300)]),
         // A worker that is told the longest sends its heartbeats too seldom for the shortest.
         worker_lease: pick(random, &[ms(1000), ms(1000), ms(4000), ms(6000)]),
         key_retention: pick(random, &KEY_RETENTIONS),
@@ -97,6 +103,7 @@ impl Profile {
             workers: 1,
             clients: 0,
             http_clients: 0,
+            idle_clients: 0,
             gateways: 0,
             home_policy: HomePolicy::Follower,
             embedded_share: 0.0,
@@ -141,6 +148,7 @@ impl Profile {
             workers: random.usize(1..=3),
             clients: random.usize(2..=4),
             http_clients: random.usize(0..=1),
+            idle_clients: 0,
             gateways: 0,
             home_policy: pick(random, &[HomePolicy::Follower, HomePolicy::Leader]),
             embedded_share: pick(random, &[0.0, 0.3]),
@@ -198,11 +206,14 @@ impl Profile {
     /// Many clients, small windows and few packets, so that calls queue and are shed.
     pub(crate) fn add_congestion(&mut self, random: &mut fastrand::Rng) {
         self.clients = random.usize(4..=12);
-        // The smallest window carries as few as 40 calls a second, and the backlog must be able to clear in the end.
-        self.think = pick(random, &[ms(150), ms(250)]);
-        self.largest_window_bytes = pick(random, &[600, 4 << 10]);
+        self.largest_window_bytes = pick(random, &[TINY_WINDOW_BYTES, 4 << 10]);
+        if self.largest_window_bytes == TINY_WINDOW_BYTES {
+            self.think = pick(random, &[ms(150), ms(250)]);
+        }
         self.packets_per_second = Some(pick(random, &[4000, 10_000]));
         self.faults.extend(vec![Kind::SlowNode; 1 + self.faults.len() / 4]);
+        self.add_gateways(random.usize(1..=3), random);
+        self.idle_clients = self.gateways * pick(random, &[120, 400, 1500]);
     }
 
     pub(crate) fn add_restores(&mut self, random: &mut fastrand::Rng) {

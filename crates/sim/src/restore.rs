@@ -97,7 +97,7 @@ impl World {
         self.env.drop_peer_messages();
         self.env.cut.clear();
         // A restored cluster cannot notice a shard that has gone back too.
-        for party in &mut self.parties[..self.env.profile.shards] {
+        for party in self.parties.iter_mut().take(self.env.profile.shards) {
             if party.shard().is_on_old_disk() {
                 party.shard().swap_in_current_disk();
                 party.crash(Duration::ZERO, &mut self.env);
@@ -142,7 +142,7 @@ impl World {
             gateway.crash(Loss::Nothing, &mut self.env);
             gateway.start(&mut self.env);
         }
-        for party in &mut self.parties {
+        for party in self.parties.iter_mut() {
             if party.client().is_some() {
                 party.give_up(&mut self.env);
             }

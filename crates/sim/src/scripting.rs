@@ -26,6 +26,11 @@ impl World {
         Self::settled(seed, Profile { spares, ..Profile::calm(replicas) })
     }
 
+    /// A message takes about `network` to arrive.
+    pub fn calm_with_latency(replicas: usize, network: Duration, seed: u64) -> Self {
+        Self::settled(seed, Profile { network, ..Profile::calm(replicas) })
+    }
+
     /// A replica that returns after any snapshot copies it, although the log is still there.
     pub fn calm_with_shortcuts(replicas: usize, seed: u64) -> Self {
         let calm = Profile::calm(replicas);

@@ -19,7 +19,7 @@ use crate::{
     machine::Machine,
     network::{Caller, ConnectionId, Direction, Packet, Payload},
     operator::Operator,
-    party::{Client, Party, Role, ShardHost, WorkerHost},
+    party::{Client, Parties, Party, Role, ShardHost, WorkerHost},
     profile::Profile,
 };
 
@@ -35,7 +35,7 @@ pub struct World {
     pub(crate) gateways: Vec<GatewayMachine>,
     /// The nodes whose processors are slow.
     slow_processors: BTreeSet<usize>,
-    pub(crate) parties: Vec<Party>,
+    pub(crate) parties: Parties,
     /// The machines that an operator has asked to add, and to remove, whether or not the order got through.
     pub(crate) invited: BTreeSet<usize>,
     pub(crate) doomed: BTreeSet<usize>,
@@ -70,12 +70,16 @@ impl World {
         machines[..profile.replicas].iter_mut().for_each(|machine| machine.start(&mut env));
         let mut gateways: Vec<_> = (profile.machines()..profile.nodes()).map(GatewayMachine::new).collect();
         gateways.iter_mut().for_each(|gateway| gateway.start(&mut env));
-        let mut parties = Vec::new();
+        let mut parties = Parties::default();
         for role in roles {
             parties.push(Party::with_sdk(parties.len(), role, draw_endpoints(&mut env), &mut env));
         }
         for _ in 0..profile.http_clients {
             parties.push(Party::with_http(parties.len(), Client::busy(), draw_endpoints(&mut env), HTTP_TIMEOUT));
+        }
+        for _ in 0..profile.idle_clients {
+            let role = Role::Client(Box::new(Client::scripted()));
+            parties.push(Party::with_sdk(parties.len(), role, draw_endpoints(&mut env), &mut env));
         }
         let (invited, doomed, transfers_hang_until, trace) = Default::default();
         Self {
@@ -96,11 +100,13 @@ impl World {
     pub fn run(&mut self, span: Duration) {
         let end = self.env.now + span;
         loop {
+            let first_party = self.env.profile.nodes();
+            let party = self.parties.next_due().map(|(party, at)| (first_party + party, at));
+            let event = (first_party + self.parties.len(), self.env.next_event_at());
             let nodes =
                 self.machines.iter().map(Machine::wake_at).chain(self.gateways.iter().map(GatewayMachine::wake_at));
-            let nodes = nodes.enumerate().map(|(node, at)| self.next_turn(node, at));
-            let due = nodes.chain(self.parties.iter().map(Party::wake_at)).chain([self.env.next_event_at()]);
-            let (actor, at) = due.enumerate().min_by_key(|&(_, at)| at).expect("there are actors");
+            let nodes = nodes.enumerate().map(|(node, at)| (node, self.next_turn(node, at)));
+            let (actor, at) = nodes.chain(party).chain([event]).min_by_key(|&(_, at)| at).expect("there are actors");
             self.env.now = self.env.now.max(at.min(end));
             if at > end {
                 return;
@@ -111,8 +117,8 @@ impl World {
                 machine.wake(&mut self.env);
             } else if let Some(gateway) = self.gateways.get_mut(actor - self.machines.len()) {
                 gateway.wake(&mut self.env);
-            } else if let Some(party) = self.parties.get_mut(actor - self.env.profile.nodes()) {
-                party.wake(&mut self.env);
+            } else if actor - first_party < self.parties.len() {
+                self.parties[actor - first_party].wake(&mut self.env);
             } else if let Some(event) = self.env.take_event() {
                 self.deliver(event);
             }

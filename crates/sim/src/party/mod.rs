@@ -3,6 +3,8 @@
 mod client;
 mod http;
 mod ideas;
+mod outgoing;
+mod parties;
 mod shard;
 mod stream;
 mod worker;
@@ -15,6 +17,7 @@ use gavel_sdk::{participant::Event as Heard, planner::Need};
 pub use client::Answer;
 pub(crate) use client::Client;
 pub(crate) use ideas::new_origin;
+pub(crate) use parties::Parties;
 pub(crate) use shard::ShardHost;
 pub(crate) use worker::WorkerHost;
 
@@ -37,11 +40,12 @@ pub(crate) enum Role {
 enum News {
     Welcome,
     Reply(u64, reply::Body),
-    /// From a stream that was left for its silence.
+    /// For a participant, from a stream that was left.
     Late(reply::Body),
     /// This request will get no answer.
     Lost(u64),
-    LostAll,
+    /// Nor will any with an id up to this.
+    LostThrough(u64),
 }
 
 /// How a party reaches the gateways.
@@ -143,10 +147,10 @@ impl Party {
     /// Closes its current stream, or all its connections over HTTP.
     pub(crate) fn give_up(&mut self, env: &mut Env) {
         match &mut self.transport {
-            Transport::Sdk(streams) => streams.lose_stream(env),
+            Transport::Sdk(streams) => streams.lose_stream(&mut Vec::new(), env),
             Transport::Http(http) => drop(http.give_up(Duration::MAX, env)),
         }
-        self.tell_client(News::LostAll, env);
+        self.tell_client(News::LostThrough(u64::MAX), env);
         self.wake_at = Duration::ZERO;
     }
 
@@ -181,7 +185,7 @@ impl Party {
                 (News::Welcome, _) => heard.push(Heard::Connected),
                 (News::Reply(_, message), _) => heard.push(Heard::Message(message)),
                 (News::Late(message), _) => heard.extend(Heard::late(message)),
-                (News::Lost(_) | News::LostAll, _) => {}
+                (News::Lost(_) | News::LostThrough(_), _) => {}
             }
         }
         let outcome = match &mut self.role {
@@ -223,9 +227,7 @@ impl Party {
         match &mut self.transport {
             Transport::Sdk(streams) => {
                 streams.advance(need, env);
-                if streams.act(env) {
-                    lost.push(News::LostAll);
-                }
+                streams.act(&mut lost, env);
                 self.wake_at = streams.wake_at();
             }
             Transport::Http(http) => lost.extend(http.give_up(env.now, env).into_iter().map(News::Lost)),
@@ -241,7 +243,7 @@ impl Party {
         match news {
             News::Reply(id, answer) => client.take_answer(id, answer, env),
             News::Lost(id) => client.lose_calls(|lost| lost == id),
-            News::LostAll => client.lose_calls(|_| true),
+            News::LostThrough(id) => client.lose_calls(|lost| lost <= id),
             News::Welcome | News::Late(_) => {}
         }
     }

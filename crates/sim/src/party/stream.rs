@@ -5,7 +5,7 @@ use std::time::Duration;
 use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, Request, reply, request};
 use gavel_sdk::planner::{Action, Need, Planner};
 
-use super::News;
+use super::{News, outgoing::Outgoing};
 use crate::{
     clock::ms,
     env::Env,
@@ -14,6 +14,17 @@ use crate::{
 
 /// The SDK's default.
 const KEEPALIVE_TIMEOUT: Duration = ms(250);
+/// How long a stream that was left for its silence is still read.
+const LINGER: Duration = ms(30_000);
+/// How long the calls on any other stream that was left may take to finish there.
+const FINISH_CALLS_WITHIN: Duration = ms(1000);
+
+/// A stream that was left, and is still read.
+struct Lingering {
+    stream: Outgoing,
+    until: Duration,
+    last_call: u64,
+}
 
 pub(crate) struct Streams {
     party: usize,
@@ -21,11 +32,15 @@ pub(crate) struct Streams {
     endpoints: Vec<usize>,
     planner: Planner,
     /// With the node that it leads to.
-    current: Option<(ConnectionId, usize)>,
+    current: Option<(Outgoing, usize)>,
     attempt: Option<ConnectionId>,
-    /// The last stream that a participant left for its silence, which is still read.
-    lingering: Option<ConnectionId>,
+    lingering: Option<Lingering>,
     is_participant: bool,
+    /// As the party last said.
+    need: Need,
+    /// The highest id of a call that was sent, and of one that was given up.
+    last_call: u64,
+    lost_through: u64,
 }
 
 fn closed() -> Problem {
@@ -42,12 +57,23 @@ impl Streams {
     pub(super) fn new(party: usize, endpoints: Vec<usize>, is_participant: bool, env: &mut Env) -> Self {
         let addresses = endpoints.iter().copied().map(address).collect();
         let planner = Planner::new(addresses, true, KEEPALIVE_TIMEOUT, env.random.u64(..));
-        Self { party, endpoints, planner, current: None, attempt: None, lingering: None, is_participant }
+        Self {
+            party,
+            endpoints,
+            planner,
+            current: None,
+            attempt: None,
+            lingering: None,
+            is_participant,
+            need: Need::Nothing,
+            last_call: 0,
+            lost_through: 0,
+        }
     }
 
     /// Closes every stream, and starts afresh.
     pub(super) fn restart(&mut self, env: &mut Env) {
-        for connection in [self.current.map(|(connection, _)| connection), self.attempt, self.lingering] {
+        for connection in [self.current_connection(), self.attempt, self.lingering_connection()] {
             close(connection, env);
         }
         *self = Self::new(self.party, self.endpoints.clone(), self.is_participant, env);
@@ -64,11 +90,21 @@ impl Streams {
     }
 
     pub(super) fn wake_at(&self) -> Duration {
-        self.planner.wake_at().unwrap_or(Duration::MAX)
+        let current = self.current.iter().flat_map(|(stream, _)| stream.wake_at());
+        let lingering = self.lingering.iter().flat_map(|old| old.stream.wake_at().into_iter().chain([old.until]));
+        current.chain(lingering).chain(self.planner.wake_at()).min().unwrap_or(Duration::MAX)
+    }
+
+    fn current_connection(&self) -> Option<ConnectionId> {
+        self.current.as_ref().map(|(stream, _)| stream.connection)
+    }
+
+    fn lingering_connection(&self) -> Option<ConnectionId> {
+        self.lingering.as_ref().map(|old| old.stream.connection)
     }
 
     pub(super) fn node(&self) -> Option<usize> {
-        self.current.map(|(_, node)| node)
+        self.current.as_ref().map(|&(_, node)| node)
     }
 
     pub(super) fn is_up(&self) -> bool {
@@ -76,8 +112,9 @@ impl Streams {
     }
 
     pub(super) fn send(&mut self, requests: Vec<Request>, env: &mut Env) {
-        if let Some((connection, _)) = self.current {
-            env.send(connection, Direction::FromCaller, Payload::Requests(requests));
+        self.last_call = requests.iter().map(|request| request.id).fold(self.last_call, u64::max);
+        if let Some((stream, _)) = &mut self.current {
+            stream.send(requests, env);
         }
         if !self.is_participant {
             self.planner.note_call();
@@ -85,31 +122,30 @@ impl Streams {
     }
 
     pub(super) fn advance(&mut self, need: Need, env: &Env) {
+        self.need = need;
         self.planner.advance(env.now, need);
     }
 
     pub(super) fn take(&mut self, from: ConnectionId, frame: Option<Replies>, news: &mut Vec<News>, env: &mut Env) {
-        let is_current = self.current.is_some_and(|(connection, _)| connection == from);
+        let is_current = self.current_connection() == Some(from);
+        let is_lingering = self.lingering_connection() == Some(from);
         match frame {
             Some(frame) if is_current => self.take_frame(frame, news, env),
-            None if is_current => {
-                self.lose_stream(env);
-                news.push(News::LostAll);
-            }
+            None if is_current => self.lose_stream(news, env),
             Some(frame) if self.attempt == Some(from) => self.take_greeting(from, frame, news, env),
             None if self.attempt == Some(from) => {
                 self.attempt = None;
                 self.planner.fail_attempt(closed());
             }
-            Some(frame) if self.lingering == Some(from) => {
-                news.extend(frame.items.into_iter().flat_map(|reply| reply.body).map(News::Late));
-            }
+            Some(frame) if is_lingering => self.take_late_frame(frame, news, env),
+            None if is_lingering => self.stop_lingering(news, env),
             _ => {}
         }
     }
 
     fn take_frame(&mut self, frame: Replies, news: &mut Vec<News>, env: &mut Env) {
         self.planner.hear(&frame);
+        self.current.iter_mut().for_each(|(stream, _)| stream.hear(&frame));
         for reply in frame.items {
             match reply.body.expect("replies have bodies") {
                 reply::Body::Welcome(_) => news.push(News::Welcome),
@@ -121,6 +157,18 @@ impl Streams {
         }
     }
 
+    fn take_late_frame(&mut self, frame: Replies, news: &mut Vec<News>, env: &mut Env) {
+        for reply in frame.items {
+            let body = reply.body.expect("replies have bodies");
+            if self.is_participant {
+                news.push(News::Late(body));
+            } else if reply.id > self.lost_through {
+                env.referee.count("calls finished on streams that were left");
+                news.push(News::Reply(reply.id, body));
+            }
+        }
+    }
+
     fn take_greeting(&mut self, from: ConnectionId, frame: Replies, news: &mut Vec<News>, env: &mut Env) {
         self.attempt = None;
         let was_silent = self.planner.is_silent();
@@ -128,44 +176,61 @@ impl Streams {
             return close(Some(from), env);
         }
         env.referee.count("streams taken up");
-        self.leave(was_silent, env);
-        self.current = Some((from, env.connection(from).node));
-        news.push(News::LostAll);
+        self.leave(was_silent, news, env);
+        self.current = Some((Outgoing::new(from), env.connection(from).node));
         self.take_frame(frame, news, env);
     }
 
-    fn leave(&mut self, was_silent: bool, env: &mut Env) {
-        let Some((old, _)) = self.current.take() else { return };
-        let closing = if was_silent && self.is_participant { self.lingering.replace(old) } else { Some(old) };
-        close(closing, env);
+    fn leave(&mut self, was_silent: bool, news: &mut Vec<News>, env: &mut Env) {
+        let Some((stream, _)) = self.current.take() else { return };
+        if was_silent {
+            self.lose_calls_through(self.last_call, news);
+        }
+        let is_wanted = self.need == if was_silent { Need::Deliveries } else { Need::Answers };
+        if !is_wanted {
+            return close(Some(stream.connection), env);
+        }
+        close(self.lingering_connection(), env);
+        let until = env.now + if was_silent { LINGER } else { FINISH_CALLS_WITHIN };
+        self.lingering = Some(Lingering { stream, until, last_call: self.last_call });
     }
 
-    pub(super) fn lose_stream(&mut self, env: &mut Env) {
-        if self.current.is_some() {
+    fn stop_lingering(&mut self, news: &mut Vec<News>, env: &mut Env) {
+        if let Some(old) = self.lingering.take() {
+            close(Some(old.stream.connection), env);
+            self.lose_calls_through(old.last_call, news);
+        }
+    }
+
+    fn lose_calls_through(&mut self, id: u64, news: &mut Vec<News>) {
+        self.lost_through = self.lost_through.max(id);
+        news.push(News::LostThrough(id));
+    }
+
+    pub(super) fn lose_stream(&mut self, news: &mut Vec<News>, env: &mut Env) {
+        if let Some((stream, _)) = self.current.take() {
             self.planner.advance(env.now, if self.is_participant { Need::Deliveries } else { Need::Answers });
             self.planner.lose_stream(closed());
-            self.leave(false, env);
+            close(Some(stream.connection), env);
         }
+        self.lose_calls_through(self.last_call, news);
     }
 
-    /// Does all that the planner asks for. Returns whether the current stream was given up.
-    pub(super) fn act(&mut self, env: &mut Env) -> bool {
-        let mut has_given_up = false;
+    /// Does all that the planner asks for, and sends what has waited for its turn.
+    pub(super) fn act(&mut self, news: &mut Vec<News>, env: &mut Env) {
         while let Some(action) = self.planner.poll() {
             match action {
-                Action::Ping => {
-                    let (connection, _) = self.current.expect("only a stream is pinged");
-                    env.send(connection, Direction::FromCaller, Payload::Requests(Vec::new()));
-                }
+                Action::Ping => self.current.as_mut().expect("only a stream is pinged").0.ping(env),
                 Action::CancelAttempt => close(self.attempt.take(), env),
                 Action::Connect(address) => self.connect(node_at(&address), env),
-                Action::GiveUp => {
-                    self.leave(true, env);
-                    has_given_up = true;
-                }
+                Action::GiveUp => self.leave(true, news, env),
             }
         }
-        has_given_up
+        if self.lingering.as_ref().is_some_and(|old| old.until <= env.now) {
+            self.stop_lingering(news, env);
+        }
+        self.current.iter_mut().for_each(|(stream, _)| stream.flush(env));
+        self.lingering.iter_mut().for_each(|old| old.stream.flush(env));
     }
 
     fn connect(&mut self, node: usize, env: &mut Env) {

@@ -28,6 +28,20 @@ fn worst_wait(world: &mut World, client: usize, span: Duration) -> Duration {
     answers.iter().map(|answer| answer.took).max().expect("some were sent")
 }
 
+/// A story in which each replica's own gateway has 5,000 idle streams.
+fn crowded_story(tell: impl Fn(&mut World, [usize; 5])) {
+    for seed in 0..3 {
+        let mut world = World::calm_with_latency(5, ms(1), seed);
+        for replica in REPLICAS {
+            (0..5000).for_each(|_| _ = world.add_client(replica));
+        }
+        world.run(ms(5000));
+        let leader = world.leader().expect("a calm cluster has a leader");
+        tell(&mut world, REPLICAS.map(|place| (leader + place) % 5));
+        world.finish();
+    }
+}
+
 #[test]
 fn a_slow_follower_is_left_within_five_seconds_and_then_not_felt() {
     for slowness in [Slowness::Processor, Slowness::Disk(ms(43)), Slowness::Link(ms(20)), Slowness::Packets(600)] {
@@ -159,20 +173,17 @@ fn a_home_that_lags_does_not_keep_its_shards_waiting() {
 
 #[test]
 fn a_crowded_replica_that_lags_does_not_keep_the_shards_on_its_own_gateway_waiting() {
-    for seed in 0..3 {
-        let mut world = World::calm(5, seed);
-        let a = world.leader().expect("a calm cluster has a leader");
-        let b = (a + 1) % 5;
-        (0..2000).for_each(|_| _ = world.add_client(b));
+    crowded_story(|world, [a, b, ..]| {
         world.attach(SHARD, b);
         world.inject(StallLog(b, ms(6000)));
         assert_eq!(world.commit(a, "x"), TransactionState::Committed);
-    }
+    });
 }
 
 #[test]
-fn a_replica_that_lags_does_not_keep_a_shard_that_arrives_later() {
-    story(|world, [a, b, ..]| {
+fn a_crowded_replica_that_lags_does_not_keep_a_shard_that_arrives_later() {
+    crowded_story(|world, [a, b, c, ..]| {
+        [SHARD, SHARD + 1, WORKER].into_iter().for_each(|party| world.attach(party, c));
         world.inject(StallLog(b, ms(6000)));
         world.run(ms(1500));
         world.steer(SHARD, b);
