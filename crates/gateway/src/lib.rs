@@ -25,7 +25,7 @@ mod streams;
 pub mod tuning;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     task::Poll,
     time::Duration,
@@ -137,6 +137,8 @@ pub struct Gateway {
     /// just come back, and the addresses.
     announced: [bool; 4],
     addresses: Vec<String>,
+    /// The streams that have yet to be told those.
+    with_old_addresses: BTreeSet<StreamId>,
     availability: notices::Availability,
     outlier_since: Option<Duration>,
     drain: Option<notices::Drain>,
@@ -180,6 +182,7 @@ impl Gateway {
             announced: [false; 4],
             availability: notices::Availability::default(),
             addresses: Vec::new(),
+            with_old_addresses: BTreeSet::new(),
             outlier_since: None,
             drain: None,
             refusals: Vec::new(),
@@ -213,6 +216,7 @@ impl Gateway {
         while let Some(call) = self.queue.shed(self.now) {
             self.refuse(call, self.why_shedding());
         }
+        self.send_addresses();
         self.drain_if_needed();
         self.go_on_stopping();
         self.release_ended_streams();

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use gavel_proto::{Addresses, Code, GoAway, Hello, PROTOCOL_VERSION, Problem, Unavailable, Welcome, reply::Body};
 
 use crate::{
-    Gateway, Life, StreamId, retry_later,
+    Gateway, Life, StreamId, TICK, retry_later,
     streams::{Greeting, Told},
     tuning::{DRAIN_WITHIN, EMBEDDED_OUTAGE_NOTICE, MOVE_AFTER, MOVE_SPACING, RETRY_AFTER},
 };
@@ -55,6 +55,7 @@ impl Gateway {
         let Some(stream) = self.streams.live(from) else { return };
         stream.greeting = Some(Greeting { leader_only: hello.leader_only, told: Told::Unavailable });
         let is_new = self.streams.greeted.insert(from);
+        self.streams.never_welcomed.insert(from);
         // In an outage, streams would otherwise all move to whichever gateway is the last to give its links up.
         let silence = self.is_home_silent().then(crate::unreachable);
         let recovery =
@@ -112,9 +113,11 @@ impl Gateway {
     fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
         let told = self.what_to_tell(unavailable.is_some());
         let Some(stream) = self.streams.live(to) else { return };
-        let has_participants = stream.has_participants;
         let Some(greeting) = stream.greeting.as_mut() else { return };
         greeting.told = told;
+        if told == Told::Welcome {
+            self.streams.never_welcomed.remove(&to);
+        }
         let notice = match unavailable {
             None => Body::Welcome(Welcome {
                 cluster: self.settings.cluster.clone(),
@@ -122,8 +125,7 @@ impl Gateway {
                 addresses: self.addresses.clone(),
             }),
             Some(problem) => {
-                // Shards and workers go first, since transactions and leases wait for them.
-                let rivals = if has_participants { self.streams.with_participants } else { self.streams.greeted.len() };
+                let rivals = self.streams.rivals_of(to);
                 let spread = (RETRY_AFTER + SEARCH_SPACING * rivals as u32).min(LONGEST_SEARCH_SPREAD);
                 let problem = Problem { retry_after_ms: spread.as_millis() as u32, ..problem };
                 Body::Unavailable(Unavailable {
@@ -168,7 +170,14 @@ impl Gateway {
             return;
         }
         self.addresses = listed.clone();
-        for id in self.streams.greeted.clone() {
+        self.with_old_addresses = self.streams.greeted.clone();
+    }
+
+    /// Tells a few streams at each tick. A packet for every stream at once would crowd out the links' packets, and so
+    /// change the home, whose list may differ again.
+    pub(crate) fn send_addresses(&mut self) {
+        for _ in 0..TICK.div_duration_f64(MOVE_SPACING) as usize {
+            let Some(id) = self.with_old_addresses.pop_first() else { return };
             self.streams.send(id, 0, Body::Addresses(Addresses { addresses: self.addresses.clone() }));
         }
     }
@@ -200,13 +209,7 @@ impl Gateway {
             let streams = self.streams.greeted.len() as u32;
             tracing::info!(streams, reason, "asking streams to move to other gateways");
             let spacing = MOVE_SPACING.min(DRAIN_WITHIN / 2 / streams.max(1));
-            Drain {
-                reason,
-                untold: self.streams.greeted.iter().copied().collect(),
-                destinations,
-                spacing,
-                next_at: self.now,
-            }
+            Drain { reason, untold: self.streams.by_urgency().into(), destinations, spacing, next_at: self.now }
         });
         while drain.next_at <= self.now
             && let Some(stream) = drain.untold.pop_front()
@@ -226,7 +229,7 @@ mod tests {
     use gavel_proto::{LinkReplies, LinkStatus};
 
     use super::*;
-    use crate::{LinkId, Settings, TICK};
+    use crate::{LinkId, Settings};
 
     /// A gateway with a link to one replica.
     struct Fixture {

@@ -92,12 +92,14 @@ pub(crate) struct Streams {
     last_id: StreamId,
     /// Those that have said `Hello`.
     pub(crate) greeted: BTreeSet<StreamId>,
+    /// Those of them that have been told only that the gateway is unavailable.
+    pub(crate) never_welcomed: BTreeSet<StreamId>,
     /// Those that have had something to be read since the host last asked.
     pub(crate) ready: Vec<StreamId>,
     /// Those that have ended since the gateway last released what they held.
     pub(crate) ended: Vec<StreamId>,
     /// How many have had a participant.
-    pub(crate) with_participants: usize,
+    with_participants: usize,
     /// Those that have something to be sent, by when they may be.
     held: BTreeSet<(Duration, StreamId)>,
     shared_bytes: usize,
@@ -117,6 +119,7 @@ impl Streams {
 
     pub(crate) fn remove(&mut self, id: StreamId) {
         self.greeted.remove(&id);
+        self.never_welcomed.remove(&id);
         if let Some(stream) = self.open.remove(&id) {
             self.shared_bytes -= beyond_own(stream.unread_bytes);
             self.with_participants -= usize::from(stream.has_participants);
@@ -127,6 +130,25 @@ impl Streams {
         if self.live(id).is_some_and(|stream| !std::mem::replace(&mut stream.has_participants, true)) {
             self.with_participants += 1;
         }
+    }
+
+    /// How many streams look for another gateway along with this one. Shards and workers do not wait among clients,
+    /// since transactions and leases wait for them. Nor does a newcomer, which may be either, wait among older streams.
+    pub(crate) fn rivals_of(&self, id: StreamId) -> usize {
+        if self.open.get(&id).is_some_and(|stream| stream.has_participants) {
+            self.with_participants
+        } else if self.never_welcomed.contains(&id) {
+            self.never_welcomed.len()
+        } else {
+            self.greeted.len()
+        }
+    }
+
+    /// Those that have said `Hello`: shards, then workers, then clients.
+    pub(crate) fn by_urgency(&self) -> Vec<StreamId> {
+        let mut ids = Vec::from_iter(self.greeted.iter().copied());
+        ids.sort_by_cached_key(|id| (!self.open[id].has_shard, !self.open[id].has_participants));
+        ids
     }
 
     /// The stream, unless it has ended.

@@ -138,6 +138,7 @@ impl GatewayProcess {
         let checks_links = !self.is_embedded && env.now >= self.check_links_at;
         if checks_links {
             self.check_links_at = env.now + CHECK_LINKS_EVERY;
+            tracing::debug!(stats = ?self.gateway.stats());
         }
         let is_due = |link: &Link| match *link {
             Link::Open(id, _) => checks_links && self.gateway.has_timed_out(id),

@@ -151,7 +151,7 @@ impl Streams {
                 reply::Body::Welcome(_) => news.push(News::Welcome),
                 reply::Body::GoAway(_) => env.referee.count("streams sent away"),
                 reply::Body::Unavailable(_) => env.referee.count("streams told of an outage"),
-                reply::Body::Addresses(_) => {}
+                reply::Body::Addresses(_) => env.referee.count("lists of addresses heard"),
                 body => news.push(News::Reply(reply.id, body)),
             }
         }

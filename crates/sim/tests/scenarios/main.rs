@@ -1,6 +1,7 @@
 //! The subtle races, each told as a short story. The referee watches these too, and has the last word on each.
 
 mod cancellation;
+mod congestion;
 mod disks;
 mod leadership;
 mod membership;

@@ -51,6 +51,26 @@ fn nor_does_an_outage_move_the_streams_of_a_replica_that_survives_it() {
     });
 }
 
+#[test]
+fn those_who_wait_at_a_minority_find_the_majority_soon_after_a_long_outage() {
+    story(|world, [a, b, c, d, e]| {
+        let clients = Vec::from_iter((0..10).map(|_| world.add_client(a)));
+        [SHARD, SHARD + 1].into_iter().for_each(|shard| world.attach(shard, a));
+        world.all([c, d, e].map(|replica| Crash(replica, Loss::Nothing)));
+        world.run(ms(1000));
+        for &client in &clients {
+            world.submit(client, [Order::transaction(&format!("key-{client}"))]);
+        }
+        world.run(ms(10_000));
+
+        world.inject(Partition(vec![a, b]));
+        world.all([c, d, e].map(Start));
+        let is_served = |world: &World, client| matches!(world.answer(client), Some(Body::Transaction(_)));
+        let have_resumed = world.run_until(ms(5000), |world| clients.iter().all(|&client| is_served(world, client)));
+        assert!(have_resumed, "with a majority, service must resume within 5 s");
+    });
+}
+
 /// Each silence is a little under what the last has earned.
 fn lengthen_failure_timeouts(world: &mut World, asked: usize, slow: &[usize]) {
     for hiccup in [150, 280, 500, 800] {

@@ -177,6 +177,7 @@ fn a_crowded_replica_that_lags_does_not_keep_the_shards_on_its_own_gateway_waiti
         world.attach(SHARD, b);
         world.inject(StallLog(b, ms(6000)));
         assert_eq!(world.commit(a, "x"), TransactionState::Committed);
+        assert!(world.is_serving(b), "it must not have needed to close");
     });
 }
 

@@ -1,0 +1,74 @@
+//! Gateways that are short of packets, and must get by with fewer and larger frames.
+
+use std::time::Duration;
+
+use gavel_core::Kind;
+use gavel_gateway::HomePolicy;
+use gavel_proto::Code;
+use gavel_sim::{Fault::*, Loss, Order, Slowness, World, ms};
+
+use crate::{GATEWAY, OTHER_GATEWAY, SHARD, Script, code, gateway_story};
+
+const GATEWAYS: [usize; 3] = [GATEWAY, OTHER_GATEWAY, OTHER_GATEWAY + 1];
+const CLIENTS_PER_GATEWAY: usize = 200;
+const READ_EVERY_MS: usize = 100;
+
+/// Has each client read a key ten times a second.
+fn read_for(world: &mut World, clients: &[usize], key: &str, span: Duration) {
+    for millisecond in 0..span.as_millis() as usize {
+        for &client in clients.iter().skip(millisecond % READ_EVERY_MS).step_by(READ_EVERY_MS) {
+            world.submit(client, [Order::Read(Kind::Job, key.into())]);
+        }
+        world.run(ms(1));
+    }
+}
+
+/// How long each read of a key took, of those that have been served.
+fn latencies(world: &World, clients: &[usize], key: &str) -> Vec<Duration> {
+    let answers = clients.iter().flat_map(|&client| world.answers(client));
+    answers.filter(|it| it.key == key && code(&it.body) == Code::NotFound).map(|it| it.took).collect()
+}
+
+/// With a packet for each request and each reply, the clients alone need twice what is left.
+#[test]
+fn gateways_that_are_short_of_packets_carry_their_load_within_five_seconds() {
+    for seed in 0..3 {
+        let mut world = World::calm_with_gateways(5, 3, HomePolicy::Follower, seed);
+        world.attach(SHARD, GATEWAY);
+        let gateways = GATEWAYS.into_iter().flat_map(|gateway| [gateway; CLIENTS_PER_GATEWAY]);
+        let clients = Vec::from_iter(gateways.map(|gateway| world.add_client(gateway)));
+        read_for(&mut world, &clients, "before", ms(1000));
+
+        world.all(GATEWAYS.map(|gateway| SlowDown(gateway, Slowness::Packets(2000))));
+        read_for(&mut world, &clients, "at-first", ms(5000));
+        read_for(&mut world, &clients, "later", ms(5000));
+        read_for(&mut world, &clients, "meanwhile", ms(2000));
+        let took = latencies(&world, &clients, "later");
+        let slowest = took.iter().max().copied().unwrap_or_default();
+        assert_eq!(took.len(), clients.len() * 5000 / READ_EVERY_MS, "every read must be served");
+        assert!(slowest < ms(2000), "each must be answered in 2 s, and one took {slowest:?}");
+
+        world.all(GATEWAYS.map(SpeedUp));
+        world.run(ms(20_000));
+        // A client hears that from its next answer.
+        read_for(&mut world, &clients, "at-last", ms(1000));
+        read_for(&mut world, &clients, "after", ms(500));
+        let slowest = latencies(&world, &clients, "after").into_iter().max().expect("some were served");
+        assert!(slowest < ms(20), "the spacing must end with the shortage, and a read took {slowest:?}");
+        world.finish();
+    }
+}
+
+/// Each change of home can bring another list, so a gateway that lost its home to the news would never settle.
+#[test]
+fn telling_a_crowd_of_new_addresses_does_not_fill_the_network() {
+    gateway_story(|world, _| {
+        (0..1500).for_each(|_| _ = world.add_client(GATEWAY));
+        world.run(ms(1000));
+        world.inject(SlowDown(GATEWAY, Slowness::Packets(4000)));
+        world.inject(Crash(OTHER_GATEWAY + 1, Loss::Nothing));
+        world.run(ms(2000));
+        assert!(world.count("lists of addresses heard") >= 1500, "every stream must be told");
+        assert_eq!(world.count("packets dropped by full queues"), 0, "the news must be spread out");
+    });
+}
