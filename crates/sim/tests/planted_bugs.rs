@@ -285,6 +285,13 @@ const BUGS: &[Bug] = &[
                 if PLANTED { let attached = self.attached(); self.participants.alive.extend(attached); }
                 self.links.take_ping(from, report, self.now)
             }", caught_by: Tests { filter: "silent_workers_lease", verdict: "must run out", ..SCENARIOS } },
+    Bug {
+        name: "no congestion control",
+        file: "gateway/src/congestion.rs",
+        sound: "if standing_delay > CONGESTION_TARGET {",
+        broken: "if !PLANTED && standing_delay > CONGESTION_TARGET {",
+        caught_by: Tests { filter: "short_of_packets", verdict: "every read must be served", ..SCENARIOS },
+    },
     Bug { name: "a stream's buffer without a bound", file: "gateway/src/streams.rs", sound: "if self.shared_bytes + borrowed > SHARED_BYTES {", broken: "if !PLANTED && self.shared_bytes + borrowed > SHARED_BYTES {", caught_by: Tests { filter: "reads_nothing", verdict: "must be closed", ..SCENARIOS } },
     Bug { name: "an overflow that closes the neighbours too", file: "gateway/src/streams.rs", sound: "            return self.end(to,", broken: "if PLANTED { for other in self.greeted.clone() { self.end(other, Problem::new(Code::OutcomeUnknown, detail)); } }
             return self.end(to,", caught_by: Tests { filter: "reads_nothing", verdict: "must", ..SCENARIOS } },

@@ -10,6 +10,7 @@ fn random_faults_break_no_promise() {
         "answers over HTTP",
         "bare majorities healed",
         "bursts",
+        "calls finished on streams that were left",
         "calls left in doubt by gateways",
         "cancellations sent with their jobs",
         "cancellations that came first",
@@ -68,6 +69,7 @@ fn congested_gateways_break_none() {
         "calls left in doubt by gateways",
         "calls shed by gateways",
         "packets dropped by full queues",
+        "requests held back for congestion",
     ] {
         assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
     }
@@ -102,7 +104,7 @@ fn seeds_that_once_failed() {
     for seed in [
         84, 87, 143, 193, 443, 577, 591, 2016, 2402, 12268, 16912, 19439, 45376, 55361, 60935, 66705, 71015, 80428,
         86644, 100048, 102590, 114536, 197172, 1000006176, 1000008040, 1000012673, 1000019766, 1000018627, 1000026421,
-        1000003607,
+        1000003607, 1002200332, 1000000173, 1000000174, 3000000085, 3000000346,
     ] {
         run_seed(seed).unwrap();
     }
