@@ -15,3 +15,18 @@
 | `consensus::tests::election`, three tests | 48 pulses in 1.2 s; a new leader in 175 to 230 ms; campaigns at 6, 23 and 39 ms | 60; 60 to 110 ms; 5, 13 and 21 ms | as exact, for the new failure detector |
 | `consensus::tests::peers` | a silence of 1,000 ms teaches nothing; four methods of the old front | 1,100 ms; two tests and two assertions are deleted, and one assertion uses `hears` | the new limit; those methods are gone |
 | `consensus::tests::replication` | `has_committed`; exactly two acknowledgements | the field itself; the leader's later messages are dropped | the same assertions. A heartbeat now falls in that span, and drew a third |
+
+## Since congestion control
+
+These answer [the review](review-of-changed-tests.md). [What they found](simulating-congestion.md) is recorded apart.
+
+| old test | what it demanded | now | why it is no weaker |
+| --- | --- | --- | --- |
+| `a_replica_that_lags…arrives_later` (item 3) | a commit in 2 s, with no crowd; 10 seeds | `a_crowded_replica_that_lags…arrives_later`: 5,000 real streams at every replica, and 1 ms of latency; 3 seeds | it is the test from before gateways, which had 2 seeds, and must also commit |
+| every seed (item 4) | failure timeouts of 150, 200 or 300 ms | two draws in five are the default, 80 ms | every earlier value is still drawn. Each seed tells a different story again |
+| `a_crowded_replica_that_lags…own_gateway_waiting` (item 6) | a commit in 2 s, with 2,000 streams | 5,000 at every replica, and the replica must not have needed to close | both demands from before gateways are back |
+| the congested seeds (item 7) | the light load under both windows; no crowd | the light load only under the 600-byte window; 120, 400 or 1,500 idle clients for each standalone gateway | the old crowds' sizes, and these ones connect, move and cost packets |
+| every seed | clients sent at once, and lost their calls whenever they moved | they obey `frame_spacing_ms`, and read a stream that they leave for 1 s | the same limits and checks, and each of the two must happen 100 times |
+| `seeds_that_once_failed` | 30 seeds | five more | an addition |
+| gateway: `the_first_gateway_to_notice_an_outage…` | open streams hear nothing for 0.75 s | they hear a provisional notice, and then the plain one | the protocol changed. Neither sends a stream looking, and it now tells the two notices apart |
+| planner: `an_outage_moves_nothing_and_is_probed…` | a participant that is asked for 1 s waits up to 4 s, and 1.75 s on average at least | it is asked for 2 s, with the same two figures | **a participant no longer waits beyond twice what is asked,** on purpose: that broke the 5 s |
