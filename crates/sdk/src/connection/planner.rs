@@ -16,6 +16,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 /// That limit for a connection that nobody is waiting for, so that thousands of idle clients let the others go first.
 const IDLE_BACKOFF: Duration = Duration::from_secs(2);
+/// Its range once that connection's attempts time out. Thousands that kept their pace would keep the network full.
+const FIRST_STORM_BACKOFF: Duration = Duration::from_secs(8);
+const LONGEST_STORM_BACKOFF: Duration = Duration::from_secs(32);
 /// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
 const STABLE_AFTER: Duration = Duration::from_secs(1);
 
@@ -214,6 +217,9 @@ impl Planner {
     }
 
     fn backoff_limit(&self) -> Duration {
+        if self.need == Need::Nothing && self.timeouts > 0 {
+            return doubled(FIRST_STORM_BACKOFF, self.timeouts - 1, LONGEST_STORM_BACKOFF);
+        }
         let serving = self.stream.as_ref().filter(|stream| !stream.is_told_to_go);
         if let Some(problem) = serving.and_then(|stream| stream.unavailable.as_ref()) {
             // All of this gateway's streams are looking, and it knows how widely they must spread their attempts.

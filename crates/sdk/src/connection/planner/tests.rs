@@ -239,6 +239,20 @@ fn an_idle_client_lets_others_go_first_until_it_has_a_call() {
 }
 
 #[test]
+fn an_idle_client_whose_attempts_time_out_makes_few_until_it_has_a_call() {
+    let (mut rig, _) = Rig::connected(&["a", "b"], Need::Nothing, 0);
+    rig.planner.lose_stream(broken());
+    let mut total = Duration::ZERO;
+    for _ in 0..100 {
+        total += rig.next_attempt().0;
+        assert_eq!(rig.next().1, Action::CancelAttempt);
+    }
+    assert!(total > 100 * ms(12_000), "{total:?}");
+    rig.need = Need::Answers;
+    assert!(rig.next_attempt().0 <= ms(1000));
+}
+
+#[test]
 fn an_outage_moves_nothing_and_is_probed_as_slowly_as_the_gateway_asks() {
     let (mut rig, first) = Rig::connected(&["a", "b", "c"], Need::Deliveries, 0);
     rig.planner.hear(&unavailable(1000));
