@@ -27,6 +27,5 @@ These answer [the review](review-of-changed-tests.md). [What they found](simulat
 | `a_crowded_replica_that_lags…own_gateway_waiting` (item 6) | a commit in 2 s, with 2,000 streams | 5,000 at every replica, and the replica must not have needed to close | both demands from before gateways are back |
 | the congested seeds (item 7) | the light load under both windows; no crowd | the light load only under the 600-byte window; 120, 400 or 1,500 idle clients for each standalone gateway | the old crowds' sizes, and these ones connect, move and cost packets |
 | every seed | clients sent at once, and lost their calls whenever they moved | they obey `frame_spacing_ms`, and read a stream that they leave for 1 s | the same limits and checks, and each of the two must happen 100 times |
-| `seeds_that_once_failed` | 30 seeds | five more | an addition |
+| `seeds_that_once_failed` | 30 seeds | six more | an addition |
 | gateway: `the_first_gateway_to_notice_an_outage…` | open streams hear nothing for 0.75 s | they hear a provisional notice, and then the plain one | the protocol changed. Neither sends a stream looking, and it now tells the two notices apart |
-| planner: `an_outage_moves_nothing_and_is_probed…` | a participant that is asked for 1 s waits up to 4 s, and 1.75 s on average at least | it is asked for 2 s, with the same two figures | **a participant no longer waits beyond twice what is asked,** on purpose: that broke the 5 s |
