@@ -19,6 +19,9 @@ const (
 	longestBackoff = time.Second
 	// That limit for a link that nobody is waiting for, so that thousands of idle clients let the others go first.
 	idleBackoff = 2 * time.Second
+	// Its range once that link's attempts time out. Thousands that kept their pace would keep the network full.
+	firstStormBackoff   = 8 * time.Second
+	longestStormBackoff = 32 * time.Second
 	// The most that a congested gateway can add to timeouts and backoffs.
 	mostSlack = time.Second
 	// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
@@ -186,6 +189,8 @@ func (p *planner) backOff() { p.search = &search{since: p.now, fraction: rand.Fl
 
 func (p *planner) backoffLimit() time.Duration {
 	switch s := p.stream; {
+	case p.need == needsNothing && p.timeouts > 0:
+		return doubled(firstStormBackoff, p.timeouts-1, longestStormBackoff)
 	case s.unavailable != nil && !s.isToldToGo:
 		// All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
 		spread := max(time.Duration(s.unavailable.RetryAfterMs)*time.Millisecond, firstBackoff)

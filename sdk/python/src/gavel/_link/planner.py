@@ -22,6 +22,9 @@ _LONGEST_BACKOFF = 1.0
 """The range of the limit on the random wait before an attempt (exponential backoff with full jitter)."""
 _IDLE_BACKOFF = 2.0
 """That limit for a link that nobody is waiting for, so that thousands of idle clients let the others go first."""
+_FIRST_STORM_BACKOFF = 8.0
+_LONGEST_STORM_BACKOFF = 32.0
+"""Its range once that link's attempts time out. Thousands that kept their pace would keep the network full."""
 _MOST_SLACK = 1.0
 _STABLE_AFTER = 1.0
 """How long a stream must last to reset the backoff, or gateways that drop each one would be called in a tight loop."""
@@ -253,6 +256,8 @@ class Planner:
         self._search = _Backoff(self._now, RANDOM.random())
 
     def _backoff_limit(self) -> float:
+        if self._need is Need.NOTHING and self._timeouts:
+            return _doubled(_FIRST_STORM_BACKOFF, self._timeouts - 1, _LONGEST_STORM_BACKOFF)
         stream = self._stream
         if stream and stream.unavailable and not stream.is_told_to_go:
             # All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
