@@ -22,9 +22,14 @@ def holders(history):
     return {node: first + n for n, node in enumerate(history.gateways or FOUNDERS)}
 
 
-def streams_by_second(history):
+def count_by_second(history, what):
     reports = grouped(history.events["crowd"], "endpoint", "second")
-    return {when: sum(event.get("streams", 0) for event in events) for when, events in reports.items()}
+    return {when: sum(event.get(what, 0) for event in events) for when, events in reports.items()}
+
+
+def streams_by_second(history):
+    """Only those that are being served."""
+    return count_by_second(history, "streams")
 
 
 def most_streams(history):
@@ -35,9 +40,13 @@ def most_streams(history):
 
 
 def crowded_seconds(history, endpoint):
-    """What its queue did in each second that ended with a crowd there."""
-    streams, seconds = streams_by_second(history), grouped(history.events["queue"], "machine")
-    return [q for q in seconds[holders(history)[endpoint]] if streams.get((endpoint, q["second"]), 0) >= CROWDED]
+    """What its queue did in each second that ended with a crowd there.
+
+    An embedded gateway need not serve a crowd in time, so there the crowd is whoever has a connection open or opening.
+    """
+    crowds = count_by_second(history, "streams" if history.gateways else "connections")
+    queues = grouped(history.events["queue"], "machine")[holders(history)[endpoint]]
+    return [queue for queue in queues if crowds.get((endpoint, queue["second"]), 0) >= CROWDED]
 
 
 def mostly_waited(queues):

@@ -7,7 +7,7 @@ One that turns an answer into a refusal spares keys from before a restore, which
 import zlib
 
 from . import crowd, effects, keys, timing
-from .history import FINISHED, REFUSALS, SKEW_S, History
+from .history import FINISHED, REFUSALS, SKEW_S, History, grouped
 
 FORGERIES = []
 
@@ -330,6 +330,14 @@ def one_endpoints_shortage_is_brief(h):
     for queue in h.events["packets"]:
         if queue["machine"] in crowd.holders(h).values() and crowd.mostly_waited([queue]):
             yield [(queue, {"sent": 2 * queue["overlimits"]})]
+
+
+@forges(crowd.the_crowd_was_short_of_packets)
+def one_endpoint_has_no_crowd(h):
+    reports = grouped(h.events["crowd"], "endpoint")
+    for endpoint in crowd.holders(h) if h.events["packets"] else []:
+        if len(crowd.crowded_seconds(h, endpoint)) >= crowd.CROWDED_S:
+            yield [(report, {"streams": 0, "connections": 0}) for report in reports[endpoint]]
 
 
 @forges(crowd.the_crowd_waited)
