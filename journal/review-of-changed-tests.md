@@ -2,7 +2,7 @@
 
 A failing fault test is answered by fixing the system. A test that is itself wrong may only be replaced by one as strict. Somebody who wrote none of the changes
 compared d3a4659 with a241cab against that rule. It was done by reading, and nothing was run.
-That tree has [the gateways](gateways.md), which have since been removed, and the tests that they changed are back as they were.
+That tree has [the gateways](gateways.md), which were then removed, and are now back. The first two sections describe that tree. [The last](#since-the-review) says where each test stands now.
 
 **Twelve changes eased a test.** Most are about time. We found no history that loses, repeats or half does work and that now passes.
 Items 3, 4 and 7 are missing from the authors' lists of changed tests, and items 1 and 5 call themselves no weaker.
@@ -48,4 +48,55 @@ Items 3, 4 and 7 are missing from the authors' lists of changed tests, and items
 
 ## Since the review
 
-Items 5, 9 and 10 have been restored as they ask. The other nine concern only the gateways, and are one reason why [those are not in use yet](gateways.md).
+Somebody who wrote none of the changes read every change to a test from 3658f7e to d09f928, which brought back the gateways with congestion control. Nothing was run, so *restored* says what a test demands, and not that it passes.
+The same reading [found bugs](review-of-congestion-control.md).
+
+**Ten of the twelve are restored, and two still excuse the timing of embedded gateways. Two more tests have been eased.** We found no history that loses, repeats or half does work and that now passes.
+
+| | test | verdict |
+| --- | --- | --- |
+| 1 | `short-of-packets` and `…-and-replicas` | **Restored with gateways.** `gateways = 5` is the old capacity, and the load, the faults and the median are as they were. Without gateways they still excuse the 2 s and the 5 s, and ignore the median. |
+| 2 | `crowd` on embedded gateways | **Restored in part.** Safety and `elections_rerun_nothing` bind. Six checks of timing are printed as missed and excused, so a gap of 44 s passes. Before gateways, five replicas met them. |
+| 3 | a shard that arrives later | Restored: 5,000 real streams at each replica. |
+| 4 | every random seed | Restored: two draws in five are the default timeout. |
+| 5 | the simulator's 5 s | Restored, before the gateways were removed. |
+| 6 | `a_crowded_replica_that_lags…` | Restored: 5,000 streams, and the replica must not close. |
+| 7 | the congested seeds | Restored: only the 600-byte window has the light load, and the crowds are back. |
+| 8 | `a_duplicate_has_an_original` | Restored. `resent` needs a cause, and a forgery without one is caught. Reading changes of home from the metrics is as strict as reading them from a `Welcome`. But the failure behind that change stands: exchange.proto promises a `Welcome` for every change of home, and clients get none. |
+| 9 | `stopping_each_gateway_in_turn…` | Restored. Only the read that outlives both gateways is retried, and it could not end well otherwise. |
+| 10 | `addresses_that_are_out_of_reach_cost_little` | Restored: three failovers in 4 s, with no rests. The SDKs were fixed to meet it. |
+| 11 | a shard that does not read | Restored: 272 MiB, against a documented 258. |
+| 12 | `elections_rerun_nothing` | Restored, with a forgery. |
+
+### Eased since
+
+| test | what is no longer caught | to restore it |
+| --- | --- | --- |
+| `crowd` through seven gateways | Seven was chosen because three, five and six failed, which is item 1 over again. **At the old capacity, five, it misses the 2 s and the 5 s, and healthy workers lose 226 attempts.** Its proof of a shortage also failed with seven, at 48.7%, and then passed at 50.6% with no change that bears on packets. So a pass is partly chance. | Use five. Until that passes, report it as failing. |
+| `assert_calm` | The shorter backoff is a fix to the system, so the limit had to move. But it now allows 16 probes in 3 s. A Go or Python SDK that never doubles its wait makes about 12 and passes, where the old limit of 10 would usually have caught it. | Count the probes of a dozen clients together, so that chance needs less room. |
+
+### The other changes
+
+| change | verdict |
+| --- | --- |
+| planner: `an_outage_moves_nothing…` | As strict, for the new rule. Each wait has its exact limit, and the sum must still reach seven eighths of its mean. |
+| checker: forgeries in `restore` | As strict. No check changed, and a forgery now picks a key that the check still judges. |
+| checker: waiting for TCP before the final reads | As strict about safety: late requests arrive and are judged, and a socket that stays full fails the run. Open work gets that wait too before it must have finished, which was 3.1 s at most. The alarm that led to it was never reproduced, so treat another as real. |
+| checker: the crowd's client | As strict. It follows protocol.md, and its idle members back off less than an SDK's. |
+| simulator: `gateways_that_are_short_of_packets…` | An addition, and a planted bug shows that it can fail. The demand that nobody moves was dropped after it failed; nothing promises that. Nothing bounds the moves now, or times the reads of the first 5 s. |
+| simulator: `those_who_wait_at_a_minority…` | An addition. With ten clients it cannot see that a gateway with 290 streams has them wait for up to 6 s. |
+| simulator: its clients' spacing and old streams; the order of parties; six more seeds | As strict. Every seed tells another story again. |
+| gateway: `the_first_gateway_to_notice_an_outage…` | As strict. The planner's and the conformance suite's new tests show that a provisional notice starts no search. |
+| lab: 10 packets for each operation, not 20 | Stricter: it can only start fewer gateways. |
+| `#[ignore]`, deletions | None. |
+
+**Failures that stand, and that no test in CI shows:** `crowd` with five gateways, and [six of 3,090 congested seeds](simulating-congestion.md#still-failing), which miss the 5 s.
+
+### The proof of a crowd on embedded gateways
+
+"The crowd was short of packets" is there to show that the load was applied. It asked that each endpoint have 256 streams *being served* for 10 s.
+On embedded gateways the crowd is there and is not served, so the proof failed for the very collapse that item 2 excuses, and the whole command could never exit with 0.
+
+On that route it now counts the members that have a connection to the replica open or opening as each second ends. The 256, the 10 s and the three demands of the queue are the same, and so is the whole proof for standalone gateways.
+A member that is backing off does not count. Nor did we count dials, since one member can make many in a second. A new forgery takes one endpoint's crowd away.
+This reviewer wrote the change without running it, so somebody else must check it.
