@@ -10,3 +10,6 @@
 The promise check failed on 7,569 keys: a caller's only try came back as a duplicate, because the gateway had sent it to
 two replicas. The system was changed, not only the check. If the gateway saw the first copy's answer, it now reports
 that copy's flag. If it did not, it cannot know, and says so with `resent`. A duplicate of nothing without `resent` still fails.
+
+**`orphan_suffix` at a fiftieth of its size** now runs with a failure timeout of 1 s. It once found no orphans in the whole suite, and twice in 16 runs that shared eight cores. No promise was broken:
+the burst had been refused, because the leader stops taking work 200 ms after the split. The load, the faults and the expectations are the same. `scripts/full-size-faults` still runs it with the default. We did not measure how often the design before gateways lost the same race.

@@ -36,3 +36,7 @@ It guesses the next id and sends a refusal, while the call commits through anoth
 - `held`, `never_welcomed`, `with_old_addresses` and `least_delays` are bounded. Every held stream is woken, and a unary call is never held, so it never gets the empty frame that would panic.
 - `network_delay_us` is only compared, and only by an embedded gateway. An empty `underused` is safe, and an SDK uses `try_first` only to order addresses that it knows.
 - The acceptor's raw descriptor is sound. hyper calls the service while it polls the connection, which owns the socket. It would not be if that line moved into the future that the service returns.
+
+## Since the review
+
+Bugs 1, 3, 4, 5, 6 and 7 were fixed as their descriptions suggest. Only the first has a test of its own. Bug 2 and the smaller points stand.

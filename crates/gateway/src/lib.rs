@@ -200,9 +200,12 @@ impl Gateway {
         let elapsed = self.clock - std::mem::replace(&mut self.last_tick, self.clock);
         self.scheduling_delay.add(elapsed.saturating_sub(TICK), elapsed);
         for link in self.links.values_mut() {
+            link.age_least_delay(elapsed.min(PING_EVERY));
             link.average_delay.add(link.delay(self.now), elapsed.min(PING_EVERY));
         }
-        self.congestion.observe(self.network_delay(), self.streams.greeted.len(), elapsed.min(PING_EVERY));
+        if self.life == Life::Running {
+            self.congestion.observe(self.network_delay(), self.streams.greeted.len(), elapsed.min(PING_EVERY));
+        }
 
         self.review_home();
         let is_lost = |link: &Link| link.has_timed_out(self.now) || home::is_failing(link, &self.links, self.now);
@@ -469,6 +472,9 @@ impl Gateway {
     pub fn stop(&mut self) {
         if self.life == Life::Running {
             self.life = Life::Draining { since: self.now };
+            // A frame that was held back might never be sent.
+            self.congestion = Congestion::default();
+            self.streams.stop_holding();
         }
     }
 

@@ -12,6 +12,9 @@ use crate::{
 /// Enough to measure a delay of a second. A replica that is further behind is measured by its oldest pings alone.
 const PINGS_TRACKED: usize = 4096;
 
+/// A least delay rises by a millisecond a second, until a ping shows that it is still less.
+const DISTANCE_DRIFT_DIVISOR: u32 = 1000;
+
 /// An item, with the token that it must be judged by.
 pub(crate) struct Outgoing {
     pub(crate) id: u64,
@@ -101,6 +104,11 @@ impl Link {
         self.average_delay.get().saturating_sub(self.least_delay.unwrap_or_default())
     }
 
+    /// Lets its least delay rise, since a route can get longer for good.
+    pub(crate) fn age_least_delay(&mut self, elapsed: Duration) {
+        self.least_delay = self.least_delay.map(|least| least + elapsed / DISTANCE_DRIFT_DIVISOR);
+    }
+
     /// The same of its present delay.
     pub(crate) fn queueing_delay_now(&self, now: Duration) -> Duration {
         self.delay(now).saturating_sub(self.least_delay.unwrap_or_default())
@@ -109,7 +117,9 @@ impl Link {
     pub(crate) fn take_status(&mut self, status: LinkStatus, now: Duration) {
         while self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping).is_some() {}
 
-        let is_met = |ping: &mut Ping| ping.id <= status.ping && ping.needs_index <= status.applied_index;
+        // An index that is never reached may have been false, and must not hold up the later pings for ever.
+        let is_applied = |ping: &Ping| ping.needs_index <= status.applied_index || now > ping.sent_at + LINK_TIMEOUT;
+        let is_met = |ping: &mut Ping| ping.id <= status.ping && is_applied(ping);
         let mut longest = None;
         while let Some(ping) = self.unmet.pop_front_if(is_met) {
             let delay = now - ping.sent_at;

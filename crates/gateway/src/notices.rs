@@ -12,7 +12,7 @@ use crate::{
 
 /// In an outage every stream tries the other gateways in vain, at a dozen packets a time, so it must do that seldom.
 const SEARCH_SPACING: Duration = MOVE_SPACING.saturating_mul(20);
-/// With the time to notice, this is what the promised 5 s leave for finding another gateway.
+/// With the time to notice, this is what the promised 5 s leave for finding another gateway. A worker's lease leaves less.
 const LONGEST_SEARCH_SPREAD: Duration = Duration::from_secs(3);
 
 /// Sends streams away a few at a time, so that the other gateways see no storm of connections.
@@ -126,7 +126,9 @@ impl Gateway {
             }),
             Some(problem) => {
                 let rivals = self.streams.rivals_of(to);
-                let spread = (RETRY_AFTER + SEARCH_SPACING * rivals as u32).min(LONGEST_SEARCH_SPREAD);
+                let has_participants = self.streams.live(to).is_some_and(|stream| stream.has_participants);
+                let longest = if has_participants { MOVE_AFTER } else { LONGEST_SEARCH_SPREAD };
+                let spread = (RETRY_AFTER + SEARCH_SPACING * rivals as u32).min(longest);
                 let problem = Problem { retry_after_ms: spread.as_millis() as u32, ..problem };
                 Body::Unavailable(Unavailable {
                     problem: Some(problem),
@@ -291,6 +293,19 @@ mod tests {
         assert_eq!(fixture.news(stream), ["provisionally unavailable"]);
         fixture.wait(MOVE_AFTER);
         assert_eq!(fixture.news(stream), ["unavailable"]);
+    }
+
+    #[test]
+    fn workers_in_their_hundreds_are_asked_to_leave_within_their_lease() {
+        let mut fixture = Fixture::serving();
+        let streams = [(); 300].map(|()| fixture.connect());
+        streams.iter().for_each(|&stream| fixture.gateway.streams.note_participant(stream));
+        fixture.news(streams[0]);
+
+        fixture.hear(Some(crate::unreachable()));
+        let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(streams[0]) else { panic!("it was not told") };
+        let Some(Body::Unavailable(notice)) = &frame.items[0].body else { panic!("it was welcomed") };
+        assert!(notice.problem.as_ref().unwrap().retry_after_ms <= 1000);
     }
 
     #[test]

@@ -174,6 +174,13 @@ impl Streams {
         }
     }
 
+    pub(crate) fn stop_holding(&mut self) {
+        self.open.values_mut().for_each(|stream| stream.next_frame_at = self.now);
+        for (_, id) in std::mem::take(&mut self.held) {
+            self.wake(id);
+        }
+    }
+
     pub(crate) fn set_time(&mut self, now: Duration) {
         self.now = now;
         while let Some(&(due, id)) = self.held.first().filter(|&&(due, _)| due <= now) {

@@ -5,6 +5,7 @@ use std::{collections::btree_map::Entry, time::Duration};
 use super::{Action, Consensus, Header, Pulse, Standing, slow_leader::AverageDelay};
 use crate::{
     BootId, Index, ReplicaId,
+    tuning::HEARTBEAT_EVERY,
     tuning::{LONGEST_FAILURE_TIMEOUT, OUT_OF_TOUCH_AFTER, TIMEOUT_DECAY_DIVISOR},
 };
 
@@ -108,7 +109,9 @@ impl Consensus {
         peer.pulse_heard_at = self.now;
         peer.round_trip = pulse.echo.map_or(Duration::ZERO, |echo| self.now.saturating_sub(echo));
         if pulse.echo.is_some() {
-            peer.least_round_trip = peer.least_round_trip.into_iter().chain([peer.round_trip]).min();
+            // A route can get longer for good, so the least rises by a millisecond a second.
+            let aged = peer.least_round_trip.map(|least| least + HEARTBEAT_EVERY / 1000);
+            peer.least_round_trip = aged.into_iter().chain([peer.round_trip]).min();
         }
         (peer.pulse, peer.pulse_written_at, peer.counts) = (Some(pulse), written_at, counts);
         if self.leader() == Some(from) && term >= self.term() && leader != Some(from) {

@@ -159,7 +159,7 @@ mod tests {
 
     #[test]
     fn gateways_follow_the_packets_where_those_are_limited() {
-        for (limit, gateways) in [(4_500, 11), (4_499, 12), (44_999, 3), (45_000, 0)] {
+        for (limit, gateways) in [(4_500, 6), (4_499, 7), (22_499, 3), (22_500, 0)] {
             let limit = format!("cluster.replica_packets_per_s={limit}");
             let workload = parse("", &["transactions.rate=1500", "jobs.rate=750", &limit], 1.0).unwrap();
             assert_eq!(workload.processes(Kind::Gateway), gateways, "{limit}");

@@ -14,6 +14,13 @@ pub fn passes(name: &str, flags: &[&str]) {
     }
 }
 
+/// By default the leader refuses work 200 ms after the split, and on a busy machine it may not have logged the burst by
+/// then. There would be no orphans to check, so it is given a second.
+#[test]
+fn orphan_suffix() {
+    passes("orphan-suffix", &[SMALL, &["--set", "cluster.server_flags=['--failure-timeout', '1s']"]].concat());
+}
+
 /// Scaling also shrinks the burst, and so hides any limit on what a leader admits. Here only the steady load is small.
 /// The leader is given a second to notice the split, since two cores cannot make and save the burst in 200 ms.
 #[test]
@@ -50,7 +57,7 @@ macro_rules! workloads {
     )+};
 }
 
-workloads!("", SMALL, leader_stall, orphan_suffix, retry_storm);
+workloads!("", SMALL, leader_stall, retry_storm);
 
 workloads!(
     "faults/",

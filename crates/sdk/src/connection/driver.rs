@@ -158,7 +158,7 @@ impl Driver {
             let read = async {
                 while let Ok(frame) = old.next().await {
                     options.observe(&frame);
-                    multiplexer.route_late(frame.items);
+                    multiplexer.route_late(frame.items, last_call);
                 }
             };
             _ = timeout(if is_silent { LINGER } else { FINISH_CALLS_WITHIN }, read).await;

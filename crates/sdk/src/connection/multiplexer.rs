@@ -170,10 +170,11 @@ impl Multiplexer {
         }
     }
 
-    /// Hands over a frame from a stream that was left. Its work is for the participant's fence to judge.
-    pub(super) fn route_late(&self, replies: Vec<Reply>) {
+    /// Hands over a frame from a stream that was left, which knew no id above `last_id`.
+    /// Its work is for the participant's fence to judge.
+    pub(super) fn route_late(&self, replies: Vec<Reply>, last_id: u64) {
         let mut users = self.users();
-        for Reply { id, body } in replies {
+        for Reply { id, body } in replies.into_iter().filter(|reply| reply.id <= last_id) {
             let Some(body) = body else { continue };
             if let Some(caller) = users.calls.remove(&id) {
                 _ = caller.send(body);

@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
     time::Duration,
 };
 
@@ -58,7 +58,14 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
     let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
     let frame_spacing_ms = Arc::new(AtomicU32::new(0));
-    let frames = Frames { queued, owes_ping: false, frame_spacing_ms: frame_spacing_ms.clone(), pause: None };
+    let frames = Frames {
+        queued,
+        items: Vec::new(),
+        bytes: 0,
+        owes_ping: false,
+        frame_spacing_ms: frame_spacing_ms.clone(),
+        pause: None,
+    };
     let replies = client.exchange(frames).await.map_err(refused)?.into_inner();
     let mut incoming = Incoming { replies, frame_spacing_ms };
     let first = incoming.next().await.map_err(refused)?;
@@ -66,42 +73,51 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
 }
 
 /// Sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it.
-/// A request with no body stands for a ping, which is a frame of its own.
+/// A request with no body stands for a ping, which is a frame of its own and is never held back.
 struct Frames {
     queued: mpsc::Receiver<Request>,
+    /// The next frame, and its size.
+    items: Vec<Request>,
+    bytes: usize,
     owes_ping: bool,
     /// What a congested gateway has asked for, and the wait for it since the last frame.
     frame_spacing_ms: Arc<AtomicU32>,
     pause: Option<Pin<Box<Sleep>>>,
 }
 
+impl Frames {
+    fn is_full(&self) -> bool {
+        self.bytes >= limits::FRAME_TARGET_BYTES || self.items.len() >= limits::FRAME_ITEMS
+    }
+}
+
 impl tokio_stream::Stream for Frames {
     type Item = Requests;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Requests>> {
+        let is_spaced = self.pause.as_mut().is_some_and(|pause| pause.as_mut().poll(cx).is_pending());
+        let mut has_ended = false;
+        while !self.is_full() && !self.owes_ping && !has_ended {
+            match self.queued.poll_recv(cx) {
+                Poll::Ready(Some(request)) if request.body.is_none() => self.owes_ping = true,
+                Poll::Ready(Some(request)) => {
+                    self.bytes += request.encoded_len();
+                    self.items.push(request);
+                }
+                Poll::Ready(None) => has_ended = true,
+                Poll::Pending => break,
+            }
+        }
+
+        if !self.items.is_empty() && (!is_spaced || has_ended || self.is_full()) {
+            let spacing = Duration::from_millis(self.frame_spacing_ms.load(Relaxed).into());
+            self.pause = (!spacing.is_zero()).then(|| Box::pin(sleep(spacing)));
+            self.bytes = 0;
+            return Poll::Ready(Some(Requests { items: std::mem::take(&mut self.items) }));
+        }
         if std::mem::take(&mut self.owes_ping) {
             return Poll::Ready(Some(Requests::default()));
         }
-        if let Some(pause) = &mut self.pause {
-            ready!(pause.as_mut().poll(cx));
-        }
-        let Some(first) = ready!(self.queued.poll_recv(cx)) else { return Poll::Ready(None) };
-        let mut next = Some(first);
-        let mut items = Vec::new();
-        let mut bytes = 0;
-        while let Some(request) = next.take() {
-            if request.body.is_none() {
-                self.owes_ping = !items.is_empty();
-                break;
-            }
-            bytes += request.encoded_len();
-            items.push(request);
-            if bytes < limits::FRAME_TARGET_BYTES && items.len() < limits::FRAME_ITEMS {
-                next = self.queued.try_recv().ok();
-            }
-        }
-        let spacing = Duration::from_millis(self.frame_spacing_ms.load(Relaxed).into());
-        self.pause = (!spacing.is_zero() && !items.is_empty()).then(|| Box::pin(sleep(spacing)));
-        Poll::Ready(Some(Requests { items }))
+        if has_ended { Poll::Ready(None) } else { Poll::Pending }
     }
 }
