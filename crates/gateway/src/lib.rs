@@ -337,10 +337,11 @@ impl Gateway {
     }
 
     pub fn take_frame(&mut self, from: LinkId, LinkReplies { status, directory, items }: LinkReplies) {
+        let newest_index = self.newest_index();
         let Some(link) = self.links.get_mut(&from) else { return };
         let was_serving = link.is_serving(self.now);
         if let Some(status) = status {
-            link.take_status(status, self.now);
+            link.take_status(status, newest_index, self.now);
         }
         let has_changed = link.is_serving(self.now) != was_serving || directory.is_some();
         if let Some(directory) = directory {
@@ -384,12 +385,17 @@ impl Gateway {
             is_draining: self.drain.is_some(),
             is_congested: self.congestion.is_congested(),
         };
-        let statuses = self.links.values().filter_map(|link| link.status.as_ref());
-        let newest_index = statuses.map(|status| status.applied_index).max().unwrap_or(0);
+        let newest_index = self.newest_index();
         self.counters.frames += 1;
         let link = self.links.get_mut(&id)?;
         link.next_ping_at = self.now + PING_EVERY + self.congestion.urgent_frame_spacing();
         Some(link.end_frame(frame, (self.ids.next(), ping), newest_index, self.now))
+    }
+
+    /// The furthest that any replica says that it has applied.
+    fn newest_index(&self) -> u64 {
+        let statuses = self.links.values().filter_map(|link| link.status.as_ref());
+        statuses.map(|status| status.applied_index).max().unwrap_or(0)
     }
 
     /// What even its best link suffers is the gateway's own doing: its processor, or its network.

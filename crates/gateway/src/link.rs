@@ -114,11 +114,11 @@ impl Link {
         self.delay(now).saturating_sub(self.least_delay.unwrap_or_default())
     }
 
-    pub(crate) fn take_status(&mut self, status: LinkStatus, now: Duration) {
+    pub(crate) fn take_status(&mut self, status: LinkStatus, newest_index: u64, now: Duration) {
         while self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping).is_some() {}
 
-        // An index that is never reached may have been false, and must not hold up the later pings for ever.
-        let is_applied = |ping: &Ping| ping.needs_index <= status.applied_index || now > ping.sent_at + LINK_TIMEOUT;
+        // An index that no replica reports any more may have been false, and must not hold up the later pings for ever.
+        let is_applied = |ping: &Ping| ping.needs_index <= status.applied_index || ping.needs_index > newest_index;
         let is_met = |ping: &mut Ping| ping.id <= status.ping && is_applied(ping);
         let mut longest = None;
         while let Some(ping) = self.unmet.pop_front_if(is_met) {

@@ -100,6 +100,12 @@ impl Links {
     }
 
     pub(super) fn greet(&mut self, stream: StreamId, id: GatewayId, now: Duration) {
+        // A gateway's earlier link may still be open, and the gateway must not be compared with, or listed beside, itself.
+        let others = self.open.values_mut().filter_map(|link| link.gateway.as_mut());
+        for earlier in others.filter(|it| (&it.linked.id.name, it.linked.id.is_embedded) == (&id.name, id.is_embedded))
+        {
+            earlier.heard_at = now.saturating_sub(HOLD);
+        }
         let linked = LinkedGateway { id, report: GatewayReport::default(), is_outlier: false, is_silent: false };
         let gateway =
             Gateway { linked, ping: 0, heard_at: now, next_frame_at: now, has_directory: false, interruption: None };
@@ -277,5 +283,24 @@ impl Links {
             let directory = (!mem::replace(&mut gateway.has_directory, true)).then(|| self.directory.clone());
             out(Output::Reply(stream, Frame { status: Some(status), directory, items: mem::take(&mut link.replies) }));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_is_not_compared_with_its_own_earlier_link() {
+        let mut links = Links::default();
+        let now = Duration::from_secs(10);
+        for (stream, delay_ms) in [(StreamId(1), 1), (StreamId(2), 500)] {
+            links.greet(stream, GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: false }, now);
+            let report = GatewayReport { delay: Duration::from_millis(delay_ms), ..GatewayReport::default() };
+            links.take_ping(Address { stream, id: 1 }, report, now);
+        }
+        links.find_outlier(false, now);
+        assert!(links.gateways().all(|gateway| !gateway.is_outlier));
+        assert_eq!(links.gateways().filter(|gateway| !gateway.is_silent).count(), 1);
     }
 }

@@ -21,6 +21,14 @@ fn orphan_suffix() {
     passes("orphan-suffix", &[SMALL, &["--set", "cluster.server_flags=['--failure-timeout', '1s']"]].concat());
 }
 
+/// Every promise holds with the default timeouts too, however many orphans there happen to be.
+#[test]
+fn orphan_suffix_with_the_default_timeouts() {
+    let any_number = ["expect.0.at_least=0", "expect.1.at_least=0", "expect.2.at_least=0"];
+    let settings = any_number.into_iter().flat_map(|setting| ["--set", setting]);
+    passes("orphan-suffix", &Vec::from_iter(SMALL.iter().copied().chain(settings)));
+}
+
 /// Scaling also shrinks the burst, and so hides any limit on what a leader admits. Here only the steady load is small.
 /// The leader is given a second to notice the split, since two cores cannot make and save the burst in 200 ms.
 #[test]

@@ -98,7 +98,10 @@ impl tokio_stream::Stream for Frames {
         let is_spaced = self.pause.as_mut().is_some_and(|pause| pause.as_mut().poll(cx).is_pending());
         let mut has_ended = false;
         while !self.is_full() && !self.owes_ping && !has_ended {
-            match self.queued.poll_recv(cx) {
+            // Polling alone would use up the task's budget, and cut a burst short.
+            let next =
+                self.queued.try_recv().map_or_else(|_| self.queued.poll_recv(cx), |next| Poll::Ready(Some(next)));
+            match next {
                 Poll::Ready(Some(request)) if request.body.is_none() => self.owes_ping = true,
                 Poll::Ready(Some(request)) => {
                     self.bytes += request.encoded_len();
