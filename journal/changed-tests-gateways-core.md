@@ -13,3 +13,4 @@ that copy's flag. If it did not, it cannot know, and says so with `resent`. A du
 
 **`orphan_suffix` at a fiftieth of its size** now runs with a failure timeout of 1 s. It once found no orphans in the whole suite, and twice in 16 runs that shared eight cores. No promise was broken:
 the burst had been refused, because the leader stops taking work 200 ms after the split. The load, the faults and the expectations are the same. `scripts/full-size-faults` still runs it with the default. We did not measure how often the design before gateways lost the same race.
+An independent reading found the old test wrong, but the new one less strict, since nothing then ran the default timeouts. `orphan_suffix_with_the_default_timeouts` was added for that, as it asked.

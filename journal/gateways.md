@@ -1,7 +1,9 @@
-# Gateways: built, measured, and not yet adopted
+# Gateways
 
-**The gateway design works, and is slower than the one that it would replace.** With shards that sync, it does not carry Tallowbrook's peak on one 32-core machine.
-So it was committed, as 3665f6d, and removed again by 45406ff. Revert that to go on. Its own journal entries are in 3665f6d too, whose whole test suite has not been run.
+**Gateways hold the connections, and replicas only the log.** On separate machines, a leader's failure now costs a p99 of about 140 ms where it cost 500 to 1,264, and a slow replica costs nothing where it cost 47 s.
+**On one machine they halve the cost of a failover, but make the steady peak two to three times slower,** since they take processor time that the load needs.
+
+This supersedes the pace, the waiting room, balancing and [ignored dials](ignoring-dials.md). [The first attempt](gateways-first-attempt.md) and [congestion control](congestion-control.md) have entries of their own.
 
 ## The problem
 
@@ -17,78 +19,68 @@ Pacing, patience, the waiting room, balancing and ignored dials all treat sympto
 
 ## What was built
 
-- `gavel gateway` holds the connections and stores nothing. It has a link to every replica, and relays to one, its *home*. It changes home when that fails or is slow, and closes no connection to do so. Each replica embeds one.
-- Flow control: a window for each link, frames that batch while others are in flight, an admission queue that sheds by its delay (CoDel), `retry_after_ms`, and a retry budget.
-- A failure timeout of 80 ms that grows while heartbeats are late, and a hand-over from a slow leader.
-- Simpler SDKs. Their connection code is 833 lines in Rust, 824 in Go and 489 in Python. The aim was 700.
-- Certificates, metrics, a runbook, and gateways in the lab, the simulator and the check of promises. The five mechanisms above were deleted.
+- `gavel gateway` holds the connections and stores nothing. It has a link to every replica, and relays to one, its *home*. It changes home when that fails or is slow, and closes no connection to do so.
+- Each replica embeds one, which uses only that replica, and sends its streams away when the others find that replica slow.
+- A window for each link, frames that batch while others are in flight, an admission queue that sheds by its delay (CoDel), a retry budget, and congestion control.
+- A failure timeout of 80 ms that grows while heartbeats are late, and a hand-over from a slow leader. Heartbeats share a connection with appends, since one of their own would measure a path that the work does not take.
 
-It is not smaller: the core, server, gateway and Rust SDK gained 6,500 lines and lost 5,000, their unit tests included.
+It is not as small as we meant it to be. The two `tuning.rs` files have 32 constants, against an aim of 25, and a few more stand beside the code that uses them. The SDKs' connection code is [over its 700 lines](thin-sdks.md) in Rust and Go.
 
-Three choices differ from the plan. Heartbeats share a connection with appends, since any append shows life, and a connection of their own would measure a path that the work does not take.
-Streams choose a gateway at random and are never rebalanced. An embedded gateway uses only its own replica, which makes it *worse* than today when that replica is slow.
-The two policies for choosing a home were never properly compared.
+## On separate machines
 
-## Measurements
+Five replicas with 8 cores, ten gateways with 4, and Tallowbrook's peak from a hundred machines with 1, with shards that sync. Every history was checked. Times are in ms, and each figure is one run.
+The hosts withheld up to 10% of a replica's time, 21% of a gateway's, and 33% of a load machine's. Packets cross tunnels that use the machines' own cores.
+The runs span three commits, up to 55ac631, so they lack the last fixes. d3a4659's figures are earlier ones, from other machines of the same kind.
 
-All are on one otherwise idle 32-core virtual machine, with histories checked. Times are to a transaction's decision, as p50 / p99 in ms. Nothing was run on separate machines.
+| | aim | with gateways | d3a4659 |
+| --- | --- | --- | --- |
+| the worst p99 in the 5 s after a leader fails | 400 | 140, 141, 309 | 502 to 1,264 |
+| the same, with a follower held to half its time | 400 | 135, 147, 370 | 47,395 |
+| p99 at 1% of the load | | 26, 24, 29 | |
+| p99 at the peak | twice that | **missed:** 59, 86, 77 | 133 to 240 |
+| with two replicas down | twice that | **missed:** 67, 81, 88 | 2,600 |
+| a gateway killed | 400 | 154, 160, 188 | |
+| a gateway paused | 400 | 377, 331, 365 | |
+| the worst step of a rolling restart of everything | 400 | **609, 570,** 316; no error reached a caller | |
+| failover with 40 cores: five gateways on the replicas' machines | | **4,520** | 502 to 1,264 |
 
-**The peak, for 20 s.** The host withheld at most 3% of the time.
+**Do not put busy gateways on the replicas' machines.** Their packets then compete with the log's again, and there are more of them than before.
 
-| | without gateways (53eb880) | with (a241cab) |
-| --- | --- | --- |
-| shards do not sync | 46 / 153 | 74 / 187; 76 / 204; 88 / 300 |
-| shards sync, as the workload asks | 137 / 263 | **3,928 / 22,210; 3,810 / 22,745** |
+**Which home?** With the leader as every gateway's home, the five failovers cost 88, 210, 272, 355 and 223, and p50 was 34. With a follower they cost 80, 134, 119, 134 and 140, and p50 was 32. The hops saved did not show, so a follower is the default.
 
-Cores in use, sampled over 4 s of those runs with gateways:
+**A rolling restart first cost 2,545.** A restarted gateway is empty, and streams chose at random, so by calculation the last one to stop held 2.6 times its share.
+`GoAway` now names an underused gateway. We did not rebalance streams at other times, since that would fight clients that are pinned to a gateway on purpose.
 
-| | gateways | load generators | shards | replicas | workers | idle |
-| --- | --- | --- | --- | --- | --- | --- |
-| shards do not sync | 6.9 to 7.1 | 3.5 to 3.7 | 6.2 to 6.5 | 5.1 to 5.5 | 2.1 to 2.4 | 18% |
-| shards sync | 9.0 to 9.5 | 8.3 to 8.9 | 2.9 to 3.2 | 3.7 to 3.9 | 2.0 | 1 to 2% |
+**A paused gateway first cost 410,** with clients' pings 0.1 ms apart for each stream. They are now 0.075 ms apart.
 
-**Faults, with a241cab, once each.** `leader-stall` and `orphan-suffix` pass at full size. `retry-storm` has a gap of 2,645 ms, with a tenth of the time withheld, against 363 ms without gateways. Its limit is 99.
-`tallowbrook-slow` and `tallowbrook-gateway-faults` collapse before their first fault, so they say nothing about it. The first left calls unanswered and work unfinished.
+## On one machine
 
-**Options tried at the peak,** in single short runs of experimental builds. Compare them with each other, and not with the tables above.
+32 cores, unsynced shards, and runs alternated with d3a4659.
 
-| option | p50 / p99 |
-| --- | --- |
-| d3a4659 | 41 / 153 |
-| as first built: whoever waits pings after 125 ms | 269 / 1,300, or worse |
-| no pings at all | 65 / 144 |
-| embedded gateways only | 83 / 432 |
-| half the load and half the connections | 20 / 38 |
-| one or two threads for each gateway | collapse |
-| gateways speak first, to spare a ping's round trip | no better |
-| clients ping after 250 ms and workers after 750, and servers' threads have priority | 96 / 315 |
-| the same, with three threads and 0.5 ms between frames | 61 / 278 |
-| the same, with 1 ms between frames and 2 ms between entries | 59 / 146 |
+| | aim | with gateways | d3a4659 |
+| --- | --- | --- | --- |
+| the worst p99 in the 5 s after a leader fails (584d917) | 150 | **missed:** 174, 160, 225 | 330, 321, 298 |
+| p99 at the peak (d09f928) | 40 | **missed, and worse:** 131, 201, 199 | 64, 77, 50 |
 
-One failover run of such a build had no reconnects and no broken promise. Its p99 in the 5 s after a kill, pause, isolation, split and deafening was 95, 145, 190, 193 and 165 ms.
-It was a tuning run and was not alternated with a control, so it only suggests that the design is worth finishing. The aim is 150.
+The load generators ran 22 to 47 ms late at p99, against 4 before, so much of the wait is for a core. On another such machine, where the peak's p99 was 66 to 122, a profile gave these cores:
 
-**The figure to beat** is the worst of those five in `tallowbrook-failover`. In alternated runs it was 573, 400 and 434 ms for d3a4659, and 503, 429 and 449 for 53eb880, which has the fixes since then and no gateways.
+| | in all | kernel | gRPC and HTTP/2 | Tokio |
+| --- | --: | --: | --: | --: |
+| gateways | 6.3 | 2.9 | 1.1 | 0.6 |
+| shards | 6.0 | 1.9 | 1.0 | 0.8 |
+| replicas | 5.6 | 1.6 | 0.3 | 0.1 |
+| load generators | 3.3 | 1.1 | 0.7 | 0.6 |
+| workers | 2.4 | 0.7 | 0.3 | 0.7 |
 
-**Safety held** in about 34,000 new simulator seeds, and in every run on real processes. The check of promises did find that a caller's only try could come back as a `duplicate`, because a gateway had sent it twice. Answers gained `resent` for that; the check has not been run since.
+No function stands out: it is 310,000 packets a second, nearly each with one item. A quarter of the cores were idle while dozens of threads waited, and giving replicas and gateways cores of their own halved p50 in one short run.
 
-## Why it collapses
+## Not yet measured
 
-The machine runs out of processor time, and the cost of a call grows with its latency, which is the feedback that makes a failure *metastable*. Pings are one such cost: removing them ended the first collapse.
-So a241cab lets a gateway ask for slower pings. That was not enough. Syncing adds about 90 ms, and the load generators then use more than twice the processor time, while the shards, on which everything waits, get half of theirs.
-We have not profiled that state. The suspects are pings again, retries after shedding, and the gateways' raised priority starving the shards.
+- The slow faults on a quiet machine. In one run beside a compiler, p99 from 5 s into each of `tallowbrook-slow`'s five faults was 63, 76, 128, 188 and 84, against 117 before.
+- `slow-link`, `lossy-leader`, `retry-storm`, a wiped replica and `tallowbrook-outage` at full size; 30 minutes without an election; a thousand machines.
 
 ## Wrong guesses
 
-- **That pings are cheap.** Thousands of streams that each ping eight times a second cost as much as the work does.
-- **That tuning with unsynced shards would carry over.** It is quicker to run, and hid the collapse until the first run with the workload's own settings.
-- **That pacing only treated a symptom.** It also bounded the packets sent to clients, and nothing in the new design does. The tests of a packet shortage passed only once they were given eleven gateways and not three. With three, `crowd` breaks the 2 s and the 5 s.
-- **That tests could be ported side by side with the design.** [A review](review-of-changed-tests.md) found twelve that had been eased.
-
-## Before it can be adopted
-
-1. Profile the collapse with syncing shards, first without the raised priority. Make the cost of a waiting stream independent of how long it waits.
-2. Bound a gateway's packets to its streams, and restore the eleven eased tests.
-3. Keep the 2 s promise at a silent gateway. By calculation, slower pings stretch it to 2.75 s.
-4. Let a shard leave an embedded gateway whose replica is slow. Bound what a shard that does not read can hold: one took a gateway to 740 MB.
-5. Add `LimitNICE` to the gateway's unit if the priority stays. Then measure the slow faults, the home policies, and separate machines.
+- **That one machine would tell us whether the design was good.** It shares its cores among everything, and so charges gateways for what separate machines give them free.
+- **That pacing only treated a symptom.** It had to come back, as congestion control.
+- **That a gateway has one link to a replica.** After a restart its old link lingers, and a replica found the gateway much slower than its own earlier self, and drained it. The simulator's seed 2000000055 showed such a drain.
