@@ -728,7 +728,7 @@ func (x *Hello) GetLeaderOnly() bool {
 }
 
 // The gateway is serving, and may know of no participant on this stream, so each must claim its session.
-// It comes again, with id 0, after an Unavailable and whenever the gateway changes its home replica.
+// It comes again, with id 0, after an Unavailable and, on a stream with participants, whenever the gateway changes its home.
 type Welcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`

@@ -901,7 +901,7 @@ type Transaction struct {
 	Parts      []*PartStatus `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The keys of the jobs that it enqueues if it commits.
 	Jobs []string `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// Set with `duplicate` when a replica failed with the request in hand, and a gateway sent it again.
+	// Set with `duplicate` when a gateway sent the request again, because the replica that had it failed or was slow.
 	// The original may then have been this very request.
 	Resent        bool `protobuf:"varint,9,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
