@@ -74,10 +74,15 @@ The load generators ran 22 to 47 ms late at p99, against 4 before, so much of th
 
 No function stands out: it is 310,000 packets a second, nearly each with one item. A quarter of the cores were idle while dozens of threads waited, and giving replicas and gateways cores of their own halved p50 in one short run.
 
+Two more were run once each at 23fbdc2, on the profiled machine. Neither broke a promise, and neither has been traced.
+
+- `tallowbrook-outage` gave every error within 1.6 s, but had **517 reconnects** against an aim of none. Its backlog was slow to clear: work from the outage waited up to 23 s.
+- `lossy-leader` had a p99 of 3,888 in its first 5 s, and **9.7 times its earlier p99** after them, against an aim of 1.5. It was 276 times before gateways.
+
 ## Not yet measured
 
 - The slow faults on a quiet machine. In one run beside a compiler, p99 from 5 s into each of `tallowbrook-slow`'s five faults was 63, 76, 128, 188 and 84, against 117 before.
-- `slow-link`, `lossy-leader`, `retry-storm`, a wiped replica and `tallowbrook-outage` at full size; 30 minutes without an election; a thousand machines.
+- `slow-link`, `retry-storm` and a wiped replica at full size; 30 minutes without an election; a thousand machines.
 
 ## Wrong guesses
 
