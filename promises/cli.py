@@ -1,6 +1,6 @@
 """Holds Gavel to its promises from outside. With no command, does everything on this machine.
 
-Exits with 0 if all were kept, 1 if safety was breached, 2 if a run or the checker did not work, and 3 if only timing was missed.
+Exits with 0 if none was broken, 1 if one about safety was, 2 if a run did not go as planned, and 3 if only one about timing was broken.
 """
 
 import argparse
@@ -12,6 +12,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -24,6 +25,12 @@ from .record.machine import Machine
 ROOT = Path(__file__).parents[1]
 ROUTES = ["standalone", "embedded"]
 BY_SEVERITY = [0, 3, 2, 1]
+VERDICTS = [
+    "no check found a broken promise",
+    "A SAFETY PROMISE WAS BROKEN",
+    "THE CHECK DID NOT GO AS PLANNED",
+    "A TIMING PROMISE WAS BROKEN",
+]
 
 
 def _path(text):
@@ -129,7 +136,7 @@ def _all(options):
         flush=True,
     )
 
-    excuses = []
+    failures = []
 
     def lane(runs):
         codes = []
@@ -139,7 +146,9 @@ def _all(options):
             checked = subprocess.run([*local.RUN, "check", folder / "record"], stdout=subprocess.PIPE, text=True)
             print(checked.stdout, flush=True)
             codes.append(checked.returncode)
-            excuses.extend(line for line in checked.stdout.splitlines() if line.startswith(verdict.EXCUSE))
+            if checked.returncode:
+                names = [line for line in checked.stdout.splitlines() if line.startswith(verdict.FAILED)]
+                failures.append(" ".join([f"{folder.name}: {VERDICTS[checked.returncode]};", *names]).rstrip(";"))
             if checked.returncode in (0, 3):
                 shutil.rmtree(folder / "data", ignore_errors=True)
         return codes
@@ -153,14 +162,17 @@ def _all(options):
         lanes = list(pool.map(lane, [runs(names, [route]) for names in light for route in options.through]))
     lanes.append(lane(runs(["crowd"], options.through)))
     worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index)
-    for line in excuses:
-        print(line)
-    print(
-        ["every promise was kept", "SAFETY WAS BREACHED", "THE CHECK DID NOT FINISH", "safe, but TIMING WAS MISSED"][
-            worst
-        ]
-    )
+    print(*sorted(failures), VERDICTS[worst], sep="\n")
     return worst
+
+
+def _check(folders):
+    try:
+        return verdict.judge(folders)
+    except Exception:
+        # Python's own exit code, 1, would be read as a breach.
+        traceback.print_exc()
+        return 2
 
 
 def main():
@@ -171,7 +183,7 @@ def main():
         argv = ["all", *argv]
     options = _parser().parse_args(argv)
     if options.command == "check":
-        return verdict.judge(options.folders)
+        return _check(options.folders)
     if not options.gavel:
         options.gavel = _path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug/gavel"
         if options.command == "all":

@@ -14,8 +14,8 @@ CROWD, CROWD_MACHINES = 2100, 7
 CALM_S, LEAD_S = 4, 1.5
 # How long the load goes on after the last step.
 LAST_CALM_S = 10
-# The fewest that docs/operations.md ever asks for, and the fewest that have carried the crowd at 2,000 packets a second each.
-GATEWAYS, CROWD_GATEWAYS = 3, 7
+# The fewest that docs/operations.md ever asks for, and as many as the replicas, which once carried the crowd by themselves.
+GATEWAYS, CROWD_GATEWAYS = 3, 5
 
 
 def gateway_names(count):

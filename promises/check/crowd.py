@@ -40,11 +40,8 @@ def most_streams(history):
 
 
 def crowded_seconds(history, endpoint):
-    """What its queue did in each second that ended with a crowd there.
-
-    An embedded gateway need not serve a crowd in time, so there the crowd is whoever has a connection open or opening.
-    """
-    crowds = count_by_second(history, "streams" if history.gateways else "connections")
+    """What its queue did in each second that ended with a crowd being served there."""
+    crowds = streams_by_second(history)
     queues = grouped(history.events["queue"], "machine")[holders(history)[endpoint]]
     return [queue for queue in queues if crowds.get((endpoint, queue["second"]), 0) >= CROWDED]
 

@@ -21,11 +21,9 @@ def forges(check):
 
 
 def _firm(keys_, outcome):
-    return (
-        key
-        for key in keys_
-        if key.outcome == outcome and not key.shaken and key.name[0] == "k" and key.answers[0] not in key.finals
-    )
+    """The load's own keys that had this outcome, and were answered both before the final reads and in them."""
+    own = (key for key in keys_ if key.outcome == outcome and not key.shaken and key.name[0] == "k")
+    return (key for key in own if key.finals and key.answers[0] not in key.finals)
 
 
 def _final_stock(key):
@@ -337,7 +335,7 @@ def one_endpoint_has_no_crowd(h):
     reports = grouped(h.events["crowd"], "endpoint")
     for endpoint in crowd.holders(h) if h.events["packets"] else []:
         if len(crowd.crowded_seconds(h, endpoint)) >= crowd.CROWDED_S:
-            yield [(report, {"streams": 0, "connections": 0}) for report in reports[endpoint]]
+            yield [(report, {"streams": 0}) for report in reports[endpoint]]
 
 
 @forges(crowd.the_crowd_waited)

@@ -10,16 +10,9 @@ from . import crowd, doctor, effects, keys, timing
 from .history import History, grouped, read
 
 SHOWN = 3
-# These time an answer that crosses the full network. guarantees.md withdraws that for a crowd on embedded gateways.
-NEED_STANDALONE_GATEWAYS = [
-    timing.service_resumes_within_5_s,
-    timing.writes_are_refused_within_2_s,
-    crowd.most_calls_are_answered_within_1_s,
-    crowd.most_streams_leave_a_minority_within_5_s,
-    crowd.waiting_streams_mostly_hear_within_2_s,
-    crowd.the_crowd_is_served_within_5_s,
-]
-EXCUSE = "MISSED by a crowd on embedded gateways, to which guarantees.md does not promise it"
+FAILED = "checks that failed:"
+# These last from when they are entered until they are left. The others do their harm at once.
+LASTING_FAULTS = "kill", "pause", "cut", "unlink", "power"
 
 
 def _run(check, history):
@@ -61,6 +54,20 @@ def the_record_is_whole(history, expect):
             sum(key.outcome == "committed" for key in history.transactions) > len(history.transactions) / 4,
             "few commits",
         )
+
+
+def every_fault_was_as_planned(history, expect):
+    """A promise that was kept through a milder fault says nothing about the one that was planned."""
+    for aim in history.events["aim"]:
+        expect(aim["role"] == "leader", "a step that was meant for the leader missed it", aim)
+    for fault in history.events["fault"]:
+        expect(fault["verb"] == fault["planned"], "made milder", fault)
+        if fault["planned"] in LASTING_FAULTS and "planned_s" in fault:
+            expect(
+                fault["ended"] - fault["began"] >= fault["planned_s"] / 2,
+                "it began so late that it was cut by half",
+                fault,
+            )
 
 
 def every_kind_of_refusal_was_given(history, expect):
@@ -171,10 +178,10 @@ def judge(folders):
     for label, text in _describe(history) if history.steps else []:
         print(f"{label}: {text}")
     found = {}
-    is_embedded_crowd = history.run["scenario"] == "crowd" and not history.gateways
     for group, checks in {
         "record": [
             the_record_is_whole,
+            every_fault_was_as_planned,
             every_kind_of_refusal_was_given,
             crowd.the_crowd_was_short_of_packets,
             crowd.the_crowd_waited,
@@ -191,14 +198,12 @@ def judge(folders):
             for breach in breaches[:SHOWN]:
                 print(f"    {breach['what']}: {json.dumps(breach['evidence'])[:1200]}")
             if breaches:
-                is_excused = is_embedded_crowd and check in NEED_STANDALONE_GATEWAYS
-                found.setdefault("excused" if is_excused else group, {})[check.__name__] = breaches
+                found.setdefault(group, {})[check.__name__] = breaches
     forgeries = list(doctor.examine(events, lambda check, history: _run(check, history)[1]))
     missed = [name for name, caught in forgeries if not caught]
     print(f"doctored records: {len(forgeries) - len(missed)} of {len(forgeries)} caught", *missed, sep="; MISSED ")
     if found:
+        print(FAILED, "; ".join(name.replace("_", " ") for group in found.values() for name in group))
         (folders[0] / "breaches.json").write_text(json.dumps(found, indent=1))
         print(f"every breach is in {folders[0]}/breaches.json")
-    if excused := found.pop("excused", None):
-        print(f"{EXCUSE}: {'; '.join(excused).replace('_', ' ')}")
     return 1 if "safety" in found else 2 if "record" in found or missed else 3 if found else 0

@@ -67,8 +67,6 @@ class Crowd(Load):
             for member in self.members:
                 if member.serving.is_set():
                     self.count(member.endpoint, "streams")
-                for endpoint in member.connected_to:
-                    self.count(endpoint, "connections")
             counts, self.counts = self.counts, {}
             for endpoint, counted in counts.items():
                 self.site.note("crowd", endpoint=endpoint, second=round(time.time()), **counted)

@@ -11,6 +11,9 @@ from ..plan import FOUNDERS, LEAD_S
 from . import host
 from .site import command, sleep_until
 
+# How often a victim's role is looked at, and the least time between the last look and its fault.
+AIM_S = 0.1
+
 
 class Faults:
     def __init__(self, site, client, nodes, disk):
@@ -24,16 +27,26 @@ class Faults:
         ]
         await sleep_until(start + step.at - LEAD_S)
         if step.leader and self.site.is_mine(step.leader):
-            await self._lead(step.leader)
+            await self._aim(step.leader, index, start + step.at)
         # Losing a disk is fair only while no other is in doubt.
         may_lose = any(act.verb in ("wipe", "rollback") for act in acts) and await self._all_confirmed(step.members)
         async with asyncio.TaskGroup() as group:
             for act in acts:
                 group.create_task(self._act(act, index, start + step.at, may_lose))
 
-    async def _lead(self, name):
-        code, _ = await self.site.admin("cluster", "lead", name, "--timeout", "1s")
+    async def _lead(self, name, patience_s=1):
+        code, _ = await self.site.admin("cluster", "lead", name, "--timeout", f"{round(patience_s * 1000)}ms")
         self.site.note("admin", command="lead", ok=code == 0)
+
+    async def _role(self, name):
+        return ((await self.client.look(name, "/v1/status")) or {}).get("role")
+
+    async def _aim(self, name, index, at):
+        """Keeps the leadership on the victim until the step is due, and notes whether it was there at the last look."""
+        await self._lead(name)
+        while (left_s := at - AIM_S - time.time()) > AIM_S:
+            await (asyncio.sleep(AIM_S) if await self._role(name) == "leader" else self._lead(name, left_s))
+        self.site.note("aim", step=index, node=name, role=await self._role(name))
 
     async def _all_confirmed(self, members):
         statuses = await asyncio.gather(*(self.client.look(name, "/v1/status") for name in members))
@@ -47,6 +60,7 @@ class Faults:
         if verb == "lead":
             return await self._lead(act.node)
         facts = {"step": index, "node": act.node, "strands": act.strands, "planned": act.verb, "asked": time.time()}
+        facts["planned_s"] = act.end - act.begin
         async with getattr(self, verb)(self.nodes.get(act.node), **options):
             facts["began"] = time.time()
             await sleep_until(at + act.end)

@@ -19,7 +19,7 @@ class Member:
     def __init__(self, crowd, worker):
         self.crowd, self.site, self.worker = crowd, crowd.site, worker
         self.round = random.sample(crowd.endpoints, len(crowd.endpoints))
-        self.endpoint = self.stream = self.search = self.timer = self.dialling = None
+        self.endpoint = self.stream = self.search = self.timer = None
         self.serving, self.wanted = asyncio.Event(), asyncio.Event()
         self.held_calls, self.running = 0, False
         self.hello, self.failures, self.answer_s = {}, Counter(), 0
@@ -55,11 +55,6 @@ class Member:
         finally:
             self.held_calls -= 1
         return self.stream
-
-    @property
-    def connected_to(self):
-        """The endpoints to which it has a connection open, or is opening one."""
-        return {self.endpoint if self.stream else None, self.dialling} - {None}
 
     @property
     def _is_waiting(self):
@@ -219,11 +214,7 @@ class Member:
         timeout = min(shortest * 2 ** min(max(self.failures[endpoint], self.timeouts - 1), 3), LONGEST_ATTEMPT_S)
         began, token = time.time(), self.site.token("worker" if self.worker else "client")
         address = self.site.address(endpoint)
-        self.dialling = endpoint
-        try:
-            found = await Exchange.open(address, self.crowd.client.tls, token, timeout, **self.hello)
-        finally:
-            self.dialling = None
+        found = await Exchange.open(address, self.crowd.client.tls, token, timeout, **self.hello)
         if found:
             self.answer_s = time.time() - began
         elif time.time() - began >= timeout:

@@ -20,13 +20,17 @@ class Node:
         self.data, self.witness = site.disk / name, site.data / f"{name}.witness"
         self.process = self.watcher = None
         self.may_exit = self.is_stopping = False
+        # Two faults can end together, and starting a process takes an await.
+        self.lock = asyncio.Lock()
 
     @property
     def running(self):
         return self.process is not None and self.process.returncode is None
 
     async def start(self):
-        if not self.running:
+        async with self.lock:
+            if self.running:
+                return
             with open(self.site.out / f"{self.name}.log", "a") as log:
                 argv = map(str, self.argv)
                 self.process = await asyncio.create_subprocess_exec(*argv, stdout=log, stderr=log, **self.options)
@@ -38,9 +42,10 @@ class Node:
                 os.kill(self.process.pid, which)
 
     async def kill(self):
-        if self.running:
-            self.signal(signal.SIGKILL)
-            await self.process.wait()
+        async with self.lock:
+            if self.running:
+                self.signal(signal.SIGKILL)
+                await self.process.wait()
 
     def note_privileges(self):
         held = re.search(r"CapPrm:\s*(\w+)", Path(f"/proc/{self.process.pid}/status").read_text())[1]

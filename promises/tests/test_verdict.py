@@ -1,0 +1,68 @@
+import contextlib
+import io
+import json
+import tempfile
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from .. import plan
+from ..check import crowd, doctor, verdict
+from ..check.history import History
+
+LOAD_S = 60
+
+
+def event(kind, at=0, **facts):
+    return {"kind": kind, "machine": 0, "at": at} | facts
+
+
+def call(key, at, **facts):
+    answer = {"verb": "submit", "code": "ok", "state": "committed", "duplicate": False}
+    return event("call", at, key=key, began=at - 0.01, endpoint="replica-0", via="crowd", **answer) | facts
+
+
+def record(scenario, saves_at, *others):
+    run = event("run", scenario=scenario, seed=1, machines=12, gateways=0, secure=False)
+    load = [event("began", start=0), event("load_ended", LOAD_S, until=LOAD_S)]
+    return [run, *load, *(call(f"k{at}", at) for at in saves_at), *others]
+
+
+def exit_code(events):
+    """These records are too bare to be whole or to prove a crowd, so those checks are left out."""
+    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+        Path(folder, "record.jsonl").write_text("".join(json.dumps(each) + "\n" for each in events))
+        stack.enter_context(contextlib.redirect_stdout(io.StringIO()))
+        stack.enter_context(mock.patch.object(verdict, "the_record_is_whole"))
+        stack.enter_context(mock.patch.object(crowd, "the_crowd_was_short_of_packets"))
+        stack.enter_context(mock.patch.object(crowd, "the_crowd_waited"))
+        stack.enter_context(mock.patch.object(doctor, "FORGERIES", []))
+        return verdict.judge([Path(folder)])
+
+
+class Verdict(unittest.TestCase):
+    def test_steady_service_passes(self):
+        self.assertEqual(exit_code(record("crowd", range(LOAD_S))), 0)
+
+    def test_a_gap_fails_a_crowd_on_embedded_gateways(self):
+        self.assertEqual(exit_code(record("crowd", [*range(6), *range(49, LOAD_S)])), 3)
+
+    def test_the_crowd_has_no_more_gateways_than_replicas(self):
+        self.assertLessEqual(plan.CROWD_GATEWAYS, len(plan.FOUNDERS))
+
+    def test_a_step_that_misses_the_leader_fails_the_run(self):
+        for role, code in ("leader", 0), ("follower", 2):
+            aim = event("aim", step=0, node="replica-0", role=role)
+            self.assertEqual(exit_code(record("faults", range(LOAD_S), aim)), code)
+
+    def test_a_fault_that_is_milder_than_planned_fails_the_run(self):
+        kill = event("fault", 12, verb="kill", planned="kill", planned_s=2, asked=10, began=10, ended=12)
+        kill |= {"node": "replica-0", "step": 0, "strands": False, "whole_machine": False}
+        for changes, code in ({}, 0), ({"planned": "wipe"}, 2), ({"began": 11.5}, 2):
+            self.assertEqual(exit_code(record("faults", range(LOAD_S), kill | changes)), code)
+
+
+class Forgeries(unittest.TestCase):
+    def test_a_key_that_was_never_read_back_is_passed_over(self):
+        work = event("work", noun="transaction", key="k1")
+        self.assertEqual(list(doctor.a_stale_read(History(record("faults", [1], work)))), [])
