@@ -23,7 +23,7 @@ pub use recovery::{Recovered, format, recover};
 pub use witness::{Witness, WitnessFile};
 
 /// The version of everything in a data directory, including the encoding of the core's types.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

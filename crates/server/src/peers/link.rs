@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// The versions of the replicas' protocol that this build speaks.
-const VERSIONS: RangeInclusive<u32> = 8..=8;
+const VERSIONS: RangeInclusive<u32> = 9..=9;
 const FRAME_BYTES: usize = 32 << 20;
 /// A full network can take most of this over a round trip, and that is no time to be without a link.
 const CONNECT_WITHIN: Duration = Duration::from_millis(900);
@@ -190,6 +190,11 @@ mod tests {
         assert_eq!(negotiate(8..=9, 9..=11), Ok(9));
         assert_eq!(negotiate(8..=11, 8..=8), Ok(8));
         assert!(negotiate(8..=9, 10..=11).is_err() && negotiate(10..=11, 8..=9).is_err());
+    }
+
+    #[test]
+    fn a_replica_with_short_key_digests_is_refused() {
+        assert!(negotiate(VERSIONS, 8..=8).unwrap_err().contains("upgrade the older"));
     }
 
     #[test]

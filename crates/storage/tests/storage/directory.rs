@@ -57,6 +57,25 @@ fn a_newer_format_is_refused() {
 }
 
 #[test]
+fn an_older_format_is_refused_and_changes_nothing() {
+    let machine = Machine::used();
+    let text = "format 3\ncluster tallow\nreplica replica-1\n";
+    let identity = format!("{text}checksum {:08x}\n", crc32fast::hash(text.as_bytes()));
+    fs::write(machine.data().join("identity"), identity).unwrap();
+    let files = || [machine.data().join("identity"), machine.newest_segment(), machine.witness()].map(fs::read);
+    let before = files().map(|bytes| bytes.unwrap());
+    assert_unusable(machine.open(), "use the gavel that wrote it");
+    assert_eq!(files().map(|bytes| bytes.unwrap()), before);
+    assert!(!machine.data().join("damaged").exists());
+}
+
+#[test]
+fn a_backup_in_an_older_format_is_refused_before_any_key_is_taken() {
+    let backup = [&b"gavel backup\n"[..], &3u32.to_le_bytes()].concat();
+    assert_unusable(gavel_storage::backup::read(&backup[..], |_| unreachable!()), "the version of gavel that took it");
+}
+
+#[test]
 fn formatting_again_is_refused_and_changes_nothing() {
     let machine = Machine::used();
     assert_unusable(machine.lock().unwrap().format(), "choose an empty directory");
