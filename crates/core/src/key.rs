@@ -20,18 +20,18 @@ pub enum Kind {
 
 /// A key's digest.
 ///
-/// For a key that carries its time, it is a marker byte, the time and 71 bits of hash: only keys of one millisecond
-/// can collide, and new keys sort together on disk. For any other key it is 126 bits of hash. The last bit is the kind.
-///
-/// Somebody who tries can make two timed keys of their own collide. The second is then taken for the first.
+/// For a key that carries its time, it is a marker byte, the time and 135 bits of hash, so that new keys sort together
+/// on disk. For any other key it is 190 bits of hash. The last bit is the kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct KeyId(pub [u8; 16]);
+pub struct KeyId(pub [u8; Self::BYTES]);
 
 impl KeyId {
+    pub const BYTES: usize = 24;
+
     pub fn new(kind: Kind, key: &str) -> Self {
-        let mut id = digest(blake3::Hasher::new().update(&[kind as u8]).update(key.as_bytes()));
+        let mut id: [u8; Self::BYTES] = digest(blake3::Hasher::new().update(&[kind as u8]).update(key.as_bytes()));
         id[0] &= !TIMED;
-        id[15] = id[15] & !1 | kind as u8;
+        id[Self::BYTES - 1] = id[Self::BYTES - 1] & !1 | kind as u8;
         if let Some(time) = time_in(key) {
             id[..7].copy_from_slice(&Self::first_at(UnixMillis(time)).0[..7]);
         }
@@ -40,12 +40,14 @@ impl KeyId {
 
     /// The lowest id of a key made at `time`. Those of earlier keys sort before it.
     pub fn first_at(time: UnixMillis) -> Self {
-        let [_, _, a, b, c, d, e, f] = time.0.to_be_bytes();
-        Self([TIMED, a, b, c, d, e, f, 0, 0, 0, 0, 0, 0, 0, 0, 0])
+        let mut id = [0; Self::BYTES];
+        id[0] = TIMED;
+        id[1..7].copy_from_slice(&time.0.to_be_bytes()[2..]);
+        Self(id)
     }
 
     pub fn kind(self) -> Kind {
-        if self.0[15] & 1 == Kind::Job as u8 { Kind::Job } else { Kind::Transaction }
+        if self.0[Self::BYTES - 1] & 1 == Kind::Job as u8 { Kind::Job } else { Kind::Transaction }
     }
 
     /// When the key says it was made, if it says.
@@ -57,7 +59,7 @@ impl KeyId {
 
 impl std::hash::Hash for KeyId {
     fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        state.write_u128(u128::from_le_bytes(self.0));
+        state.write_u128(u128::from_le_bytes(*self.0.last_chunk().expect("an id ends in 16 bytes of hash")));
     }
 }
 
@@ -66,7 +68,7 @@ pub fn derived_job_key(transaction: &str, position: usize) -> Key {
     format!("{transaction}{JOB_SUFFIX}{position}").into()
 }
 
-pub(crate) fn digest(hasher: &blake3::Hasher) -> [u8; 16] {
+pub(crate) fn digest<const N: usize>(hasher: &blake3::Hasher) -> [u8; N] {
     *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 

@@ -186,7 +186,7 @@ impl State {
     fn vet(&self, submission: &Keyed<TransactionSpec>, check: KeyCheck) -> Result<Few<ShardId>, Verdict> {
         self.check_free(submission.id, check.through).map_err(|why| why.verdict(submission))?;
         for (position, job) in submission.spec.jobs.iter().enumerate() {
-            // Keys that differ can be made to share a digest.
+            // Two open jobs with one id would break an invariant, so this does not rest on the handler's check.
             let is_repeat = submission.spec.jobs[..position].iter().any(|earlier| earlier.id == job.id);
             let known = if is_repeat || check.taken_job == Some(position) { Err(NotFree::OnRecord) } else { Ok(()) };
             known.and_then(|()| self.check_free(job.id, check.through)).map_err(|why| match why {

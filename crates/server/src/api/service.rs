@@ -223,12 +223,13 @@ fn listing(record: Record) -> Option<proto::Job> {
 }
 
 fn format_page((index, id): Page) -> String {
-    format!("{index}-{:032x}", u128::from_be_bytes(id.0))
+    id.0.iter().fold(format!("{index}-"), |text, byte| format!("{text}{byte:02x}"))
 }
 
 fn parse_page(text: &str) -> Option<Page> {
     let (index, id) = text.split_once('-')?;
-    Some((Index(index.parse().ok()?), KeyId(u128::from_str_radix(id, 16).ok()?.to_be_bytes())))
+    let bytes = (0..id.len()).step_by(2).map(|at| u8::from_str_radix(id.get(at..at + 2)?, 16).ok());
+    Some((Index(index.parse().ok()?), KeyId(bytes.collect::<Option<Vec<_>>>()?.try_into().ok()?)))
 }
 
 fn describe(replica: &Replica, group: &Group) -> proto::Status {

@@ -41,7 +41,7 @@ impl Buffer {
 
     pub(super) fn sorted(&self) -> Vec<(KeyId, &[u8])> {
         let mut entries: Vec<_> = self.places.iter().map(|(&id, place)| (id, &self.encoded[place.clone()])).collect();
-        entries.sort_unstable_by_key(|&(id, _)| u128::from_be_bytes(id.0));
+        entries.sort_unstable_by_key(|&(id, _)| id);
         entries
     }
 }

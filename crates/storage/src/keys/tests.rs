@@ -110,10 +110,10 @@ fn a_buffer_is_written_when_it_is_full_and_no_sooner() {
 fn a_buffer_counts_its_records_and_its_index_and_is_emptied_for_reuse() {
     let (id, record) = with_state(finished("failed", 0), JobState::Failed(job()), 7);
     let mut buffer = Buffer::default();
-    for id in [id, KeyId([0; 16]), KeyId([1; 16])] {
+    for id in [id, KeyId([0; KeyId::BYTES]), KeyId([1; KeyId::BYTES])] {
         buffer.add(id, &record);
     }
-    assert_eq!(buffer.bytes(), 3 * (buffer.get(id).unwrap().len() + 32));
+    assert_eq!(buffer.bytes(), 3 * (buffer.get(id).unwrap().len() + 40));
 
     let buffer = buffer.emptied();
     assert!(buffer.bytes() == 0 && buffer.attention.is_empty() && buffer.latest_finish == Index(0));
@@ -147,7 +147,7 @@ fn only_errors_that_show_missing_or_wrong_data_count_as_damage() {
 fn recent_batches_are_dropped_when_together_they_are_too_big() {
     let mut recent = Recent::new(Index(0));
     let record = vec![0; 100 << 20];
-    let batch = Arc::new(Batch::new(&[(KeyId([0; 16]), &record)], Index(1)));
+    let batch = Arc::new(Batch::new(&[(KeyId([0; KeyId::BYTES]), &record)], Index(1)));
     for is_complete in [true, true, false] {
         recent.add(batch.clone());
         assert_eq!(recent.watch(Index(0)).is_complete, is_complete);

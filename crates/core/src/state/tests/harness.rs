@@ -30,13 +30,17 @@ pub(super) struct Backup {
 
 impl Log {
     pub(super) fn new() -> Self {
+        Self::at(START)
+    }
+
+    pub(super) fn at(wall: UnixMillis) -> Self {
         let mut log = Self {
             state: State::default(),
             effects: Vec::new(),
             steps: 0,
             successor: None,
             disk: BTreeMap::new(),
-            wall: START,
+            wall,
             keeps_restoring: true,
             twin: State::default(),
             time: LogTime(0),

@@ -129,6 +129,18 @@ fn two_jobs_whose_keys_share_a_digest_are_refused() {
     assert_eq!(refused(log.begin("order", TransactionSpec { jobs, ..across(&["a"]) })), Code::KeyReused);
 }
 
+/// Their times are the same, and so are 71 bits of their hashes.
+#[test]
+fn two_keys_that_were_searched_out_to_collide_are_told_apart() {
+    let [first, second] = ["016f5e66-e800-73ed-802b-74354a0f69ba", "016f5e66-e800-72aa-8c72-029ebff2deee"];
+    let mut log = Log::at(KeyId::new(Kind::Job, first).time().unwrap());
+    log.enqueue(first, job_in("q"));
+    assert_eq!(log.job(second), None);
+    assert_eq!(log.enqueue(second, job_in("q")), Verdict::Accepted);
+    log.cancel(first);
+    assert_eq!((log.job(first), log.job(second)), (Some(JobState::Cancelled), Some(JobState::Waiting)));
+}
+
 #[test]
 fn a_fresh_check_is_enough_even_if_no_recent_key_is_kept_from_its_entry() {
     let mut log = Log::new();
