@@ -1,0 +1,19 @@
+"""Replicas can send each other 20 Mbit/s. Jobs of 1 MB, one at a time, must cost no election."""
+
+import time
+
+from ..rig import Cluster, expect, limit, timed_key
+
+CORES, SECONDS = 2, 10
+
+
+def test():
+    cluster = Cluster(5)
+    limit("20mbit", *(f"ip saddr {node.ip} ip daddr != 127.0.0.1" for node in cluster.replicas))
+    node = cluster.leader()
+    node.save("small")
+    epoch = node.read("/v1/status")["epoch"]
+    for _ in range(10):
+        node.submit(timed_key(), "x" * 1_000_000)
+        time.sleep(0.5)
+        expect(cluster.leader().read("/v1/status")["epoch"] == epoch, "a job of 1 MB cost an election")
