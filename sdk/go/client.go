@@ -144,7 +144,14 @@ func (c *Client) WaitForJob(ctx context.Context, key string, until JobWait) (*Jo
 }
 
 // CancelJob cancels a job and returns its final state, which is another if it had already finished.
+// After [NotFound], no cancellation is left on its way to a job that is submitted later.
 func (c *Client) CancelJob(ctx context.Context, key string) (*Job, error) {
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	// A copy of a request can arrive after its answer. A late read is harmless, and a late cancellation is not.
+	if job, err := c.Job(ctx, key); err != nil || (job.State != Waiting && job.State != Running) {
+		return job, err
+	}
 	return call(ctx, c, key, jobIn, func(*uint64) *pb.Request {
 		return &pb.Request{Body: &pb.Request_CancelJob{CancelJob: &pb.CancelJobRequest{Key: key}}}
 	})

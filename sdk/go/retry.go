@@ -23,12 +23,11 @@ const (
 
 // call sends a request until there is an answer, a refusal for good, or no more time.
 func call[T any](ctx context.Context, c *Client, key string, answerIn func(*pb.Reply) *T, build func(waitMs *uint64) *pb.Request) (*T, error) {
-	if _, ok := ctx.Deadline(); !ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, defaultDeadline)
-		defer cancel()
-	}
-	if problem := checkSendable(build(nil)); problem != nil {
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	sample := build(nil)
+	isRead := sample.GetGetJob() != nil || sample.GetGetTransaction() != nil
+	if problem := checkSendable(sample); problem != nil {
 		return nil, failure(ctx, key, problem, false)
 	}
 	deadline, _ := ctx.Deadline()
@@ -55,9 +54,16 @@ func call[T any](ctx context.Context, c *Client, key string, answerIn func(*pb.R
 			// The first time that a stream is lost, the wait for the next one is backoff enough.
 			hasFreeRetry = false
 		} else if !problem.IsRetryable() || !backOff(ctx, problem, &backoff) {
-			return nil, failure(ctx, key, problem, inDoubt)
+			return nil, failure(ctx, key, problem, inDoubt && !holdsForEveryCopy(problem, isRead))
 		}
 	}
+}
+
+func withDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, defaultDeadline)
 }
 
 // backOff waits until a request that met this problem may be sent again. It returns false if that would be too late.
@@ -97,17 +103,23 @@ func checkSendable(request *pb.Request) *pb.Problem {
 	return nil
 }
 
+// holdsForEveryCopy reports whether a problem also speaks for the earlier tries that went unanswered.
+func holdsForEveryCopy(problem *pb.Problem, isRead bool) bool {
+	switch Code(problem.Name()) {
+	case OutcomeUnknown, KeyReused, KeyExpired, TooLarge:
+		return true
+	case NotFound:
+		return isRead
+	}
+	return false
+}
+
 // failure makes the error of a call whose last try met this problem.
-// If an earlier try is in doubt, a refusal settles nothing unless it holds for every copy of the request.
 func failure(ctx context.Context, key string, last *pb.Problem, inDoubt bool) *Error {
 	err := &Error{Code: Code(last.Name()), Detail: last.Detail, Key: key, RetryAfter: retryAfter(last), cause: ctx.Err()}
-	switch err.Code {
-	case OutcomeUnknown, KeyReused, KeyExpired, NotFound, TooLarge:
-	default:
-		if inDoubt {
-			const format = "an earlier try went unanswered, and the last got %s: %s; try again with the same key"
-			err.Code, err.Detail = OutcomeUnknown, fmt.Sprintf(format, err.Code, err.Detail)
-		}
+	if inDoubt {
+		const format = "an earlier try went unanswered, and the last got %s: %s; try again with the same key"
+		err.Code, err.Detail = OutcomeUnknown, fmt.Sprintf(format, err.Code, err.Detail)
 	}
 	return err
 }

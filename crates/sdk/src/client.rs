@@ -99,7 +99,7 @@ impl Client {
             let transaction = Some(transaction.clone());
             request::Body::SubmitTransaction(SubmitTransactionRequest { transaction, wait: wait.into(), wait_ms })
         };
-        self.call(&key, request, as_transaction).await
+        self.call(&key, Access::Write, request, as_transaction).await
     }
 
     /// Reads a transaction. The answer reflects everything acknowledged before the call.
@@ -112,7 +112,7 @@ impl Client {
         let request = |wait_ms| {
             request::Body::GetTransaction(GetTransactionRequest { key: key.into(), wait: wait.into(), wait_ms })
         };
-        self.call(key, request, as_transaction).await
+        self.call(key, Access::Read, request, as_transaction).await
     }
 
     /// Submits a job and waits until it is saved.
@@ -125,7 +125,7 @@ impl Client {
         let key = key_or_new(&mut job.key);
         let request =
             |wait_ms| request::Body::SubmitJob(SubmitJobRequest { job: Some(job.clone()), wait: wait.into(), wait_ms });
-        self.call(&key, request, as_job).await
+        self.call(&key, Access::Write, request, as_job).await
     }
 
     /// Reads a job. The answer reflects everything acknowledged before the call.
@@ -136,17 +136,26 @@ impl Client {
     /// Reads a job once it has started or finished.
     pub async fn wait_for_job(&self, key: &str, wait: JobWait) -> Result<Job, Error> {
         let request = |wait_ms| request::Body::GetJob(GetJobRequest { key: key.into(), wait: wait.into(), wait_ms });
-        self.call(key, request, as_job).await
+        self.call(key, Access::Read, request, as_job).await
     }
 
     /// Cancels a job, and returns its final state: not cancelled, if it had already finished.
+    /// After `not_found`, no cancellation is left on its way to a job that is submitted later.
     pub async fn cancel_job(&self, key: &str) -> Result<Job, Error> {
-        self.call(key, |_| request::Body::CancelJob(CancelJobRequest { key: key.into() }), as_job).await
+        // A copy of a request can arrive after its answer. A late read is harmless, and a late cancellation is not.
+        let began = Instant::now();
+        let job = self.get_job(key).await?;
+        if job.state().is_final() {
+            return Ok(job);
+        }
+        let rest = self.clone().deadline(self.deadline.saturating_sub(began.elapsed()));
+        rest.call(key, Access::Write, |_| request::Body::CancelJob(CancelJobRequest { key: key.into() }), as_job).await
     }
 
     async fn call<T>(
         &self,
         key: &str,
+        access: Access,
         request: impl Fn(Option<u64>) -> request::Body,
         expected: fn(reply::Body) -> Option<T>,
     ) -> Result<T, Error> {
@@ -173,7 +182,7 @@ impl Client {
                 give_up_at = after(Instant::now(), self.retry_for).min(deadline);
             }
             if !problem.code().is_retryable() || Instant::now() >= give_up_at {
-                break doubt.qualify(problem);
+                break doubt.qualify(problem, access);
             }
             // The first time that a stream is lost, the wait for the next one is backoff enough.
             let is_throttled = problem.code() == Code::Overloaded || problem.retry_after_ms > 0;
@@ -181,7 +190,7 @@ impl Client {
             if has_free_move && !is_throttled && has_moved {
                 has_free_move = false;
             } else if !self.back_off(&problem, &mut backoff, give_up_at).await {
-                break doubt.qualify(problem);
+                break doubt.qualify(problem, access);
             }
             sent_at = Instant::now();
         };
@@ -237,6 +246,12 @@ impl Client {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Access {
+    Read,
+    Write,
+}
+
 /// Whether some copy of a request may still be on its way into the log.
 #[derive(Default)]
 struct Doubt(bool);
@@ -247,11 +262,12 @@ impl Doubt {
     }
 
     /// A refusal of the latest copy says nothing of an earlier one, unless it holds for every copy.
-    fn qualify(&self, problem: Problem) -> Problem {
-        let holds_for_all = matches!(
-            problem.code(),
-            Code::OutcomeUnknown | Code::KeyReused | Code::KeyExpired | Code::NotFound | Code::TooLarge
-        );
+    fn qualify(&self, problem: Problem, access: Access) -> Problem {
+        let holds_for_all = match problem.code() {
+            Code::OutcomeUnknown | Code::KeyReused | Code::KeyExpired | Code::TooLarge => true,
+            Code::NotFound => access == Access::Read,
+            _ => false,
+        };
         if !self.0 || holds_for_all {
             return problem;
         }
@@ -287,7 +303,7 @@ mod tests {
     #[test]
     fn a_refusal_after_an_unanswered_try_is_not_definite() {
         let mut doubt = Doubt::default();
-        let last = |doubt: &Doubt, code| doubt.qualify(Problem::new(code, "")).code();
+        let last = |doubt: &Doubt, code| doubt.qualify(Problem::new(code, ""), Access::Write).code();
         assert_eq!(last(&doubt, Code::NoQuorum), Code::NoQuorum);
 
         doubt.note(&Problem::new(Code::OutcomeUnknown, ""));

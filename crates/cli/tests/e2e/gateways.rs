@@ -59,6 +59,21 @@ async fn until_it_grows(count: &Cell<u64>) {
 }
 
 #[tokio::test]
+async fn a_cancellation_that_a_paused_home_holds_does_not_end_a_later_job() {
+    let cluster = Cluster::start("--replicas 3 --gateways 1 --shards 0 --workers 0").await;
+    let (home, http) = (cluster.home_of("gateway-1").await, cluster.http("gateway-1"));
+    cluster.signal(&home, SIGSTOP);
+    until("it is not found", async || http.send(Method::POST, "/v1/jobs/j/cancel", "").await.status == 404).await;
+    let job = || http.put("/v1/jobs/j", json!({"queue": "q", "payload": 1}));
+    until("it is saved", async || job().await.status == 200).await;
+
+    cluster.signal(&home, SIGCONT);
+    cluster.until_serving(&home).await;
+    let job = cluster.client().deadline(Duration::from_secs(2)).wait_for_job("j", JobWait::Finished).await;
+    assert_eq!(job.unwrap().state(), JobState::Waiting);
+}
+
+#[tokio::test]
 async fn dev_starts_gateways_which_serve_what_a_replica_does_apart_from_admin_calls() {
     let cluster = Cluster::start("--replicas 1 --gateways 2 --shards 1 --workers 1").await;
     let (node, http) = (cluster.node("gateway-2"), cluster.http("gateway-2"));

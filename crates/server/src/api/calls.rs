@@ -23,4 +23,12 @@ impl GatewayHandle {
             _ => Err(wrong_kind()),
         }
     }
+
+    /// Reads first, as the SDKs do. A replica can take a copy long after it was given up, and a late cancellation would
+    /// end a job that was submitted since.
+    pub(super) async fn cancel(&self, caller: &Caller, request: proto::CancelJobRequest) -> Result<proto::Job> {
+        let read = proto::GetJobRequest { key: request.key.clone(), wait: proto::JobWait::Saved.into(), wait_ms: None };
+        let job = self.job(caller, Body::GetJob(read)).await?;
+        if job.state().is_final() { Ok(job) } else { self.job(caller, Body::CancelJob(request)).await }
+    }
 }

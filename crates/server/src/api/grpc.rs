@@ -90,7 +90,7 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn cancel_job(&self, request: Request<CancelJobRequest>) -> Answer<Job> {
-        answer(self.gateway.job(&caller(&request), Body::CancelJob(request.into_inner())).await)
+        answer(self.gateway.cancel(&caller(&request), request.into_inner()).await)
     }
 
     async fn retry_job(&self, request: Request<RetryJobRequest>) -> Answer<Job> {

@@ -15,7 +15,7 @@ _FIRST_BACKOFF = 0.02
 _LONGEST_BACKOFF = 1.0
 _ANSWER_MARGIN = 0.25
 """The replica is asked to stop waiting this long before the deadline, so that the state so far arrives in time."""
-_HOLD_FOR_EVERY_COPY = {"outcome_unknown", "key_reused", "key_expired", "not_found", "too_large"}
+_HOLD_FOR_EVERY_COPY = {"outcome_unknown", "key_reused", "key_expired", "too_large"}
 
 
 class Caller:
@@ -50,7 +50,7 @@ class Caller:
                 # The first time that a stream is lost, the wait for the next one is backoff enough.
                 has_free_retry = False
             elif not _wire.is_retryable(last) or not await backoff.wait(last):
-                raise _failure(key, last, in_doubt)
+                raise _failure(key, request, last, in_doubt)
 
 
 class _Backoff:
@@ -85,9 +85,11 @@ def _waiting(request: pb.Request, left: float) -> pb.Request:
     return copy
 
 
-def _failure(key: str, last: Error, in_doubt: bool) -> Error:
+def _failure(key: str, request: pb.Request, last: Error, in_doubt: bool) -> Error:
     """If an earlier try is in doubt, a refusal settles nothing unless it holds for every copy of the request."""
-    if in_doubt and last.code not in _HOLD_FOR_EVERY_COPY:
+    is_read = request.WhichOneof("body") in ("get_job", "get_transaction")
+    holds_for_every_copy = last.code in _HOLD_FOR_EVERY_COPY or (is_read and last.code == "not_found")
+    if in_doubt and not holds_for_every_copy:
         detail = f"an earlier try went unanswered, and the last got {last}; try again with the same key"
         return OutcomeUnknown("outcome_unknown", detail, key)
     return type(last)(last.code, last.detail, key, last.retry_after)

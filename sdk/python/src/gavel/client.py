@@ -1,6 +1,7 @@
 """Submits and reads transactions and jobs."""
 
 import functools
+import time
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
@@ -116,8 +117,17 @@ class AsyncClient:
         return await self._job(key, Request(get_job=get), deadline)
 
     async def cancel_job(self, key: str, *, deadline: float | None = None) -> Job:
-        """Cancels a job and returns its final state, which is another if it had already finished."""
-        return await self._job(key, Request(cancel_job=types_pb2.CancelJobRequest(key=key)), deadline)
+        """Cancels a job and returns its final state, which is another if it had already finished.
+
+        After `NotFound`, no cancellation is left on its way to a job that is submitted later.
+        """
+        ends_at = time.monotonic() + self._within(deadline)
+        # A copy of a request can arrive after its answer. A late read is harmless, and a late cancellation is not.
+        job = await self.get_job(key, deadline=deadline)
+        if job.state not in ("waiting", "running"):
+            return job
+        cancel = Request(cancel_job=types_pb2.CancelJobRequest(key=key))
+        return await self._job(key, cancel, max(ends_at - time.monotonic(), 0))
 
     async def close(self) -> None:
         """Fails the calls in flight, and any later ones."""

@@ -201,7 +201,7 @@ async fn get_job(
 }
 
 async fn cancel_job(State(api): Relay, Extension(caller): Who, Key(key): Key) -> Answer {
-    JobStage::Finished.answer(api.job(&caller, Body::CancelJob(CancelJobRequest { key })).await?)
+    JobStage::Finished.answer(api.cancel(&caller, CancelJobRequest { key }).await?)
 }
 
 #[derive(Deserialize)]
