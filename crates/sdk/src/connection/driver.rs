@@ -147,22 +147,26 @@ impl Driver {
     /// If its replica has been deposed meanwhile, the participant's fence rejects that, and counts it.
     fn leave(&mut self, next: Option<mpsc::Sender<Request>>, is_silent: bool) {
         let multiplexer = self.multiplexer.clone();
-        let last_call = multiplexer.replace_stream(next, self.planner.problem());
-        if is_silent {
-            multiplexer.fail_calls_through(last_call);
+        if let Some(old) = self.replies.as_ref().filter(|_| is_silent) {
+            old.stop_sending();
         }
-        let is_wanted = if is_silent { multiplexer.need() == Need::Deliveries } else { multiplexer.has_calls() };
+        let calls = multiplexer.replace_stream(next, self.planner.problem());
+        if is_silent {
+            multiplexer.fail_calls(&calls);
+        }
+        let is_wanted = if is_silent { multiplexer.need() == Need::Deliveries } else { multiplexer.has_calls(&calls) };
         let Some(mut old) = self.replies.take().filter(|_| is_wanted) else { return };
         let options = self.options.clone();
         let linger = tokio::spawn(async move {
             let read = async {
                 while let Ok(frame) = old.next().await {
                     options.observe(&frame);
-                    multiplexer.route_late(frame.items, last_call);
+                    multiplexer.route_late(frame.items, &calls);
                 }
             };
             _ = timeout(if is_silent { LINGER } else { FINISH_CALLS_WITHIN }, read).await;
-            multiplexer.fail_calls_through(last_call);
+            drop(old);
+            multiplexer.fail_calls(&calls);
         });
         // Only the last silent stream is kept. The others end soon, and another move must not cut their calls short.
         if is_silent {

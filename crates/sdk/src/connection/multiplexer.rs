@@ -1,6 +1,9 @@
 //! Routes messages between a connection's users and whichever stream is current.
 
-use std::sync::{Mutex, MutexGuard};
+use std::{
+    ops::Range,
+    sync::{Mutex, MutexGuard},
+};
 
 use foldhash::HashMap;
 use gavel_proto::{Code, Problem, Reply, Request, reply, request};
@@ -27,6 +30,8 @@ pub(super) struct Multiplexer {
 struct Users {
     stream: Option<mpsc::Sender<Request>>,
     last_id: u64,
+    /// Calls up to this id were sent on earlier streams.
+    last_earlier_id: u64,
     calls: HashMap<u64, oneshot::Sender<reply::Body>>,
     participants: HashMap<u64, mpsc::Sender<Event>>,
     /// The driver wants to hear of the next call.
@@ -110,23 +115,25 @@ impl Multiplexer {
         }
     }
 
-    /// Without a stream, `problem` says why there is none. Returns the highest id of a call on the earlier streams.
-    pub(super) fn replace_stream(&self, stream: Option<mpsc::Sender<Request>>, problem: Option<Problem>) -> u64 {
+    /// Without a stream, `problem` says why there is none. Returns the ids of the calls that were sent on the old one.
+    pub(super) fn replace_stream(&self, stream: Option<mpsc::Sender<Request>>, problem: Option<Problem>) -> Range<u64> {
         let mut users = self.users();
         // Callers wake when their calls are dropped, and must find the service down.
         if let Some(problem) = problem {
             _ = self.service.send_replace(Err(problem));
         }
         users.stream = stream;
-        users.last_id
+        let calls = users.last_earlier_id + 1..users.last_id + 1;
+        users.last_earlier_id = users.last_id;
+        calls
     }
 
-    pub(super) fn has_calls(&self) -> bool {
-        !self.users().calls.is_empty()
+    pub(super) fn has_calls(&self, ids: &Range<u64>) -> bool {
+        self.users().calls.keys().any(|id| ids.contains(id))
     }
 
-    pub(super) fn fail_calls_through(&self, last_id: u64) {
-        self.users().calls.retain(|&id, _| id > last_id);
+    pub(super) fn fail_calls(&self, ids: &Range<u64>) {
+        self.users().calls.retain(|id, _| !ids.contains(id));
     }
 
     /// Tells the users why calls cannot be sent, if they cannot. Only a `Welcome` brings the service up.
@@ -158,7 +165,9 @@ impl Multiplexer {
                     _ = self.service.send_replace(Ok(welcome.gateway));
                 }
                 Some(body) => {
-                    if let Some(caller) = users.calls.remove(&id) {
+                    if id > users.last_earlier_id
+                        && let Some(caller) = users.calls.remove(&id)
+                    {
                         // The caller may have stopped waiting.
                         let _ = caller.send(body);
                     } else if users.participants.get(&id).is_some_and(|to| to.try_send(Event::Message(body)).is_err()) {
@@ -170,18 +179,86 @@ impl Multiplexer {
         }
     }
 
-    /// Hands over a frame from a stream that was left, which knew no id above `last_id`.
+    /// Hands over a frame from a stream that was left, which may answer only its own `calls`.
     /// Its work is for the participant's fence to judge.
-    pub(super) fn route_late(&self, replies: Vec<Reply>, last_id: u64) {
+    pub(super) fn route_late(&self, replies: Vec<Reply>, calls: &Range<u64>) {
         let mut users = self.users();
-        for Reply { id, body } in replies.into_iter().filter(|reply| reply.id <= last_id) {
+        for Reply { id, body } in replies.into_iter().filter(|reply| reply.id < calls.end) {
             let Some(body) = body else { continue };
-            if let Some(caller) = users.calls.remove(&id) {
+            if calls.contains(&id)
+                && let Some(caller) = users.calls.remove(&id)
+            {
                 _ = caller.send(body);
             } else if let Some((events, event)) = users.participants.get(&id).zip(Event::late(body)) {
                 // The current stream brings all the same work, so nothing is lost if there is no room.
                 let _ = events.try_send(event);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::sync::oneshot::error::TryRecvError::{Closed, Empty};
+
+    use super::*;
+
+    struct Rig {
+        multiplexer: Multiplexer,
+        streams: Vec<mpsc::Receiver<Request>>,
+    }
+
+    impl Rig {
+        fn connected() -> Self {
+            let planner = Planner::new(vec!["a:1".into()], false, Duration::from_secs(1), 0);
+            let mut rig = Self { multiplexer: Multiplexer::new(&planner), streams: Vec::new() };
+            rig.move_on();
+            rig
+        }
+
+        fn move_on(&mut self) -> Range<u64> {
+            let (stream, requests) = mpsc::channel(8);
+            self.streams.push(requests);
+            self.multiplexer.replace_stream(Some(stream), None)
+        }
+
+        fn call(&self) -> (u64, oneshot::Receiver<reply::Body>) {
+            self.multiplexer.place_call(request::Body::GetJob(Default::default())).unwrap()
+        }
+    }
+
+    fn refusal(id: u64) -> Vec<Reply> {
+        vec![Reply { id, body: Some(reply::Body::Problem(Problem::new(Code::Invalid, ""))) }]
+    }
+
+    #[test]
+    fn a_stream_answers_only_the_calls_that_were_sent_on_it() {
+        let mut rig = Rig::connected();
+        let (earlier_id, mut earlier) = rig.call();
+        rig.move_on();
+        let (own_id, mut own) = rig.call();
+        let left = rig.move_on();
+        let (later_id, mut later) = rig.call();
+
+        rig.multiplexer.route(refusal(own_id));
+        assert_eq!(own.try_recv(), Err(Empty));
+        for id in [earlier_id, own_id, later_id] {
+            rig.multiplexer.route_late(refusal(id), &left);
+        }
+        assert!(own.try_recv().is_ok());
+        assert_eq!((earlier.try_recv(), later.try_recv()), (Err(Empty), Err(Empty)));
+    }
+
+    #[test]
+    fn the_end_of_a_stream_fails_only_its_own_calls() {
+        let mut rig = Rig::connected();
+        let (_, mut finishing) = rig.call();
+        rig.move_on();
+        let (_, mut own) = rig.call();
+        let lost = rig.move_on();
+        rig.multiplexer.fail_calls(&lost);
+        assert_eq!((finishing.try_recv(), own.try_recv()), (Err(Empty), Err(Closed)));
     }
 }

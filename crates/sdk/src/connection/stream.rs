@@ -5,7 +5,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     task::{Context, Poll},
     time::Duration,
@@ -29,15 +29,34 @@ pub(super) type Greeted = (mpsc::Sender<Request>, Incoming, Replies);
 /// The frames that a gateway sends on a stream.
 pub(super) struct Incoming {
     replies: Streaming<Replies>,
-    frame_spacing_ms: Arc<AtomicU32>,
+    sending: Arc<Sending>,
+}
+
+/// What a stream's reader tells its writer.
+#[derive(Default)]
+struct Sending {
+    /// What a congested gateway has asked for.
+    frame_spacing_ms: AtomicU32,
+    is_stopped: AtomicBool,
 }
 
 impl Incoming {
     pub(super) async fn next(&mut self) -> Result<Replies, Status> {
         let frame = self.replies.message().await?;
         let frame = frame.ok_or_else(|| Problem::new(Code::NoQuorum, "the gateway closed the stream"))?;
-        self.frame_spacing_ms.store(frame.frame_spacing_ms.min(LONGEST_FRAME_SPACING_MS), Relaxed);
+        self.sending.frame_spacing_ms.store(frame.frame_spacing_ms.min(LONGEST_FRAME_SPACING_MS), Relaxed);
         Ok(frame)
+    }
+
+    /// Discards what is still queued. Its callers are about to send it elsewhere, or to report a failure.
+    pub(super) fn stop_sending(&self) {
+        self.sending.is_stopped.store(true, Relaxed);
+    }
+}
+
+impl Drop for Incoming {
+    fn drop(&mut self) {
+        self.stop_sending();
     }
 }
 
@@ -57,17 +76,10 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
     requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
     let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
-    let frame_spacing_ms = Arc::new(AtomicU32::new(0));
-    let frames = Frames {
-        queued,
-        items: Vec::new(),
-        bytes: 0,
-        owes_ping: false,
-        frame_spacing_ms: frame_spacing_ms.clone(),
-        pause: None,
-    };
+    let sending = Arc::new(Sending::default());
+    let frames = Frames { queued, items: Vec::new(), bytes: 0, owes_ping: false, sending: sending.clone(), pause: None };
     let replies = client.exchange(frames).await.map_err(refused)?.into_inner();
-    let mut incoming = Incoming { replies, frame_spacing_ms };
+    let mut incoming = Incoming { replies, sending };
     let first = incoming.next().await.map_err(refused)?;
     Ok((requests, incoming, first))
 }
@@ -80,8 +92,8 @@ struct Frames {
     items: Vec<Request>,
     bytes: usize,
     owes_ping: bool,
-    /// What a congested gateway has asked for, and the wait for it since the last frame.
-    frame_spacing_ms: Arc<AtomicU32>,
+    sending: Arc<Sending>,
+    /// The wait for the spacing since the last frame.
     pause: Option<Pin<Box<Sleep>>>,
 }
 
@@ -95,6 +107,9 @@ impl tokio_stream::Stream for Frames {
     type Item = Requests;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Requests>> {
+        if self.sending.is_stopped.load(Relaxed) {
+            return Poll::Ready(None);
+        }
         let is_spaced = self.pause.as_mut().is_some_and(|pause| pause.as_mut().poll(cx).is_pending());
         let mut has_ended = false;
         while !self.is_full() && !self.owes_ping && !has_ended {
@@ -113,7 +128,7 @@ impl tokio_stream::Stream for Frames {
         }
 
         if !self.items.is_empty() && (!is_spaced || has_ended || self.is_full()) {
-            let spacing = Duration::from_millis(self.frame_spacing_ms.load(Relaxed).into());
+            let spacing = Duration::from_millis(self.sending.frame_spacing_ms.load(Relaxed).into());
             self.pause = (!spacing.is_zero()).then(|| Box::pin(sleep(spacing)));
             self.bytes = 0;
             return Poll::Ready(Some(Requests { items: std::mem::take(&mut self.items) }));

@@ -98,7 +98,7 @@ func (l *Link) finishCalls(old *stream) {
 	time.AfterFunc(finishCallsWithin, old.close)
 	for frame := range old.frames {
 		for _, reply := range frame.Items {
-			l.answer(reply)
+			l.answer(old, reply)
 		}
 	}
 }
@@ -124,7 +124,7 @@ func (d *driver) takeFrame(ctx context.Context, frame *pb.Replies) {
 		if reply.Id == participantID || reply.GetWelcome() != nil {
 			d.tell(ctx, reply)
 		} else {
-			d.answer(reply)
+			d.answer(d.current, reply)
 		}
 	}
 }

@@ -32,8 +32,14 @@ type Link struct {
 	trouble *pb.Problem   // why calls cannot be sent, if they cannot
 	changed chan struct{} // closed and replaced when they can, or never will
 	lastID  uint64
-	calls   map[uint64]chan *pb.Reply
+	calls   map[callID]chan *pb.Reply
 	held    int // how many calls are waiting for a gateway that serves
+}
+
+// A callID includes the stream, because only the gateway that was sent a call can say what became of it.
+type callID struct {
+	stream *stream
+	id     uint64
 }
 
 // ForClient starts connecting a link that carries calls.
@@ -62,7 +68,7 @@ func open(options Options, events chan *pb.Reply) (*Link, error) {
 		trouble: pb.Problemf(pb.Code_CODE_NO_QUORUM, "no gateway has answered yet; check the endpoints"),
 		changed: make(chan struct{}),
 		lastID:  participantID,
-		calls:   map[uint64]chan *pb.Reply{},
+		calls:   map[callID]chan *pb.Reply{},
 	}
 	l.onward.Store(&options)
 	known := newEndpoints(options.Endpoints, !options.FixedEndpoints)
@@ -103,7 +109,7 @@ func (l *Link) Call(ctx context.Context, build func() *pb.Request) (*pb.Reply, *
 	failWhenDone := func(ctx context.Context, why string) (stop func() bool) {
 		return context.AfterFunc(ctx, func() {
 			unknown := pb.Problemf(pb.Code_CODE_OUTCOME_UNKNOWN, "%s; try again with the same key", why)
-			l.answer(&pb.Reply{Id: id, Body: &pb.Reply_Problem{Problem: unknown}})
+			l.answer(s, &pb.Reply{Id: id, Body: &pb.Reply_Problem{Problem: unknown}})
 		})
 	}
 	defer failWhenDone(s.ctx, "the gateway was lost before it answered")()
@@ -139,16 +145,17 @@ func (l *Link) place(ctx context.Context, build func() *pb.Request, answer chan 
 	if len(l.calls) >= maxCalls || !trySend(l.stream.requests, request) {
 		return nil, 0, pb.Problemf(pb.Code_CODE_OVERLOADED, "this client has too many calls in flight; send fewer")
 	}
-	l.calls[request.Id] = answer
+	l.calls[callID{l.stream, request.Id}] = answer
 	return l.stream, request.Id, nil
 }
 
 // answer ends a call with the first reply that it is given.
-func (l *Link) answer(reply *pb.Reply) {
+func (l *Link) answer(from *stream, reply *pb.Reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if caller, ok := l.calls[reply.Id]; ok {
-		delete(l.calls, reply.Id)
+	id := callID{from, reply.Id}
+	if caller, ok := l.calls[id]; ok {
+		delete(l.calls, id)
 		caller <- reply
 	}
 }
