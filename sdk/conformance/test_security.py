@@ -1,6 +1,7 @@
 """A secured cluster: TLS, tokens, and refusals that are final. One of its replicas is down throughout."""
 
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -86,6 +87,35 @@ def test_it_believes_only_its_ca_and_reads_that_again(sdk: Sdk, secured: Secured
     assert client.call("get_job", key=name, deadline_ms=500)["code"] == "no_quorum"
     ca_file.write_text(ca_file.read_text() + secured.ca_file.read_text())
     assert client.call("get_job", key=name)["code"] == "not_found"
+
+
+def test_a_connection_ends_when_its_ca_leaves_the_file(sdk: Sdk, secured: Secured, name: str, tmp_path: Path) -> None:
+    secured.gavel("certs", "init", "replica-1", "--authority", tmp_path / "other")
+    ours, other, ca_file = secured.ca_file.read_text(), (tmp_path / "other/ca.pem").read_text(), tmp_path / "ca.pem"
+    ca_file.write_text(ours)
+    for role in "client", "worker":
+        secured.token(role, f"{name}*", tmp_path / role)
+    sdk.env = secured.env(tmp_path / "client") | {"GAVEL_CA_FILE": str(ca_file)}
+    client = sdk.client(secured.endpoints)
+    sdk.env["GAVEL_TOKEN_FILE"] = str(tmp_path / "worker")
+    worker = sdk.worker(endpoints=secured.endpoints)
+    assert client.call("enqueue", queue=name, payload={"text": ""}, wait="finished")["state"] == "succeeded"
+
+    # The cluster now stands for the thief, whose certificate comes from a CA that has been retired.
+    ca_file.write_text(other)
+    until("the client has left", lambda: client.call("get_job", key=name, deadline_ms=500)["code"] == "no_quorum")
+    credentials = gavel.Credentials(secured.ca_file, token_file=tmp_path / "client")
+    with gavel.Client(secured.endpoints, credentials=credentials) as thief:
+
+        def is_ignored() -> bool:
+            key = thief.enqueue(name, {"text": ""}).key
+            time.sleep(1)
+            return key not in worker.said("started")
+
+        until("the worker has left", is_ignored)
+
+    ca_file.write_text(other + ours)
+    assert client.call("enqueue", queue=name, payload={"text": ""}, wait="finished")["state"] == "succeeded"
 
 
 def test_python_takes_credentials_as_arguments(secured: Secured, name: str, tmp_path: Path) -> None:

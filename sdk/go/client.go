@@ -28,6 +28,7 @@ type Options struct {
 	CAFile string
 	// TokenFile is from `gavel token create`. The default is $GAVEL_TOKEN_FILE, or else the token in $GAVEL_TOKEN.
 	// Both files are read again at each connection, so they can be replaced while the program runs.
+	// An open connection is closed within about a second if a CA leaves its file.
 	TokenFile string
 	// KeepaliveTimeout is how long a gateway that owes an answer may be silent before another is sought.
 	// The default is 250 ms. It grows on a slow network.

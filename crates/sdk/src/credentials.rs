@@ -4,6 +4,7 @@ use std::{
     env, fmt, fs,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use gavel_proto::{Code, Problem};
@@ -16,10 +17,14 @@ use rustls::{
 };
 use tonic::{metadata::AsciiMetadataValue, service::Interceptor};
 
+/// The open connections of a process share a reading of the CA file for this long.
+const SHARE_READING_FOR: Duration = Duration::from_millis(100);
+
 /// The cluster's CA, which shows that a replica is genuine, and a token, which shows the replica who is calling.
 ///
-/// Files are read again at each connection, so they can be replaced while the program runs. Clones share their TLS
-/// settings. The default is for a cluster without security.
+/// Files are read again at each connection, so they can be replaced while the program runs. An open connection is
+/// closed within about a second if a CA leaves its file. Clones share their TLS settings. The default is for a cluster
+/// without security.
 ///
 /// ```no_run
 /// use gavel_sdk::{Connection, Credentials, Options};
@@ -31,7 +36,7 @@ use tonic::{metadata::AsciiMetadataValue, service::Interceptor};
 /// ```
 #[derive(Clone, Default)]
 pub struct Credentials {
-    ca: Option<Arc<Watched<Arc<ClientConfig>>>>,
+    ca: Option<Arc<Watched<Arc<Authorities>>>>,
     token: Option<Token>,
 }
 
@@ -60,7 +65,7 @@ impl Credentials {
 
     /// Uses TLS, and talks only to replicas that have a certificate from a CA in this file.
     pub fn trusting(ca_file: impl AsRef<Path>) -> Result<Self, Problem> {
-        let ca = Watched::open(ca_file.as_ref(), tls_config).map_err(|why| {
+        let ca = Watched::open(ca_file.as_ref(), authorities).map_err(|why| {
             invalid(format!("cannot use the CA file {}: {why}; name the cluster's ca.pem", ca_file.as_ref().display()))
         })?;
         Ok(Self { ca: Some(Arc::new(ca)), token: None })
@@ -89,8 +94,31 @@ impl Credentials {
         self.ca.is_some()
     }
 
-    pub(crate) fn tls(&self) -> Option<Arc<ClientConfig>> {
-        self.ca.as_ref().map(|ca| ca.latest())
+    pub(crate) fn trust(&self) -> Option<Trust> {
+        self.ca.as_ref().map(|file| Trust { authorities: file.latest(), file: file.clone() })
+    }
+}
+
+struct Authorities {
+    certificates: Vec<CertificateDer<'static>>,
+    config: Arc<ClientConfig>,
+}
+
+/// The CAs that one connection was made under.
+pub(crate) struct Trust {
+    authorities: Arc<Authorities>,
+    file: Arc<Watched<Arc<Authorities>>>,
+}
+
+impl Trust {
+    pub(crate) fn config(&self) -> Arc<ClientConfig> {
+        self.authorities.config.clone()
+    }
+
+    /// Whether any of them has left the file. It may be the one that vouched for the other end.
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        let now = self.file.no_older_than(SHARE_READING_FOR);
+        self.authorities.certificates.iter().any(|ca| !now.certificates.contains(ca))
     }
 }
 
@@ -123,10 +151,11 @@ fn header(token: &[u8]) -> Option<AsciiMetadataValue> {
     Some(header)
 }
 
-fn tls_config(pem: &[u8]) -> Option<Arc<ClientConfig>> {
+fn authorities(pem: &[u8]) -> Option<Arc<Authorities>> {
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>().ok()?;
     let mut roots = RootCertStore::empty();
-    for ca in CertificateDer::pem_slice_iter(pem) {
-        roots.add(ca.ok()?).ok()?;
+    for ca in &certificates {
+        roots.add(ca.clone()).ok()?;
     }
     let roots = Some(roots).filter(|roots| !roots.is_empty())?;
     // The cheapest exchange of keys, since thousands of connections are made at once when a replica fails.
@@ -134,32 +163,45 @@ fn tls_config(pem: &[u8]) -> Option<Arc<ClientConfig>> {
     let builder = ClientConfig::builder_with_provider(Arc::new(provider)).with_protocol_versions(&[&TLS13]).ok()?;
     let mut config = builder.with_root_certificates(roots).with_no_client_auth();
     (config.alpn_protocols, config.resumption) = (vec![b"h2".into()], Resumption::disabled());
-    Some(Arc::new(config))
+    Some(Arc::new(Authorities { certificates, config: Arc::new(config) }))
 }
 
 /// What a file holds. While it is missing or makes no sense, as when half written, its last good contents stand.
 struct Watched<T> {
     path: PathBuf,
     parse: fn(&[u8]) -> Option<T>,
-    last: Mutex<(Vec<u8>, T)>,
+    last: Mutex<Reading<T>>,
+}
+
+struct Reading<T> {
+    bytes: Vec<u8>,
+    value: T,
+    at: Instant,
 }
 
 impl<T: Clone> Watched<T> {
     fn open(path: &Path, parse: fn(&[u8]) -> Option<T>) -> std::io::Result<Self> {
         let bytes = fs::read(path)?;
         let value = parse(&bytes).ok_or_else(|| std::io::Error::other("it holds something else"))?;
-        Ok(Self { path: std::path::absolute(path)?, parse, last: Mutex::new((bytes, value)) })
+        Ok(Self { path: std::path::absolute(path)?, parse, last: Mutex::new(Reading { bytes, value, at: Instant::now() }) })
     }
 
     fn latest(&self) -> T {
-        let bytes = fs::read(&self.path);
+        self.no_older_than(Duration::ZERO)
+    }
+
+    fn no_older_than(&self, age: Duration) -> T {
+        // The file is read under the lock, so that an older reading never replaces a newer.
         let mut last = self.last.lock().expect("nothing panics under this lock");
-        if let Ok(bytes) = bytes
-            && bytes != last.0
-            && let Some(value) = (self.parse)(&bytes)
-        {
-            *last = (bytes, value);
+        if last.at.elapsed() >= age {
+            last.at = Instant::now();
+            if let Ok(bytes) = fs::read(&self.path)
+                && bytes != last.bytes
+                && let Some(value) = (self.parse)(&bytes)
+            {
+                (last.bytes, last.value) = (bytes, value);
+            }
         }
-        last.1.clone()
+        last.value.clone()
     }
 }

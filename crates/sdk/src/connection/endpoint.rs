@@ -2,19 +2,19 @@
 
 use std::{error::Error, net::IpAddr, time::Duration};
 
-use gavel_proto::{Code, Problem, TLS_NAME, gavel_client::GavelClient};
+use gavel_proto::{Code, Problem, gavel_client::GavelClient};
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
 };
-use tokio_rustls::TlsConnector;
 use tonic::{
     service::interceptor::InterceptedService,
     transport::{self, Channel, Uri},
 };
 use tower::{ServiceExt, service_fn, util::BoxService};
 
+use super::tls::Tls;
 use crate::{Credentials, Options};
 
 const WINDOW_BYTES: u32 = 4 << 20;
@@ -89,12 +89,12 @@ impl Endpoint {
         tcp.set_keepalive_retries(Some(PROBES));
         BoxService::new(service_fn(move |uri| {
             let connecting = tcp.clone().oneshot(uri);
-            let tls = credentials.tls().map(TlsConnector::from);
+            let trust = credentials.trust();
             async move {
                 let socket = connecting.await?.into_inner();
                 configure_socket(&socket);
-                let io: Box<dyn Io> = match tls {
-                    Some(tls) => Box::new(tls.connect(TLS_NAME.try_into()?, socket).await?),
+                let io: Box<dyn Io> = match trust {
+                    Some(trust) => Box::new(Tls::connect(socket, trust).await?),
                     None => Box::new(socket),
                 };
                 Ok(TokioIo::new(io))

@@ -10,6 +10,7 @@ mod multiplexer;
 mod options;
 pub mod planner;
 mod stream;
+mod tls;
 
 use std::{fmt, sync::Arc};
 

@@ -6,11 +6,14 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	grpccredentials "google.golang.org/grpc/credentials"
@@ -20,9 +23,11 @@ import (
 // Every gateway's and replica's certificate is made out to this name. Checking it, and not the address, works for any address.
 const tlsName = "replica.gavel.internal"
 
+const checkCAsEvery = time.Second
+
 // credentials are the cluster's CA and the caller's token, as far as there are any.
 type credentials struct {
-	ca    func() *x509.CertPool
+	ca    func() authorities
 	token bearer
 }
 
@@ -54,12 +59,25 @@ func newCredentials(o Options) (c credentials, err error) {
 	return c, nil
 }
 
-func (c credentials) dialOptions() []grpc.DialOption {
+// dialOptions are for one connection, which lasts as long as ctx. If a CA that it was made under leaves the file,
+// distrust is called: that one may have vouched for the other end, and a thief would never hang up.
+func (c credentials) dialOptions(ctx context.Context, distrust context.CancelCauseFunc) []grpc.DialOption {
 	if c.ca == nil {
 		return []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}
 	}
+	trusted := c.ca()
+	go func() {
+		for checks := time.Tick(checkCAsEvery); trusted.areAmong(c.ca()); {
+			select {
+			case <-checks:
+			case <-ctx.Done():
+				return
+			}
+		}
+		distrust(errDistrusted)
+	}()
 	config := &tls.Config{
-		RootCAs:    c.ca(),
+		RootCAs:    trusted.pool(),
 		ServerName: tlsName,
 		MinVersion: tls.VersionTLS13,
 		// The cheapest exchange of keys, since thousands of connections are made at once when a gateway fails.
@@ -81,9 +99,29 @@ func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]strin
 
 func (bearer) RequireTransportSecurity() bool { return true }
 
-func parseCA(pem []byte) (*x509.CertPool, bool) {
+var errDistrusted = errors.New("a CA has left the CA file since this connection was made")
+
+type authorities []*x509.Certificate
+
+func parseCA(text []byte) (cas authorities, ok bool) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if ca, err := x509.ParseCertificate(block.Bytes); err == nil {
+			cas = append(cas, ca)
+		}
+	}
+	return cas, len(cas) > 0
+}
+
+func (cas authorities) pool() *x509.CertPool {
 	pool := x509.NewCertPool()
-	return pool, pool.AppendCertsFromPEM(pem)
+	for _, ca := range cas {
+		pool.AddCert(ca)
+	}
+	return pool
+}
+
+func (cas authorities) areAmong(others authorities) bool {
+	return !slices.ContainsFunc(cas, func(ca *x509.Certificate) bool { return !slices.ContainsFunc(others, ca.Equal) })
 }
 
 func parseToken(text []byte) (string, bool) {

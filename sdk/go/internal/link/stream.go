@@ -46,8 +46,12 @@ func dial(ctx context.Context, address string, creds credentials, hello *pb.Hell
 	s.requests <- &pb.Request{Body: &pb.Request_Hello{Hello: hello}}
 	go func() {
 		defer close(s.frames)
-		err := s.run(ctx, address, creds)
+		ctx, end := context.WithCancelCause(ctx)
+		defer end(nil)
+		err := s.run(ctx, address, creds.dialOptions(ctx, end))
 		switch ending := status.Convert(err); {
+		case context.Cause(ctx) == errDistrusted:
+			s.ending = unreachable(address, errDistrusted.Error())
 		case err == io.EOF:
 			s.ending = unreachable(address, "it closed the stream")
 		case ending.Code() == codes.Unauthenticated:
@@ -63,8 +67,8 @@ func unreachable(address, why string) *pb.Problem {
 	return pb.Problemf(pb.Code_CODE_NO_QUORUM, "cannot reach %s: %s; check that it is running", address, why)
 }
 
-func (s *stream) run(ctx context.Context, address string, creds credentials) error {
-	conn, err := grpc.NewClient("passthrough:///"+address, append(creds.dialOptions(),
+func (s *stream) run(ctx context.Context, address string, security []grpc.DialOption) error {
+	conn, err := grpc.NewClient("passthrough:///"+address, append(security,
 		grpc.WithNoProxy(),
 		// An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Minute, Timeout: 20 * time.Second}),

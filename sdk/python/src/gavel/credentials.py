@@ -2,13 +2,15 @@
 
 import contextlib
 import os
+import re
 from pathlib import Path
 
 
 class Credentials:
     """The cluster's CA, which shows that a replica is genuine, and a token, which shows the replica who is calling.
 
-    Files are read again at each connection, so they can be replaced while the program runs.
+    Files are read again at each connection, so they can be replaced while the program runs. An open connection is
+    closed within about a second if a CA leaves its file.
 
     Args:
         ca_file: The cluster's ca.pem. By default $GAVEL_CA_FILE. Without one, connections do not use TLS.
@@ -49,6 +51,15 @@ class Credentials:
             if self._token_file:
                 self._token = _token(self._token_file.read_bytes()) or self._token
         return self._ca, self._token
+
+    def _still_trusts(self, earlier: bytes) -> bool:
+        """Whether every CA in an earlier reading is still in the file."""
+        return _certificates(earlier) <= _certificates(self._read_files()[0] or b"")
+
+
+def _certificates(pem: bytes) -> set[bytes]:
+    bodies = re.findall(rb"-----BEGIN [A-Z0-9 ]*CERTIFICATE-----([^-]*)-----END ", pem)
+    return {b"".join(body.split()) for body in bodies}
 
 
 def _token(text: bytes) -> str | None:

@@ -14,6 +14,7 @@ from .planner import unreachable
 _FRAME_TARGET_BYTES = 256 << 10
 _MAX_UNSENT = 1 << 14
 _LONGEST_FRAME_SPACING = 1.0
+_CHECK_CAS_EVERY = 1.0
 LARGEST_REQUEST = _wire.FRAME_BYTES - 2 * _FRAME_TARGET_BYTES
 """Leaves room in a frame for the items before it."""
 
@@ -58,6 +59,8 @@ class Stream:
         )
         self._call = exchange(metadata=[("authorization", f"Bearer {token}")] if token else None)
         self._tasks = [_thread.spawn(self._write()), _thread.spawn(self._read())]
+        if ca:
+            self._tasks.append(_thread.spawn(self._end_when_distrusted(credentials, ca)))
         self.send(pb.Request(hello=hello))
 
     def send(self, request: pb.Request | None) -> bool:
@@ -79,6 +82,12 @@ class Stream:
     def answer(self, reply: pb.Reply) -> None:
         if answer := self.calls.pop(reply.id, None):
             answer.set_result(reply)
+
+    async def _end_when_distrusted(self, credentials: Credentials, ca: bytes) -> None:
+        """A CA that leaves the file may be the one that vouched for the other end, and a thief would never hang up."""
+        while credentials._still_trusts(ca):
+            await asyncio.sleep(_CHECK_CAS_EVERY)
+        self._on_news(self, unreachable(self.address, "a CA has left the CA file since this connection was made"))
 
     async def _read(self) -> None:
         ending: Error = unreachable(self.address, "it closed the stream")
