@@ -183,7 +183,11 @@ impl<T: Clone> Watched<T> {
     fn open(path: &Path, parse: fn(&[u8]) -> Option<T>) -> std::io::Result<Self> {
         let bytes = fs::read(path)?;
         let value = parse(&bytes).ok_or_else(|| std::io::Error::other("it holds something else"))?;
-        Ok(Self { path: std::path::absolute(path)?, parse, last: Mutex::new(Reading { bytes, value, at: Instant::now() }) })
+        Ok(Self {
+            path: std::path::absolute(path)?,
+            parse,
+            last: Mutex::new(Reading { bytes, value, at: Instant::now() }),
+        })
     }
 
     fn latest(&self) -> T {

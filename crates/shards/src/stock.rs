@@ -7,6 +7,7 @@ use std::{
     borrow::Cow,
     io,
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use axum::{
@@ -22,6 +23,9 @@ use gavel_sdk::{
 use serde::{Deserialize, Serialize};
 
 const ITEM_BYTES: usize = 255;
+/// How long a read waits for the cluster to accept the disk of a shard that has just started.
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_millis(10);
 
 /// The shard's logic.
 #[derive(Clone, Copy, Debug, Default)]
@@ -122,12 +126,12 @@ impl Shard for Stock {
     }
 }
 
-/// Every item that a transaction has touched, as last saved.
+/// Every item that a transaction has touched, as last saved, for an audit of the disk.
 pub fn levels<S: Shard, B: Backend>(ledger: &Ledger<S, B>) -> io::Result<Vec<(String, Level)>> {
     let decode = |(item, record): (Vec<u8>, gavel_sdk::Bytes)| {
         Ok((String::from_utf8(item).map_err(io::Error::other)?, Level::decode(&record)?))
     };
-    ledger.scan("")?.into_iter().map(decode).collect()
+    ledger.inspect("")?.into_iter().map(decode).collect()
 }
 
 type Shared<B> = Arc<Mutex<Ledger<Stock, B>>>;
@@ -143,7 +147,16 @@ async fn get_level<B: Backend + Send + 'static>(
     State(ledger): State<Shared<B>>,
     Path(item): Path<String>,
 ) -> Answer<Level> {
-    read(ledger, move |ledger| ledger.shard().level(ledger.get(item)?)).await
+    let give_up_at = Instant::now() + CONFIRMED_WITHIN;
+    loop {
+        let item = item.clone();
+        match read(ledger.clone(), move |ledger| ledger.shard().level(ledger.get(item)?)).await {
+            Err((StatusCode::SERVICE_UNAVAILABLE, _)) if Instant::now() < give_up_at => {
+                tokio::time::sleep(ASK_EVERY).await;
+            }
+            answer => return answer,
+        }
+    }
 }
 
 async fn get_status<B: Backend + Send + 'static>(State(ledger): State<Shared<B>>) -> Answer<LedgerStatus> {
@@ -157,7 +170,10 @@ async fn read<B: Send + 'static, T: Send + 'static>(
 ) -> Answer<T> {
     let answer = tokio::task::spawn_blocking(move || query(&ledger.lock().expect("the shard panicked"))).await;
     let answer = answer.unwrap_or_else(|panic| Err(panic.into()));
-    answer.map(Json).map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))
+    answer.map(Json).map_err(|error| match error.kind() {
+        io::ErrorKind::NotConnected => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+        _ => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()),
+    })
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"gavel"
 	"gavel/internal/link"
@@ -66,13 +67,28 @@ type Server struct {
 	// AcceptDataLoss ends a quarantine by carrying on without what the backend has forgotten.
 	// Only a person should decide that.
 	AcceptDataLoss bool
+
+	// The cluster has opened a session in this run, which it does not for a backend that has lost anything.
+	isConfirmed atomic.Bool
 }
 
-// Get reads one of the shard's keys as last saved, or nil. It is safe while the server runs.
-func (s *Server) Get(key string) ([]byte, error) { return s.Backend.Get(userPrefix + key) }
+// ErrUnconfirmed is the answer to a read until the cluster has accepted the backend, which may hold old data, and
+// again once [Server.Run] has returned.
+var ErrUnconfirmed = errors.New("gavel: the cluster has not confirmed that this shard's data is current; try again")
 
-// Scan visits the shard's keys that start with the prefix, as last saved. It is safe while the server runs.
+// Get reads one of the shard's keys as last saved, or nil. It is safe while the server runs. See [ErrUnconfirmed].
+func (s *Server) Get(key string) ([]byte, error) {
+	if !s.isConfirmed.Load() {
+		return nil, ErrUnconfirmed
+	}
+	return s.Backend.Get(userPrefix + key)
+}
+
+// Scan visits the shard's keys that start with the prefix, as last saved. It is as safe as [Server.Get].
 func (s *Server) Scan(prefix string, visit func(key string, value []byte) error) error {
+	if !s.isConfirmed.Load() {
+		return ErrUnconfirmed
+	}
 	return s.Backend.Scan(userPrefix+prefix, func(key string, value []byte) error {
 		return visit(key[len(userPrefix):], value)
 	})
@@ -93,6 +109,7 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	defer l.Close()
+	defer s.isConfirmed.Store(false)
 	c := &clerk{link: l, ledger: ledger, claimant: session.NewClaimant(s.Name), acceptDataLoss: s.AcceptDataLoss}
 	for {
 		select {
@@ -100,6 +117,7 @@ func (s *Server) Run(ctx context.Context) error {
 			if err := c.process(event); err != nil {
 				return err
 			}
+			s.isConfirmed.Store(c.hasOpened)
 		case <-ctx.Done():
 			return nil
 		}
@@ -112,6 +130,7 @@ type clerk struct {
 	ledger         *ledger
 	claimant       *session.Claimant
 	acceptDataLoss bool
+	hasOpened      bool
 	mustClaim      bool
 	owesInventory  bool
 }
@@ -159,6 +178,7 @@ func (c *clerk) take(event *pb.Reply) (err error) {
 		err = session.Error(body.Problem)
 	case *pb.Reply_SessionOpened:
 		c.claimant.Opened(body.SessionOpened)
+		c.hasOpened = true
 		c.owesInventory = body.SessionOpened.WantsInventory
 		err = c.ledger.openSession(body.SessionOpened, c.acceptDataLoss)
 	case *pb.Reply_SessionRefused:

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use gavel_sdk::{Code, TransactionState, TransactionWait};
-use nix::sys::signal::Signal::{SIGSTOP, SIGTERM};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP, SIGTERM};
 use serde_json::json;
+use tokio::net::TcpStream;
 
 use crate::harness::*;
 
@@ -75,6 +76,26 @@ async fn a_shard_that_forgot_is_quarantined_until_a_person_accepts_the_loss() {
     cluster.commit(movement("after", &[(0, 100)])).await;
     assert_eq!(cluster.stock(0).await, (101, 0));
     assert_eq!(cluster.cli("cluster shards --json").await.json()["shards"][0]["quarantined"], false);
+}
+
+#[tokio::test]
+async fn a_shard_on_an_old_disk_answers_no_reads_while_nobody_can_refuse_it() {
+    let mut cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
+    cluster.commit(movement("kept", &[(0, 1)])).await;
+    cluster.kill("shard-0").await;
+    cluster.back_up("shard-0");
+    cluster.restart("shard-0");
+    cluster.commit(movement("forgotten", &[(0, 10)])).await;
+    cluster.kill("shard-0").await;
+    cluster.roll_back("shard-0");
+
+    cluster.signal("replica-1", SIGSTOP);
+    cluster.restart("shard-0");
+    let http = cluster.http("shard-0");
+    until("it listens", async || TcpStream::connect(http.0.trim_start_matches("http://")).await.is_ok()).await;
+    let read = http.get("/stock/sku").await;
+    cluster.signal("replica-1", SIGCONT);
+    assert_eq!(read.status, 503, "{read:?}");
 }
 
 #[tokio::test]

@@ -77,7 +77,8 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
     let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
     let sending = Arc::new(Sending::default());
-    let frames = Frames { queued, items: Vec::new(), bytes: 0, owes_ping: false, sending: sending.clone(), pause: None };
+    let frames =
+        Frames { queued, items: Vec::new(), bytes: 0, owes_ping: false, sending: sending.clone(), pause: None };
     let replies = client.exchange(frames).await.map_err(refused)?.into_inner();
     let mut incoming = Incoming { replies, sending };
     let first = incoming.next().await.map_err(refused)?;

@@ -62,6 +62,8 @@ pub struct Ledger<S, B> {
     acknowledgements_owed: Vec<u64>,
     accept_data_loss: bool,
     fenced: u64,
+    /// The cluster has opened a session since this started, which it does not for a disk that has lost anything.
+    is_confirmed: bool,
     /// A step failed part-way, so what is in memory no longer matches what is saved.
     is_broken: bool,
 }
@@ -145,17 +147,33 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             acknowledgements_owed: Vec::new(),
             accept_data_loss: false,
             fenced: 0,
+            is_confirmed: false,
             is_broken: false,
         })
     }
 
     /// Reads one of the shard's own keys, as last saved.
+    ///
+    /// It fails with [`io::ErrorKind::NotConnected`] until the cluster has accepted the disk, which may be an old one.
     pub fn get(&self, key: impl AsRef<[u8]>) -> io::Result<Option<Bytes>> {
+        self.check_confirmed()?;
         self.backend.get(&user_key(key.as_ref()))
     }
 
-    /// Reads all of the shard's own keys that start with `prefix`, as last saved.
+    /// Reads all of the shard's own keys that start with `prefix`, as last saved. It fails as [`Ledger::get`] does.
     pub fn scan(&self, prefix: impl AsRef<[u8]>) -> io::Result<Vec<(Vec<u8>, Bytes)>> {
+        self.check_confirmed()?;
+        self.inspect(prefix)
+    }
+
+    fn check_confirmed(&self) -> io::Result<()> {
+        let why =
+            "the cluster has not yet confirmed that this shard's data is current; try again, or check the cluster";
+        if self.is_confirmed { Ok(()) } else { Err(io::Error::new(io::ErrorKind::NotConnected, why)) }
+    }
+
+    /// Like [`Ledger::scan`], whether or not the disk is current. It is for audits and repairs, and not for answers.
+    pub fn inspect(&self, prefix: impl AsRef<[u8]>) -> io::Result<Vec<(Vec<u8>, Bytes)>> {
         let skip = user_key(b"").len();
         let entries = self.backend.scan(&user_key(prefix.as_ref()))?;
         Ok(entries.into_iter().map(|(key, value)| (key[skip..].to_vec(), value)).collect())
@@ -163,6 +181,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
 
     pub fn open_session(&mut self, opened: &SessionOpened) -> Result<(), Stopped> {
         self.head.fence.open(opened)?;
+        self.is_confirmed = true;
         if self.accept_data_loss && opened.position > self.head.position {
             tracing::warn!(lost = opened.position - self.head.position, "carrying on without forgotten deliveries");
             self.head.position = opened.position;

@@ -145,7 +145,7 @@ impl ShardHost {
 
     /// Whether its diary shows the commit of a part of the transaction.
     pub(crate) fn has_committed(&self, key: &str) -> bool {
-        let entries = self.ledger.scan(format!("{key} ")).expect("memory does not fail");
+        let entries = self.ledger.inspect(format!("{key} ")).expect("memory does not fail");
         entries.iter().any(|(_, entry)| Deed::from(entry[0]) == Deed::Commit)
     }
 

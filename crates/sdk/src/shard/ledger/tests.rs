@@ -60,7 +60,7 @@ fn deliver(ledger: &mut TestLedger, epoch: u64, items: Vec<Delivery>) -> Result<
 }
 
 fn diary(ledger: &TestLedger) -> Bytes {
-    ledger.get("diary").unwrap().unwrap_or_default()
+    ledger.inspect("diary").unwrap().pop().unwrap_or_default().1
 }
 
 #[test]
@@ -108,4 +108,16 @@ fn data_is_tied_to_one_name_and_one_cluster() {
     assert!(Ledger::open("other", Diary, ledger.backend.clone()).is_err());
     let stranger = SessionOpened { cluster: "other".into(), epoch: 9, ..Default::default() };
     assert!(matches!(restarted(ledger).open_session(&stranger), Err(Stopped::WrongCluster { .. })));
+}
+
+#[test]
+fn nothing_is_read_from_a_disk_that_the_cluster_has_not_accepted() {
+    let mut ledger = started();
+    deliver(&mut ledger, 1, vec![prepare(1, "")]).unwrap();
+    let mut ledger = restarted(ledger);
+    assert_eq!(ledger.get("diary").unwrap_err().kind(), io::ErrorKind::NotConnected);
+    assert_eq!(ledger.scan("").unwrap_err().kind(), io::ErrorKind::NotConnected);
+
+    ledger.open_session(&SessionOpened { cluster: "c".into(), epoch: 1, ..Default::default() }).unwrap();
+    assert_eq!(ledger.get("diary").unwrap().unwrap(), "prepare1 ");
 }

@@ -1,0 +1,23 @@
+# W14: a shard on an old disk answered its own reads
+
+## How it showed
+
+The promise check once saw it, for 0.2 s. To reproduce it: add 1 and then 10 to an item, put back the stock shard's disk from between the two, pause the replica, and start the shard. It says that there is 1, for as long as the cluster is out of reach.
+
+## Cause
+
+Only the cluster can tell that a disk is old, and it does so when the shard claims its session. Reads did not wait for that. Go's `Server.Get` and `Scan` were the same. Python has no shards.
+
+## Fix
+
+Reads fail until a session has opened in this run. The stock shard waits a second for that, and then answers 503. `Ledger::inspect` is for audits of a disk as it is.
+
+Programs read a PostgreSQL shard's database directly, so Gavel has no place to hold those reads back.
+
+## Test
+
+`a_shard_on_an_old_disk_answers_no_reads_while_nobody_can_refuse_it` in `crates/cli/tests/e2e/shards.rs`; `nothing_is_read_from_a_disk_that_the_cluster_has_not_accepted` in the ledger's tests; and its twin in `sdk/go/shard/cluster_test.go`.
+
+## Cost
+
+A shard that starts during an outage answers no reads until the outage ends. One that was already running goes on answering.
