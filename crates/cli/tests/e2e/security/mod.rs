@@ -10,6 +10,7 @@ mod links;
 mod peer_port;
 mod roles;
 mod setup;
+mod stolen_keys;
 
 use std::{fs, process::Command, time::Duration};
 
