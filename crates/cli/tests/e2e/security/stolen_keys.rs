@@ -79,7 +79,7 @@ async fn an_sdk_sends_a_thief_nothing_once_its_ca_is_retired() {
 
 #[tokio::test]
 async fn a_gateway_leaves_a_thief_once_its_ca_is_retired_and_not_for_a_ca_that_is_added() {
-    let mut cluster = Cluster::start("--secure --replicas 1 --gateways 1 --shards 0 --workers 0").await;
+    let cluster = Cluster::start("--secure --replicas 1 --gateways 1 --shards 0 --workers 0").await;
     let thief = Thief::start(&cluster).await;
     cluster.kill("gateway-1").await;
     let mut argv = cluster.node("gateway-1").argv[1..].to_vec();
