@@ -237,6 +237,47 @@ def test_shutting_down_does_not_take_an_earlier_grant_for_its_last(
     assert worker.exit() == "shutdown"
 
 
+def test_shutting_down_takes_neither_of_two_earlier_grants_for_its_last(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    proxy.on_reply = lambda stream, reply: [reply] if reply.HasField("welcome") else []
+    worker = sdk.worker()
+    stream = proxy.until_stream_with("session_opened")
+    stream.inject(proxy.received("welcome")[-1])
+    until("it has been granted two claims", lambda: len(proxy.received("session_opened")) > 1)
+    key = control.enqueue(name, {"text": "done"}, at_most_once=True, wait="started").key
+    worker.process.send_signal(signal.SIGTERM)
+    until("it has asked for no more", lambda: not proxy.sent("open_worker")[-1].slots)
+
+    stream.inject(*proxy.received("session_opened")[:2])
+    time.sleep(0.2)
+    proxy.on_reply = lambda stream, reply: [reply]
+    stream.cut()
+    assert control.get_job(key, wait="finished").state == "succeeded"
+    assert worker.exit() == "shutdown"
+
+
+def test_a_move_brings_only_the_payloads_that_the_worker_lacks(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    worker = sdk.worker()
+    worker.until_said("started", control.enqueue(name, {"gate": "/never"}).key)
+    proxy.on_reply = lambda stream, reply: [] if reply.assignments.dispatches else [reply]
+    lacked = control.enqueue(name, {"gate": "/never"}, wait="started").key
+
+    # It hears that the second is running, and moves again before that arrives.
+    old = proxy.until_stream_with("session_opened")
+    old.cut()
+    old = proxy.until_stream_with("session_opened", other_than=old)
+    until("it is dropped again", lambda: any(reply.assignments.dispatches for reply in old.replies))
+    time.sleep(0.1)
+    proxy.on_reply = lambda stream, reply: [reply]
+    old.cut()
+    worker.until_said("started", lacked)
+    new = proxy.until_stream_with("session_opened", other_than=old)
+    assert {each.job_key for reply in new.replies for each in reply.assignments.dispatches} == {lacked}
+
+
 def test_a_move_neither_stops_a_job_nor_starts_it_again(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
 ) -> None:

@@ -21,6 +21,14 @@ pub struct Fingerprint([u8; 16]);
 impl Fingerprint {
     /// For a row that no client submitted. It matches no request.
     pub const NONE: Self = Self([0; 16]);
+
+    /// Covers one more field, which must match although the request has no use for it and does not keep it.
+    #[must_use]
+    pub fn with(self, field: &impl Serialize) -> Self {
+        let mut fields = Fields::new();
+        fields.add(&(self, field));
+        fields.finish()
+    }
 }
 
 /// A request that can be submitted under a key.

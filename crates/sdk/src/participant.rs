@@ -125,6 +125,11 @@ impl Claimant {
         self.claim.clone()
     }
 
+    /// Whether it is the latest claim that has been granted.
+    pub fn is_latest(&self, opened: &SessionOpened) -> bool {
+        opened.serial == self.claim.serial
+    }
+
     pub fn opened(&mut self, opened: &SessionOpened) {
         self.claim.intent = Some(Intent::Resume(opened.session));
     }

@@ -80,7 +80,7 @@ fn body() -> impl Strategy<Value = Body> {
         2 => (claim(), number())
             .prop_map(|(claim, position)| Body::OpenShard(OpenShard { claim, position, ..Default::default() })),
         2 => (claim(), vec(text(), 0..4), select(&[0, 2, u32::MAX]))
-            .prop_map(|(claim, queues, slots)| Body::OpenWorker(OpenWorker { claim, queues, slots })),
+            .prop_map(|(claim, queues, slots)| Body::OpenWorker(OpenWorker { claim, queues, slots, received: 0 })),
         1 => (number(), vec(vote, 0..3), vec(number(), 0..3))
             .prop_map(|(position, votes, applied)| Body::ShardReport(ShardReport { position, votes, applied })),
     ]
@@ -107,7 +107,7 @@ fn command(request: handler::Request) -> Option<Command> {
             Action::Read => Command::Barrier,
         }),
         handler::Request::OpenShard(open) => Some(Command::OpenShard(open)),
-        handler::Request::OpenWorker(open) => Some(Command::OpenWorker(open)),
+        handler::Request::OpenWorker(open, _) => Some(Command::OpenWorker(open)),
         _ => None,
     }
 }

@@ -31,6 +31,15 @@ type task struct {
 // isClear reports whether the cluster expects nothing more of this worker.
 func (d *docket) isClear() bool { return len(d.held)+len(d.announced) == 0 }
 
+// received returns the number through which it needs no dispatch again.
+func (d *docket) received() uint64 {
+	through := d.position
+	for number := range d.announced {
+		through = min(through, number-1)
+	}
+	return through
+}
+
 // open catches up with what happened while there was no stream.
 func (d *docket) open(opened *pb.SessionOpened) error {
 	if err := d.fence.Open(opened); err != nil {

@@ -37,10 +37,8 @@ type shift struct {
 	docket   docket
 	slots    uint32
 	// Whether the latest claim has been granted.
-	isOpen bool
-	// The next grant may be for a claim from before the wind-down, and so be followed by more jobs.
-	awaitsOldGrant bool
-	heartbeat      *time.Ticker
+	isOpen    bool
+	heartbeat *time.Ticker
 	// The parent of the handlers' contexts.
 	jobs     context.Context
 	running  int
@@ -90,7 +88,7 @@ func (s *shift) windDown() error {
 		grace, cancel = context.WithTimeout(grace, s.Grace)
 		defer cancel()
 	}
-	s.slots, s.awaitsOldGrant = 0, !s.isOpen
+	s.slots = 0
 	s.claim()
 	for lastBusy := time.Now(); grace.Err() == nil; {
 		if s.running > 0 || !s.docket.isClear() {
@@ -153,13 +151,9 @@ func (s *shift) take(event *pb.Reply) error {
 			return err
 		}
 		s.claimant.Opened(opened)
-		s.isOpen = true
+		s.isOpen = s.isOpen || s.claimant.IsLatest(opened)
 		s.heartbeat.Reset(time.Duration(max(opened.LeaseMs/heartbeatsPerLease, 1)) * time.Millisecond)
 		s.report(s.docket.unsettled()...)
-		if s.awaitsOldGrant {
-			s.awaitsOldGrant = false
-			s.claim()
-		}
 	case *pb.Reply_SessionRefused:
 		again, err := s.claimant.Refused(body.SessionRefused)
 		if again {
@@ -181,7 +175,8 @@ func (s *shift) take(event *pb.Reply) error {
 
 func (s *shift) claim() {
 	s.isOpen = false
-	open := &pb.OpenWorker{Claim: s.claimant.Claim(), Queues: slices.Sorted(maps.Keys(s.handlers)), Slots: s.slots}
+	queues := slices.Sorted(maps.Keys(s.handlers))
+	open := &pb.OpenWorker{Claim: s.claimant.Claim(), Queues: queues, Slots: s.slots, Received: s.docket.received()}
 	s.link.Send(&pb.Request{Body: &pb.Request_OpenWorker{OpenWorker: open}})
 }
 

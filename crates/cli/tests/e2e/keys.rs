@@ -187,3 +187,31 @@ async fn the_guarantees_say_which_keys_expire() {
         cluster.cli(&format!("job submit {key}")).await.exits(0);
     }
 }
+
+#[tokio::test]
+async fn a_result_of_null_is_the_same_over_http_and_differs_from_none() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
+    let (client, http) = (cluster.client(), cluster.http("replica-1"));
+    let mut worker = ManualWorker::start(&cluster.connect(), &["default"], 1);
+    client.enqueue(job("j")).await.unwrap();
+    let held = worker.next().await;
+    let (job_key, token) = ("j".into(), held.attempt.token);
+    let completes = Some(gavel_sdk::proto::Completion { job_key, token, result: "null".into() });
+    cluster.commit(gavel_sdk::TransactionSpec { completes, ..movement("t", &[(0, 1)]) }).await;
+
+    let mut body = movement_json(&[(0, 1)]);
+    body["completes"] = json!({"job_key": "j", "token": token, "result": null});
+    assert_eq!(http.put("/v1/transactions/t", &body).await.with_status(200)["duplicate"], true);
+    body["completes"] = json!({"job_key": "j", "token": token});
+    http.put("/v1/transactions/t", &body).await.is_problem(422, "key_reused", &[]);
+}
+
+#[tokio::test]
+async fn a_backoff_must_match_even_if_the_job_will_never_use_it() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let http = cluster.http("replica-1");
+    let job = |backoff| json!({"queue": "q", "payload": 1, "at_most_once": true, "backoff_ms": backoff});
+    http.put("/v1/jobs/j", job(None)).await.with_status(200);
+    assert_eq!(http.put("/v1/jobs/j", job(Some(1000))).await.with_status(200)["duplicate"], true);
+    http.put("/v1/jobs/j", job(Some(5))).await.is_problem(422, "key_reused", &[]);
+}

@@ -16,13 +16,14 @@ pub enum Request {
     Ping(GatewayReport),
     /// Nobody is waiting for the call with this id any more, or the participant has gone.
     Release,
-    /// The shard may be sent its next page of deliveries.
+    /// The participant may be sent its next page of work.
     More,
     Call(Call),
     OpenShard(OpenShard),
     ShardReport(ShardReport),
     Inventory(Inventory),
-    OpenWorker(OpenWorker),
+    /// With the number through which the worker needs no dispatch again, if it resumes a session.
+    OpenWorker(OpenWorker, Sequence),
     WorkerReport(WorkerReport),
     Order(Order),
 }
@@ -127,6 +128,8 @@ pub enum Reply {
     Opened {
         epoch: Epoch,
         session: SessionId,
+        /// That of the claim that was granted.
+        serial: u64,
         position: Sequence,
         running: Vec<Sequence>,
         lease: Duration,
@@ -150,4 +153,6 @@ pub struct Assignments {
     pub dispatches: Vec<Dispatch>,
     pub settled: Vec<Sequence>,
     pub revoked: Vec<Sequence>,
+    /// Nothing further is sent until the gateway asks for [`Request::More`].
+    pub has_more: bool,
 }

@@ -12,7 +12,7 @@ use std::{
 use super::{Address, Directory, Frame, GatewayId, GatewayReport, LinkStatus, Reply};
 use crate::{
     Index, Output, Refusal, StreamId, Ticket,
-    tuning::{FRAME_SPACING, HOLD, SLOW_MARGIN},
+    tuning::{FRAME_SPACING, HOLD, PAYLOAD_BYTES_PER_PING, SLOW_MARGIN},
 };
 
 /// Every gateway may have this much on its way, so that busy ones cannot shut a quiet one out.
@@ -47,6 +47,8 @@ struct Link {
     /// The size of each call that is neither saved nor answered, by its id.
     unsaved: BTreeMap<u64, usize>,
     participants: BTreeSet<u64>,
+    /// Of what its participants have been sent since its last ping.
+    payload_bytes: usize,
 }
 
 /// What every link is told of the replica.
@@ -113,7 +115,8 @@ impl Links {
     }
 
     pub(super) fn take_ping(&mut self, from: Address, report: GatewayReport, now: Duration) {
-        if let Some(gateway) = self.open.get_mut(&from.stream).and_then(|link| link.gateway.as_mut()) {
+        if let Some(Link { gateway: Some(gateway), payload_bytes, .. }) = self.open.get_mut(&from.stream) {
+            *payload_bytes = 0;
             gateway.ping = from.id;
             gateway.heard_at = now;
             gateway.linked.report = report;
@@ -126,6 +129,15 @@ impl Links {
             link.replies.push((to.id, reply));
             self.due.insert(to.stream);
         }
+    }
+
+    /// Whether its participants may be sent more work now.
+    pub(super) fn takes_work(&self, stream: StreamId) -> bool {
+        self.open.get(&stream).is_none_or(|link| link.payload_bytes < PAYLOAD_BYTES_PER_PING)
+    }
+
+    pub(super) fn note_work(&mut self, stream: StreamId, payload_bytes: usize) {
+        self.open.get_mut(&stream).expect("a participant is on an open stream").payload_bytes += payload_bytes;
     }
 
     pub(super) fn call_at(&self, address: Address) -> Option<Ticket> {

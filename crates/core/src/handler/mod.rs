@@ -6,9 +6,12 @@
 mod admission;
 mod api;
 mod calls;
+mod line;
 mod links;
 mod outbox;
 mod participants;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -16,8 +19,8 @@ pub use api::*;
 pub use links::LinkedGateway;
 
 use crate::{
-    BootId, Code, Name, Output, Refusal, Relay, Settings, StreamId, Ticket,
-    state::{Applied, Outgoing, State, Verdict},
+    BootId, Code, Name, Output, Refusal, Relay, Sequence, Settings, StreamId, Ticket,
+    state::{Applied, Grant, Outgoing, State, Verdict},
 };
 
 /// How often the leader is told which workers have been heard from.
@@ -37,7 +40,10 @@ struct Address {
 enum Waiter {
     Nobody,
     Call(Ticket),
-    Claim(Address),
+    /// With the number through which a worker needs no dispatch again.
+    Claim(Address, Sequence),
+    /// Nobody, but the command must reach the log even if the replica stops serving for a while.
+    Detachment(Grant),
     Order(Address),
 }
 
@@ -108,8 +114,8 @@ impl Handler {
                 // The gateway is told that this replica is closed, and has its participants claim again.
                 (_, Service::Closed(_)) => {}
                 (Request::Call(call), _) => self.take_call(from, call, state),
-                (Request::OpenShard(open), _) => self.take_claim(from, &Outgoing::OpenShard(open), state),
-                (Request::OpenWorker(open), _) => self.take_claim(from, &Outgoing::OpenWorker(open), state),
+                (Request::OpenShard(open), _) => self.take_shard_claim(from, open),
+                (Request::OpenWorker(open, received), _) => self.take_worker_claim(from, open, received, state),
                 (Request::ShardReport(report), _) => self.take_shard_report(from, report),
                 (Request::Inventory(inventory), _) => self.take_inventory(from, inventory),
                 (Request::WorkerReport(report), _) => self.take_worker_report(from, report),
@@ -145,11 +151,17 @@ impl Handler {
             self.note_finished(*id, record);
         }
         for (parcel, verdicts) in applied.verdicts.drain(..) {
-            for (waiter, verdict) in self.outbox.applied(parcel).into_iter().zip(verdicts) {
+            let waiters = self.outbox.applied(parcel).into_iter().chain(std::iter::repeat(Waiter::Nobody));
+            for (waiter, verdict) in waiters.zip(verdicts) {
                 match waiter {
-                    Waiter::Nobody => {}
+                    Waiter::Nobody | Waiter::Detachment(_) => {
+                        // A claim that was abandoned has been granted all the same.
+                        if let Verdict::Opened(grant) = verdict {
+                            self.report_detached(grant);
+                        }
+                    }
                     Waiter::Call(ticket) => self.take_call_verdict(ticket, verdict, state),
-                    Waiter::Claim(from) => self.take_claim_verdict(from, verdict),
+                    Waiter::Claim(from, received) => self.take_claim_verdict(from, received, verdict),
                     Waiter::Order(from) => self.answer_order(from, verdict),
                 }
             }
@@ -254,13 +266,17 @@ impl Handler {
     /// Like [`Handler::wind_down`], but answers its calls at once, and forgets its participants.
     pub(crate) fn close(&mut self, why: Refusal, state: &State) {
         let ticket = |waiter| if let Waiter::Call(ticket) = waiter { Some(ticket) } else { None };
+        let detached = |waiter| if let Waiter::Detachment(grant) = waiter { Some(grant) } else { None };
+        let mut grants: Vec<_> = self.outbox.waiters().filter_map(detached).collect();
         let in_doubt = self.outbox.abandon().into_iter().filter_map(ticket).collect();
         self.abandon_calls(&why, &in_doubt, state);
         for from in std::mem::take(&mut self.orders) {
             let detail = format!("it may yet take effect, and is safe to repeat ({})", why.detail);
             self.links.send(from, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
         }
-        self.participants = Default::default();
+        // They must all claim again, and until a worker does, jobs that were given to it could not be sent.
+        grants.extend(std::mem::take(&mut self.participants).into_grants());
+        grants.into_iter().for_each(|grant| self.report_detached(grant));
         self.wind_down(why);
     }
 

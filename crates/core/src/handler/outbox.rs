@@ -140,6 +140,10 @@ impl Outbox {
         waiters
     }
 
+    pub(super) fn waiters(&self) -> impl Iterator<Item = Waiter> {
+        self.sealed.iter().flat_map(|sealed| &sealed.waiters).chain(&self.draft.waiters).copied()
+    }
+
     /// Drops everything. Returns those whose commands may be applied all the same.
     pub(super) fn abandon(&mut self) -> Vec<Waiter> {
         let sealed = std::mem::take(&mut self.sealed);

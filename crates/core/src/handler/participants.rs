@@ -4,61 +4,36 @@
 //! is stamped with the epoch of the state that it came from.
 
 use std::{
-    collections::{VecDeque, hash_map::Entry},
+    collections::{BTreeMap, VecDeque, hash_map::Entry},
     mem,
     time::Duration,
 };
 
-use super::{Address, Assignments, Handler, Reply, Waiter, outbox::FULL_PARCEL_STEPS};
+use super::{
+    Address, Handler, Reply, Waiter,
+    line::{Line, PAGE_BYTES},
+    links::Links,
+    outbox::FULL_PARCEL_STEPS,
+};
 use crate::{
-    ClientKeyedMap, HashMap, HashSet, Sequence, SessionId,
+    ClientKeyedMap, HashMap, HashSet, Sequence, SessionId, StreamId,
     state::{
-        Delivery, DeliveryKind, Dismissal, Dispatch, Effect, Grant, Intent, Inventory, OpenWorker, Outgoing,
-        Participant, ShardId, ShardReport, State, Step, Verdict, WorkerReport,
+        DeliveryKind, Dismissal, Effect, Grant, Intent, Inventory, OpenShard, OpenWorker, Outgoing, Participant,
+        ShardId, ShardReport, State, Verdict, WorkerReport,
     },
     tuning::DECISION_DELAY,
 };
 
-/// A message is closed once its payloads reach this size.
-const MESSAGE_BYTES: usize = 256 << 10;
-const ITEM_OVERHEAD_BYTES: usize = 300;
-/// One flush reads about this much from the state for all shards together. A shard that attaches may be owed a million
-/// deliveries, and building them all at once would silence the replica.
-const DELIVERY_BYTES_PER_FLUSH: usize = 16 * MESSAGE_BYTES;
-/// Likewise for workers that attach, each of which may be running 10,000 jobs.
-const ATTACHED_DISPATCHES_PER_FLUSH: usize = 4096;
+/// One flush reads about this much from the state for all participants together. A shard that attaches may be owed a
+/// million deliveries, and building them all at once would silence the replica.
+const WORK_BYTES_PER_FLUSH: usize = 16 * PAGE_BYTES;
+/// Likewise for what is announced to workers that attach, each of which may be running 10,000 jobs.
+const ANNOUNCED_DISPATCHES_PER_FLUSH: usize = 1 << 16;
 /// Participants are busy if they are sent more messages than this between two sweeps. Only then is a decision held.
 const BUSY_MESSAGES: usize = 50;
 const SWEEP_EVERY: Duration = DECISION_DELAY.checked_div(2).expect("two is not zero");
 /// How often participants are sent what only lets them forget things, if it has found no other message to travel with.
 const TIDY_EVERY: Duration = Duration::from_millis(400);
-
-struct Line {
-    address: Address,
-    grant: Grant,
-    /// The first delivery that a shard has not been sent. The state keeps the rest, so nothing piles up here.
-    next_delivery: Sequence,
-    /// A shard has decisions that wait for another message to travel with.
-    has_held_decisions: bool,
-    dispatches: Vec<Dispatch>,
-    /// Never worth a packet of their own, until many have waited.
-    settled: Vec<Sequence>,
-    revoked: Vec<Sequence>,
-    is_due: bool,
-    /// A shard has been sent a full message, and its gateway has not asked for more.
-    awaits_more: bool,
-    /// Its deliveries have waited through one sweep.
-    was_passed_over: bool,
-    /// Until a shard has been sent a floor that is past all it could have held when it attached.
-    floors: Option<Floors>,
-}
-
-/// A shard that has lost a decision holds its part until the floor passes, and there may be no delivery to bring that.
-#[derive(Clone, Copy)]
-struct Floors {
-    sent: Sequence,
-    awaited: Sequence,
-}
 
 #[derive(Default)]
 pub(super) struct Participants {
@@ -68,8 +43,10 @@ pub(super) struct Participants {
     /// The session that each worker has asked to resume. It shows life while its claim is still in the log.
     resuming: ClientKeyedMap<Address, SessionId>,
     /// Claims that the log has granted, and that have yet to be attached.
-    granted: VecDeque<(Address, Grant)>,
+    granted: VecDeque<(Address, Grant, Sequence)>,
     due: VecDeque<SessionId>,
+    /// Those that are due, and wait for their link to take more.
+    stalled: BTreeMap<StreamId, VecDeque<SessionId>>,
     sweep_at: Duration,
     tidy_at: Duration,
     messages_since_sweep: usize,
@@ -78,53 +55,13 @@ pub(super) struct Participants {
     pub(super) alive: HashSet<SessionId>,
 }
 
-impl Line {
-    /// The shard's next message, and roughly how many bytes were read for it.
-    fn read_deliveries(&mut self, shard: ShardId, state: &State) -> (Reply, usize) {
-        self.has_held_decisions = false;
-        let mut items = Vec::new();
-        let mut bytes = 0;
-        for (number, delivery) in state.deliveries_from(shard, self.next_delivery) {
-            self.next_delivery = number.next();
-            bytes += ITEM_OVERHEAD_BYTES;
-            if let Some(Delivery { step: Step::Prepare(payload), .. }) = &delivery {
-                bytes += payload.len();
-            }
-            items.extend(delivery);
-            if bytes >= MESSAGE_BYTES {
-                break;
-            }
-        }
-        self.awaits_more = bytes >= MESSAGE_BYTES;
-
-        let floor = state.floor(shard);
-        self.floors = self.floors.filter(|it| floor < it.awaited).map(|it| Floors { sent: floor, ..it });
-        (Reply::Deliveries { epoch: state.epoch(), floor, items, has_more: self.awaits_more }, bytes)
-    }
-
-    /// A worker's next messages. There is always at least one.
-    fn take_assignments(&mut self, state: &State) -> Vec<Assignments> {
-        let empty = Assignments { epoch: state.epoch(), session: self.grant.session, ..Assignments::default() };
-        let mut messages = vec![empty.clone()];
-        let mut bytes = 0;
-        for dispatch in self.dispatches.drain(..) {
-            if bytes >= MESSAGE_BYTES {
-                messages.push(empty.clone());
-                bytes = 0;
-            }
-            bytes += dispatch.payload.len() + ITEM_OVERHEAD_BYTES;
-            messages.last_mut().expect("there is always one").dispatches.push(dispatch);
-        }
-
-        // The end of a dispatch must not arrive before the dispatch.
-        let last = messages.last_mut().expect("there is always one");
-        last.settled = mem::take(&mut self.settled);
-        last.revoked = mem::take(&mut self.revoked);
-        messages
-    }
-}
-
 impl Participants {
+    /// Of those that are attached, or were about to be.
+    pub(super) fn into_grants(self) -> impl Iterator<Item = Grant> {
+        let attached = self.lines.into_values().map(|line| line.grant);
+        attached.chain(self.granted.into_iter().map(|(_, grant, _)| grant))
+    }
+
     fn at(&self, address: Address) -> Option<Grant> {
         self.by_address.get(&address).map(|session| self.lines[session].grant)
     }
@@ -157,7 +94,7 @@ impl Participants {
 
     pub(super) fn allow_more(&mut self, address: Address) {
         if let Some(line) = self.by_address.get(&address).copied().and_then(|session| self.wake(session)) {
-            line.awaits_more = false;
+            line.allow_more();
         }
     }
 
@@ -175,11 +112,24 @@ impl Participants {
         }
     }
 
-    fn tidy(&mut self, state: &State) {
-        self.wake_all(|line| match (line.grant.participant, line.floors) {
-            (Participant::Shard(shard), Some(floors)) => state.floor(shard) > floors.sent,
-            _ => !line.settled.is_empty(),
-        });
+    /// The next line that is due, and whose link can take a message. Those that have waited for their link go first.
+    fn next_due(&mut self, links: &Links) -> Option<&mut Line> {
+        loop {
+            let resumed = self.stalled.iter_mut().find(|(stream, _)| links.takes_work(**stream));
+            let session = match resumed.map(|(&stream, waiting)| (stream, waiting.pop_front())) {
+                Some((_, Some(session))) => session,
+                Some((stream, None)) => {
+                    self.stalled.remove(&stream);
+                    continue;
+                }
+                None => self.due.pop_front()?,
+            };
+            let Some(line) = self.lines.get(&session).filter(|line| line.is_due) else { continue };
+            if links.takes_work(line.address.stream) {
+                return self.lines.get_mut(&session);
+            }
+            self.stalled.entry(line.address.stream).or_default().push_back(session);
+        }
     }
 }
 
@@ -188,17 +138,22 @@ impl Handler {
         self.participants.lines.keys().copied().collect()
     }
 
-    pub(super) fn take_claim(&mut self, from: Address, command: &Outgoing, state: &State) {
-        if let Outgoing::OpenWorker(OpenWorker { claim, .. }) = command
-            && let Intent::Resume(session) = claim.intent
-            // Or any worker could keep a dead one's lease going.
-            && state.worker_session(&claim.name) == Some(session)
-        {
+    pub(super) fn take_shard_claim(&mut self, from: Address, open: OpenShard) {
+        self.links.add_participant(from);
+        self.outbox.push(&Outgoing::OpenShard(open), Waiter::Claim(from, Sequence(0)));
+    }
+
+    pub(super) fn take_worker_claim(&mut self, from: Address, open: OpenWorker, received: Sequence, state: &State) {
+        let resumed = if let Intent::Resume(session) = open.claim.intent { Some(session) } else { None };
+        // Or any worker could keep a dead one's lease going.
+        if let Some(session) = resumed.filter(|&session| state.worker_session(&open.claim.name) == Some(session)) {
             self.participants.resuming.insert(from, session);
             self.participants.alive.insert(session);
         }
         self.links.add_participant(from);
-        self.outbox.push(command, Waiter::Claim(from));
+        // Numbers begin again with each session.
+        let received = resumed.map_or(Sequence(0), |_| received);
+        self.outbox.push(&Outgoing::OpenWorker(open), Waiter::Claim(from, received));
     }
 
     /// A report from a shard that is not attached is dropped: attaching repeats every question without an answer.
@@ -232,9 +187,9 @@ impl Handler {
         }
     }
 
-    pub(super) fn take_claim_verdict(&mut self, from: Address, verdict: Verdict) {
+    pub(super) fn take_claim_verdict(&mut self, from: Address, received: Sequence, verdict: Verdict) {
         match verdict {
-            Verdict::Opened(grant) => self.participants.granted.push_back((from, grant)),
+            Verdict::Opened(grant) => self.participants.granted.push_back((from, grant, received)),
             Verdict::Dismissed(why) => self.links.send(from, Reply::Dismissed(why)),
             _ => {}
         }
@@ -242,11 +197,11 @@ impl Handler {
 
     fn attach_granted(&mut self, state: &State) {
         let mut dispatches = 0;
-        while dispatches < ATTACHED_DISPATCHES_PER_FLUSH
-            && let Some((from, grant)) = self.participants.granted.pop_front()
+        while dispatches < ANNOUNCED_DISPATCHES_PER_FLUSH
+            && let Some((from, grant, received)) = self.participants.granted.pop_front()
         {
             match state.check_grant(grant) {
-                Ok(()) if self.links.has_participant(from) => dispatches += self.attach(from, grant, state),
+                Ok(()) if self.links.has_participant(from) => dispatches += self.attach(from, grant, received, state),
                 Ok(()) => self.report_detached(grant),
                 Err(Some(why)) => self.links.send(from, Reply::Dismissed(why)),
                 Err(None) => {}
@@ -254,44 +209,19 @@ impl Handler {
         }
     }
 
-    /// Returns how many dispatches it has read from the state.
-    fn attach(&mut self, address: Address, grant: Grant, state: &State) -> usize {
+    /// Returns how many dispatches it has announced.
+    fn attach(&mut self, address: Address, grant: Grant, received: Sequence, state: &State) -> usize {
         let Grant { session, participant, .. } = grant;
         self.hang_up(address);
-        let mut floors = None;
-        let (position, has_work, dispatches) = match participant {
-            Participant::Shard(shard) => {
-                self.participants.by_shard.insert(shard, session);
-                floors = Some(Floors { sent: Sequence(1), awaited: state.next_delivery(shard) });
-                let has_work = state.deliveries_from(shard, Sequence(0)).next().is_some();
-                (state.shard_position(shard), has_work, Vec::new())
-            }
-            Participant::Worker => {
-                self.participants.alive.insert(session);
-                let (issued, dispatches) = state.dispatches(session);
-                (issued, !dispatches.is_empty(), dispatches)
-            }
-        };
-        let read = dispatches.len();
-        let running = dispatches.iter().map(|dispatch| dispatch.number).collect();
-        let lease = state.worker_lease(session).unwrap_or_default();
-        let wants_inventory = matches!(participant, Participant::Shard(shard) if state.wants_inventory(shard));
-        self.links
-            .send(address, Reply::Opened { epoch: state.epoch(), session, position, running, lease, wants_inventory });
+        match participant {
+            Participant::Shard(shard) => _ = self.participants.by_shard.insert(shard, session),
+            Participant::Worker => _ = self.participants.alive.insert(session),
+        }
+        let mut line = Line::new(address, grant, received, state);
+        let (opened, has_work) = (line.announce(state), line.has_work(state));
+        let announced = if let Reply::Opened { running, .. } = &opened { running.len() } else { 0 };
+        self.links.send(address, opened);
 
-        let line = Line {
-            address,
-            grant,
-            next_delivery: Sequence(0),
-            has_held_decisions: false,
-            dispatches,
-            settled: vec![],
-            revoked: vec![],
-            is_due: false,
-            awaits_more: false,
-            was_passed_over: false,
-            floors,
-        };
         let Entry::Vacant(vacant) = self.participants.lines.entry(session) else {
             unreachable!("a claim's effect detaches its session before its verdict attaches it");
         };
@@ -300,7 +230,7 @@ impl Handler {
         if has_work {
             self.participants.wake(session);
         }
-        read
+        announced
     }
 
     /// Detaches whoever is at `address`.
@@ -312,9 +242,9 @@ impl Handler {
         }
     }
 
-    fn report_detached(&mut self, grant: Grant) {
+    pub(super) fn report_detached(&mut self, grant: Grant) {
         if grant.participant == Participant::Worker {
-            self.outbox.push(&Outgoing::DetachWorker(grant.session, grant.serial), Waiter::Nobody);
+            self.outbox.push(&Outgoing::DetachWorker(grant.session, grant.serial), Waiter::Detachment(grant));
         }
     }
 
@@ -327,19 +257,15 @@ impl Handler {
             }
             Effect::Underway(id) => self.note_underway(id, state),
             Effect::Deliver(shard, kind) => participants.deliver(shard, kind),
-            Effect::Dispatch(session, dispatch) => {
-                if let Some(line) = participants.wake(session) {
-                    line.dispatches.push(state.dispatch(session, dispatch));
-                }
-            }
+            Effect::Dispatch(session, _) => _ = participants.wake(session),
             Effect::Revoke(session, dispatch) => {
                 if let Some(line) = participants.wake(session) {
-                    line.revoked.push(dispatch);
+                    line.revoke(dispatch);
                 }
             }
             Effect::Settle(session, dispatch) => {
                 if let Some(line) = participants.lines.get_mut(&session) {
-                    line.settled.push(dispatch);
+                    line.settle(dispatch);
                 }
             }
             Effect::SessionMoved(session) => _ = participants.detach(session),
@@ -362,30 +288,22 @@ impl Handler {
         }
         if self.now >= participants.tidy_at {
             participants.tidy_at = self.now + TIDY_EVERY;
-            participants.tidy(state);
+            participants.wake_all(|line| line.is_untidy(state));
         }
 
-        let mut delivery_bytes = 0;
-        while delivery_bytes < DELIVERY_BYTES_PER_FLUSH
-            && let Some(session) = participants.due.pop_front()
+        let mut bytes = 0;
+        while bytes < WORK_BYTES_PER_FLUSH
+            && let Some(line) = participants.next_due(&self.links)
         {
-            let Some(line) = participants.lines.get_mut(&session).filter(|line| line.is_due) else { continue };
             line.is_due = false;
             line.was_passed_over = false;
-            participants.messages_since_sweep += 1;
-            match line.grant.participant {
-                Participant::Shard(_) if line.awaits_more => {}
-                Participant::Shard(shard) => {
-                    let (message, bytes) = line.read_deliveries(shard, state);
-                    self.links.send(line.address, message);
-                    delivery_bytes += bytes;
-                }
-                Participant::Worker => {
-                    for message in line.take_assignments(state) {
-                        self.links.send(line.address, Reply::Assignments(message));
-                    }
-                }
+            if !line.awaits_more() {
+                let address = line.address;
+                let load = line.send_work(state, |message| self.links.send(address, message));
+                self.links.note_work(address.stream, load.payload_bytes);
+                bytes += load.bytes();
             }
+            participants.messages_since_sweep += 1;
         }
     }
 }

@@ -236,15 +236,25 @@ impl State {
         }
     }
 
-    /// A dispatch that the latest entry has made. Those come last in an entry, so it still stands.
+    /// A dispatch that still stands.
     pub fn dispatch(&self, session: SessionId, number: Sequence) -> Dispatch {
         self.jobs.rows[self.workers.by_session[&session].running[&number]].dispatch()
     }
 
-    /// The number of an open session's latest dispatch, and those of its dispatches that still stand, in order.
-    pub fn dispatches(&self, session: SessionId) -> (Sequence, Vec<Dispatch>) {
+    /// The number of an open session's latest dispatch, and of those from `first` on that still stand, in order.
+    pub fn standing_dispatches(
+        &self,
+        session: SessionId,
+        first: Sequence,
+    ) -> (Sequence, impl Iterator<Item = Sequence>) {
         let entry = &self.workers.by_session[&session];
-        (entry.worker.issued, entry.running.values().map(|&job| self.jobs.rows[job].dispatch()).collect())
+        (entry.worker.issued, entry.running.range(first..).map(|(&number, _)| number))
+    }
+
+    #[cfg(test)]
+    pub(super) fn dispatches(&self, session: SessionId) -> (Sequence, Vec<Dispatch>) {
+        let (issued, standing) = self.standing_dispatches(session, Sequence(0));
+        (issued, standing.map(|number| self.dispatch(session, number)).collect())
     }
 
     pub(crate) fn worker_session(&self, name: &str) -> Option<SessionId> {

@@ -22,8 +22,6 @@ pub struct Desk {
     slots: u32,
     /// Whether the latest claim has been granted.
     is_open: bool,
-    /// The next grant may be for a claim from before the wind-down, and so be followed by more jobs.
-    awaits_old_grant: bool,
     heartbeat_every: Duration,
 }
 
@@ -37,7 +35,6 @@ impl Desk {
             queues,
             slots,
             is_open: false,
-            awaits_old_grant: false,
             heartbeat_every: Duration::from_secs(1),
         }
     }
@@ -65,10 +62,7 @@ impl Desk {
                 orders.stop = self.docket.open_session(&opened)?;
                 orders.send = reports(self.docket.unsettled().collect());
                 self.claimant.opened(&opened);
-                self.is_open = true;
-                if std::mem::take(&mut self.awaits_old_grant) {
-                    orders.send.push(self.claim());
-                }
+                self.is_open |= self.claimant.is_latest(&opened);
                 self.heartbeat_every = Duration::from_millis(opened.lease_ms) / HEARTBEATS_PER_LEASE;
             }
             Event::Message(reply::Body::SessionRefused(refused)) => {
@@ -99,7 +93,7 @@ impl Desk {
 
     /// Asks for no more jobs. Returns what to send.
     pub fn wind_down(&mut self) -> request::Body {
-        (self.slots, self.awaits_old_grant) = (0, !self.is_open);
+        self.slots = 0;
         self.claim()
     }
 
@@ -109,6 +103,7 @@ impl Desk {
             claim: Some(self.claimant.claim()),
             queues: self.queues.clone(),
             slots: self.slots,
+            received: self.docket.received(),
         })
     }
 }

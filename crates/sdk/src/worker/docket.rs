@@ -39,6 +39,11 @@ impl Docket {
         self.held.is_empty() && self.announced.is_empty()
     }
 
+    /// The number through which it needs no dispatch again.
+    pub(super) fn received(&self) -> u64 {
+        self.announced.first().map_or(self.position, |first| first - 1)
+    }
+
     /// Catches up with what happened while there was no stream. Returns the dispatches to abandon.
     pub(super) fn open_session(&mut self, opened: &SessionOpened) -> Result<Vec<u64>, Stopped> {
         self.fence.open(opened)?;

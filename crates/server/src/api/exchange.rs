@@ -62,7 +62,7 @@ async fn read(gateway: &GatewayHandle, stream: StreamId, mut requests: Streaming
     Ok(())
 }
 
-/// Backpressure: a sender that does not read its replies is not read either.
+/// Backpressure: a client that does not read its replies is not read either.
 async fn wait_until_read(gateway: &GatewayHandle, stream: StreamId) -> Result<(), Problem> {
     let wait = async {
         while gateway.with(|gateway| gateway.is_backlogged(stream)) {

@@ -88,7 +88,10 @@ pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
         Body::OpenShard(open) => Request::OpenShard(open_shard(open, cluster)?),
         Body::ShardReport(report) => Request::ShardReport(shard_report(report)?),
         Body::Inventory(listed) => Request::Inventory(inventory(listed)?),
-        Body::OpenWorker(open) => Request::OpenWorker(open_worker(open)?),
+        Body::OpenWorker(open) => {
+            let received = Sequence(open.received);
+            Request::OpenWorker(open_worker(open)?, received)
+        }
         Body::WorkerReport(report) => Request::WorkerReport(worker_report(report)?),
     })
 }
@@ -172,14 +175,12 @@ fn completion(completion: proto::Completion) -> Result<Completion> {
 }
 
 fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
+    let backoff = spec.backoff_ms.map_or(Ok(DEFAULT_BACKOFF), |millis| duration("backoff_ms", millis, 0))?;
     let retries = match (spec.at_most_once, spec.max_attempts) {
         (_, Some(0)) => return Err(invalid("max_attempts must be at least 1")),
         (true, None | Some(1)) => Retries::AtMostOnce,
         (true, Some(_)) => return Err(invalid("an at_most_once job has one attempt; leave out max_attempts")),
-        (false, attempts) => Retries::UpTo {
-            attempts: attempts.unwrap_or(DEFAULT_ATTEMPTS),
-            backoff: spec.backoff_ms.map_or(Ok(DEFAULT_BACKOFF), |millis| duration("backoff_ms", millis, 0))?,
-        },
+        (false, attempts) => Retries::UpTo { attempts: attempts.unwrap_or(DEFAULT_ATTEMPTS), backoff },
     };
     let trace = traceparent::parse(&spec.traceparent);
     let spec = JobSpec {
@@ -191,7 +192,11 @@ fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
         retries,
         retry_of: None,
     };
-    Ok(Keyed { trace, ..Keyed::new(Kind::Job, key, spec) })
+    let mut job = Keyed { trace, ..Keyed::new(Kind::Job, key, spec) };
+    if retries == Retries::AtMostOnce && backoff != DEFAULT_BACKOFF {
+        job.fingerprint = job.fingerprint.with(&backoff);
+    }
+    Ok(job)
 }
 
 fn claim(claim: Option<proto::Claim>) -> Result<Claim> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gavel_core::{
     Name,
-    handler::{Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request},
+    handler::{Assignments, Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request},
 };
 use gavel_proto::{self as proto, Code, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkReply, Problem};
 
@@ -72,7 +72,10 @@ impl Sender {
     pub fn link_reply(&self, id: u64, reply: Reply) -> LinkReply {
         LinkReply {
             is_interrupted: matches!(reply, Reply::Status { is_interrupted: true, .. }),
-            has_more: matches!(reply, Reply::Deliveries { has_more: true, .. }),
+            has_more: matches!(
+                reply,
+                Reply::Deliveries { has_more: true, .. } | Reply::Assignments(Assignments { has_more: true, .. })
+            ),
             reply: Some(proto::Reply { id, body: Some(self.reply(reply)) }),
         }
     }

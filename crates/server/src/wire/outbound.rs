@@ -34,11 +34,12 @@ impl Sender {
             Reply::Status { key, status: Status::Job(status), duplicate, .. } => {
                 Body::Job(proto::Job { duplicate, ..job(&key, status) })
             }
-            Reply::Opened { epoch, session, position, running, lease, wants_inventory } => {
+            Reply::Opened { epoch, session, serial, position, running, lease, wants_inventory } => {
                 Body::SessionOpened(proto::SessionOpened {
                     cluster: cluster(),
                     epoch: epoch.0,
                     session: session.0,
+                    serial,
                     position: position.0,
                     running: numbers(running),
                     lease_ms: lease.as_millis() as u64,
@@ -52,7 +53,7 @@ impl Sender {
                 floor: floor.0,
                 items: items.into_iter().map(delivery).collect(),
             }),
-            Reply::Assignments(Assignments { epoch, session, dispatches, settled, revoked }) => {
+            Reply::Assignments(Assignments { epoch, session, dispatches, settled, revoked, .. }) => {
                 Body::Assignments(proto::Assignments {
                     cluster: cluster(),
                     epoch: epoch.0,

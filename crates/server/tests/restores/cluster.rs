@@ -114,7 +114,18 @@ impl Cluster {
         let (shard, session, epoch) = (shard_id(grant), grant.session, self.state.epoch());
         let (position, wants_inventory) = (self.state.shard_position(shard), self.state.wants_inventory(shard));
         node.grant = Some(grant);
-        send(node, Reply::Opened { epoch, session, position, running: vec![], lease: Duration::ZERO, wants_inventory });
+        send(
+            node,
+            Reply::Opened {
+                epoch,
+                session,
+                serial: 0,
+                position,
+                running: vec![],
+                lease: Duration::ZERO,
+                wants_inventory,
+            },
+        );
         node.next_delivery = Sequence(0);
         self.deliver(node, shard);
     }

@@ -1132,7 +1132,9 @@ type OpenWorker struct {
 	Claim  *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
 	Queues []string               `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`
 	// How many jobs it runs at once. 0 asks for no more, as when shutting down.
-	Slots         uint32 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	Slots uint32 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	// Of the session that it resumes, it needs no dispatch up to this number again.
+	Received      uint64 `protobuf:"varint,4,opt,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1190,14 @@ func (x *OpenWorker) GetSlots() uint32 {
 	return 0
 }
 
+func (x *OpenWorker) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+// Grants a claim. A worker is sent it again if a dispatch has ended before it could be sent.
 type SessionOpened struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1195,14 +1205,16 @@ type SessionOpened struct {
 	Session uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
 	// For a shard: the highest position it has reported. For a worker: the number of its latest dispatch.
 	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
-	// For a worker: the numbers of the dispatches that still stand. Each is sent again after this message.
+	// For a worker: the numbers of the dispatches that still stand. Those that it lacks follow, unless they end first.
 	Running []uint64 `protobuf:"varint,5,rep,packed,name=running,proto3" json:"running,omitempty"`
 	// For a worker: how long it may be silent before its jobs are taken away.
 	LeaseMs uint64 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// For a shard: the cluster has been restored from a backup, and sends no work until it has had an Inventory.
 	WantsInventory bool `protobuf:"varint,7,opt,name=wants_inventory,json=wantsInventory,proto3" json:"wants_inventory,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the claim that was granted.
+	Serial        uint64 `protobuf:"varint,8,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionOpened) Reset() {
@@ -1282,6 +1294,13 @@ func (x *SessionOpened) GetWantsInventory() bool {
 		return x.WantsInventory
 	}
 	return false
+}
+
+func (x *SessionOpened) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
 }
 
 // Answers an open, or ends a session that was open.
@@ -2248,12 +2267,13 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.gavel.v1.ClaimR\x05claim\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"a\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\"}\n" +
 	"\n" +
 	"OpenWorker\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.gavel.v1.ClaimR\x05claim\x12\x16\n" +
 	"\x06queues\x18\x02 \x03(\tR\x06queues\x12\x14\n" +
-	"\x05slots\x18\x03 \x01(\rR\x05slots\"\xd3\x01\n" +
+	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x1a\n" +
+	"\breceived\x18\x04 \x01(\x04R\breceived\"\xeb\x01\n" +
 	"\rSessionOpened\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2261,7 +2281,8 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x18\n" +
 	"\arunning\x18\x05 \x03(\x04R\arunning\x12\x19\n" +
 	"\blease_ms\x18\x06 \x01(\x04R\aleaseMs\x12'\n" +
-	"\x0fwants_inventory\x18\a \x01(\bR\x0ewantsInventory\"\x87\x02\n" +
+	"\x0fwants_inventory\x18\a \x01(\bR\x0ewantsInventory\x12\x16\n" +
+	"\x06serial\x18\b \x01(\x04R\x06serial\"\x87\x02\n" +
 	"\x0eSessionRefused\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.gavel.v1.SessionRefused.ReasonR\x06reason\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +

@@ -61,6 +61,9 @@ func (c *Claimant) Claim() *pb.Claim {
 	return claim
 }
 
+// IsLatest reports whether it is the latest claim that has been granted.
+func (c *Claimant) IsLatest(opened *pb.SessionOpened) bool { return opened.Serial == c.serial }
+
 func (c *Claimant) Opened(opened *pb.SessionOpened) {
 	c.resume, c.replace = &opened.Session, nil
 }

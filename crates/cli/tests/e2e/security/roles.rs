@@ -130,7 +130,7 @@ fn open_shard(name: &str) -> Body {
 }
 
 fn open_worker(claim: Option<Claim>) -> Body {
-    Body::OpenWorker(OpenWorker { claim, queues: vec!["q".into()], slots: 1 })
+    Body::OpenWorker(OpenWorker { claim, queues: vec!["q".into()], slots: 1, received: 0 })
 }
 
 fn is_forbidden(answer: &reply::Body) -> bool {

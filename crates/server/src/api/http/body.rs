@@ -31,7 +31,13 @@ struct Part {
 struct Completion {
     job_key: String,
     token: u64,
+    #[serde(default, deserialize_with = "even_if_null")]
     result: Option<Box<RawValue>>,
+}
+
+/// `null` is a result like any other, and not the absence of one.
+fn even_if_null<'de, D: Deserializer<'de>>(value: D) -> Result<Option<Box<RawValue>>, D::Error> {
+    Deserialize::deserialize(value).map(Some)
 }
 
 #[derive(Deserialize)]

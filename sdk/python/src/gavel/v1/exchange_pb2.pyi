@@ -148,17 +148,19 @@ class OpenShard(_message.Message):
     def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., position: _Optional[int] = ..., accept_data_loss: bool = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class OpenWorker(_message.Message):
-    __slots__ = ("claim", "queues", "slots")
+    __slots__ = ("claim", "queues", "slots", "received")
     CLAIM_FIELD_NUMBER: _ClassVar[int]
     QUEUES_FIELD_NUMBER: _ClassVar[int]
     SLOTS_FIELD_NUMBER: _ClassVar[int]
+    RECEIVED_FIELD_NUMBER: _ClassVar[int]
     claim: Claim
     queues: _containers.RepeatedScalarFieldContainer[str]
     slots: int
-    def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., queues: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ...) -> None: ...
+    received: int
+    def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., queues: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ..., received: _Optional[int] = ...) -> None: ...
 
 class SessionOpened(_message.Message):
-    __slots__ = ("cluster", "epoch", "session", "position", "running", "lease_ms", "wants_inventory")
+    __slots__ = ("cluster", "epoch", "session", "position", "running", "lease_ms", "wants_inventory", "serial")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
@@ -166,6 +168,7 @@ class SessionOpened(_message.Message):
     RUNNING_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     WANTS_INVENTORY_FIELD_NUMBER: _ClassVar[int]
+    SERIAL_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     epoch: int
     session: int
@@ -173,7 +176,8 @@ class SessionOpened(_message.Message):
     running: _containers.RepeatedScalarFieldContainer[int]
     lease_ms: int
     wants_inventory: bool
-    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ..., wants_inventory: bool = ...) -> None: ...
+    serial: int
+    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ..., wants_inventory: bool = ..., serial: _Optional[int] = ...) -> None: ...
 
 class SessionRefused(_message.Message):
     __slots__ = ("reason", "session", "detail")

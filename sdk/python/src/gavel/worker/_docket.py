@@ -25,6 +25,10 @@ class Claimant:
         self._claim.serial += 1
         return self._claim
 
+    def is_latest(self, opened: pb.SessionOpened) -> bool:
+        """Whether it is the latest claim that has been granted."""
+        return opened.serial == self._claim.serial
+
     def opened(self, session: int) -> None:
         self._claim.resume = session
 
@@ -66,6 +70,10 @@ class Docket:
     def is_clear(self) -> bool:
         """Whether the cluster expects nothing more of this worker."""
         return not self._held and not self._announced
+
+    def received(self) -> int:
+        """The number through which it needs no dispatch again."""
+        return min(self._announced, default=self._position + 1) - 1
 
     def _admit(self, epoch: int) -> bool:
         """Lets a message through the fence, which rises to its epoch, unless it is from an older one.

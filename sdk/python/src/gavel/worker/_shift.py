@@ -27,8 +27,6 @@ class Shift:
         self._heartbeat_every = 1.0
         self._is_open = False
         """Whether the latest claim has been granted."""
-        self._awaits_old_grant = False
-        """The next grant may be for a claim from before the wind-down, and so be followed by more jobs."""
         self._has_said_goodbye = False
         self._is_over = False
         self._error: Error | None = None
@@ -62,7 +60,7 @@ class Shift:
     def wind_down(self) -> None:
         """Asks for no more jobs."""
         if self._slots:
-            self._slots, self._awaits_old_grant = 0, not self._is_open
+            self._slots = 0
             self._claim()
             self._changed.set()
 
@@ -94,12 +92,9 @@ class Shift:
     def _take_session(self, opened: pb.SessionOpened) -> None:
         self._docket.open(opened)
         self._claimant.opened(opened.session)
-        self._is_open = True
+        self._is_open |= self._claimant.is_latest(opened)
         self._heartbeat_every = opened.lease_ms / 1000 / _HEARTBEATS_PER_LEASE
         self._report(list(self._docket.unsettled.values()))
-        if self._awaits_old_grant:
-            self._awaits_old_grant = False
-            self._claim()
 
     def _take_refusal(self, refusal: pb.SessionRefused) -> None:
         try:
@@ -113,6 +108,7 @@ class Shift:
         if not self._has_said_goodbye:
             self._is_open = False
             claim = pb.OpenWorker(claim=self._claimant.claim(), queues=self._queues, slots=self._slots)
+            claim.received = self._docket.received()
             self.link.send(pb.Request(open_worker=claim))
 
     def _report(self, endings: list[Ending]) -> None:

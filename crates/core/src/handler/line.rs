@@ -1,0 +1,206 @@
+//! What one attached shard or worker has been sent, and its next page of work.
+//!
+//! Work is read from the state only when it can be sent, so nothing piles up for a participant that is slow.
+
+use std::mem;
+
+use super::{Address, Assignments, Reply};
+use crate::{
+    Sequence,
+    state::{Delivery, Grant, Participant, ShardId, State, Step},
+};
+
+/// A participant is sent this much, and one item more at most, before its gateway must ask for more.
+pub(super) const PAGE_BYTES: usize = 256 << 10;
+const ITEM_OVERHEAD_BYTES: usize = 300;
+
+pub(super) struct Line {
+    pub(super) address: Address,
+    pub(super) grant: Grant,
+    /// The first delivery or dispatch that has not been sent.
+    next: Sequence,
+    /// What has been sent since the gateway last asked for more.
+    page_bytes: usize,
+    pub(super) is_due: bool,
+
+    /// A shard has decisions that wait for another message to travel with.
+    pub(super) has_held_decisions: bool,
+    /// Its deliveries have waited through one sweep.
+    pub(super) was_passed_over: bool,
+    /// Until a shard has been sent a floor that is past all it could have held when it attached.
+    floors: Option<Floors>,
+
+    /// A worker has been told which of its dispatches up to this one stood.
+    announced: Sequence,
+    /// A later one has ended before it could be sent, and a worker takes none after a missing number.
+    has_gap: bool,
+    /// Never worth a packet of their own, until many have waited.
+    settled: Vec<Sequence>,
+    revoked: Vec<Sequence>,
+}
+
+/// A shard that has lost a decision holds its part until the floor passes, and there may be no delivery to bring that.
+#[derive(Clone, Copy)]
+struct Floors {
+    sent: Sequence,
+    awaited: Sequence,
+}
+
+/// What was read from the state for a message.
+#[derive(Default)]
+pub(super) struct Load {
+    items: usize,
+    pub(super) payload_bytes: usize,
+}
+
+impl Load {
+    fn add(&mut self, payload_bytes: usize) {
+        self.items += 1;
+        self.payload_bytes += payload_bytes;
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.items * ITEM_OVERHEAD_BYTES + self.payload_bytes
+    }
+}
+
+impl Line {
+    /// A worker needs no dispatch up to `received` again.
+    pub(super) fn new(address: Address, grant: Grant, received: Sequence, state: &State) -> Self {
+        let (next, floors) = match grant.participant {
+            Participant::Shard(shard) => {
+                (Sequence(0), Some(Floors { sent: Sequence(1), awaited: state.next_delivery(shard) }))
+            }
+            Participant::Worker => (received.min(state.standing_dispatches(grant.session, received).0).next(), None),
+        };
+        Self {
+            address,
+            grant,
+            next,
+            page_bytes: 0,
+            is_due: false,
+            has_held_decisions: false,
+            was_passed_over: false,
+            floors,
+            announced: Sequence(0),
+            has_gap: false,
+            settled: Vec::new(),
+            revoked: Vec::new(),
+        }
+    }
+
+    /// Tells the participant where its session stands.
+    pub(super) fn announce(&mut self, state: &State) -> Reply {
+        let Grant { session, serial, participant } = self.grant;
+        let (position, running, wants_inventory) = match participant {
+            Participant::Shard(shard) => (state.shard_position(shard), Vec::new(), state.wants_inventory(shard)),
+            Participant::Worker => {
+                let (issued, standing) = state.standing_dispatches(session, Sequence(0));
+                (self.announced, self.has_gap) = (issued, false);
+                (issued, standing.collect(), false)
+            }
+        };
+        let lease = state.worker_lease(session).unwrap_or_default();
+        Reply::Opened { epoch: state.epoch(), session, serial, position, running, lease, wants_inventory }
+    }
+
+    pub(super) fn has_work(&self, state: &State) -> bool {
+        match self.grant.participant {
+            Participant::Shard(shard) => state.deliveries_from(shard, self.next).next().is_some(),
+            Participant::Worker => state.standing_dispatches(self.grant.session, self.next).1.next().is_some(),
+        }
+    }
+
+    /// Whether it is owed something that only lets it forget.
+    pub(super) fn is_untidy(&self, state: &State) -> bool {
+        match (self.grant.participant, self.floors) {
+            (Participant::Shard(shard), Some(floors)) => state.floor(shard) > floors.sent,
+            _ => !self.settled.is_empty(),
+        }
+    }
+
+    pub(super) fn awaits_more(&self) -> bool {
+        self.page_bytes >= PAGE_BYTES
+    }
+
+    pub(super) fn allow_more(&mut self) {
+        self.page_bytes = 0;
+    }
+
+    pub(super) fn settle(&mut self, dispatch: Sequence) {
+        if self.note_end(dispatch) {
+            self.settled.push(dispatch);
+        }
+    }
+
+    pub(super) fn revoke(&mut self, dispatch: Sequence) {
+        if self.note_end(dispatch) {
+            self.revoked.push(dispatch);
+        }
+    }
+
+    /// Returns whether the worker has been told of the dispatch.
+    fn note_end(&mut self, dispatch: Sequence) -> bool {
+        let is_known = dispatch < self.next || dispatch <= self.announced;
+        self.has_gap |= !is_known;
+        is_known
+    }
+
+    pub(super) fn send_work(&mut self, state: &State, mut send: impl FnMut(Reply)) -> Load {
+        let mut load = Load::default();
+        match self.grant.participant {
+            Participant::Shard(shard) => send(self.read_deliveries(shard, state, &mut load)),
+            Participant::Worker => {
+                if self.has_gap {
+                    // First, or it would stop the handlers of those that were settled.
+                    send(Reply::Assignments(self.take_endings(state)));
+                    send(self.announce(state));
+                }
+                send(Reply::Assignments(self.read_dispatches(state, &mut load)));
+            }
+        }
+        load
+    }
+
+    fn read_deliveries(&mut self, shard: ShardId, state: &State, load: &mut Load) -> Reply {
+        self.has_held_decisions = false;
+        let mut items = Vec::new();
+        for (number, delivery) in state.deliveries_from(shard, self.next) {
+            self.next = number.next();
+            load.add(if let Some(Delivery { step: Step::Prepare(payload), .. }) = &delivery {
+                payload.len()
+            } else {
+                0
+            });
+            items.extend(delivery);
+            if self.page_bytes + load.bytes() >= PAGE_BYTES {
+                break;
+            }
+        }
+        self.page_bytes += load.bytes();
+
+        let floor = state.floor(shard);
+        self.floors = self.floors.filter(|it| floor < it.awaited).map(|it| Floors { sent: floor, ..it });
+        Reply::Deliveries { epoch: state.epoch(), floor, items, has_more: self.awaits_more() }
+    }
+
+    fn take_endings(&mut self, state: &State) -> Assignments {
+        let (settled, revoked) = (mem::take(&mut self.settled), mem::take(&mut self.revoked));
+        Assignments { epoch: state.epoch(), session: self.grant.session, settled, revoked, ..Assignments::default() }
+    }
+
+    fn read_dispatches(&mut self, state: &State, load: &mut Load) -> Assignments {
+        let mut message = self.take_endings(state);
+        for number in state.standing_dispatches(message.session, self.next).1 {
+            self.next = number.next();
+            let dispatch = state.dispatch(message.session, number);
+            load.add(dispatch.payload.len());
+            message.dispatches.push(dispatch);
+            if self.page_bytes + load.bytes() >= PAGE_BYTES {
+                break;
+            }
+        }
+        self.page_bytes += load.bytes();
+        Assignments { has_more: self.awaits_more(), ..message }
+    }
+}

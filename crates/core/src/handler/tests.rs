@@ -1,0 +1,240 @@
+//! A handler over a log that commits only when the test says.
+
+use super::*;
+use crate::{
+    Epoch, Found, JobSpec, KeyId, Keyed, Kind, LogTime, LookUp, Milestone, Position, Record, Retries, SessionId,
+    UnixMillis,
+    consensus::Entry,
+    state::{Batch, Claim, Intent, OpenWorker, Parcel},
+};
+
+const BOOT: BootId = BootId(1);
+const LINK: StreamId = StreamId(1);
+const WORKER: u64 = 1;
+
+struct Fixture {
+    handler: Handler,
+    state: State,
+    /// Sent to the leader, and not yet committed.
+    parcels: Vec<Parcel>,
+    replies: Vec<(u64, Reply)>,
+    records: Vec<(KeyId, Record)>,
+    last_id: u64,
+}
+
+impl Fixture {
+    fn new(settings: Settings) -> Self {
+        let handler = Handler::new(BOOT, settings);
+        let mut fixture =
+            Self { handler, state: State::default(), parcels: vec![], replies: vec![], records: vec![], last_id: 100 };
+        fixture.apply(Default::default());
+        fixture.handler.open();
+        fixture.send(0, Request::Hello(GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: true }));
+        fixture
+    }
+
+    fn apply(&mut self, data: bytes::Bytes) {
+        let entry = Entry { position: Position { epoch: Epoch(1), index: self.state.applied().next() }, data };
+        let mut applied = Applied::default();
+        self.state.apply(&entry, BOOT, &mut applied);
+        self.handler.take_applied(&mut applied, &self.state);
+        self.records.extend(applied.finished);
+    }
+
+    fn send(&mut self, id: u64, request: Request) {
+        self.handler.take_requests(LINK, vec![(id, request)], &self.state);
+    }
+
+    /// Collects replies and parcels.
+    fn flush(&mut self) {
+        let mut look_ups = Vec::new();
+        self.handler.flush(&self.state, Leadership::Leads, &mut |output| match output {
+            Output::Reply(_, frame) => self.replies.extend(frame.items),
+            Output::LookUp(asked) => look_ups = asked,
+            other => unreachable!("{other:?}"),
+        });
+        if !look_ups.is_empty() {
+            for LookUp { ticket, key, .. } in look_ups {
+                let record = self.records.iter().find(|(id, _)| *id == key).map(|(_, record)| record.clone().into());
+                self.handler.take_found(Found { ticket, record, taken_job: None }, &self.state);
+            }
+            return self.flush();
+        }
+        while let Some(relay) = self.handler.next_relay() {
+            if let Relay::Parcel { parcel, .. } = relay {
+                self.parcels.push(parcel);
+            }
+        }
+    }
+
+    /// Commits until nothing is left to commit.
+    fn settle(&mut self) {
+        self.flush();
+        while !self.parcels.is_empty() {
+            let parcels = std::mem::take(&mut self.parcels);
+            self.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
+            self.flush();
+        }
+    }
+
+    /// Returns the call's id.
+    fn call(&mut self, kind: Kind, key: &str, action: Action, until: Milestone) -> u64 {
+        self.last_id += 1;
+        let (id, wait) = (KeyId::new(kind, key), Duration::from_secs(3600));
+        self.send(self.last_id, Request::Call(Call { key: key.into(), id, action, until, wait, on_behalf_of: None }));
+        self.last_id
+    }
+
+    fn enqueue(&mut self, key: &str, payload_bytes: usize, until: Milestone) -> u64 {
+        let spec = JobSpec {
+            queue: "q".into(),
+            payload: vec![0; payload_bytes].into(),
+            priority: 0,
+            delay: Duration::ZERO,
+            timeout: None,
+            retries: Retries::AtMostOnce,
+            retry_of: None,
+        };
+        self.call(Kind::Job, key, Action::Enqueue(Box::new(Keyed::new(Kind::Job, key.into(), spec))), until)
+    }
+
+    fn claim_worker(&mut self) {
+        self.claim(WORKER, Intent::StartIfFree, 100, 0);
+    }
+
+    /// The worker is named after its id.
+    fn claim(&mut self, id: u64, intent: Intent, slots: u32, received: u64) {
+        self.last_id += 1;
+        let claim = Claim { name: id.to_string().into(), incarnation: 1, serial: self.last_id, intent };
+        let open = OpenWorker { claim, queues: vec!["q".into()], slots };
+        self.send(id, Request::OpenWorker(open, Sequence(received)));
+    }
+
+    fn ping(&mut self) {
+        self.send(0, Request::Ping(GatewayReport::default()));
+        self.settle();
+    }
+
+    /// The numbers of the dispatches that have been sent since this was last asked.
+    fn dispatched(&mut self) -> Vec<u64> {
+        let dispatches = |(_, reply)| if let Reply::Assignments(work) = reply { work.dispatches } else { vec![] };
+        self.replies.drain(..).flat_map(dispatches).map(|dispatch| dispatch.number.0).collect()
+    }
+
+    fn close(&mut self) {
+        self.handler.close(Refusal::new(Code::NoQuorum, "an outage"), &self.state);
+    }
+
+    /// Serves again, and checks that a new job is given to nobody.
+    #[track_caller]
+    fn assert_worker_gets_no_job(&mut self) {
+        self.handler.open();
+        self.enqueue("j", 0, Milestone::Saved);
+        self.settle();
+        assert_eq!(self.state.worker_count(), 1);
+        assert_eq!(self.state.open(KeyId::new(Kind::Job, "j")).unwrap().milestone, Milestone::Saved);
+    }
+}
+
+#[test]
+fn a_worker_that_hangs_up_during_an_outage_gets_no_more_jobs() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.claim_worker();
+    fixture.settle();
+    fixture.close();
+    fixture.send(WORKER, Request::Release);
+    // The reason for an outage can change while it lasts.
+    fixture.close();
+    fixture.assert_worker_gets_no_job();
+}
+
+#[test]
+fn a_worker_that_hangs_up_just_before_an_outage_gets_no_more_jobs() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.claim_worker();
+    fixture.settle();
+    fixture.send(WORKER, Request::Release);
+    fixture.close();
+    fixture.assert_worker_gets_no_job();
+}
+
+#[test]
+fn a_worker_whose_claim_commits_after_an_outage_gets_no_jobs_until_it_claims_again() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.claim_worker();
+    fixture.flush();
+    fixture.close();
+    fixture.settle();
+    fixture.assert_worker_gets_no_job();
+}
+
+#[test]
+fn a_worker_is_sent_a_page_at_a_time_however_its_jobs_arrive() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.claim_worker();
+    for n in 0..10 {
+        fixture.enqueue(&n.to_string(), 100_000, Milestone::Saved);
+        fixture.ping();
+    }
+    assert_eq!(fixture.dispatched(), [1, 2, 3]);
+    fixture.send(WORKER, Request::More);
+    fixture.ping();
+    assert_eq!(fixture.dispatched(), [4, 5, 6]);
+}
+
+#[test]
+fn a_link_is_sent_large_payloads_only_as_fast_as_it_pings_and_its_workers_take_turns() {
+    let mut fixture = Fixture::new(Settings::default());
+    (1..=3).for_each(|worker| fixture.claim(worker, Intent::StartIfFree, 2, 0));
+    fixture.settle();
+    (0..6).for_each(|n| _ = fixture.enqueue(&n.to_string(), 1 << 20, Milestone::Saved));
+    fixture.settle();
+    for expected in [1, 1, 1, 2, 2, 2] {
+        assert_eq!(fixture.dispatched(), [expected]);
+        (1..=3).for_each(|worker| fixture.send(worker, Request::More));
+        fixture.ping();
+    }
+}
+
+#[test]
+fn a_worker_that_resumes_is_sent_only_what_it_lacks_and_a_new_session_everything() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.claim_worker();
+    (0..3).for_each(|n| _ = fixture.enqueue(&n.to_string(), 1, Milestone::Saved));
+    fixture.settle();
+    assert_eq!(fixture.dispatched(), [1, 2, 3]);
+
+    let resume = Intent::Resume(SessionId(1));
+    for (intent, received, sent) in
+        [(resume, 2, &[3][..]), (Intent::StartIfFree, 2, &[1, 2, 3]), (resume, u64::MAX, &[])]
+    {
+        fixture.claim(WORKER, intent, 100, received);
+        fixture.settle();
+        assert_eq!(fixture.dispatched(), sent);
+    }
+    fixture.enqueue("later", 1, Milestone::Saved);
+    fixture.settle();
+    assert_eq!(fixture.dispatched(), [4]);
+}
+
+#[test]
+fn a_dispatch_that_ends_before_it_is_sent_leaves_no_gap_unexplained() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.claim_worker();
+    fixture.settle();
+    (1..=3).for_each(|n| _ = fixture.enqueue(&n.to_string(), 300_000, Milestone::Saved));
+    fixture.settle();
+    for key in ["1", "2"] {
+        fixture.call(Kind::Job, key, Action::Cancel, Milestone::Finished);
+    }
+    fixture.ping();
+    assert_eq!(fixture.dispatched(), [1]);
+
+    fixture.send(WORKER, Request::More);
+    fixture.ping();
+    let [(_, Reply::Assignments(ended)), (_, Reply::Opened { position, running, .. }), _] = &fixture.replies[..] else {
+        panic!("its session was not announced again");
+    };
+    assert_eq!((&ended.revoked[..], *position, &running[..]), (&[Sequence(1)][..], Sequence(3), &[Sequence(3)][..]));
+    assert_eq!(fixture.dispatched(), [3]);
+}
