@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gavel_core::{
-    Epoch, Settings,
+    Epoch, KeyId, Settings,
     state::{Batch, Command},
 };
 
@@ -16,7 +16,7 @@ const KINDS_OF_DUE_WORK: usize = 7;
 /// What the state may hold besides open work: its roster, epochs, shards, workers and counters.
 const FIXED_BYTES: usize = 8 << 10;
 /// The digest of a recently finished key, or a verdict on a doubt.
-const BYTES_PER_FINISHED_KEY: usize = 18;
+const BYTES_PER_FINISHED_KEY: usize = KeyId::BYTES + 2;
 /// An inventory of this many parts is counted as big.
 const BIG_INVENTORY_PARTS: usize = 40;
 /// The name under which the entries that used up a budget of one step are counted.
