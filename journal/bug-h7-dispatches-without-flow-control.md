@@ -1,0 +1,26 @@
+# H7: dispatches had no flow control
+
+## How it showed
+
+A worker that was given 300 jobs of 1 MiB never started one. One that downloaded 80 over 100 Mbit/s lost them all. After a follower's death, a gateway whose workers ran 160 such jobs changed its home 21 times in 20 s.
+
+## Cause
+
+All of a worker's dispatches were sent at once, and again after each claim. They overflowed the gateway's buffer, stopped it reading the worker's heartbeats, and queued ahead of the link's acknowledgements.
+
+## Fix
+
+- Dispatches are read from the state a page at a time, as deliveries are (`crates/core/src/handler/line.rs`). A page now counts all that was sent since the gateway last asked for more, so work that trickles in is paged too.
+- A dispatch can now end before it is sent. The worker would see a gap, so its session is announced again first.
+- A page for each of hundreds of workers would still delay the link. So a link is sent 512 KiB of work, and one item more, between two of its pings, and its participants take turns.
+- A claim says through which number the worker has its dispatches, and those are not sent again.
+- A gateway never stops reading a stream that has a participant.
+
+## Test
+
+The tests of pages, pings, resuming and gaps in `crates/core/src/handler/tests.rs`; `a_participants_stream_is_read_however_much_is_waiting_for_it` in `crates/gateway/src/streams.rs`; and `test_a_move_brings_only_the_payloads_that_the_worker_lacks` in the conformance suite.
+Each was seen to fail with its part of the fix taken out. The three original cases hold: 300 jobs of 300 start, none of 80 is lost, and the gateway changes its home once with no write failing.
+
+## Cost
+
+A participant waits one round trip between its gateway and the replica after each 256 KiB. The effect on throughput was not measured. A new field in the protocol.
