@@ -40,6 +40,7 @@ def test_a_repeated_dispatch_starts_nothing(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
 ) -> None:
     proxy.on_reply = lambda stream, reply: [reply] * (2 if reply.HasField("assignments") else 1)
+
     def ask_for_everything(stream: Stream, request: pb.Request) -> bool:
         if request.HasField("open_worker"):
             request.open_worker.received = 0
