@@ -18,13 +18,18 @@ from pathlib import Path
 
 from . import plan
 from .check import verdict
+from .incidents import INCIDENTS
+from .incidents.rig import run, sdks
 from .record import credentials, fences, local, postgres
 from .record.gateway_machine import GatewayMachine
 from .record.machine import Machine
 
 ROOT = Path(__file__).parents[1]
 ROUTES = ["standalone", "embedded"]
+NAMES = [*plan.SCENARIOS, "fences", "incidents"]
 BY_SEVERITY = [0, 3, 2, 1]
+# Each has a core to itself.
+MOST_INCIDENTS_AT_ONCE = 12
 VERDICTS = [
     "no check found a broken promise",
     "A SAFETY PROMISE WAS BROKEN",
@@ -80,8 +85,15 @@ def _parser():
     parser = argparse.ArgumentParser(prog="promises/run", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
 
-    every = commands.add_parser("all", parents=[load], help="record and check every scenario on this machine, as root")
-    every.add_argument("--only", nargs="+", choices=[*plan.SCENARIOS, "fences"], default=[*plan.SCENARIOS, "fences"])
+    agents = argparse.ArgumentParser(add_help=False, parents=[load])
+    agents.add_argument("--sdks", type=_path, default=ROOT, help="the checkout whose Go and Python SDKs incidents use")
+
+    every = commands.add_parser(
+        "all", parents=[agents], help="record and check every scenario on this machine, as root"
+    )
+    every.add_argument(
+        "--only", nargs="+", choices=[*NAMES, *INCIDENTS], default=NAMES, metavar="NAME", help="of %(choices)s"
+    )
     every.add_argument("--through", nargs="+", choices=ROUTES, default=ROUTES, help="which gateways the programs use")
     every.add_argument("--machines", type=int, default=6)
     every.add_argument("--out", type=_path, help="a new folder for the records; by default, a temporary one")
@@ -100,6 +112,12 @@ def _parser():
     machine.add_argument("--credentials", type=_path, help="use TLS and tokens, from a copy of what `credentials` made")
     machine.add_argument("--postgres", action="store_true", help="machine 0 also runs two PostgreSQL shards")
 
+    incident = commands.add_parser("incident", parents=[agents], help="used by `all`, within new namespaces")
+    incident.add_argument("name", choices=INCIDENTS, metavar="NAME")
+    incident.add_argument("--data", type=_path, required=True)
+    incident.add_argument("--out", type=_path, required=True)
+    incident.set_defaults(scenario="incidents", index=0, addresses=[], credentials=None, postgres=False)
+
     for name, help_ in {"credentials": "make certificates and tokens", "fences": "record the fences' trials"}.items():
         commands.add_parser(name, parents=[pool], help=help_).add_argument("folder", type=_path)
     check = commands.add_parser("check", help="check the record of one run")
@@ -113,6 +131,11 @@ def _record(options, name, route):
     arguments = ["--gavel", options.gavel, "--gateways", str(gateways)]
     if name == "fences":
         return subprocess.run([*local.RUN, "fences", folder / "record", *arguments])
+    if name in INCIDENTS:
+        arguments = ["--gavel", options.gavel, "--gateways", str(plan.GATEWAYS if gateways else 0)]
+        arguments += ["--sdks", options.sdks, "--seed", str(options.seed)]
+        arguments += ["--data", folder / "data", "--out", folder / "record"]
+        return subprocess.run([*local.UNSHARE, *local.RUN, "incident", name, *arguments])
     arguments += ["--scenario", name, "--seed", str(options.seed), "--rate", str(options.rate)]
     arguments += ["--packets", str(options.packets)]
     arguments += ["--postgres"] if postgres.programs() else []
@@ -135,6 +158,13 @@ def _all(options):
         f"recording to {options.out}" + ("" if postgres.programs() else ", without PostgreSQL, which is not installed"),
         flush=True,
     )
+
+    incidents = [name for name in INCIDENTS if name in options.only or "incidents" in options.only]
+    if incidents:
+        if not options.gavel.with_name("conformance-agent").is_file():
+            print(f"incidents need `conformance-agent` beside {options.gavel}: cargo builds it", file=sys.stderr)
+            return 2
+        sdks.build(options.sdks)
 
     failures = []
 
@@ -160,6 +190,8 @@ def _all(options):
     light = ["faults", "fences"], ["members", "restore", "overload"]
     with ThreadPoolExecutor() as pool:
         lanes = list(pool.map(lane, [runs(names, [route]) for names in light for route in options.through]))
+    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MOST_INCIDENTS_AT_ONCE)) as pool:
+        lanes += pool.map(lane, [[(name, route)] for name in incidents for route in options.through])
     lanes.append(lane(runs(["crowd"], options.through)))
     worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index)
     print(*sorted(failures), VERDICTS[worst], sep="\n")
@@ -187,12 +219,16 @@ def main():
     if not options.gavel:
         options.gavel = _path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug/gavel"
         if options.command == "all":
-            subprocess.run(["cargo", "build", "--locked", "-p", "gavel"], cwd=ROOT, check=True)
+            subprocess.run(["cargo", "build", "--locked", "--workspace", "--bins"], cwd=ROOT, check=True)
     if not options.gavel.is_file():
         print(f"there is no {options.gavel}: build it, or give --gavel", file=sys.stderr)
         return 2
     if options.command == "all":
         return _all(options)
+    if options.command == "incident":
+        asyncio.new_event_loop().run_until_complete(run.record(INCIDENTS[options.name], options))
+        # This is the first process of its namespace, so its end is that of every node.
+        os._exit(0)
     options.gateways = _gateway_count(options, options.scenario if options.command == "machine" else None)
     if options.command == "machine" and len(options.addresses) - options.gateways < len(plan.FOUNDERS) + (
         options.scenario == "crowd"

@@ -12,9 +12,9 @@ from .history import FINISHED, REFUSALS, SKEW_S, History, grouped
 FORGERIES = []
 
 
-def forges(check):
+def forges(check, forgeries=FORGERIES):
     def register(forgery):
-        FORGERIES.append((check, forgery))
+        forgeries.append((check, forgery))
         return forgery
 
     return register
@@ -408,11 +408,11 @@ def _forged(events, edits):
             yield event | changes if changes else event
 
 
-def examine(events, breaches):
+def examine(events, forgeries, breaches):
     """Yields the name of each forgery that this record has the material for, and whether its check caught it."""
     events = _sample(events)
     history = History(events)
-    for check, forgery in FORGERIES:
+    for check, forgery in forgeries:
         if edits := next(filter(None, forgery(history)), None):
             yield (
                 forgery.__name__,

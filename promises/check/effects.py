@@ -178,7 +178,7 @@ def a_forgetful_shard_stops_and_nothing_else_does(history, expect):
             expect(exits and exits[0]["code"] == 1, "not quarantined", fault)
 
 
-def _trials(promise, name):
+def trials_of(promise, name):
     def check(history, expect):
         for trial in history.events["trial"]:
             if trial["promise"] == promise:
@@ -189,13 +189,13 @@ def _trials(promise, name):
 
 
 TRIALS = {
-    "fences": _trials("fences", "participants_reject_old_epochs_and_repeats"),
-    "relaying": _trials("relaying", "a_gateway_keeps_the_rules_for_relaying"),
-    "leases": _trials("leases", "only_a_heartbeat_renews_a_lease"),
-    "privileges": _trials("privileges", "replicas_and_gateways_need_no_privilege"),
-    "leftovers": _trials("leftovers", "nothing_stays_prepared"),
-    "errors": _trials("errors", "bad_requests_get_their_codes"),
-    "roles": _trials("roles", "tokens_allow_only_their_roles"),
+    "fences": trials_of("fences", "participants_reject_old_epochs_and_repeats"),
+    "relaying": trials_of("relaying", "a_gateway_keeps_the_rules_for_relaying"),
+    "leases": trials_of("leases", "only_a_heartbeat_renews_a_lease"),
+    "privileges": trials_of("privileges", "replicas_and_gateways_need_no_privilege"),
+    "leftovers": trials_of("leftovers", "nothing_stays_prepared"),
+    "errors": trials_of("errors", "bad_requests_get_their_codes"),
+    "roles": trials_of("roles", "tokens_allow_only_their_roles"),
 }
 CHECKS = [
     transactions_apply_once_everywhere_or_nowhere,

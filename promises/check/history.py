@@ -34,9 +34,9 @@ def grouped(events, *fields):
 class Key:
     """All that was seen of one transaction or job."""
 
-    def __init__(self, work, calls, stock, starts):
+    def __init__(self, work, calls, stock, starts, retention_s):
         self.work, self.name, self.stock, self.starts = work, work["key"], stock, starts
-        self.is_job = work["noun"] == "job"
+        self.is_job, self.retention_s = work["noun"] == "job", retention_s
         # Set if it was not known to have finished when a backup began that was later restored.
         self.shaken = False
         # When a restore ended that it was made before. That refuses the timed keys which it does not know.
@@ -71,7 +71,7 @@ class Key:
 
     def may_be_forgotten(self, moment):
         open_at = [call["began"] for call in self.answers if call["state"] not in FINISHED]
-        return self.time is not None and moment + SKEW_S > max([self.time, *open_at]) + plan.KEY_RETENTION_S
+        return self.time is not None and moment + SKEW_S > max([self.time, *open_at]) + self.retention_s
 
 
 class History:
@@ -85,7 +85,9 @@ class History:
                 self.run["scenario"], self.run["seed"], self.run["machines"], self.run["gateways"]
             )
         calls, stock, starts = (grouped(self.events[kind], "key") for kind in ("call", "stock", "start"))
-        self.keys = {w["key"]: Key(w, calls[w["key"]], stock[w["key"]], starts[w["key"]]) for w in self.events["work"]}
+        retention_s = next((each["key_retention_s"] for each in self.events["settings"]), plan.KEY_RETENTION_S)
+        works = {work["key"]: work for work in self.events["work"]}
+        self.keys = {key: Key(work, calls[key], stock[key], starts[key], retention_s) for key, work in works.items()}
         self.transactions = [key for key in self.keys.values() if not key.is_job]
         self.jobs = [key for key in self.keys.values() if key.is_job]
         self.dumped = {event["shard"] for event in self.events["dumped"]}

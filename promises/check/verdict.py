@@ -6,7 +6,7 @@ from collections import Counter
 from statistics import fmean, median
 
 from ..plan import FOUNDERS
-from . import crowd, doctor, effects, keys, timing
+from . import crowd, doctor, effects, incidents, keys, timing
 from .history import History, grouped, read
 
 SHOWN = 3
@@ -15,7 +15,7 @@ FAILED = "checks that failed:"
 LASTING_FAULTS = "kill", "pause", "cut", "unlink", "power"
 
 
-def _run(check, history):
+def run_check(check, history):
     """How many things the check examined, and the breaches."""
     examined, breaches = 0, []
 
@@ -157,6 +157,29 @@ def _describe_crowd(history):
     yield "the crowd's longest gap", f"{gap:.2f} s, at '{step}'"
 
 
+def _describe_incident(history):
+    waits = (incidents.wait_with_a_majority(history, call) for call in incidents.owed_calls(history))
+    stall_s = max((load["stall_s"] for load in history.events["load"]), default=0)
+    return (
+        f"{len(history.keys):,} keys, {len(history.events['call']):,} calls; "
+        f"longest wait for a save {max(waits, default=0):.2f} s; longest stall of the recorder {stall_s:.2f} s"
+    )
+
+
+def groups():
+    return {
+        "record": [
+            the_record_is_whole,
+            every_fault_was_as_planned,
+            every_kind_of_refusal_was_given,
+            crowd.the_crowd_was_short_of_packets,
+            crowd.the_crowd_waited,
+        ],
+        "safety": keys.CHECKS + effects.CHECKS + [crowd.greetings_are_in_due_form],
+        "timing": timing.CHECKS + crowd.CHECKS,
+    }
+
+
 def judge(folders):
     # Nothing here is garbage, and looking for some is slow.
     gc.disable()
@@ -174,24 +197,20 @@ def judge(folders):
         print(f"found the records of {len(runs)} runs; give the folders of one")
         return 2
     history = History(events)
-    print("== {}, seed {}, {} machines, {} standalone gateways, TLS and tokens: {}".format(*runs.pop()))
+    incident = history.run.get("incident")
+    if incident:
+        print(f"== {incident}, seed {history.run['seed']}, {len(history.gateways)} standalone gateways")
+        print(_describe_incident(history))
+    else:
+        print("== {}, seed {}, {} machines, {} standalone gateways, TLS and tokens: {}".format(*runs.pop()))
     for label, text in _describe(history) if history.steps else []:
         print(f"{label}: {text}")
     found = {}
-    for group, checks in {
-        "record": [
-            the_record_is_whole,
-            every_fault_was_as_planned,
-            every_kind_of_refusal_was_given,
-            crowd.the_crowd_was_short_of_packets,
-            crowd.the_crowd_waited,
-        ],
-        "safety": keys.CHECKS + effects.CHECKS + [crowd.greetings_are_in_due_form],
-        "timing": timing.CHECKS + crowd.CHECKS,
-    }.items():
+    for group, checks in (incidents.GROUPS if incident else groups()).items():
         for check in checks:
-            examined, breaches = _run(check, history)
-            if examined:
+            examined, breaches = run_check(check, history)
+            # There are many incidents, so they list only what failed.
+            if breaches or (examined and not incident):
                 print(
                     f"{group}  {f'{len(breaches):,} BROKEN' if breaches else 'ok':>12} of {examined:<9,} {check.__name__.replace('_', ' ')}"
                 )
@@ -199,7 +218,8 @@ def judge(folders):
                 print(f"    {breach['what']}: {json.dumps(breach['evidence'])[:1200]}")
             if breaches:
                 found.setdefault(group, {})[check.__name__] = breaches
-    forgeries = list(doctor.examine(events, lambda check, history: _run(check, history)[1]))
+    planted = incidents.FORGERIES if incident else doctor.FORGERIES
+    forgeries = list(doctor.examine(events, planted, lambda check, history: run_check(check, history)[1]))
     missed = [name for name, caught in forgeries if not caught]
     print(f"doctored records: {len(forgeries) - len(missed)} of {len(forgeries)} caught", *missed, sep="; MISSED ")
     if found:

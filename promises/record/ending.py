@@ -16,14 +16,15 @@ async def each(items, action, at_once):
     await asyncio.gather(*(lane() for _ in range(at_once)))
 
 
-async def drain(site, client, members):
-    deadline = time.time() + DRAIN_S
-    while time.time() < deadline:
-        statuses = await asyncio.gather(*(client.look(name, "/v1/status") for name in members))
-        if all(s and not s["unavailable"] and s["open_transactions"] + s["open_jobs"] == 0 for s in statuses):
-            break
+async def drain(site, client, members, patience_s=DRAIN_S):
+    """Gives whether every replica came to rest."""
+    deadline, is_drained = time.time() + patience_s, False
+    while not is_drained and time.time() < deadline:
         await asyncio.sleep(0.3)
+        statuses = await asyncio.gather(*(client.look(name, "/v1/status") for name in members))
+        is_drained = all(s and not s["unavailable"] and s["open_transactions"] + s["open_jobs"] == 0 for s in statuses)
     site.note("drained", statuses=dict(zip(members, statuses, strict=True)))
+    return is_drained
 
 
 async def repeat_keys(load):

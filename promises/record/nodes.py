@@ -64,17 +64,17 @@ def replica(site, name):
     # Small, so that a short run sees keys expire and snapshots made.
     node.argv += ["--key-retention", f"{KEY_RETENTION_S}s", "--snapshot-every-mib", 1, "--log-mib", 2]
     node.argv += ["--shard-backlog", 100, "--backlog-mib", 1] if site.options.scenario == "overload" else []
-    node.argv = [*UNPRIVILEGED, *node.argv, *_security(site, name)]
+    node.argv = [*UNPRIVILEGED, *node.argv, *security(site, name)]
     return node
 
 
-def _security(site, name):
+def security(site, name):
     return ["--certs", site.credentials / name] if site.credentials else ["--insecure"]
 
 
-def gateway(site, name):
+def gateway(site, name, replicas=FOUNDERS):
     argv = [site.options.gavel, "gateway", "--name", name, "--cluster", CLUSTER, "--listen", site.listen(name)]
-    argv += ["--replicas", ",".join(map(site.listen, FOUNDERS)), *_security(site, name)]
+    argv += ["--replicas", ",".join(map(site.listen, replicas)), *security(site, name)]
     argv += ["--token-file", site.credentials / "gateway.token"] if site.credentials else []
     return Node(site, name, [*UNPRIVILEGED, *argv])
 

@@ -37,10 +37,10 @@ def programs():
 
 
 class Server(Node):
-    def __init__(self, site):
-        argv = [programs() / "postgres", "-D", site.disk / "postgres-0", "-k", site.disk / "postgres-0"]
+    def __init__(self, site, name="postgres-0"):
+        argv = [programs() / "postgres", "-D", site.disk / name, "-k", site.disk / name]
         argv += ["-c", "listen_addresses=", "-c", "max_prepared_transactions=1000"]
-        super().__init__(site, "postgres-0", argv, user="postgres", cwd="/")
+        super().__init__(site, name, argv, user="postgres", cwd="/")
 
     async def create(self):
         """Starts the server, and gives its adapters."""
@@ -48,10 +48,27 @@ class Server(Node):
         shutil.chown(self.data, "postgres")
         await command(programs() / "initdb", "--no-sync", "-A", "trust", "-D", self.data, **self.options)
         await command("sync", "-f", self.data)
+        await self.serve()
+        return [await self._adapter(shard) for shard in self.site.postgres_shards]
+
+    async def follow(self, primary):
+        """Starts the server as a standby."""
+        self.data.mkdir(0o700)
+        shutil.chown(self.data, "postgres")
+        argv = [programs() / "pg_basebackup", "-D", self.data, "-h", primary.data, "-R", "-c", "fast", "--no-sync"]
+        await command(*argv, **self.options)
+        # The primary's socket is in its data folder, so its lock was copied too.
+        (self.data / ".s.PGSQL.5432.lock").unlink()
+        await self.serve()
+
+    async def serve(self):
         await self.start()
         while (await command(programs() / "pg_isready", "-h", self.data, check=False))[0] and self.running:
             await asyncio.sleep(0.2)
-        return [await self._adapter(shard) for shard in self.site.postgres_shards]
+
+    async def configure(self, **settings):
+        changes = "".join(f"ALTER SYSTEM SET {name} = '{value}';" for name, value in settings.items())
+        await self.sql("postgres", f"{changes} SELECT pg_reload_conf(), pg_sleep(0.2)")
 
     async def kill(self):
         if self.running:

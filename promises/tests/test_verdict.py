@@ -7,7 +7,7 @@ from pathlib import Path
 from unittest import mock
 
 from .. import plan
-from ..check import crowd, doctor, verdict
+from ..check import crowd, doctor, keys, verdict
 from ..check.history import History
 
 LOAD_S = 60
@@ -66,3 +66,22 @@ class Forgeries(unittest.TestCase):
     def test_a_key_that_was_never_read_back_is_passed_over(self):
         work = event("work", noun="transaction", key="k1")
         self.assertEqual(list(doctor.a_stale_read(History(record("faults", [1], work)))), [])
+
+
+class FinalReads(unittest.TestCase):
+    """Replicas disagree both when a request arrives amid the final reads and when work is lost. The order tells which."""
+
+    def alarms(self, *codes):
+        work = event("work", noun="transaction", key="k1")
+        reads = [call("k1", 2 + n, verb="get", code=code, final=True) for n, code in enumerate(codes)]
+        for read in reads:
+            read["state"] = "committed" if read["code"] == "ok" else None
+        history = History(record("faults", [], work, call("k1", 1, code="unanswered"), *reads))
+        checks = keys.saved_work_is_never_lost, keys.replicas_converge
+        return [check for check in checks if verdict.run_check(check, history)[1]]
+
+    def test_a_late_request_fails_the_run_and_is_not_called_a_loss(self):
+        self.assertEqual(self.alarms("not_found", "ok"), [keys.replicas_converge])
+
+    def test_a_loss_is_called_one(self):
+        self.assertIn(keys.saved_work_is_never_lost, self.alarms("ok", "not_found"))

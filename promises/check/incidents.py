@@ -1,0 +1,170 @@
+"""The checks of an incident's record, and the forgeries that prove those which no other scenario has.
+
+A call here is an SDK's, with all of its own retries, so the checks of single tries do not apply.
+"""
+
+from . import doctor, effects, keys
+from .history import REFUSALS
+from .timing import RESUME_S
+
+# What a deadline may be overrun by, for the answer to pass through two processes.
+DEADLINE_SLACK_S = 1
+FORGERIES = []
+
+
+def forges(check):
+    return doctor.forges(check, FORGERIES)
+
+
+def the_incident_went_as_planned(history, expect):
+    """Silence must not pass for success."""
+    for mishap in history.events["mishap"]:
+        expect(False, "it was cut short", mishap["what"])
+    expect(history.events["done"], "the recorder did not finish")
+    for done in history.events["done"]:
+        for key in history.keys.values():
+            heard = {call["endpoint"] for call in key.finals} == set(done["members"])
+            expect(heard and None not in history.counts(key).values(), "not read back from everywhere", key.name)
+    for drained in history.events["drained"]:
+        expect(
+            history.events["audit"],
+            "the replicas never came to rest, so their digests were not compared",
+            drained["at"],
+        )
+    served = {call["via"] for call in owed_calls(history) if call["code"] == "ok"}
+    expect(len(served) == 3, "only these SDKs ever saved anything", sorted(served))
+
+
+def no_node_stops_by_itself(history, expect):
+    for exit_ in history.events["exit"]:
+        expect(exit_["expected"], "it stopped", exit_)
+
+
+def may_have_been_cancelled(job):
+    """An answer of `not_found` speaks for every earlier cancellation too: a later submission is not affected."""
+    codes = [call["code"] for call in job.calls if call["verb"] == "cancel"]
+    while "not_found" in codes:
+        codes.pop(0)
+    return any(code not in REFUSALS for code in codes)
+
+
+def a_job_ends_for_a_reason(history, expect):
+    for job in history.jobs:
+        if job.outcome == "succeeded":
+            has_run = any(start["attempt"] == job.last["attempts"] for start in job.starts)
+            expect(has_run, "succeeded, and never ran", job.last)
+        elif job.outcome == "cancelled":
+            expect(may_have_been_cancelled(job), "cancelled, by a call that was said to do nothing", *job.calls[:5])
+
+
+def healthy_workers_keep_their_jobs(history, expect):
+    for job in history.jobs:
+        if job.last and not job.work["may_fail"]:
+            is_kept = job.outcome in ("succeeded", "cancelled") and job.last["attempts"] <= 1
+            expect(is_kept, "lost, or run again", job.work, job.last)
+
+
+def owed_calls(history):
+    """The load's new keys, which nothing but an outage gives cause to refuse."""
+    return [call for call in history.events["call"] if call.get("owed")]
+
+
+def wait_with_a_majority(history, call):
+    ends = [outage["at"] for outage in history.events["outage"] if outage["began"] < call["at"]]
+    return call["at"] - max([call["began"], *ends])
+
+
+def each_sdk_is_served_within_5_s(history, expect):
+    for call in owed_calls(history):
+        if (seconds := wait_with_a_majority(history, call)) > 0:
+            expect(seconds <= RESUME_S and call["code"] == "ok", f"{call['code']} after {seconds:.1f} s", call)
+
+
+def each_call_ends_by_its_deadline(history, expect):
+    for call in history.events["call"]:
+        if "deadline_s" in call:
+            expect(call["at"] - call["began"] <= call["deadline_s"] + DEADLINE_SLACK_S, "it went on", call)
+
+
+SAFETY_TRIALS = {
+    "backups": "the_last_good_backup_stays_good",
+    "repair": "a_damaged_replica_is_rebuilt",
+    "restores": "a_restore_works_and_repeats_nothing",
+    "retention": "keys_are_kept_as_long_as_promised",
+    "revocation": "a_revoked_token_can_do_nothing",
+    "sameness": "another_request_is_not_a_repeat",
+}
+TIMING_TRIALS = {"deadlines": "deadlines_end_while_work_is_saved", "payloads": "the_largest_payload_gets_through"}
+TRIALS = {promise: effects.trials_of(promise, name) for promise, name in (SAFETY_TRIALS | TIMING_TRIALS).items()}
+
+SHARED_CHECKS = [
+    keys.saved_work_is_never_lost,
+    keys.each_key_has_one_outcome,
+    keys.reads_never_go_back,
+    keys.a_repeat_is_a_duplicate,
+    keys.a_refusal_has_no_effect,
+    keys.a_cancellation_is_final,
+    keys.replicas_converge,
+    keys.all_work_finishes,
+    effects.transactions_apply_once_everywhere_or_nowhere,
+    effects.attempts_start_once_with_rising_tokens,
+    effects.no_job_starts_before_its_delay,
+]
+GROUPS = {
+    "record": [the_incident_went_as_planned],
+    "safety": [*SHARED_CHECKS, a_job_ends_for_a_reason, no_node_stops_by_itself, *map(TRIALS.get, SAFETY_TRIALS)],
+    "timing": [
+        each_sdk_is_served_within_5_s,
+        each_call_ends_by_its_deadline,
+        healthy_workers_keep_their_jobs,
+        *map(TRIALS.get, TIMING_TRIALS),
+    ],
+}
+FORGERIES += [(check, forgery) for check, forgery in doctor.FORGERIES if check in SHARED_CHECKS]
+
+
+def _ran_once(h):
+    return (job for job in h.jobs if job.outcome == "succeeded" and job.last["attempts"] == len(job.starts) == 1)
+
+
+@forges(no_node_stops_by_itself)
+def a_replica_crashes(h):
+    yield [(h.run, {"again": True, "kind": "exit", "node": "replica-0", "expected": False})]
+
+
+@forges(a_job_ends_for_a_reason)
+def a_job_succeeds_without_running(h):
+    return ([(job.starts[0], None)] for job in _ran_once(h))
+
+
+@forges(a_job_ends_for_a_reason)
+def a_cancellation_that_found_nothing_takes_effect(h):
+    for job in _ran_once(h):
+        if not may_have_been_cancelled(job):
+            cancel = {"again": True, "verb": "cancel", "code": "not_found", "at": job.work["at"]}
+            yield [*((call, {"state": "cancelled"}) for call in job.answers[1:]), (job.answers[0], cancel)]
+
+
+@forges(healthy_workers_keep_their_jobs)
+def a_healthy_worker_loses_its_lease(h):
+    return ([(job.last, {"state": "lost"})] for job in _ran_once(h) if not job.work["may_fail"])
+
+
+@forges(each_sdk_is_served_within_5_s)
+def one_client_waits(h):
+    for call in owed_calls(h):
+        if call["code"] == "ok" and 0 < wait_with_a_majority(h, call) <= RESUME_S:
+            yield [(call, {"began": call["began"] - RESUME_S})]
+
+
+@forges(each_call_ends_by_its_deadline)
+def a_call_outlives_its_deadline(h):
+    return ([(call, {"deadline_s": -2 * DEADLINE_SLACK_S})] for call in owed_calls(h) if call["code"] == "ok")
+
+
+for _promise, _check in TRIALS.items():
+
+    @forges(_check)
+    def a_trial_goes_wrong(h, promise=_promise):
+        sound = (each for each in h.events["trial"] if each["promise"] == promise and each["got"] in each["wanted"])
+        return ([(trial, {"got": "something else"})] for trial in sound)

@@ -1,0 +1,183 @@
+"""Shards and workers that forget, fail over, die unseen, or lose their tokens."""
+
+import asyncio
+import json
+import shutil
+import time
+
+from ..plan import POSTGRES_SHARDS
+from ..record import ending, postgres
+from ..record.site import command
+from .rig.scene import need
+from .rig.sdks import SDKS
+
+CANCEL_WAITS = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+
+
+async def shard_accepts_its_loss(cluster, load):
+    """It has lost a yes, for a transaction that still waits for another shard. That one must not commit alone."""
+    leader, *_ = await cluster.found(3)
+    await load.start()
+    names = "shard-2", "shard-3"
+    forgetful, away = map(load.shard, names)
+    await cluster.start(*names)
+    await load.await_shards(*names)
+    await cluster.kill(*names)
+    old = shutil.copytree(forgetful.data, cluster.site.disk / "old")
+    await forgetful.start()
+    work = load.transaction(names)
+    await load.call("submit", work)
+
+    async def has_voted():
+        seen = await cluster.client.look(leader, f"/v1/transactions/{work.key}")
+        return seen and seen["parts"][0]["vote"] == "yes"
+
+    await need("the vote", has_voted)
+    await forgetful.kill()
+    shutil.rmtree(forgetful.data)
+    old.rename(forgetful.data)
+    forgetful.may_exit = True
+    await forgetful.start()
+    await need("the shard to be turned away", lambda: not forgetful.running)
+    await load.shard(forgetful.name, "--accept-data-loss").start()
+    await load.await_shards(forgetful.name)
+    await asyncio.sleep(1)
+    await away.start()
+    await load.await_end(work)
+
+
+async def _start_postgres(cluster, load):
+    await cluster.found(3)
+    await load.start()
+    cluster.site.postgres_shards = POSTGRES_SHARDS
+    server = postgres.Server(cluster.site)
+    for adapter in await server.create():
+        await adapter.start()
+    await load.await_shards(*POSTGRES_SHARDS)
+    return server
+
+
+def _on_each_mode(load, count):
+    return [load.transaction([shard, "shard-0"]) for _ in range(count) for shard in POSTGRES_SHARDS]
+
+
+async def _read_rows(cluster, load, server, works):
+    """Once those transactions, and a new one in each mode, have ended."""
+    fresh = _on_each_mode(load, 1)
+    await asyncio.gather(*(load.call("submit", work, "applied", deadline_s=10) for work in fresh))
+    await asyncio.gather(*(load.await_end(work, deadline_s=10) for work in works))
+    for shard in POSTGRES_SHARDS:
+        ending.note_stock(cluster.site, shard, await server.stock(shard))
+
+
+async def postgres_is_reloaded(cluster, load):
+    """It stops syncing commits under a running adapter, and then crashes."""
+    server = await _start_postgres(cluster, load)
+    await asyncio.gather(*(load.call("submit", work, "applied") for work in _on_each_mode(load, 8)))
+    await server.configure(synchronous_commit="off", wal_writer_delay="10s")
+    # A prepared transaction would sync what came before it, so those in the other mode are last.
+    works = sorted(_on_each_mode(load, 10), key=lambda work: work.body["parts"][0]["shard"])
+    for work in works:
+        await load.call("submit", work, "applied")
+    await server.kill()
+    await server.serve()
+    await _read_rows(cluster, load, server, works)
+
+
+async def postgres_fails_over(cluster, load):
+    """The synchronous standby is away, somebody cancels the statements that wait for it, and then it takes over."""
+    primary = await _start_postgres(cluster, load)
+    standby = postgres.Server(cluster.site, "postgres-1")
+    await standby.follow(primary)
+    await primary.configure(synchronous_standby_names="*")
+
+    async def is_synchronous():
+        return await primary.sql("postgres", "SELECT sync_state FROM pg_stat_replication") == [["sync"]]
+
+    await need("a synchronous standby", is_synchronous)
+    await asyncio.gather(*(load.call("submit", work, "applied") for work in _on_each_mode(load, 2)))
+    await standby.kill()
+    works = _on_each_mode(load, 5)
+    await asyncio.gather(*(load.call("submit", work) for work in works))
+    deadline = time.time() + 4
+    while time.time() < deadline:
+        await primary.sql("postgres", CANCEL_WAITS)
+        await asyncio.sleep(0.05)
+    await primary.kill()
+    await standby.serve()
+    await standby.sql("postgres", "SELECT pg_promote()")
+    # It takes the primary's address, which here is its folder.
+    await standby.kill()
+    shutil.rmtree(primary.data)
+    standby.data.rename(primary.data)
+    await primary.serve()
+    await _read_rows(cluster, load, primary, works)
+
+
+async def worker_dies_in_an_outage(cluster, load):
+    """Its gateway sees the connection close. Later jobs must all go to the worker that stays."""
+    a, _, c, d, _ = names = await cluster.found()
+    await load.start()
+    gone, stays = [await load.worker(sdk, "shared", given=[cluster.door], fixed=True) for sdk in ("rust", "go")]
+    while not (gone.started and stays.started):
+        await asyncio.gather(*(load.call("submit", load.job("shared"), "finished") for _ in range(20)))
+    with cluster.site.outage():
+        await cluster.kill(a, c, d)
+        await asyncio.sleep(1.5)
+        await gone.kill()
+        await asyncio.sleep(0.5)
+        await cluster.start(a, c, d)
+    await cluster.await_ready(*names)
+    await asyncio.sleep(1)
+    await asyncio.gather(*(load.call("submit", load.job("shared", at_most_once=True)) for _ in range(40)))
+
+
+async def tokens_are_revoked(cluster, load):
+    """Their holders' streams are open, and then the leader changes."""
+    site = cluster.site
+    cluster.secure()
+    leader, *_ = await cluster.found(3)
+    await load.start()
+    authority, ids = ["--authority", site.credentials, "--json"], []
+    for role, name in ("client", "stolen"), ("worker", "worker-*"), ("shard", "shard-2"):
+        argv = ["token", "create", "--role", role, "--name", name, "--out", site.credentials / f"stolen-{role}.token"]
+        ids.append(json.loads((await command(site.options.gavel, *argv, *authority))[1])["id"])
+
+    clients = [await load.client(sdk, token="stolen-client") for sdk in SDKS]
+    workers = [await load.worker(sdk, f"stolen-{sdk}", token="stolen-worker") for sdk in SDKS]
+    shard = load.shard("shard-2")
+    shard.argv[-1] = site.credentials / "stolen-shard.token"
+    await shard.start()
+    await load.await_shards(shard.name)
+    for client, worker in zip(clients, workers, strict=True):
+        await load.call("submit", load.job(worker.queue), "finished", client)
+    for holder in *workers, shard:
+        holder.may_exit = True
+
+    for id_ in ids:
+        await cluster.insist("token", "revoke", id_)
+    await asyncio.sleep(1)
+    for when in "before", "after":
+        vote = load.transaction([shard.name], declared=False, vote_timeout_ms=1500)
+        jobs = [load.job(worker.queue) for worker in workers]
+        await asyncio.gather(*(load.call("submit", job) for job in jobs))
+        committed = (await load.call("submit", vote, "decided", deadline_s=4)).get("state") == "committed"
+        site.trial("revocation", f"a revoked shard votes {when} a failover", committed, False)
+        for client, worker, job in zip(clients, workers, jobs, strict=True):
+            code = (await load.call("submit", load.job(), client=client, deadline_s=4))["code"]
+            site.trial("revocation", f"{client.name} submits {when} a failover", code, "unauthenticated")
+            site.trial("revocation", f"{worker.name} works {when} a failover", job.key in worker.started, False)
+            await load.call("cancel", job)
+        await cluster.kill(leader)
+        await cluster.start(leader)
+    # With a sound token, the shard takes the decisions that it is owed.
+    await shard.kill()
+    await load.shard(shard.name).start()
+
+
+INCIDENTS = [
+    shard_accepts_its_loss,
+    *([postgres_is_reloaded, postgres_fails_over] if postgres.programs() else []),
+    worker_dies_in_an_outage,
+    tokens_are_revoked,
+]

@@ -1,0 +1,200 @@
+"""An incident's replicas and gateways, and what can be done to them."""
+
+import asyncio
+import shutil
+import signal
+from contextlib import contextmanager
+from pathlib import Path
+
+from ...plan import FOUNDERS, REPLICAS
+from ...record import credentials, nodes
+from ...record.client import Client
+from ...record.site import CLUSTER, command
+from . import network
+from .scene import DAY_S, need, until
+
+HUNG_MS = 10**9
+# Gateways take this long to list each other, and programs learn addresses from those lists.
+LISTING_S = 1.5
+
+
+class Replica(nodes.Node):
+    """Its `data`, `witness`, `peers` and `clock_s` can be changed between starts."""
+
+    def __init__(self, cluster, name):
+        super().__init__(cluster.site, name, [])
+        self.cluster, self.peers, self.clock_s = cluster, None, 0
+        self.sync_delay = self.site.data / f"{name}.sync-delay"
+
+    async def start(self):
+        site, cluster = self.site, self.cluster
+        self.argv = [*network.enter(self.name), *cluster.shimmed(self.clock_s), f"SYNC_DELAY_FILE={self.sync_delay}"]
+        self.argv += [site.options.gavel, "server", "--name", self.name, "--cluster", CLUSTER, *cluster.flags]
+        self.argv += ["--peers", ",".join(map(site.peer, self.peers or cluster.members))]
+        self.argv += ["--data", self.data, "--witness", self.witness, "--listen", site.listen(self.name)]
+        self.argv += nodes.security(site, self.name)
+        await super().start()
+
+    async def reboot(self):
+        """Leaves it down. What it wrote and did not sync survives: the `faults` scenario is the one that drops that."""
+        await self.kill()
+        self.witness.unlink(missing_ok=True)
+
+    async def wipe(self):
+        await self.reboot()
+        shutil.rmtree(self.data, ignore_errors=True)
+
+    def files(self, folder):
+        return sorted(path for path in (self.data / folder).rglob("*") if path.is_file())
+
+
+class Cluster:
+    """Nodes are named by their names. `cluster[name]` is the process."""
+
+    def __init__(self, site):
+        self.site, self.network, self.client = site, network.Network(), Client(site)
+        self.nodes = {name: Replica(self, name) for name in REPLICAS}
+        self.members, self.flags, self.shim = [], [], site.data / "shim.so"
+
+    def __getitem__(self, name):
+        return self.nodes[name]
+
+    async def prepare(self):
+        self.site.disk.mkdir(parents=True)
+        await self.network.create()
+        await command("cc", "-shared", "-fPIC", "-O1", Path(__file__).with_name("shim.c"), "-o", self.shim, "-ldl")
+
+    def secure(self):
+        """Use TLS and tokens. This comes before anything is started."""
+        site = self.site
+        site.credentials = site.data / "credentials"
+        credentials.make(site.options.gavel, site.credentials, len(site.gateways))
+        self.client = Client(site)
+
+    def shimmed(self, clock_s):
+        return ["env", f"LD_PRELOAD={self.shim}", f"CLOCK_SHIFT_S={clock_s}"]
+
+    def plan(self, count=5, *flags, key_retention_s=DAY_S):
+        """Names the members, in an order that depends on the seed."""
+        self.members = self.site.rng.sample(FOUNDERS, count)
+        self.flags = [*flags, "--key-retention", f"{key_retention_s}s"]
+        self.site.endpoints = self.site.gateways or self.members
+        self.site.note("settings", key_retention_s=key_retention_s)
+        return list(self.members)
+
+    async def found(self, count=5, *flags, **settings):
+        """Starts a new cluster, and gives its members. The first of them leads."""
+        names = self.plan(count, *flags, **settings)
+        await self.format(*names)
+        await self.start(*names)
+        await self.open()
+        return names
+
+    async def format(self, *names, alone=False, check=True):
+        init = [self.site.options.gavel, "cluster", "init", "--cluster", CLUSTER]
+        # Older releases let any directory found a group of one.
+        init += ["--alone"] if alone and "--alone" in (await command(*init, "--help"))[1] else []
+        for name in names:
+            await command(*init, "--data", self[name].data, "--name", name, check=check)
+
+    async def open(self):
+        """Once the replicas serve, has the first of them lead, and starts the gateways."""
+        await self.await_ready(*self.members)
+        await self.lead(self.members[0])
+        for name in self.site.gateways:
+            gateway = self.nodes[name] = nodes.gateway(self.site, name, self.members)
+            gateway.argv = [*network.enter(name), *gateway.argv]
+            await gateway.start()
+        await self.await_ready(*self.site.gateways)
+        await asyncio.sleep(LISTING_S if self.site.gateways else 0)
+
+    @property
+    def door(self):
+        """The endpoint that pinned programs are given: a standalone gateway, or else a replica that did not lead first."""
+        return self.site.endpoints[1]
+
+    async def start(self, *names):
+        await asyncio.gather(*(self[name].start() for name in names))
+
+    async def kill(self, *names):
+        await asyncio.gather(*(self[name].kill() for name in names))
+
+    async def restart_with_clock(self, name, clock_s):
+        await self.kill(name)
+        self[name].clock_s = clock_s
+        await self.start(name)
+        await self.await_ready(name)
+
+    async def replace_disk_if_stopped(self, name):
+        """A replica may refuse a bad disk by stopping. Its operator then gives it an empty one."""
+        if not await until(lambda: self.status(name), 2):
+            await self[name].wipe()
+            await self.start(name)
+
+    @contextmanager
+    def paused(self, *names):
+        for name in names:
+            self[name].signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for name in names:
+                self[name].signal(signal.SIGCONT)
+
+    @contextmanager
+    def slow_disks(self, sync_ms, *names):
+        for name in names:
+            self[name].sync_delay.write_text(str(sync_ms))
+        try:
+            yield
+        finally:
+            for name in names:
+                self[name].sync_delay.unlink()
+
+    async def status(self, name):
+        return await self.client.http[name].get("/v1/status", self.client.admin_token) or {}
+
+    async def home_of(self, endpoint):
+        """The replica that answers for a gateway, standalone or embedded."""
+        return (await need(f"the status of {endpoint}", lambda: self.status(endpoint)))["name"]
+
+    async def are_ready(self, *names):
+        looks = (self.client.http[name].get("/readyz", self.client.admin_token, parse=lambda _: True) for name in names)
+        return all(await asyncio.gather(*looks))
+
+    async def await_ready(self, *names):
+        await need(f"{', '.join(names)} to serve", lambda: self.are_ready(*names))
+
+    def admin_argv(self, *argv, through=None):
+        return [self.site.options.gavel, *argv, "--json", *self.site.reach("admin", through or self.members)]
+
+    async def admin(self, *argv, through=None):
+        """Whether the command succeeded."""
+        code, output = await command(*self.admin_argv(*argv, through=through), check=False)
+        self.site.note("admin", command=" ".join(map(str, argv)), ok=code == 0, output=output[:500])
+        return code == 0
+
+    async def insist(self, *argv):
+        await need(f"`{' '.join(map(str, argv))}` to succeed", lambda: self.admin(*argv, "--timeout", "10s"))
+
+    async def lead(self, name):
+        async def leads():
+            await self.admin("cluster", "lead", name, "--timeout", "2s")
+            return (await self.status(name)).get("role") == "leader"
+
+        await need(f"{name} to lead", leads)
+
+    async def back_up(self):
+        await self.insist("cluster", "backup", self.site.data / "backup")
+
+    async def restore(self, clock_s=0):
+        """Loses every replica, and restores the first on a machine with that clock. Starts none. False if it is refused."""
+        for name in self.members:
+            await self[name].wipe()
+            self[name].clock_s = 0
+        first, site = self[self.members[0]], self.site
+        argv = ["cluster", "restore", site.data / "backup", "--data", first.data, "--witness", first.witness]
+        argv += ["--name", first.name, "--peers", ",".join(map(site.peer, self.members))]
+        code, output = await command(*self.shimmed(clock_s), site.options.gavel, *argv, check=False)
+        site.note("admin", command="cluster restore", ok=code == 0, output=output[:500])
+        return code == 0

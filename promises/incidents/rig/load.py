@@ -1,0 +1,206 @@
+"""An incident's programs: two shards, and a client and a worker on each SDK. They keep working whatever happens."""
+
+import asyncio
+import itertools
+import os
+import time
+from contextlib import asynccontextmanager
+
+from ...record import ending, nodes
+from ...record.load import Work, part, timed_key
+from ...record.site import CLUSTER
+from . import network, sdks
+from .scene import need, until
+from .sdks import SDKS
+
+SHARDS = ["shard-0", "shard-1"]
+KEYS_PER_S, MOST_IN_FLIGHT, DEADLINE_S = 5, 150, 20
+# More than fits in one packet.
+PADDING = "x" * 2000
+LARGEST_PADDING = "x" * ((1 << 20) - 200)
+METHODS = {
+    ("submit", "transaction"): "transact",
+    ("get", "transaction"): "get_transaction",
+    ("submit", "job"): "enqueue",
+    ("get", "job"): "get_job",
+    ("cancel", "job"): "cancel_job",
+}
+# What every SDK and HTTP say alike.
+KEPT = "state", "duplicate", "applied", "attempts"
+
+
+def queue_of(sdk, n=0):
+    """Each of the load's workers has a queue to itself."""
+    return f"worker-{sdk}-{n}"
+
+
+class Load:
+    def __init__(self, cluster):
+        self.cluster, self.site, self.rng = cluster, cluster.site, cluster.site.rng
+        self.serials, self.works, self.saved, self.tasks = itertools.count(), [], [], set()
+        self.clients, self.pacer, self.uses_timed_keys = {}, None, True
+        # A job that names this file runs until it exists.
+        self.gate = self.site.data / "gate"
+
+    async def start(self, pinned=False, workers_each=1):
+        """Pinned clients and workers are given only the cluster's `door`, and learn the other endpoints there."""
+        given = [self.cluster.door] if pinned else None
+        for name in SHARDS:
+            await self.shard(name).start()
+        self.clients = {sdk: await self.client(sdk, given=given) for sdk in SDKS}
+        places = list(itertools.product(SDKS, range(workers_each)))
+        workers = [await self.worker(sdk, queue_of(sdk, n), given=given) for sdk, n in places]
+        await self.await_shards(*SHARDS)
+        # Each worker is in the middle of a job throughout, so that a lease that it loses shows.
+        await asyncio.gather(*(self.hold(worker, at_most_once=True) for worker in workers))
+        self._resume()
+        await asyncio.sleep(1.5)
+
+    async def stop(self):
+        """Begins no more, lets the long jobs end, and waits for the answers that are due."""
+        if self.pacer:
+            self.pacer.cancel()
+        self.gate.touch()
+        await asyncio.gather(*self.tasks)
+
+    @asynccontextmanager
+    async def at_rest(self):
+        """All earlier work has finished, so that a restore from a backup that is taken here owes every answer."""
+        await self.stop()
+        await ending.each(((work,) for work in self.saved), self.await_end, 32)
+        yield
+        # A restored cluster may refuse timed keys for a while, since the lost one could have run them.
+        self.uses_timed_keys = False
+        self._resume()
+        await asyncio.sleep(2)
+
+    def shard(self, name, *flags):
+        shard = self.cluster.nodes[name] = nodes.stock_shard(self.site, name)
+        shard.argv = [*network.enter(network.PROGRAMS), *shard.argv, *flags]
+        return shard
+
+    async def await_shards(self, *names, patience_s=20):
+        async def have_joined():
+            listing = await self.cluster.client.look(self.cluster.members[0], "/v1/shards") or {"shards": []}
+            return set(names) <= {shard["name"] for shard in listing["shards"] if not shard["quarantined"]}
+
+        await need("the shards to join", have_joined, patience_s)
+
+    def client(self, sdk, **options):
+        return self._agent(sdk, "client", f"client-{sdk}-{next(self.serials)}", [], **options)
+
+    async def worker(self, sdk, queue, **options):
+        name = f"worker-{sdk}-{next(self.serials)}"
+        worker = await self._agent(sdk, "worker", name, [name, queue], **options)
+        worker.queue = queue
+        return worker
+
+    async def _agent(self, sdk, role, name, arguments, given=None, machine=network.PROGRAMS, token=None, fixed=False):
+        site = self.site
+        env = {name: value for name, value in os.environ.items() if not name.startswith("GAVEL_")}
+        env |= {"GAVEL_ENDPOINTS": ",".join(map(site.listen, given or site.endpoints)), "GAVEL_CLUSTER": CLUSTER}
+        env |= {"GAVEL_FIXED_ENDPOINTS": "true"} if fixed else {}
+        if site.credentials:
+            env |= {"GAVEL_CA_FILE": str(site.credentials / "ca.pem"), "GAVEL_TOKEN": site.token(token or role)}
+        argv = [*network.enter(machine), *sdks.program(site.options, sdk, role), *arguments]
+        return await sdks.Agent(site, sdk, name).start(argv, env)
+
+    def new_key(self):
+        return f"k{next(self.serials)}"
+
+    def job(self, queue=None, key=None, may_fail=False, declared=True, payload=None, **options):
+        """`may_fail` says that the incident itself harms its worker or its attempts. One that is not `declared` is not judged."""
+        options["queue"] = queue or queue_of(self.rng.choice(SDKS))
+        work = Work("job", key or self.new_key(), options | {"payload": {"text": ""} | (payload or {})})
+        return self._declare(work, may_fail=may_fail, **options) if declared else work
+
+    def transaction(self, shards=SHARDS, key=None, declared=True, **options):
+        key = key or self.new_key()
+        stock_shards = [shard for shard in shards if shard in self.site.stock_shards]
+        work = Work("transaction", key, {"parts": [part(shard, key, 1) for shard in shards]} | options, stock_shards)
+        return self._declare(work, shards=shards) if declared else work
+
+    def _declare(self, work, **facts):
+        self.works.append(work)
+        self.site.note("work", noun=work.noun, key=work.key, **facts)
+        return work
+
+    async def call(self, verb, work, wait="saved", client=None, deadline_s=DEADLINE_S, connection=0, **labels):
+        """One call of an SDK, with all of its own retries. Each `connection` of a client is made at its first use."""
+        client, began = client or self.clients[self.rng.choice(SDKS)], time.time()
+        order = {"do": METHODS[verb, work.noun], "key": work.key, "deadline_ms": int(deadline_s * 1000)}
+        order |= {"client": connection} | (work.body if verb == "submit" else {})
+        order |= {} if verb == "cancel" else {"wait": wait}
+        try:
+            answer = await asyncio.wait_for(client.ask(order), deadline_s + 5)
+        except TimeoutError:
+            answer = {"code": "unanswered"}
+        if answer.get("kind") == "unknown":
+            answer["code"] = "outcome_unknown"
+        return self.note_call(verb, work, client.name, client.sdk, began, answer, deadline_s=deadline_s, **labels)
+
+    async def read_at(self, replica, work, **labels):
+        """One read over HTTP, since an SDK would not stay with a replica that is in trouble."""
+        client, began = self.cluster.client, time.time()
+        try:
+            _, answer = await client.http[replica].request("GET", f"/v1/{work.noun}s/{work.key}", token=client.token)
+        except (OSError, EOFError):
+            answer = {"code": "unanswered"}
+        return self.note_call("get", work, replica, "http", began, answer, **labels)
+
+    async def read_latest_at(self, replica):
+        await asyncio.gather(*(self.read_at(replica, work) for work in self.saved[-20:]))
+
+    def note_call(self, verb, work, endpoint, via, began, answer, **labels):
+        facts = {"code": answer.get("code", "ok")} | {name: answer[name] for name in KEPT if name in answer}
+        where = {"endpoint": endpoint, "via": via}
+        self.site.note("call", verb=verb, key=work.key, began=began, amount=1, **where, **facts, **labels)
+        return facts
+
+    def await_end(self, work, **options):
+        return self.call("get", work, "finished" if work.noun == "job" else "applied", **options)
+
+    async def hold(self, worker, **options):
+        """Gives a worker a job that runs until the load stops."""
+        work = self.job(worker.queue, payload={"gate": str(self.gate)}, **options)
+        await self.call("submit", work)
+        await need(f"{worker.name} to start a job", lambda: work.key in worker.started)
+        self.saved.append(work)
+        return work
+
+    async def fill(self, count, size):
+        """Runs jobs with large results, so that the log and the key store grow."""
+
+        async def run():
+            key = timed_key(time.time(), self.rng)
+            await self.call("submit", self.job(key=key, payload={"text": "x" * size}), "finished")
+
+        await ending.each([()] * count, run, 8)
+
+    async def has_state(self, work, states, patience_s):
+        async def has():
+            return (await self.call("get", work, deadline_s=5)).get("state") in states
+
+        return await until(has, patience_s)
+
+    def _resume(self):
+        self.pacer = asyncio.create_task(self._pace())
+
+    async def _pace(self):
+        for sdk in itertools.cycle(SDKS):
+            await asyncio.sleep(1 / KEYS_PER_S / len(SDKS))
+            if len(self.tasks) < MOST_IN_FLIGHT:
+                self.tasks.add(task := asyncio.create_task(self._one_key(self.clients[sdk])))
+                task.add_done_callback(self.tasks.discard)
+
+    async def _one_key(self, client):
+        """Saves new work, and then repeats or reads some old work through any SDK."""
+        rng = self.rng
+        key = timed_key(time.time(), rng) if self.uses_timed_keys and rng.random() < 0.3 else None
+        if rng.random() < 0.5:
+            work = self.transaction(key=key)
+        else:
+            work = self.job(key=key, payload={"padding": PADDING}, at_most_once=rng.random() < 0.5)
+        if (await self.call("submit", work, client=client, owed=True))["code"] == "ok":
+            self.saved.append(work)
+            await self.call(rng.choice(["submit", "get"]), rng.choice(self.saved[-50:]))
