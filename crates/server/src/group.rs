@@ -71,6 +71,10 @@ impl Group {
         (learned.lineage, learned.members) = (Some(roster.lineage), roster.members);
     }
 
+    pub(crate) fn has_one_voter(&self) -> bool {
+        self.read().members.iter().filter(|member| member.votes).count() == 1
+    }
+
     pub(crate) fn note_stranger(&self, stranger: Member) {
         let strangers = &mut self.write().strangers;
         if strangers.len() >= MOST_STRANGERS {

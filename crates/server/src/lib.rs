@@ -85,7 +85,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     if opened.recovered.contents.hard.standing == Standing::Stale {
         tracing::warn!(
             witness = %config.witness().display(),
-            "the data directory is empty, or behind its witness, so this replica waits to be rebuilt from the others, \
+            "the data directory is empty, damaged or behind its witness, so this replica waits to be rebuilt from the others, \
              or added with `gavel cluster add`; \
              a new cluster needs `gavel cluster init`, and a new id"
         );
@@ -93,7 +93,8 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     let keys = opened.keys.clone();
     let settings = config.settings(&group);
     let address = settings.address.to_string();
-    let (replica, mut ended) = host::start(&directory, opened, settings, group.clone(), peer_listener)?;
+    let (replica, mut ended) =
+        host::start(&directory, opened, settings, group.clone(), peer_listener, config.trust_disk)?;
     let stop = async {
         shutdown.await;
         tracing::info!("stopping");

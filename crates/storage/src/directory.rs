@@ -6,7 +6,7 @@
 //! log/        segments
 //! snapshot    open work as of one entry
 //! keys/       finished keys
-//! damaged/    what was set aside each time damage was found; safe to delete
+//! damaged/    what was set aside each time damage or a torn write was found; safe to delete
 //! ```
 
 use std::{
@@ -18,7 +18,9 @@ use std::{
 use gavel_core::{Index, Snapshot};
 
 use crate::{
-    Disk, Error, FORMAT, Folder, KeyStore, Recovered, Result, WitnessFile, disk, log::Limits, recover, snapshot,
+    Disk, Error, FORMAT, Folder, KeyStore, Recovered, Result, WitnessFile, disk,
+    log::{self, Limits},
+    recover, snapshot,
 };
 
 const IDENTITY: &str = "identity";
@@ -181,7 +183,28 @@ impl DataDirectory {
             ))
         })?;
         let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), trust_disk)?;
+        self.set_cuts_aside()?;
         Ok(Opened { recovered, snapshot, keys })
+    }
+
+    /// Moves whatever recovery cut from the log to where a person will look for it.
+    fn set_cuts_aside(&self) -> Result<()> {
+        for (name, _) in self.log().list()?.iter().filter(|(name, _)| log::is_cut(name)) {
+            let aside = self.create_place_aside()?;
+            fs::rename(self.log().0.join(name), aside.join(name))?;
+            Folder(aside.clone()).sync()?;
+            tracing::warn!(file = %aside.join(name).display(), "kept what was cut from the log");
+        }
+        Ok(())
+    }
+
+    fn create_place_aside(&self) -> Result<PathBuf> {
+        let mut places = (1..).map(|nth: u32| self.path.join(SET_ASIDE).join(nth.to_string()));
+        let aside = places.find(|place| !place.exists()).expect("the numbers do not run out");
+        fs::create_dir_all(&aside)?;
+        Folder(self.path.join(SET_ASIDE)).sync()?;
+        self.root().sync()?;
+        Ok(aside)
     }
 
     /// Makes the next start treat the directory as damaged.
@@ -193,9 +216,7 @@ impl DataDirectory {
     pub fn set_aside(&self) -> Result<()> {
         let unless_absent =
             |done: io::Result<()>| done.or_else(|e| if e.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(e) });
-        let mut places = (1..).map(|nth: u32| self.path.join(SET_ASIDE).join(nth.to_string()));
-        let aside = places.find(|place| !place.exists()).expect("the numbers do not run out");
-        fs::create_dir_all(&aside)?;
+        let aside = self.create_place_aside()?;
         for name in [LOG, snapshot::NAME, KEYS, DAMAGE_NOTE] {
             unless_absent(fs::rename(self.path.join(name), aside.join(name)))?;
             self.root().sync()?;

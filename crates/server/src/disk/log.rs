@@ -28,11 +28,17 @@ enum Chore {
 pub(crate) struct LogKeeper(Sender<Task>);
 
 impl LogKeeper {
-    pub(crate) fn start(log: Log<Folder, WitnessFile>, folder: Folder, core: &Handle) -> Self {
+    /// `is_believed_alone` tells whether, after a power cut, this disk would count without the others' word.
+    pub(crate) fn start(
+        log: Log<Folder, WitnessFile>,
+        folder: Folder,
+        is_believed_alone: impl Fn() -> bool + Send + 'static,
+        core: &Handle,
+    ) -> Self {
         let (tasks, queued_tasks) = crossbeam_channel::unbounded();
         let (chores, queued_chores) = crossbeam_channel::unbounded();
         let (writer, reader) = (core.clone(), core.clone());
-        spawn("log", move || _ = writer.check(write(log, &queued_tasks, &chores, &writer)));
+        spawn("log", move || _ = writer.check(write(log, is_believed_alone, &queued_tasks, &chores, &writer)));
         spawn("log-chores", move || _ = reader.check(do_chores(&folder, queued_chores, &reader)));
         Self(tasks)
     }
@@ -45,6 +51,7 @@ impl LogKeeper {
 
 fn write(
     mut log: Log<Folder, WitnessFile>,
+    is_believed_alone: impl Fn() -> bool,
     tasks: &Receiver<Task>,
     chores: &Sender<Chore>,
     core: &Handle,
@@ -68,6 +75,9 @@ fn write(
         }
         if let Some(number) = unsynced {
             METERS.log_syncs.time(|| log.sync())?;
+            if is_believed_alone() {
+                log.sync_persist_record()?;
+            }
             core.send(Input::Written(number));
         }
     }

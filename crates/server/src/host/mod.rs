@@ -55,15 +55,20 @@ pub(crate) fn start(
     settings: Settings,
     group: Arc<Group>,
     peer_listener: TcpListener,
+    trust_disk: bool,
 ) -> anyhow::Result<(Handle, oneshot::Receiver<Result<()>>)> {
     let (handle, events) = Handle::new();
     let identity = Identity { id: group.own.id, boot: BootId(random()), founders: group.listed.clone() };
     let keys = KeyKeeper::start(store, directory.root(), snapshot.as_ref(), &handle);
+    let is_believed_alone = {
+        let group = group.clone();
+        move || trust_disk || group.has_one_voter()
+    };
     let outputs = Outputs {
         replies: replies::Dispatcher::start(handle.clone()),
         peers: Peers::start(peer_listener, group.clone(), handle.clone(), keys.clone())?,
         group,
-        log: log::LogKeeper::start(recovered.log, directory.log(), &handle),
+        log: log::LogKeeper::start(recovered.log, directory.log(), is_believed_alone, &handle),
         keys,
     };
     let started = Instant::now();

@@ -1,8 +1,9 @@
 //! The log: a chain of checksummed frames, in numbered segment files.
 //!
-//! Each frame is one [`Write`], and nothing is ever changed in place. Cutting a conflicting suffix is itself an
+//! Each frame is one [`Write`], and none is ever changed in place. Cutting a conflicting suffix is itself an
 //! appended write, so a crash can lose the cut together with its replacement, but can never revive part of a suffix.
 
+mod persisted;
 mod replay;
 mod segment;
 
@@ -17,7 +18,8 @@ use gavel_core::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use replay::{Replay, Testimony};
+use persisted::Persisted;
+pub(crate) use replay::{Replay, Testimony, is_cut};
 pub use segment::Segment;
 use segment::{Preamble, Summary};
 
@@ -86,6 +88,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
         }
         self.file.write(current.bytes, &self.unwritten)?;
         self.file.sync()?;
+        Persisted { bytes: end, has_successor: false }.write(current.number, &mut self.file)?;
         self.witness.record(self.summary.mark)?;
 
         current.bytes = end;
@@ -93,10 +96,17 @@ impl<D: Disk, W: Witness> Log<D, W> {
         if current.bytes >= self.limits.segment_bytes {
             let preamble = Preamble { number: current.number + 1, before: self.summary };
             let (segment, file) = Segment::create(&self.disk, preamble)?;
+            current.close(&mut self.file)?;
             self.segments.push_back(segment);
             (self.file, self.file_bytes) = (file, 0);
         }
         Ok(())
+    }
+
+    /// Makes the record of the last sync durable now, and not with the next. Otherwise, after a power cut, damage to
+    /// that sync's writes looks like a tear. That matters only if the disk will be believed without asking the others.
+    pub fn sync_persist_record(&mut self) -> Result<()> {
+        Ok(self.file.sync()?)
     }
 
     /// The entries after this one can be read back.

@@ -9,9 +9,17 @@ use gavel_core::{
 
 use super::{
     Limits, Log, Mark,
+    persisted::Ending,
     segment::{self, Preamble, Segment, Summary},
 };
-use crate::{Disk, DiskFile, Result, Witness, damaged, frame};
+use crate::{Disk, DiskFile, Result, Witness, damaged, disk};
+
+/// Ends the name of a file with bytes that were cut from the log, which are kept for a person.
+const CUT: &str = ".cut";
+
+pub(crate) fn is_cut(name: &str) -> bool {
+    name.ends_with(CUT)
+}
 
 /// What the witness says of a log.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,7 +37,9 @@ pub(crate) struct Replay {
     strays: Vec<u64>,
     /// The intact part of the newest segment.
     tail: Vec<u8>,
-    is_torn: bool,
+    /// What follows that.
+    rest: Vec<u8>,
+    ending: Ending,
     summary: Summary,
     snapshot: Position,
     /// The entries after the snapshot, unless the log does not lead up to the snapshot.
@@ -58,7 +68,8 @@ impl Replay {
             segments: chain.iter().map(|&(preamble, bytes)| Segment::described(preamble, bytes)).collect(),
             strays,
             tail: Vec::new(),
-            is_torn: false,
+            rest: Vec::new(),
+            ending: Ending::Clean,
             summary,
             snapshot,
             entries: (summary.last == snapshot).then(Vec::new),
@@ -66,6 +77,8 @@ impl Replay {
         };
         replay.compare_with(witnessed);
         for (preamble, _) in &chain[start..] {
+            // The segment that is started after damage says in its preamble that the disk is stale.
+            replay.summary.hard.standing = preamble.before.hard.standing;
             if preamble.before != replay.summary {
                 return damaged(format!("the log breaks off before {}", segment::name(preamble.number)));
             }
@@ -77,9 +90,12 @@ impl Replay {
                 replay.take_entries(write);
                 intact = end;
             }
-            replay.is_torn = frame::without_padding(&bytes).len() > intact;
-            bytes.truncate(intact);
+            replay.ending = Ending::of(preamble.number, &bytes, intact);
+            replay.rest = bytes.split_off(intact);
             replay.tail = bytes;
+        }
+        if replay.ending == Ending::Damaged {
+            replay.summary.hard.standing = Standing::Stale;
         }
         if replay.summary.restarted_after > snapshot.index {
             return damaged("the snapshot that the log continues from is missing");
@@ -119,22 +135,48 @@ impl Replay {
 
     /// Opens the log for writing.
     pub(crate) fn resume<D: Disk, W: Witness>(mut self, disk: D, witness: W, limits: Limits) -> Result<Log<D, W>> {
-        for stray in self.strays {
-            disk.remove(&segment::name(stray))?;
-        }
-        // After a failed sync, the page cache can show bytes that will never reach the disk unless written again.
         let newest = self.segments.back_mut().expect("a replay has a segment");
-        if self.is_torn {
-            tracing::warn!(segment = newest.name(), "dropping the torn or damaged end of the log");
-        }
         newest.bytes = self.tail.len() as u64;
-        let mut file = disk.open(&newest.name())?;
+        let newest = newest.clone();
+        let (segment, at) = (newest.name(), newest.bytes);
+        match self.ending {
+            Ending::Clean => {}
+            Ending::Torn => tracing::warn!(segment, at, "cutting a write that a crash left unfinished from the log"),
+            Ending::Damaged => {
+                tracing::error!(segment, at, "the log is damaged, and has lost writes that were synced")
+            }
+        }
+        keep(&disk, &segment, at, &self.rest)?;
+        for stray in self.strays {
+            let name = segment::name(stray);
+            if stray > newest.number && self.ending == Ending::Damaged {
+                keep(&disk, &name, 0, &disk.read(&name, u64::MAX)?)?;
+            }
+            disk.remove(&name)?;
+        }
+
+        let mut file = disk.open(&segment)?;
+        // After a failed sync, the page cache can show bytes that will never reach the disk unless written again.
         file.write(0, &self.tail)?;
+        if self.ending == Ending::Damaged {
+            // The cut hides the damage. From now until the stale segment exists, a crash must find that one missing.
+            newest.close(&mut file)?;
+        }
         file.truncate(newest.bytes)?;
         file.sync()?;
         disk.sync()?;
-        Log::start(disk, witness, limits, self.segments, self.summary)
+        let log = Log::start(disk, witness, limits, self.segments, self.summary)?;
+        newest.close(&mut file)?;
+        Ok(log)
     }
+}
+
+/// Saves what is about to be cut from a segment, from byte `at` on.
+fn keep(disk: &impl Disk, segment: &str, at: u64, bytes: &[u8]) -> Result<()> {
+    if bytes.iter().any(|&byte| byte != 0) {
+        disk::replace(disk, &format!("{segment}.from-{at}{CUT}"), bytes)?;
+    }
+    Ok(())
 }
 
 type Chain = Vec<(Preamble, u64)>;

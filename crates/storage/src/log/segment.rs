@@ -1,4 +1,4 @@
-//! One file of the log: a preamble, and then writes.
+//! One file of the log: a persist record, a preamble, and then writes.
 
 use gavel_core::{
     Index, Position,
@@ -6,7 +6,10 @@ use gavel_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Mark;
+use super::{
+    Mark,
+    persisted::{Persisted, RECORD_BYTES},
+};
 use crate::{Disk, DiskFile, FORMAT, Result, frame};
 
 const EXTENSION: &str = ".log";
@@ -61,7 +64,7 @@ pub(super) fn number(name: &str) -> Option<u64> {
 
 impl Segment {
     pub(super) fn create<D: Disk>(disk: &D, preamble: Preamble) -> Result<(Self, D::File)> {
-        let mut bytes = Vec::new();
+        let mut bytes = Persisted::default().encode(preamble.number);
         frame::append(&mut bytes, FORMAT, &preamble);
         let mut file = disk.open(&name(preamble.number))?;
         file.truncate(0)?;
@@ -69,6 +72,12 @@ impl Segment {
         file.sync()?;
         disk.sync()?;
         Ok((Self::described(preamble, bytes.len() as u64), file))
+    }
+
+    /// Records that the next segment exists. It must be durable already, and nothing in it acknowledged yet.
+    pub(super) fn close(&self, file: &mut impl DiskFile) -> Result<()> {
+        Persisted { bytes: self.bytes, has_successor: true }.write(self.number, file)?;
+        Ok(file.sync()?)
     }
 
     pub(super) fn described(preamble: Preamble, bytes: u64) -> Self {
@@ -87,13 +96,13 @@ impl Segment {
 /// A segment's preamble, if it is intact.
 pub(super) fn read_preamble(disk: &impl Disk, number: u64) -> Result<Option<Preamble>> {
     let bytes = disk.read(&name(number), PREAMBLE_BYTES)?;
-    let preamble = frame::take::<Preamble>(&mut &bytes[..], FORMAT);
+    let preamble = frame::take::<Preamble>(&mut after_record(&bytes), FORMAT);
     Ok(preamble.map(|(preamble, _)| preamble).filter(|preamble| preamble.number == number))
 }
 
 /// Each write up to the first that is torn or damaged, with its checksum and the offset at which it ends.
 pub(super) fn frames(segment: &[u8]) -> impl Iterator<Item = (Write, u32, usize)> {
-    let mut rest = segment;
+    let mut rest = after_record(segment);
     let mut seed = frame::take::<Preamble>(&mut rest, FORMAT).map(|(preamble, _)| preamble.before.mark.checksum);
     std::iter::from_fn(move || {
         let (write, checksum) = frame::take(&mut rest, seed?)?;
@@ -104,5 +113,9 @@ pub(super) fn frames(segment: &[u8]) -> impl Iterator<Item = (Write, u32, usize)
 
 /// The length of a segment with no writes.
 pub(super) fn preamble_length(segment: &[u8]) -> usize {
-    segment.first_chunk().and_then(frame::length).unwrap_or_default()
+    RECORD_BYTES + after_record(segment).first_chunk().and_then(frame::length).unwrap_or_default()
+}
+
+fn after_record(segment: &[u8]) -> &[u8] {
+    segment.get(RECORD_BYTES..).unwrap_or_default()
 }

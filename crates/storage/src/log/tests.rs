@@ -73,6 +73,12 @@ impl Fixture {
         }
         fs::write(self.path(segment), bytes).unwrap();
     }
+
+    /// Puts back the persist record that a segment has until the sync after byte `synced` has ended.
+    fn unsync(&self, segment: u64, synced: usize) {
+        let record = Persisted { bytes: synced as u64, has_successor: false };
+        record.write(segment, &mut self.disk.open(&segment::name(segment)).unwrap()).unwrap();
+    }
 }
 
 fn rot_last_byte(bytes: &mut [u8]) {
@@ -104,6 +110,7 @@ fn a_cut_torn_at_any_byte_leaves_the_old_suffix_whole() {
     fixture.write(None, entries(2, 4..=5));
     assert_eq!(fixture.replay(NO_SNAPSHOT).unwrap(), Some([entries(1, 1..=3), entries(2, 4..=5)].concat()));
 
+    fixture.unsync(1, synced);
     let (file, written) = (fs::read(fixture.path(1)).unwrap(), fixture.bytes(1).len());
     assert!(file.len() > written, "zeros follow the frames");
     for length in synced..written {
@@ -133,6 +140,7 @@ fn a_write_that_outlived_a_torn_one_before_it_never_comes_back() {
         fixture.log.append(&Write { hard: HARD, restart_after: None, entries: entries(1, indexes) });
     }
     fixture.log.sync().unwrap();
+    fixture.unsync(1, synced);
     fixture.edit(1, |bytes| bytes[synced..][..frame::HEADER_BYTES].fill(0));
 
     fixture.restart(NO_SNAPSHOT);
@@ -143,6 +151,7 @@ fn a_write_that_outlived_a_torn_one_before_it_never_comes_back() {
 #[test]
 fn a_segment_torn_as_it_was_started_is_passed_over() {
     let mut fixture = Fixture::new(TINY, &[(1, 1..=3)]);
+    fixture.unsync(1, fixture.bytes(1).len());
     fixture.edit(2, |bytes| bytes.truncate(5));
     fixture.restart(NO_SNAPSHOT);
     fixture.write(None, entries(1, 4..=5));
@@ -153,7 +162,7 @@ fn a_segment_torn_as_it_was_started_is_passed_over() {
 fn harm_to_an_older_segment_is_damage_unless_the_snapshot_covers_it() {
     let harms: [fn(&Fixture); 4] = [
         |fixture| fixture.edit(2, |bytes| rot_last_byte(bytes)),
-        |fixture| fixture.edit(2, |bytes| bytes[frame::HEADER_BYTES] ^= 1),
+        |fixture| fixture.edit(2, |bytes| bytes[persisted::RECORD_BYTES + frame::HEADER_BYTES] ^= 1),
         |fixture| fixture.edit(2, |bytes| bytes.truncate(segment::preamble_length(bytes))),
         |fixture| fs::remove_file(fixture.path(2)).unwrap(),
     ];

@@ -150,10 +150,16 @@ fn a_crash_between_the_sync_and_the_witness_costs_nothing() {
 #[test]
 fn a_torn_write_that_was_never_acknowledged_costs_nothing() {
     let machine = Machine::used();
-    let earlier = fs::read(machine.witness()).unwrap();
-    machine.acknowledge(4..=5);
+    let mut log = machine.open().unwrap().recovered.log;
+    let (earlier, synced) = (fs::read(machine.witness()).unwrap(), fs::read(machine.newest_segment()).unwrap());
+    log.append(&samples::write(4..=5));
+    log.sync().unwrap();
     fs::write(machine.witness(), earlier).unwrap();
-    edit(&machine.newest_segment(), |bytes| bytes.truncate(bytes.len() - 1));
+    edit(&machine.newest_segment(), |bytes| {
+        let synced = frame::without_padding(&synced);
+        bytes[..synced.len()].copy_from_slice(synced);
+        bytes.truncate(bytes.len() - 1);
+    });
     let log = machine.start();
     assert_eq!((log.hard.standing, log.entries), (Confirmed, entries(1..=3)));
 }
@@ -164,6 +170,29 @@ fn rot_in_an_acknowledged_write_is_not_taken_for_a_torn_tail() {
     machine.acknowledge(4..=5);
     rot_last_byte(&machine.newest_segment());
     assert_eq!(machine.standing(), Stale);
+}
+
+#[test]
+fn rot_in_the_middle_of_the_log_is_stale_after_a_reboot_and_what_follows_it_is_kept() {
+    let mut machine = Machine::used();
+    let mut log = machine.open().unwrap().recovered.log;
+    for index in 4..=40 {
+        log.append(&samples::write(index..=index));
+        log.sync().unwrap();
+    }
+    machine.reboot();
+    machine.trust_disk = true;
+    let segment = machine.newest_segment();
+    edit(&segment, |bytes| {
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+    });
+    let rotten = fs::read(&segment).unwrap();
+
+    assert_eq!([machine.standing(), machine.standing()], [Stale, Stale]);
+    let left = fs::read(&segment).unwrap().len();
+    let kept = format!("damaged/1/{}.from-{left}.cut", segment.file_name().unwrap().display());
+    assert_eq!(fs::read(machine.data().join(kept)).unwrap(), rotten[left..]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! None may panic, or allocate what a forged length asks for. Set `PROPTEST_CASES` for a longer run.
 
 mod memory;
+mod power_cuts;
 mod segments;
 mod values;
 

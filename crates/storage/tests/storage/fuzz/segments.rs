@@ -76,11 +76,12 @@ fn frame_bodies(mut segment: &[u8]) -> Vec<Vec<u8>> {
     std::iter::from_fn(next).collect()
 }
 
-/// A log's first segment: the preamble, and then writes whose checksums are chained from zero.
+/// A log's first segment: the persist record, the preamble, and then writes whose checksums are chained from zero.
 fn first_segment(bodies: &[Vec<u8>]) -> Vec<u8> {
     let mut segment = Vec::new();
-    seal(&mut segment, FORMAT, &bodies[0]);
-    bodies[1..].iter().fold(0, |seed, body| seal(&mut segment, seed, body));
+    seal(&mut segment, 1, &bodies[0]);
+    seal(&mut segment, FORMAT, &bodies[1]);
+    bodies[2..].iter().fold(0, |seed, body| seal(&mut segment, seed, body));
     segment
 }
 

@@ -1,0 +1,69 @@
+//! The persist record, which tells damage from a torn write (Alagappan et al., "Protocol-Aware Recovery for
+//! Consensus-Based Storage", FAST 2018).
+//!
+//! Both look like a frame that fails its checksum. So each segment starts with a record of how much of it has been
+//! synced. It is written only after the sync that it reports, so it never claims too much, in whatever order pages
+//! reach the disk. It is durable with the next sync. A bad frame within what it claims is damage.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskFile, frame};
+
+/// The record has one size, since it is overwritten in place.
+pub(super) const RECORD_BYTES: usize = frame::HEADER_BYTES + 9;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Persisted {
+    #[serde(with = "postcard::fixint::le")]
+    pub(super) bytes: u64,
+    /// The next segment has been synced too. Without this, losing the newest segment would leave no trace.
+    pub(super) has_successor: bool,
+}
+
+impl Persisted {
+    pub(super) fn encode(self, segment: u64) -> Vec<u8> {
+        let mut record = Vec::with_capacity(RECORD_BYTES);
+        frame::append(&mut record, seed(segment), &self);
+        assert_eq!(record.len(), RECORD_BYTES);
+        record
+    }
+
+    pub(super) fn write(self, segment: u64, file: &mut impl DiskFile) -> io::Result<()> {
+        file.write(0, &self.encode(segment))
+    }
+
+    /// The record at the start of a segment's contents, if it is intact.
+    pub(super) fn read(segment: u64, contents: &[u8]) -> Option<Self> {
+        frame::take(&mut contents.get(..RECORD_BYTES)?, seed(segment)).map(|(record, _)| record)
+    }
+}
+
+fn seed(segment: u64) -> u32 {
+    segment as u32
+}
+
+/// How the newest segment ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Ending {
+    Clean,
+    /// With part of a write that is not known to have been synced.
+    Torn,
+    /// Before the end of what was synced.
+    Damaged,
+}
+
+impl Ending {
+    /// Judges a segment whose first `intact` bytes are whole frames.
+    pub(super) fn of(segment: u64, contents: &[u8], intact: usize) -> Self {
+        let is_clean = contents[intact..].iter().all(|&byte| byte == 0);
+        match Persisted::read(segment, contents) {
+            Some(record) if record.has_successor || record.bytes > intact as u64 => Self::Damaged,
+            _ if is_clean => Self::Clean,
+            Some(_) => Self::Torn,
+            // Nothing says that the bad frame had not been synced.
+            None => Self::Damaged,
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! After a power cut there is no witness, and the log alone must tell a torn write from damage.
+
+use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
+
+use gavel_core::consensus::{RecoveredLog, Standing};
+use gavel_storage::{
+    Disk, DiskFile, Error, Result, frame,
+    log::{Limits, Log},
+    recover,
+};
+
+use super::memory::{MemoryDisk, MemoryFile, MemoryWitness};
+use crate::samples;
+
+const SECTOR: usize = 512;
+const LIMITS: Limits = Limits { segment_bytes: 8 << 10, budget_bytes: u64::MAX };
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+/// A disk that remembers what it held before each change, and at each sync.
+#[derive(Clone, Default)]
+struct Recorder {
+    disk: MemoryDisk,
+    steps: Rc<RefCell<Vec<Files>>>,
+    synced: Rc<RefCell<Files>>,
+}
+
+impl Recorder {
+    fn holding(files: Files) -> Self {
+        Self { disk: MemoryDisk(Rc::new(RefCell::new(files))), ..Self::default() }
+    }
+
+    fn step(&self) -> &MemoryDisk {
+        self.steps.borrow_mut().push(self.disk.0.borrow().clone());
+        &self.disk
+    }
+
+    fn synced(&self) -> Files {
+        self.synced.borrow().clone()
+    }
+}
+
+impl Disk for Recorder {
+    type File = RecordedFile;
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.disk.list()
+    }
+
+    fn read(&self, name: &str, limit: u64) -> io::Result<Vec<u8>> {
+        self.disk.read(name, limit)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Self::File> {
+        Ok(RecordedFile(self.clone(), self.step().open(name)?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.step().rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.step().remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct RecordedFile(Recorder, MemoryFile);
+
+impl DiskFile for RecordedFile {
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.step();
+        self.1.write(offset, bytes)
+    }
+
+    fn truncate(&mut self, length: u64) -> io::Result<()> {
+        self.0.step();
+        self.1.truncate(length)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.synced.replace(self.0.disk.0.borrow().clone());
+        Ok(())
+    }
+}
+
+/// A log with one sync for each entry up to `last`, all in its second segment but the first entry.
+fn log_through(last: u64) -> (Recorder, Log<Recorder, MemoryWitness>) {
+    let (disk, witness) = (Recorder::default(), MemoryWitness::default());
+    let mut log = recover(disk.clone(), witness.clone(), LIMITS, None, false).unwrap().log;
+    log.append(&samples::write(1..=1));
+    log.sync().unwrap();
+    let mut log = recover(disk.clone(), witness, LIMITS, None, false).unwrap().log;
+    for index in 2..=last {
+        log.append(&samples::write(index..=index));
+        log.sync().unwrap();
+    }
+    (disk, log)
+}
+
+/// Starts with no witness, and with an operator's word that the disk is no old copy.
+fn reboot(disk: &Recorder) -> Result<RecoveredLog> {
+    Ok(recover(disk.clone(), MemoryWitness::default(), LIMITS, None, true)?.contents)
+}
+
+fn newest(files: &mut Files) -> &mut Vec<u8> {
+    files.values_mut().last().unwrap()
+}
+
+/// The files after each single harm to the newest segment: a flipped bit, a zeroed sector, a lost end, or its loss.
+fn harms(mut files: Files) -> Vec<(String, Files)> {
+    let length = frame::without_padding(newest(&mut files)).len();
+    let harm = |name: String, edit: &dyn Fn(&mut Vec<u8>)| {
+        let mut files = files.clone();
+        edit(newest(&mut files));
+        (name, files)
+    };
+    let mut harms = Vec::new();
+    for at in 0..length {
+        harms.push(harm(format!("a flip at {at}"), &|bytes| bytes[at] ^= 1 << (at % 8)));
+        harms.push(harm(format!("zeros from {at}"), &|bytes| bytes[at..].fill(0)));
+        harms.push(harm(format!("an end at {at}"), &|bytes| bytes.truncate(at)));
+    }
+    for at in (0..length).step_by(SECTOR) {
+        harms.push(harm(format!("a hole at {at}"), &|bytes| bytes[at..length.min(at + SECTOR)].fill(0)));
+    }
+    files.pop_last();
+    harms.push(("a lost file".into(), files));
+    harms
+}
+
+#[track_caller]
+fn assert_no_harm_silently_loses(files: Files, last: u64) {
+    for (harm, files) in harms(files) {
+        match reboot(&Recorder::holding(files)) {
+            Ok(log) if log.hard.standing == Standing::Stale => {}
+            Ok(log) => assert!(log.entries.starts_with(&samples::entries(1..=last)), "{harm} went unnoticed"),
+            Err(error) => assert!(matches!(error, Error::Damaged(_)), "{harm}: {error}"),
+        }
+    }
+}
+
+#[test]
+fn damage_before_the_last_sync_is_never_taken_for_a_tear() {
+    let (disk, _) = log_through(20);
+    assert_no_harm_silently_loses(disk.synced(), 19);
+}
+
+#[test]
+fn nor_is_damage_to_the_last_sync_once_its_record_is_synced() {
+    let (disk, mut log) = log_through(20);
+    log.sync_persist_record().unwrap();
+    assert_no_harm_silently_loses(disk.synced(), 20);
+}
+
+#[test]
+fn a_write_whose_sectors_arrive_in_any_order_is_a_tear() {
+    let (disk, mut log) = log_through(20);
+    let mut before = disk.synced();
+    (21..=70).for_each(|index| log.append(&samples::write(index..=index)));
+    log.sync().unwrap();
+    let mut after = disk.synced();
+    let (old, new) = (newest(&mut before), newest(&mut after).clone());
+    old.resize(new.len(), 0);
+    let sectors = old.chunks(SECTOR).zip(new.chunks(SECTOR)).enumerate();
+    let changed: Vec<_> = sectors.filter(|(_, (old, new))| old != new).collect();
+    assert!(changed.len() > 4);
+
+    for lost in 0..1u32 << changed.len() {
+        let mut files = after.clone();
+        for (_, (sector, (old, _))) in changed.iter().enumerate().filter(|(nth, _)| lost & 1 << nth != 0) {
+            newest(&mut files)[sector * SECTOR..][..old.len()].copy_from_slice(old);
+        }
+        let log = reboot(&Recorder::holding(files)).unwrap();
+        assert_eq!(log.hard.standing, Standing::Confirmed, "sectors {lost:b} were lost");
+        assert!(log.entries.len() >= 20 && samples::entries(1..=70).starts_with(&log.entries));
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_recovery_does_not_hide_the_damage() {
+    let (disk, _) = log_through(20);
+    for is_record_rotten in [false, true] {
+        let mut files = disk.synced();
+        newest(&mut files)[SECTOR] ^= 1;
+        newest(&mut files)[frame::HEADER_BYTES] ^= u8::from(is_record_rotten);
+        let damaged = Recorder::holding(files);
+        reboot(&damaged).unwrap();
+        for (step, files) in damaged.steps.take().into_iter().enumerate() {
+            let disk = Recorder::holding(files);
+            assert_eq!(reboot(&disk).unwrap().hard.standing, Standing::Stale, "step {step}");
+            assert!(disk.list().unwrap().iter().any(|(name, _)| name.ends_with(".cut")), "step {step}");
+        }
+    }
+}
