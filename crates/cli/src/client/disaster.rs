@@ -1,9 +1,7 @@
 //! The commands of `gavel cluster` that prepare for losing a majority, and recover from it.
 
 use std::{
-    fs::{self, File},
-    io::Write,
-    os::unix::fs::OpenOptionsExt,
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -16,7 +14,7 @@ use gavel_server::{Contents, Restore, verify_backup};
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use super::Common;
+use super::{Common, backup};
 use crate::{
     exit::Exit,
     output::{Format, cell, moment, table, warn},
@@ -80,7 +78,7 @@ enum Outcome {
 impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
         match self {
-            Self::Backup { file, replica, common } => return common.conclude(backup(&file, replica, &common).await),
+            Self::Backup { file, replica, common } => return common.conclude(back_up(&file, replica, &common).await),
             Self::Doubts(common) => return common.conclude(doubts(&common).await),
             Self::Settle(settle) => return settle.common.conclude(settle.run().await),
             Self::Verify { file, format } => format.print(&verify_backup(&file)?, describe_backup),
@@ -90,24 +88,8 @@ impl Command {
     }
 }
 
-/// The file appears under its name only once it is whole and durable.
-async fn backup(path: &Path, replica: Option<String>, common: &Common) -> anyhow::Result<Exit> {
-    let admin = if let Some(name) = &replica { common.admin_of(name).await? } else { common.admin().await? };
-    let mut chunks = admin.backup(replica.is_some()).await?;
-    let partial = path.with_added_extension("partial");
-    let cannot_write = || format!("cannot write {}", partial.display());
-    // Whatever is there may be somebody else's, or a link to it.
-    let _ = fs::remove_file(&partial);
-    let mut file =
-        File::options().write(true).create_new(true).mode(0o600).open(&partial).with_context(cannot_write)?;
-    while let Some(bytes) = chunks.next().await? {
-        file.write_all(&bytes).with_context(cannot_write)?;
-    }
-    file.sync_all().with_context(cannot_write)?;
-    let contents = verify_backup(&partial)?;
-    fs::rename(&partial, path)?;
-    File::open(std::path::absolute(path)?.parent().context("a file is in a directory")?)?.sync_all()?;
-    common.format.print(&contents, describe_backup);
+async fn back_up(path: &Path, replica: Option<String>, common: &Common) -> anyhow::Result<Exit> {
+    common.format.print(&backup::take(path, replica, common).await?, describe_backup);
     Ok(Exit::Success)
 }
 

@@ -87,7 +87,7 @@ async fn remove(name: &str, common: &Common) -> anyhow::Result<Exit> {
 }
 
 async fn see_through(ordered: Status, is_done: impl Fn(&Status) -> bool, common: &Common) -> anyhow::Result<Exit> {
-    let Some(status) = watch(ordered, is_done, common.timeout, common).await else {
+    let Some(status) = watch(ordered, is_done, common.timeout(), common).await else {
         let detail =
             "the change is saved and has not finished yet; it goes on by itself, and `gavel cluster status` shows it";
         return Err(Problem::new(Code::OutcomeUnknown, detail).into());
@@ -97,7 +97,7 @@ async fn see_through(ordered: Status, is_done: impl Fn(&Status) -> bool, common:
 }
 
 async fn lead(name: &str, common: &Common) -> anyhow::Result<Exit> {
-    let give_up_at = Instant::now() + common.timeout;
+    let give_up_at = Instant::now() + common.timeout();
     while Instant::now() < give_up_at {
         let ordered = common.admin().await?.move_leadership(name).await?;
         if let Some(status) = watch(ordered, |status| status.leader == name, ASK_TO_LEAD_EVERY, common).await {

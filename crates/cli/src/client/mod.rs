@@ -1,5 +1,6 @@
 //! The commands that ask a cluster something, print the answer and exit.
 
+mod backup;
 pub mod cluster;
 mod disaster;
 mod history;
@@ -22,6 +23,8 @@ use crate::{
     output::{self, Format},
 };
 
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
+
 /// The options that all these commands share.
 #[derive(clap::Args)]
 pub struct Common {
@@ -31,9 +34,9 @@ pub struct Common {
     #[command(flatten)]
     endpoints: Endpoints,
 
-    /// The longest that the command may take, waiting included
-    #[arg(long, value_name = "TIME", default_value = "40s", value_parser = humantime::parse_duration)]
-    timeout: Duration,
+    /// The longest that the command may take, waiting included [default: 40s; for a backup, 40s of silence]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
 
     /// How long to keep trying while the cluster refuses or cannot be reached
     #[arg(long, value_name = "TIME", default_value = "1500ms", value_parser = humantime::parse_duration)]
@@ -41,14 +44,18 @@ pub struct Common {
 }
 
 impl Common {
+    fn timeout(&self) -> Duration {
+        self.timeout.unwrap_or(DEFAULT_TIMEOUT)
+    }
+
     fn client(&self) -> Result<Client, Problem> {
-        Ok(Client::new(self.endpoints.connect()?).deadline(self.timeout).retry_for(self.retry_for))
+        Ok(Client::new(self.endpoints.connect()?).deadline(self.timeout()).retry_for(self.retry_for))
     }
 
     /// The replica that is best placed to answer.
     pub async fn admin(&self) -> Result<Admin, Problem> {
-        let address = survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout)).await?;
-        self.endpoints.admin(&address, self.timeout)
+        let address = survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout())).await?;
+        self.endpoints.admin(&address, self.timeout())
     }
 
     async fn admin_of(&self, replica: &str) -> Result<Admin, Problem> {
@@ -58,7 +65,7 @@ impl Common {
             let detail = format!("no replica called {replica:?} answers; give its own address, from `gavel cluster status`, as --endpoints");
             Problem::new(Code::NotFound, detail)
         })?;
-        self.endpoints.admin(&named.address, self.timeout)
+        self.endpoints.admin(&named.address, self.timeout())
     }
 
     /// Reports a refusal with its code, so that `--json` prints JSON whatever the cluster says.

@@ -34,7 +34,7 @@ struct Replica<'a> {
 }
 
 pub async fn run(common: &Common) -> anyhow::Result<Exit> {
-    let sightings = survey_patiently(&common.endpoints, common.timeout).await?;
+    let sightings = survey_patiently(&common.endpoints, common.timeout()).await?;
     let replicas: Vec<_> = (sightings.iter())
         .filter_map(|seen| Some(Replica { endpoint: &seen.address, status: seen.of_replica()? }))
         .collect();
@@ -44,7 +44,7 @@ pub async fn run(common: &Common) -> anyhow::Result<Exit> {
         .filter(|answer| !answer.status.name.is_empty())
         .max_by_key(|answer| (answer.status.unavailable.is_none(), answer.status.applied_index));
     let best = best.ok_or_else(|| trouble(&sightings))?;
-    let view = &match common.endpoints.admin(best.endpoint, common.timeout)?.cluster().await {
+    let view = &match common.endpoints.admin(best.endpoint, common.timeout())?.cluster().await {
         Err(problem) if problem.code() == Code::Forbidden => bare_view(best.status),
         answer => answer?,
     };

@@ -1,0 +1,86 @@
+//! Copies a backup from a replica to a file, which keeps its old contents until the new ones are whole and durable.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow};
+use gavel_sdk::{Code, Problem};
+use gavel_server::{Contents, verify_backup};
+use nix::fcntl::OFlag;
+use tokio::{task::spawn_blocking, time::timeout};
+
+use super::Common;
+
+pub(super) async fn take(path: &Path, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
+    let draft = Draft::claim(path)?;
+    let copying = copy(&draft.path, replica, common);
+    let contents = match common.timeout {
+        Some(limit) => timeout(limit, copying).await.map_err(|_| gave_up("the backup outlasted --timeout"))??,
+        None => copying.await?,
+    };
+    fs::rename(&draft.path, path)?;
+    File::open(std::path::absolute(path)?.parent().context("a file is in a directory")?)?.sync_all()?;
+    Ok(contents)
+}
+
+async fn copy(to: &Path, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
+    let admin = if let Some(name) = &replica { common.admin_of(name).await? } else { common.admin().await? };
+    let mut chunks = admin.backup(replica.is_some()).await?;
+    let mut file =
+        File::options().write(true).create_new(true).mode(0o600).open(to).with_context(|| cannot_write(to))?;
+    let silent = |_| gave_up("the replica fell silent in the middle of the backup");
+    while let Some(bytes) = timeout(common.timeout(), chunks.next()).await.map_err(silent)?? {
+        file.write_all(&bytes).with_context(|| cannot_write(to))?;
+    }
+    let to = to.to_owned();
+    spawn_blocking(move || {
+        file.sync_all().with_context(|| cannot_write(&to))?;
+        verify_backup(&to)
+    })
+    .await?
+}
+
+fn gave_up(why: &str) -> Problem {
+    Problem::new(Code::OutcomeUnknown, format!("{why}; the file is as it was"))
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+/// The name under which a backup is written and checked. It is this process's alone until it is dropped.
+struct Draft {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Draft {
+    fn claim(backup: &Path) -> anyhow::Result<Self> {
+        // It is never removed, or two processes could each lock a different file of this name.
+        let lock_path = backup.with_added_extension("lock");
+        // In a shared folder, somebody may have left a link or a pipe there.
+        let flags = (OFlag::O_NOFOLLOW | OFlag::O_NONBLOCK).bits();
+        let lock = File::options().append(true).create(true).mode(0o600).custom_flags(flags).open(&lock_path);
+        let lock = lock.with_context(|| cannot_write(&lock_path))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                anyhow!("another backup is being written to {}; wait for it, or choose another file", backup.display())
+            }
+            TryLockError::Error(error) => anyhow!("cannot lock {}: {error}", lock_path.display()),
+        })?;
+        let path = backup.with_added_extension("partial");
+        // Whatever is there was left by a backup that was killed, or is a link to somebody else's file.
+        let _ = fs::remove_file(&path);
+        Ok(Self { path, _lock: lock })
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}
