@@ -58,6 +58,7 @@ pub fn recover<D: Disk, W: Witness>(
         Some(mut replay) => {
             let standing = judge(replay.hard().standing, replay.testimony, replay.last(), trust_disk);
             let (hard, entries) = (HardState { standing, ..replay.hard() }, replay.entries.take());
+            replay.trim(&disk, limits)?;
             (replay.resume(disk, witness, limits)?, hard, entries)
         }
         None => (Log::create(disk, witness, limits, blank(Standing::Stale))?, blank(Standing::Stale), None),

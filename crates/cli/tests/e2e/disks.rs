@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use gavel_sdk::{Code, JobState, proto::Role};
+use gavel_sdk::{Code, JobSpec, JobState, proto::Role};
 use nix::sys::signal::Signal::SIGKILL;
 
 use crate::harness::*;
@@ -131,17 +131,12 @@ async fn with_one_replica_gone_a_rebooted_one_serves_on_the_operators_word() {
     }
 }
 
-#[tokio::test]
-async fn a_damaged_log_is_repaired_from_the_others() {
-    const MARK: &str = "a payload that is easy to find";
-    let mut cluster = Cluster::start(THREE).await;
-    cluster.client().enqueue(job(MARK)).await.unwrap();
-    cluster.client().enqueue(job("later")).await.unwrap();
-    cluster.until_converged().await;
-    cluster.kill("replica-1").await;
+const MARK: &str = "a payload that is easy to find";
 
+/// Flips a bit of [`MARK`] in a dead replica's log.
+fn rot_the_mark(cluster: &Cluster, name: &str) {
     let mut flipped = 0;
-    for segment in fs::read_dir(cluster.data("replica-1").join("log")).unwrap() {
+    for segment in fs::read_dir(cluster.data(name).join("log")).unwrap() {
         let path = segment.unwrap().path();
         let mut bytes = fs::read(&path).unwrap();
         if let Some(at) = bytes.windows(MARK.len()).position(|window| window == MARK.as_bytes()) {
@@ -151,8 +146,50 @@ async fn a_damaged_log_is_repaired_from_the_others() {
         }
     }
     assert_eq!(flipped, 1);
+}
+
+#[tokio::test]
+async fn a_damaged_log_is_repaired_from_the_others() {
+    let mut cluster = Cluster::start(THREE).await;
+    cluster.client().enqueue(job(MARK)).await.unwrap();
+    cluster.client().enqueue(job("later")).await.unwrap();
+    cluster.until_converged().await;
+    cluster.kill("replica-1").await;
+    rot_the_mark(&cluster, "replica-1");
 
     cluster.restart("replica-1");
     cluster.client_of("replica-1").get_job(MARK).await.unwrap();
     cluster.until_converged().await;
+}
+
+#[tokio::test]
+async fn rot_in_log_that_the_snapshot_covers_costs_the_leader_only_that_log() {
+    // Its segments have 16 MiB.
+    let mut cluster = Cluster::start(&format!("{THREE} -- --snapshot-every-mib 1")).await;
+    let client = cluster.client();
+    let fill = async || {
+        let filler = client.enqueue(JobSpec::new("filler", vec![b'x'; 900_000])).await.unwrap();
+        client.cancel_job(&filler.key).await.unwrap();
+    };
+    client.enqueue(job(MARK)).await.unwrap();
+    for _ in 0..24 {
+        fill().await;
+    }
+    cluster.until_converged().await;
+    let filled = cluster.until_serving("replica-1").await.last_index;
+    for name in ["replica-2", "replica-3"] {
+        until("a snapshot covers the first segment", async || {
+            fill().await;
+            cluster.status(name).await.is_some_and(|status| status.snapshot_index > filled)
+        })
+        .await;
+    }
+    cluster.stop(SIGKILL).await;
+    cluster.wipe("replica-1");
+    ["replica-2", "replica-3"].iter().for_each(|name| rot_the_mark(&cluster, name));
+
+    cluster.replicas().iter().for_each(|name| cluster.restart(name));
+    cluster.until_converged().await;
+    cluster.client_of("replica-1").get_job(MARK).await.unwrap();
+    assert!(cluster.until_serving("replica-1").await.first_index > 1, "it was rebuilt from a snapshot");
 }

@@ -3,7 +3,7 @@
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{Index, Input, Position, WriteNumber, consensus::Write};
 use gavel_storage::{
-    Folder, Result, WitnessFile,
+    Error, Folder, Result, WitnessFile,
     log::{self, Log, Segment},
 };
 
@@ -15,8 +15,16 @@ use crate::{
 
 pub(crate) enum Task {
     Write(WriteNumber, Write),
-    Read { from: Position, through: Index },
-    Trim { snapshot: Index, wanted_after: Index },
+    Read {
+        from: Position,
+        through: Index,
+    },
+    Trim {
+        snapshot: Index,
+        wanted_after: Index,
+    },
+    /// A read of this entry has failed, and the core has yet to be answered.
+    Unreadable(Index, Error),
 }
 
 /// In one queue, so that a segment is never removed before an earlier read of it.
@@ -37,9 +45,9 @@ impl LogKeeper {
     ) -> Self {
         let (tasks, queued_tasks) = crossbeam_channel::unbounded();
         let (chores, queued_chores) = crossbeam_channel::unbounded();
-        let (writer, reader) = (core.clone(), core.clone());
+        let (writer, reader, failures) = (core.clone(), core.clone(), tasks.clone());
         spawn("log", move || _ = writer.check(write(log, is_believed_alone, &queued_tasks, &chores, &writer)));
-        spawn("log-chores", move || _ = reader.check(do_chores(&folder, queued_chores, &reader)));
+        spawn("log-chores", move || _ = reader.check(do_chores(&folder, queued_chores, &failures, &reader)));
         Self(tasks)
     }
 
@@ -71,6 +79,13 @@ fn write(
                     let _ = chores.send(Chore::Remove(log.trim(snapshot, wanted_after)));
                     core.send(Input::Trimmed(log.base()));
                 }
+                Task::Unreadable(index, error) => {
+                    let Some(segments) = log.trim_through(index) else { return Err(error) };
+                    tracing::error!(%error, "dropping old log that cannot be read; the snapshot covers it, but check the disk");
+                    let _ = chores.send(Chore::Remove(segments));
+                    core.send(Input::Trimmed(log.base()));
+                    core.send(Input::LogRead(Vec::new()));
+                }
             }
         }
         if let Some(number) = unsynced {
@@ -84,12 +99,13 @@ fn write(
     Ok(())
 }
 
-fn do_chores(folder: &Folder, chores: Receiver<Chore>, core: &Handle) -> Result<()> {
+fn do_chores(folder: &Folder, chores: Receiver<Chore>, failures: &Sender<Task>, core: &Handle) -> Result<()> {
     for chore in chores {
         match chore {
-            Chore::Read(segments, from, through) => {
-                core.send(Input::LogRead(log::read(folder, &segments, from, through)?))
-            }
+            Chore::Read(segments, from, through) => match log::read(folder, &segments, from, through) {
+                Ok(entries) => core.send(Input::LogRead(entries)),
+                Err(error) => _ = failures.send(Task::Unreadable(from.index, error)),
+            },
             Chore::Remove(segments) => segments.into_iter().try_for_each(|segment| segment.remove(folder))?,
         }
     }

@@ -218,17 +218,24 @@ impl Process {
     fn do_chores(&mut self, storage: &Storage, env: &mut Env) -> Result<()> {
         for chore in self.chores.take_due(env.now) {
             if let Output::ReadLog { from, through } = chore {
-                let entries = log::read(&storage.log, &self.log.locate(from.index), from, through)?;
+                let entries =
+                    log::read(&storage.log, &self.log.locate(from.index), from, through).or_else(|error| {
+                        let segments = self.log.trim_through(from.index).ok_or(error)?;
+                        self.remove(segments, storage, env).map(|()| Vec::new())
+                    })?;
                 env.referee.count("reads of old log");
                 self.post(Input::LogRead(entries), env);
             } else if let Output::Trim { snapshot, wanted_after } = chore {
-                self.log
-                    .trim(snapshot, wanted_after)
-                    .into_iter()
-                    .try_for_each(|segment| segment.remove(&storage.log))?;
-                self.post(Input::Trimmed(self.log.base()), env);
+                let segments = self.log.trim(snapshot, wanted_after);
+                self.remove(segments, storage, env)?;
             }
         }
+        Ok(())
+    }
+
+    fn remove(&mut self, segments: Vec<log::Segment>, storage: &Storage, env: &mut Env) -> Result<()> {
+        segments.into_iter().try_for_each(|segment| segment.remove(&storage.log))?;
+        self.post(Input::Trimmed(self.log.base()), env);
         Ok(())
     }
 

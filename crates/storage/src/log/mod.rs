@@ -26,7 +26,7 @@ use segment::{Preamble, Summary};
 use crate::{Disk, DiskFile, Result, Witness, damaged, frame};
 
 /// While a follower still wants the oldest entries, the log may grow to this many times its budget.
-const GRACE: u64 = 4;
+const GRACE: u64 = 2;
 const ROOM_BYTES: u64 = 256 << 10;
 
 /// Names one frame of one history: a different frame in the same place has a different mark.
@@ -43,6 +43,25 @@ pub struct Limits {
     pub budget_bytes: u64,
 }
 
+impl Limits {
+    /// How many of the oldest segments should go. Only those that `snapshot` covers can.
+    fn excess(self, segments: &VecDeque<Segment>, disk: &impl Disk, snapshot: Index, wanted_after: Index) -> usize {
+        let mut bytes: u64 = segments.iter().map(|segment| segment.bytes).sum();
+        // They only spare a follower a snapshot, so they never take more room than they leave free.
+        let half_the_room = disk.free_bytes().map_or(u64::MAX, |free| free.midpoint(bytes));
+        let mut excess = 0;
+        while let Some(next) = segments.get(excess + 1).filter(|next| next.after <= snapshot) {
+            let grace = if next.after > wanted_after { GRACE } else { 1 };
+            if bytes <= self.budget_bytes.saturating_mul(grace).min(half_the_room) {
+                break;
+            }
+            bytes -= segments[excess].bytes;
+            excess += 1;
+        }
+        excess
+    }
+}
+
 /// The writing end of the log. After any error it must be dropped: what reached the disk is then unknown.
 pub struct Log<D: Disk, W> {
     disk: D,
@@ -54,6 +73,8 @@ pub struct Log<D: Disk, W> {
     /// How much of the file has been written at all, if only with zeros.
     file_bytes: u64,
     summary: Summary,
+    /// The last entry of the newest snapshot that is known to be on the disk.
+    snapshot: Index,
     unwritten: Vec<u8>,
 }
 
@@ -63,7 +84,17 @@ impl<D: Disk, W: Witness> Log<D, W> {
         let number = segments.back().map_or(1, |last| last.number + 1);
         let (segment, file) = Segment::create(&disk, Preamble { number, before: summary })?;
         segments.push_back(segment);
-        Ok(Self { disk, witness, limits, segments, file, file_bytes: 0, summary, unwritten: Vec::new() })
+        Ok(Self {
+            disk,
+            witness,
+            limits,
+            segments,
+            file,
+            file_bytes: 0,
+            summary,
+            snapshot: Index(0),
+            unwritten: Vec::new(),
+        })
     }
 
     pub(crate) fn create(disk: D, witness: W, limits: Limits, hard: HardState) -> Result<Self> {
@@ -119,23 +150,26 @@ impl<D: Disk, W: Witness> Log<D, W> {
     /// Gives up the oldest segments beyond the budget, if `snapshot` covers them. The caller must then
     /// [`Segment::remove`] each, in order, which can be slow and need not hold up writes.
     pub fn trim(&mut self, snapshot: Index, wanted_after: Index) -> Vec<Segment> {
-        let mut bytes: u64 = self.segments.iter().map(|segment| segment.bytes).sum();
-        let mut trimmed = Vec::new();
-        while let Some(next) = self.segments.get(1).filter(|next| next.after <= snapshot) {
-            let grace = if next.after > wanted_after { GRACE } else { 1 };
-            if bytes <= self.limits.budget_bytes.saturating_mul(grace) {
-                break;
-            }
-            bytes -= self.segments[0].bytes;
-            trimmed.extend(self.segments.pop_front());
-        }
-        trimmed
+        self.snapshot = snapshot;
+        let excess = self.limits.excess(&self.segments, &self.disk, snapshot, wanted_after);
+        self.segments.drain(..excess).collect()
+    }
+
+    /// Trims the log through an entry that cannot be read back, unless a restart would need its segment.
+    pub fn trim_through(&mut self, index: Index) -> Option<Vec<Segment>> {
+        let Some(holder) = self.holder(index) else { return Some(Vec::new()) };
+        let is_spare = self.segments.get(holder + 1).is_some_and(|next| next.after <= self.snapshot);
+        is_spare.then(|| self.segments.drain(..=holder).collect())
+    }
+
+    /// The place of the oldest segment that may hold an entry.
+    fn holder(&self, index: Index) -> Option<usize> {
+        self.segments.iter().rposition(|segment| segment.after < index).filter(|_| index > self.base())
     }
 
     /// The segments that may hold an entry, for [`read`]. There are none if it has been trimmed.
     pub fn locate(&self, index: Index) -> Vec<Segment> {
-        let first = self.segments.iter().rposition(|segment| segment.after < index).filter(|_| index > self.base());
-        first.map(|first| self.segments.range(first..).cloned().collect()).unwrap_or_default()
+        self.holder(index).map(|first| self.segments.range(first..).cloned().collect()).unwrap_or_default()
     }
 }
 

@@ -33,6 +33,8 @@ pub(crate) enum Testimony {
 
 pub(crate) struct Replay {
     segments: VecDeque<Segment>,
+    /// How many of them were too old to need reading.
+    skipped: usize,
     /// Files that are no part of the chain: a torn newest segment, or old ones whose removal was lost.
     strays: Vec<u64>,
     /// The intact part of the newest segment.
@@ -66,6 +68,7 @@ impl Replay {
         let summary = chain[start].0.before;
         let mut replay = Self {
             segments: chain.iter().map(|&(preamble, bytes)| Segment::described(preamble, bytes)).collect(),
+            skipped: start,
             strays,
             tail: Vec::new(),
             rest: Vec::new(),
@@ -133,6 +136,14 @@ impl Replay {
         self.summary.last
     }
 
+    /// Removes the oldest segments, if they are too many. It writes nothing, so it works on a full disk.
+    pub(crate) fn trim(&mut self, disk: &impl Disk, limits: Limits) -> Result<()> {
+        let snapshot = self.snapshot.index;
+        let excess = limits.excess(&self.segments, disk, snapshot, snapshot);
+        // What was replayed stays. It holds the witness's mark, which a start after another crash must find again.
+        self.segments.drain(..excess.min(self.skipped)).try_for_each(|segment| segment.remove(disk))
+    }
+
     /// Opens the log for writing.
     pub(crate) fn resume<D: Disk, W: Witness>(mut self, disk: D, witness: W, limits: Limits) -> Result<Log<D, W>> {
         let newest = self.segments.back_mut().expect("a replay has a segment");
@@ -167,7 +178,7 @@ impl Replay {
         disk.sync()?;
         let log = Log::start(disk, witness, limits, self.segments, self.summary)?;
         newest.close(&mut file)?;
-        Ok(log)
+        Ok(Log { snapshot: self.snapshot.index, ..log })
     }
 }
 

@@ -237,3 +237,20 @@ fn reading_back_a_rotten_entry_is_damage() {
     fixture.edit(1, |bytes| rot_last_byte(bytes));
     assert!(matches!(fixture.read(at(1, 2), 6), Err(Error::Damaged(_))));
 }
+
+#[test]
+fn a_rotten_segment_can_be_given_up_only_once_the_snapshot_covers_it() {
+    let limits = Limits { budget_bytes: u64::MAX, ..TINY };
+    let mut fixture = Fixture::new(limits, &[(1, 1..=3), (1, 4..=6), (1, 7..=9)]);
+    fixture.edit(2, |bytes| rot_last_byte(bytes));
+    assert!(fixture.log.trim(Index(5), Index(0)).is_empty());
+    assert!(fixture.log.trim_through(Index(4)).is_none());
+
+    fixture.restart(at(1, 6));
+    for segment in fixture.log.trim_through(Index(4)).unwrap() {
+        segment.remove(&fixture.disk).unwrap();
+    }
+    assert_eq!(fixture.log.base(), Index(6));
+    assert_eq!(fixture.read(at(1, 4), 9).unwrap(), []);
+    assert_eq!(fixture.replay(at(1, 6)).unwrap(), Some(entries(1, 7..=9)));
+}

@@ -1,6 +1,7 @@
 //! Feeds each decoder of stored or replica-to-replica bytes with noise, and with valid encodings that are slightly off.
 //! None may panic, or allocate what a forged length asks for. Set `PROPTEST_CASES` for a longer run.
 
+mod full_disk;
 mod memory;
 mod power_cuts;
 mod segments;
