@@ -16,7 +16,7 @@ but reads and cancellations have no fingerprint.
 
 ## Test
 
-`two_keys_that_were_searched_out_to_collide_are_told_apart`, in `crates/core/src/state/tests/keys.rs`, uses the real pair.
+`two_keys_that_were_searched_out_to_collide_are_told_apart`, in `crates/core/src/state/tests/keys.rs`, uses the real pair, and fails with 16 bytes.
 
 ## Cost
 

@@ -191,6 +191,7 @@ impl Handler {
         match verdict {
             Verdict::Opened(grant) => self.participants.granted.push_back((from, grant, received)),
             Verdict::Dismissed(why) => self.links.send(from, Reply::Dismissed(why)),
+            Verdict::Refused(why) => self.links.send(from, Reply::Refused(why)),
             _ => {}
         }
     }

@@ -109,6 +109,7 @@ impl<T, J> CommandOf<T, J> {
             Self::ShardReport(_, _, report) => report.votes.len() + report.applied.len(),
             Self::WorkerReport(_, report) => report.endings.len(),
             Self::Inventory(_, _, inventory) => inventory.held.len(),
+            Self::OpenWorker(open) => open.queues.len(),
             _ => 0,
         }
         .max(1)

@@ -1,6 +1,6 @@
 //! The state's rows at one entry: what a snapshot holds.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +8,7 @@ use super::{
     Head, State,
     jobs::Job,
     keys::{KeyRows, Keys},
-    pools::PendingChecks,
+    pools::{PendingChecks, PoolId},
     shards::{Shard, Shards},
     table::Table,
     transactions::Transaction,
@@ -25,6 +25,7 @@ pub struct Image {
     head: Head,
     keys: KeyRows,
     shards: Vec<Shard>,
+    pools: Vec<Arc<[Name]>>,
     workers: Vec<Worker>,
     pending_checks: PendingChecks,
     queues: BTreeMap<Name, Token>,
@@ -69,6 +70,7 @@ impl State {
             head: self.head.clone(),
             keys: self.keys.rows.clone(),
             shards: self.shards.rows.clone(),
+            pools: self.workers.pools.rows(),
             workers: self.workers.rows(),
             pending_checks: self.workers.pools.pending.clone(),
             queues: self.queues.rows(),
@@ -78,9 +80,12 @@ impl State {
     }
 
     pub fn restore(image: Image) -> Self {
-        let Image { head, keys, shards, workers, pending_checks, queues, transactions, jobs } = image;
+        let Image { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs } = image;
         let shards = Shards::restore(shards, head.applied.epoch);
         let mut state = Self { head, keys: Keys::restore(keys), shards, ..Self::default() };
+        for queues in pools {
+            state.workers.pools.ensure(PoolId::of(&queues), queues);
+        }
         for worker in workers {
             state.workers.add(worker);
         }

@@ -15,6 +15,7 @@ mod effect;
 mod image;
 mod jobs;
 mod keys;
+mod limits;
 mod orders;
 mod pools;
 mod queues;
@@ -46,11 +47,11 @@ pub use queues::QueueSummary;
 pub use restoration::{Restoration, RestorePlan};
 pub use shards::ShardSummary;
 pub use survey::*;
-pub use transactions::{Doubt, Evidence};
+pub use transactions::{Doubt, Evidence, VOTE_WRITTEN_OFF};
 
 use crate::{
-    BootId, ClusterSettings, Epoch, Fingerprint, Index, Key, KeyId, Kind, LogTime, Milestone, Position, Record,
-    ReplicaId, SessionId, Status, Times, Token, UnixMillis,
+    BootId, ClusterSettings, Epoch, Fingerprint, Index, JobState, JobStatus, Key, KeyId, Kind, LogTime, Milestone,
+    Position, Record, ReplicaId, SessionId, Status, Times, Token, UnixMillis,
     consensus::{Entry, Roster},
 };
 
@@ -198,7 +199,10 @@ impl State {
     fn finish(&mut self, id: KeyId, fingerprint: Fingerprint, status: Status, saved: Saved, underway: UnixMillis) {
         let finished_at = self.head.applied.index;
         let Head { retention, time, wall, settings, .. } = &mut self.head;
-        let expires = id.time().map(|made| retention.note_finish(made, *time, *wall, settings.key_retention));
+        // A lost job's record is the only sign that its effect is unknown, and nothing says when a person has seen it.
+        let is_lost = matches!(&status, Status::Job(JobStatus { state: JobState::Lost(_), .. }));
+        let made = id.time().filter(|_| !is_lost);
+        let expires = made.map(|made| retention.note_finish(made, *time, *wall, settings.key_retention));
         let times = Times { saved_in: saved.epoch, saved: saved.at, underway, finished: self.head.wall }.pack(expires);
         self.keys.note_finished(id, finished_at, self.head.settings.recent_keys);
         self.out.finished.push((id, Record { expires, finished_at, fingerprint, status, times }));

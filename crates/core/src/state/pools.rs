@@ -11,11 +11,19 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+use super::limits;
 use crate::{ClientKeyedMap, Name, SessionId, Token};
 
 /// A hash of a pool's queues, which puts pools in the same order on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct PoolId(u128);
+
+impl PoolId {
+    pub(super) fn of(queues: &[Name]) -> Self {
+        let encoded = postcard::to_stdvec(queues).expect("names always encode");
+        Self(u128::from_le_bytes(*blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes")))
+    }
+}
 
 /// A worker's place in line for a job: the least busy first, and among equals the one that has waited longest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,24 +63,38 @@ pub(super) struct PendingChecks {
 pub(super) struct Pools {
     by_id: BTreeMap<PoolId, Pool>,
     by_queue: ClientKeyedMap<Name, BTreeSet<PoolId>>,
+    /// The lengths of all the pools' lists together.
+    listed_queues: usize,
     pub(super) pending: PendingChecks,
 }
 
 impl Pools {
-    /// Adds a worker. Returns its pool, and the pool's copy of the list of queues for the worker to share.
-    pub(super) fn join(&mut self, queues: &Arc<[Name]>) -> (PoolId, Arc<[Name]>) {
-        let encoded = postcard::to_stdvec(queues).expect("names always encode");
-        let digest = *blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes");
-        let id = PoolId(u128::from_le_bytes(digest));
+    /// Each pool's list of queues, which a snapshot holds once however many workers have it.
+    pub(super) fn rows(&self) -> Vec<Arc<[Name]>> {
+        self.by_id.values().map(|pool| pool.queues.clone()).collect()
+    }
 
-        let pool = self.by_id.entry(id).or_insert_with(|| {
+    pub(super) fn has_room_for(&self, id: PoolId, queues: &[Name]) -> bool {
+        self.by_id.contains_key(&id) || self.listed_queues + queues.len() <= limits::LISTED_QUEUES
+    }
+
+    /// Makes the pool, unless it exists. A worker must join it next.
+    pub(super) fn ensure(&mut self, id: PoolId, queues: Arc<[Name]>) {
+        self.by_id.entry(id).or_insert_with(|| {
             for queue in queues.iter() {
                 self.by_queue.entry(queue.clone()).or_default().insert(id);
             }
-            Pool { queues: queues.clone(), members: 0, with_room: BTreeSet::new() }
+            self.listed_queues += queues.len();
+            Pool { queues, members: 0, with_room: BTreeSet::new() }
         });
-        pool.members += 1;
-        (id, pool.queues.clone())
+    }
+
+    pub(super) fn join(&mut self, id: PoolId) {
+        self.by_id.get_mut(&id).expect("a worker's pool exists").members += 1;
+    }
+
+    pub(super) fn queues(&self, id: PoolId) -> Arc<[Name]> {
+        self.by_id[&id].queues.clone()
     }
 
     /// Removes a worker that has no free slot. Returns how many steps that took.
@@ -91,6 +113,7 @@ impl Pools {
                 self.by_queue.remove(queue);
             }
         }
+        self.listed_queues -= queues.len();
         1 + queues.len()
     }
 

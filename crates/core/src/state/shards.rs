@@ -4,7 +4,7 @@ mod inventory;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    iter,
+    iter, mem,
 };
 
 use serde::{Deserialize, Serialize};
@@ -14,15 +14,18 @@ use inventory::Listing;
 use super::{
     Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
     budget::Budget,
+    limits,
     session::{Holder, Ruling, judge},
     transactions::PartRef,
 };
-use crate::{ClientKeyedMap, Epoch, Name, Sequence, SessionId, UnixMillis};
+use crate::{ClientKeyedMap, Code, Epoch, LogTime, Name, Refusal, Sequence, SessionId, UnixMillis};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Shard {
     name: Name,
     holder: Holder,
+    /// When a claim was last granted.
+    claimed: LogTime,
     /// The number of its latest delivery.
     issued: Sequence,
     /// The furthest that it has said its disk had got.
@@ -31,19 +34,24 @@ pub(super) struct Shard {
     quarantined: bool,
     /// After a restore, it is sent nothing until it has listed what it holds.
     inventory: Option<Listing>,
-    /// After it has accepted a loss of data, it is sent nothing until what it still owes has been renumbered.
+    /// After it has accepted a loss of data, it is sent nothing until what it was sent before has been written off.
     write_off: Option<WriteOff>,
     /// How many deliveries it had seen that the backup did not have.
     lost_deliveries: u64,
     pub(super) heard: Heard,
 }
 
-/// The deliveries that may still need new numbers. A shard that accepts a loss writes off every number up to the
-/// position that it had reported. An answer under a new number raises its position, so losing that too is noticed.
+/// The deliveries that have yet to be dealt with after a shard has accepted a loss.
+///
+/// The shard skips every number up to the position that it had reported. Decisions among those get new numbers, so that
+/// an answer raises its position, and losing that too is noticed. No undecided transaction may count on a prepare among
+/// those, or on any vote from before the loss, so each is aborted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct WriteOff {
     next: Sequence,
-    through: Sequence,
+    skipped_through: Sequence,
+    /// Its latest delivery at the time. A shard that works out of order may have voted beyond its position.
+    last: Sequence,
 }
 
 /// What its reports have shown. A report does not give the shard's fence, but no delivery carries an epoch older than
@@ -74,6 +82,8 @@ pub(super) struct Shards {
     backlogs: Vec<Backlog>,
     by_name: ClientKeyedMap<Name, ShardId>,
     owing_inventories: BTreeSet<ShardId>,
+    /// Those that are known never to have had a delivery, by when they were last claimed.
+    unused: BTreeSet<(LogTime, ShardId)>,
     /// How many parts all the inventories in hand list.
     pub(super) listed_parts: usize,
     /// The epoch of the entry being applied.
@@ -100,21 +110,54 @@ impl Shards {
     pub(super) fn restore(rows: Vec<Shard>, epoch: Epoch) -> Self {
         let mut shards = Self { epoch, ..Self::default() };
         for shard in rows {
-            shards.add(shard);
+            shards.put(ShardId(shards.rows.len()), shard);
         }
         shards
     }
 
-    fn add(&mut self, shard: Shard) -> ShardId {
-        let id = ShardId(self.rows.len());
+    /// The place for a new shard: after the last or, if there is no more room, that of one which has never been used.
+    fn vacancy(&self, now: LogTime) -> Option<ShardId> {
+        if self.rows.len() < limits::SHARDS {
+            return Some(ShardId(self.rows.len()));
+        }
+        let &(claimed, id) = self.unused.first()?;
+        (now.since(claimed) >= limits::UNUSED_SHARD_KEPT_FOR).then_some(id)
+    }
+
+    /// Fills a vacancy. Returns the shard that was there.
+    fn put(&mut self, id: ShardId, shard: Shard) -> Option<Shard> {
         self.by_name.insert(shard.name.clone(), id);
-        self.backlogs.push(Backlog::default());
         if let Some(listing) = &shard.inventory {
             self.owing_inventories.insert(id);
             self.listed_parts += listing.len();
         }
-        self.rows.push(shard);
-        id
+        let forgotten = if let Some(row) = self.rows.get_mut(id.0) {
+            self.by_name.remove(&row.name);
+            self.unused.remove(&(row.claimed, id));
+            Some(mem::replace(row, shard))
+        } else {
+            self.rows.push(shard);
+            self.backlogs.push(Backlog::default());
+            None
+        };
+        self.note_if_unused(id);
+        forgotten
+    }
+
+    fn note_if_unused(&mut self, id: ShardId) {
+        let shard = &self.rows[id.0];
+        if shard.issued == Sequence(0) && !shard.is_recovering() {
+            self.unused.insert((shard.claimed, id));
+        }
+    }
+
+    fn grant(&mut self, id: ShardId, holder: Holder, now: LogTime) {
+        let shard = &mut self.rows[id.0];
+        self.unused.remove(&(shard.claimed, id));
+        shard.holder = holder;
+        shard.claimed = now;
+        shard.quarantined = false;
+        self.note_if_unused(id);
     }
 
     pub(super) fn named(&self, name: &str) -> Option<ShardId> {
@@ -133,6 +176,11 @@ impl Shards {
         self.rows[shard.0].quarantined
     }
 
+    /// Whether its disk may lack what it has voted for.
+    pub(super) fn is_suspect(&self, shard: ShardId) -> bool {
+        self.rows[shard.0].quarantined || self.rows[shard.0].write_off.is_some()
+    }
+
     pub(super) fn owes_inventory(&self, shard: ShardId) -> bool {
         self.rows[shard.0].inventory.is_some()
     }
@@ -148,7 +196,10 @@ impl Shards {
     }
 
     pub(super) fn next_number(&mut self, shard: ShardId) -> Sequence {
-        let Shard { issued, heard, .. } = &mut self.rows[shard.0];
+        let Shard { issued, heard, claimed, .. } = &mut self.rows[shard.0];
+        if *issued == Sequence(0) {
+            self.unused.remove(&(*claimed, shard));
+        }
         if heard.issued_in != self.epoch {
             heard.issued_in = self.epoch;
             heard.issued_earlier = *issued;
@@ -241,6 +292,14 @@ fn doubt(open: &OpenShard, issued: Sequence, acknowledged: Sequence) -> Option<D
 impl State {
     pub(super) fn open_shard(&mut self, open: OpenShard) -> Verdict {
         let known = self.shards.named(&open.claim.name);
+        let Some(id) = known.or_else(|| self.shards.vacancy(self.time())) else {
+            let detail = format!(
+                "a cluster has at most {} shards; use a name that it knows, or wait {} minutes in case some never get work",
+                limits::SHARDS,
+                limits::UNUSED_SHARD_KEPT_FOR.as_secs() / 60
+            );
+            return Verdict::Refused(Refusal::new(Code::Overloaded, detail));
+        };
         let ruled =
             judge(known.map(|id| self.shards.holder(id)).filter(|holder| *holder != Holder::NOBODY), &open.claim)
                 .and_then(|ruling| match ruling {
@@ -254,10 +313,11 @@ impl State {
             Ok(holder) => holder,
             Err(verdict) => return verdict,
         };
-        let id = known.unwrap_or_else(|| {
-            self.shards.add(Shard {
+        if known.is_none() {
+            let shard = Shard {
                 name: open.claim.name,
                 holder,
+                claimed: self.time(),
                 issued: Sequence(0),
                 position: Sequence(0),
                 quarantined: false,
@@ -266,11 +326,12 @@ impl State {
                 write_off: None,
                 lost_deliveries: 0,
                 heard: Heard::default(),
-            })
-        });
-        let shard = &mut self.shards.rows[id.0];
-        shard.holder = holder;
-        shard.quarantined = false;
+            };
+            if let Some(forgotten) = self.shards.put(id, shard) {
+                self.out.effects.push(Effect::Dismiss(forgotten.holder.session, Dismissal::Challenged));
+            }
+        }
+        self.shards.grant(id, holder, self.time());
         holder.grant(Participant::Shard(id))
     }
 
@@ -299,25 +360,30 @@ impl State {
         Ok(self.start_session(&open.claim))
     }
 
-    fn write_off(&mut self, id: ShardId, through: Sequence) {
+    fn write_off(&mut self, id: ShardId, skipped_through: Sequence) {
         // The position stands still while a shard recovers, so a write-off that has begun covers this one.
-        let write_off = &mut self.shards.rows[id.0].write_off;
+        let Shard { write_off, issued, .. } = &mut self.shards.rows[id.0];
         if write_off.is_none() {
-            *write_off = Some(WriteOff { next: Sequence(0), through });
+            *write_off = Some(WriteOff { next: Sequence(0), skipped_through, last: *issued });
             self.head.recovering_shards.push_back(id);
         }
     }
 
     /// Deals with one written-off number. Returns how many steps that took, or `None` if there is no write-off.
-    fn renumber_next(&mut self, id: ShardId) -> Option<usize> {
-        let WriteOff { next, through } = self.shards.rows[id.0].write_off.take()?;
-        let found = self.shards.issued_from(id, next).next().filter(|&(number, ..)| number <= through);
-        match found {
-            Some((number, kind, part)) => {
-                self.shards.rows[id.0].write_off = Some(WriteOff { next: number.next(), through });
-                self.renumber(part, kind);
-            }
-            None => self.out.effects.push(Effect::Deliver(id, DeliveryKind::Prepare)),
+    fn write_off_next(&mut self, id: ShardId) -> Option<usize> {
+        let write_off = self.shards.rows[id.0].write_off.take()?;
+        let found = self.shards.issued_from(id, write_off.next).next().filter(|&(number, ..)| number <= write_off.last);
+        let Some((number, kind, part)) = found else {
+            self.out.effects.push(Effect::Deliver(id, DeliveryKind::Prepare));
+            return Some(1);
+        };
+
+        self.shards.rows[id.0].write_off = Some(WriteOff { next: number.next(), ..write_off });
+        let is_skipped = number <= write_off.skipped_through;
+        match kind {
+            DeliveryKind::Prepare => return Some(self.write_off_prepare(part, is_skipped)),
+            DeliveryKind::Decision if is_skipped => self.renumber_decision(part),
+            DeliveryKind::Decision => {}
         }
         Some(1)
     }
@@ -326,7 +392,7 @@ impl State {
         while budget.has_room()
             && let Some(&id) = self.head.recovering_shards.front()
         {
-            let steps = self.reconcile_next(id).or_else(|| self.renumber_next(id));
+            let steps = self.reconcile_next(id).or_else(|| self.write_off_next(id));
             budget.spend(steps.expect("a shard is listed only while it has work"));
             if !self.shards.rows[id.0].is_recovering() || self.shards.is_collecting_inventory(id) {
                 self.head.recovering_shards.pop_front();

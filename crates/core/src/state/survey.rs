@@ -104,7 +104,6 @@ impl State {
     /// Those saved by a given time that one shard, or any, has not applied. The oldest come first.
     ///
     /// Each shard's parts are in order of age already, so this merges their lists, and stops when its reader does.
-    /// The few that are renumbered when a shard accepts a loss may come late.
     pub fn open_transactions_by_age(
         &self,
         shard: Option<&str>,

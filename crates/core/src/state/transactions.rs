@@ -24,6 +24,9 @@ use crate::{
     UnixMillis, Vote,
 };
 
+/// The reason in the no that is recorded for a shard which may have lost its part.
+pub const VOTE_WRITTEN_OFF: &str = "it came back on a disk that cannot be trusted to hold this part";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Transaction {
     /// Its place in the order of arrival.
@@ -302,7 +305,7 @@ impl State {
         // A vote is a few bytes, and its decision may touch 128 rows, so an entry full of votes must not decide them all.
         if self.decision_budget.has_room() {
             self.decision_budget.spend(transaction.steps());
-            self.decide(at.slot, decision);
+            self.decide_by_votes(at.slot, decision);
         } else if let Phase::Voting(voting) = &transaction.phase {
             // It waits behind those that fell due earlier, or a steady flow of votes would keep them from timing out.
             self.transactions.set_deadline(at.slot, voting.deadline.min(self.time()));
@@ -356,21 +359,48 @@ impl State {
         }
     }
 
-    /// Gives a delivery that still needs an answer the shard's next number.
-    pub(super) fn renumber(&mut self, at: PartRef, kind: DeliveryKind) {
-        let part = &mut self.transactions.rows[at.slot].parts[usize::from(at.position)];
-        match (kind, part.decision) {
-            (DeliveryKind::Decision, Some(earlier)) => {
-                self.shards.remove_decision(part.shard, earlier);
-                part.decision = Some(self.shards.issue_decision(part.shard, at));
-            }
-            (DeliveryKind::Prepare, _) if part.payload.is_some() => {
-                self.shards.remove_part(part.shard, part.prepare);
-                part.prepare = self.shards.next_number(part.shard);
-                self.shards.add_part(part.shard, part.prepare, at);
-            }
-            _ => {}
+    /// Decides as the votes say, except that nothing commits on the word of a shard that may have lost its part.
+    fn decide_by_votes(&mut self, slot: Slot, decision: Decision) {
+        let parts = &self.transactions.rows[slot].parts;
+        let suspect = (0..).zip(parts).find(|(_, part)| self.shards.is_suspect(part.shard));
+        match suspect.filter(|_| decision == Decision::Commit) {
+            Some((position, _)) => self.abort_for_lost_part(PartRef { slot, position }),
+            None => self.decide(slot, decision),
         }
+    }
+
+    /// Records a no in place of whatever the part's shard has said.
+    fn abort_for_lost_part(&mut self, at: PartRef) {
+        let transaction = &mut self.transactions.rows[at.slot];
+        let part = &mut transaction.parts[usize::from(at.position)];
+        if part.is_owed() {
+            self.shards.discharge(part.shard, transaction.bytes);
+        }
+        part.vote = Some(Vote { yes: false, detail: VOTE_WRITTEN_OFF.into() });
+        self.decide(at.slot, Decision::Abort(AbortCause::Refused));
+    }
+
+    /// Aborts an undecided transaction whose shard may have forgotten this prepare, or will skip it. Returns how many
+    /// steps that took.
+    ///
+    /// Sending the prepare again would put it after later ones, and shards that lock in order would then deadlock.
+    pub(super) fn write_off_prepare(&mut self, at: PartRef, is_skipped: bool) -> usize {
+        let transaction = &self.transactions.rows[at.slot];
+        let has_vote = transaction.parts[usize::from(at.position)].vote.is_some();
+        // One that is in doubt is still for a person to settle, since the lost cluster may have committed it.
+        if !matches!(transaction.phase, Phase::Voting(_)) || !(has_vote || is_skipped) {
+            return 1;
+        }
+        let steps = transaction.steps();
+        self.abort_for_lost_part(at);
+        steps
+    }
+
+    /// Gives a decision that has not been acknowledged the shard's next number.
+    pub(super) fn renumber_decision(&mut self, at: PartRef) {
+        let part = &mut self.transactions.rows[at.slot].parts[usize::from(at.position)];
+        self.shards.remove_decision(part.shard, part.decision.expect("the decision has been issued"));
+        part.decision = Some(self.shards.issue_decision(part.shard, at));
     }
 
     pub(super) fn take_acknowledgement(&mut self, at: PartRef) {
@@ -415,7 +445,7 @@ impl State {
 
             let restarted = self.head.deadlines_restarted + voting.timeout;
             if let Some(decision) = transaction.decision_by_votes() {
-                self.decide(slot, decision);
+                self.decide_by_votes(slot, decision);
             } else if restarted > deadline {
                 self.transactions.set_deadline(slot, restarted);
             } else {

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
@@ -11,11 +10,12 @@ use serde::{Deserialize, Serialize};
 use super::{
     Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReport, WorkerReview,
     budget::Budget,
+    limits,
     pools::{PoolId, Pools, Rank},
     session::{Holder, Ruling, judge},
     table::Slot,
 };
-use crate::{ClientKeyedMap, HashMap, Name, Names, Sequence, SessionId, Token};
+use crate::{ClientKeyedMap, Code, HashMap, Name, Names, Refusal, Sequence, SessionId, Token};
 
 /// The most jobs that go to one worker before the next worker is considered. They travel in one packet.
 const MOST_IN_A_ROW: usize = 4;
@@ -24,7 +24,7 @@ const MOST_IN_A_ROW: usize = 4;
 pub(super) struct Worker {
     name: Name,
     holder: Holder,
-    queues: Arc<[Name]>,
+    pool: PoolId,
     /// Zero while it is shutting down or has no stream, and once its session has ended.
     slots: u32,
     /// How long it may be silent. This never changes, because the worker times its heartbeats by what it was told,
@@ -49,7 +49,6 @@ enum Life {
 #[derive(Debug)]
 struct WorkerEntry {
     worker: Worker,
-    pool: PoolId,
     running: BTreeMap<Sequence, Slot>,
 }
 
@@ -84,10 +83,22 @@ impl Workers {
             Life::Ended { .. } => _ = self.ended.insert(session),
         }
 
-        let (pool, queues) = self.pools.join(&worker.queues);
-        let entry = WorkerEntry { worker: Worker { queues, ..worker }, pool, running: BTreeMap::new() };
-        self.pools.rerank(pool, None, entry.rank());
+        self.pools.join(worker.pool);
+        let entry = WorkerEntry { worker, running: BTreeMap::new() };
+        self.pools.rerank(entry.worker.pool, None, entry.rank());
         self.by_session.insert(session, entry);
+    }
+
+    fn check_room(&self, pool: PoolId, queues: &[Name]) -> Result<(), Refusal> {
+        let limit = if self.by_session.len() >= limits::WORKER_SESSIONS {
+            format!("{} workers", limits::WORKER_SESSIONS)
+        } else if !self.pools.has_room_for(pool, queues) {
+            format!("{} queues in its workers' lists, counting equal lists once", limits::LISTED_QUEUES)
+        } else {
+            return Ok(());
+        };
+        let detail = format!("a cluster has at most {limit}; stop some workers, and start this one again");
+        Err(Refusal::new(Code::Overloaded, detail))
     }
 
     /// The session's entry, unless the session has ended.
@@ -104,7 +115,7 @@ impl Workers {
         let entry = self.by_session.get_mut(&session)?;
         let before = entry.rank();
         let result = change(entry);
-        self.pools.rerank(entry.pool, before, entry.rank());
+        self.pools.rerank(entry.worker.pool, before, entry.rank());
         Some(result)
     }
 
@@ -155,7 +166,7 @@ impl Workers {
             return Some(job);
         }
 
-        budget.spend(self.pools.leave(entry.pool));
+        budget.spend(self.pools.leave(entry.worker.pool));
         self.by_session.remove(&session);
         self.ended.remove(&session);
         None
@@ -176,14 +187,19 @@ impl State {
                 holder
             }
             Ok(Ruling::Start) => {
+                let pool = PoolId::of(&queues);
+                if let Err(refusal) = self.workers.check_room(pool, &queues) {
+                    return Verdict::Refused(refusal);
+                }
                 if let Some(earlier) = current {
                     self.end_worker(earlier.session, Dismissal::Replaced);
                 }
                 let holder = self.start_session(&claim);
+                self.workers.pools.ensure(pool, queues.into());
                 self.workers.add(Worker {
                     name: claim.name,
                     holder,
-                    queues: queues.into(),
+                    pool,
                     slots,
                     lease: self.head.settings.worker_lease,
                     issued: Sequence(0),
@@ -271,10 +287,10 @@ impl State {
     }
 
     pub fn review_workers(&self) -> Vec<WorkerReview> {
-        let review = |WorkerEntry { worker, running, .. }: &WorkerEntry| WorkerReview {
+        let review = |WorkerEntry { worker, running }: &WorkerEntry| WorkerReview {
             name: worker.name.clone(),
             session: worker.holder.session,
-            queues: worker.queues.clone(),
+            queues: self.workers.pools.queues(worker.pool),
             slots: worker.slots,
             running: running.len(),
             started: worker.issued.0,

@@ -65,7 +65,9 @@ impl Referee {
         let spec = self.keys.by_origin[origin].transaction().expect("it is a transaction");
         let votes: Vec<_> = status.parts.iter().map(|(_, vote)| vote.as_ref().map(|vote| vote.yes)).collect();
         assert_eq!(votes.len(), spec.parts.len(), "{key}'s record must have every part");
-        for (part, vote) in spec.parts.iter().zip(&votes) {
+        for (part, (_, recorded)) in spec.parts.iter().zip(&status.parts) {
+            // Only a yes is ever written off.
+            let vote = recorded.as_ref().map(|vote| vote.yes || super::write_offs::is_written_off(recorded));
             let agrees = !part.payload.ends_with(REFUSE.as_bytes());
             assert!(vote.is_none_or(|yes| yes == agrees), "{key}'s record must have the votes that were cast");
             let expected = agrees.then_some(if committed { Deed::Commit } else { Deed::Abort });

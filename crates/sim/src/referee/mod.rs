@@ -9,6 +9,7 @@ mod log;
 mod relay;
 mod restores;
 mod retention;
+mod write_offs;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -54,6 +55,7 @@ pub(crate) struct Referee {
     pub(crate) retention: retention::RetentionReferee,
     cancellations: cancellations::CancellationReferee,
     cost: cost::CostReferee,
+    write_offs: write_offs::WriteOffReferee,
     /// How often each notable thing happened, which shows that the run tested something.
     pub(crate) counts: BTreeMap<&'static str, u64>,
     /// When the latest request that put a new key on record was sent.
@@ -70,6 +72,7 @@ impl Referee {
             retention: Default::default(),
             cancellations: Default::default(),
             cost: Default::default(),
+            write_offs: Default::default(),
             counts: BTreeMap::new(),
             last_new_work: Duration::ZERO,
         }
@@ -103,6 +106,7 @@ impl Referee {
         self.check_retention(&applied, now);
         self.cancellations.note_batch(&applied, &self.log.model);
         self.restores.note_batch(&applied, &self.log.model);
+        self.write_offs.check(&applied, &self.log.model);
     }
 
     /// A gateway has answered a call by itself.

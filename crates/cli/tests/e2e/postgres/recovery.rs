@@ -137,10 +137,13 @@ async fn a_restored_database_is_quarantined_until_a_person_accepts_the_loss() {
     drop(bank.adapter(&cluster, "--accept-data-loss").await);
     let _adapter = bank.adapter(&cluster, "").await;
     cluster.restart("shard-0");
-    for spec in [first, second, alone("nudge", add(2, 1)), alone("after", add(1, 100))] {
+    for spec in [first, second] {
+        assert_written_off(&cluster, spec).await;
+    }
+    for spec in [alone("nudge", add(2, 1)), alone("after", add(1, 100))] {
         cluster.commit(spec).await;
     }
-    assert_eq!([bank.balance(0).await, bank.balance(1).await, bank.balance(2).await], [103, 200, 101]);
+    assert_eq!([bank.balance(0).await, bank.balance(1).await, bank.balance(2).await], [100, 200, 101]);
     bank.assert_holds_nothing().await;
 }
 
@@ -262,7 +265,7 @@ async fn a_second_loss_is_noticed_although_all_it_took_was_a_commit_that_finishe
     cluster.client().transact(late.clone()).await.unwrap();
     cluster.commit(alone("meanwhile", add(2, 1))).await;
     cluster.restart("shard-0");
-    cluster.commit(forgotten).await;
+    assert_written_off(&cluster, forgotten).await;
     bank.back_up().await;
     bank.execute("ALTER TABLE accounts DROP CONSTRAINT ceiling").await;
     cluster.commit(late).await;
@@ -290,6 +293,11 @@ async fn a_part_whose_decision_was_lost_is_released_although_no_more_work_comes(
     bank.until_voted(0).await;
     bank.assert_holds_nothing().await;
     assert_mentions(&adapter.output(), &["whose decision was lost"]);
+}
+
+async fn assert_written_off(cluster: &Cluster, spec: gavel_sdk::TransactionSpec) {
+    let outcome = cluster.client().submit_transaction(spec, TransactionWait::Applied).await.unwrap();
+    assert!(outcome.applied && outcome.reason().is_some_and(|why| why.contains("cannot be trusted")), "{outcome:?}");
 }
 
 async fn until_bank_has_voted(cluster: &Cluster, key: &str) {

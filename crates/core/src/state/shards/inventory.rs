@@ -157,6 +157,7 @@ impl State {
     fn finish_inventory(&mut self, id: ShardId) {
         self.shards.rows[id.0].inventory = None;
         self.shards.owing_inventories.remove(&id);
+        self.shards.note_if_unused(id);
         self.challenge(id);
     }
 

@@ -121,7 +121,7 @@ fn transactions_whose_last_votes_arrive_together_commit_however_late_their_turn_
 }
 
 #[test]
-fn a_shard_that_writes_off_a_backlog_is_sent_nothing_until_all_of_it_is_renumbered() {
+fn a_shard_that_writes_off_a_backlog_is_sent_nothing_until_all_of_it_is_aborted() {
     let mut log = with_small_budget();
     let old = log.shard("a");
     begin_many(&mut log, |_| across(&["a"]));
@@ -134,8 +134,8 @@ fn a_shard_that_writes_off_a_backlog_is_sent_nothing_until_all_of_it_is_renumber
         let new = granted(log.run(open));
         assert_eq!((log.owed(new), log.state.floor(shard_id(new))), (vec![], Sequence(0)));
     });
-    let renumbered = (MANY as u64 + 1..=2 * MANY as u64).map(|number| (number, number, prepare()));
-    assert_eq!(log.owed(old), Vec::from_iter(renumbered));
+    let aborts = (1..=MANY as u64).map(|part| (MANY as u64 + part, part, Step::Abort));
+    assert_eq!(log.owed(old), Vec::from_iter(aborts));
     assert_eq!(
         log.effects,
         [Effect::Deliver(shard_id(old), DeliveryKind::Prepare)],

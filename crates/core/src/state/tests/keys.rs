@@ -192,3 +192,15 @@ fn keys_that_finish_close_together_share_one_note_of_their_expiry() {
     };
     assert_eq!(size_after(&mut log, 20), size_after(&mut log, 50));
 }
+
+#[test]
+fn a_lost_job_is_never_forgotten() {
+    let mut log = Log::new();
+    let key = key_made_at(START);
+    let worker = log.worker("w", &["q"], 1);
+    log.enqueue(&key, JobSpec { retries: Retries::AtMostOnce, ..job_in("q") });
+    log.direct(Directive::ExpireWorker(worker));
+    log.wait(100 * RETENTION);
+    assert!(matches!(log.job(&key), Some(JobState::Lost(_))));
+    assert!(!log.disk[&KeyId::new(Kind::Job, &key)].has_expired(log.state.horizon()));
+}

@@ -74,7 +74,7 @@ fn what_a_shard_owes_when_it_accepts_a_loss_is_numbered_above_what_it_writes_off
     let current = granted(restart(&mut log, 2, 4, true));
     assert_eq!(log.owed(current), before, "nothing was lost");
 
-    let after = [(5, 4, Step::Abort), (6, 1, Step::Commit), (7, 7, prepare())];
+    let after = [(5, 4, Step::Abort), (6, 1, Step::Commit), (7, 3, Step::Abort)];
     granted(restart(&mut log, 3, 1, true));
     // The first to accept it died before it saved anything.
     assert!(is_quarantined(restart(&mut log, 4, 1, false)));
@@ -82,9 +82,10 @@ fn what_a_shard_owes_when_it_accepts_a_loss_is_numbered_above_what_it_writes_off
     assert_eq!(log.owed(shard), after);
 
     log.vote(shard, 3, true);
-    assert_eq!(log.owed(shard), after, "a vote under the old number counts for nothing");
-    log.vote(shard, 7, true);
-    [1, 4, 7].into_iter().for_each(|part| log.acknowledge(shard, part));
+    assert_eq!(log.owed(shard), after, "a vote on a prepare that was written off counts for nothing");
+    let applied = [1, 4, 3].map(Sequence).into_iter().collect();
+    let report = ShardReport { position: Sequence(7), votes: Few::new(), applied };
+    log.run(Command::ShardReport(shard_id(shard), shard.session, report));
     assert!(["decided", "waiting", "latest"].iter().all(|key| log.transaction(key).applied));
     assert!(is_quarantined(restart(&mut log, 6, 4, false)));
 }

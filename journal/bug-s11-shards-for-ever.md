@@ -1,0 +1,22 @@
+# S11: shards' names were unbounded, and kept for good
+
+## How it showed
+
+A token for `s-*` registered a million shards. After it was revoked and every replica restarted, each still held 650 MiB or more, and copied every row once a second.
+
+## Cause
+
+`open_shard` added a row for any new name, and nothing removed one.
+
+## Fix
+
+There are at most 16,384 shards. A bare limit would let one flood keep new shards out for good. So when the table is full, a new name takes the row of a shard that has never had a delivery, and has
+not been claimed for ten minutes. Such a row holds nothing that matters. If its process is alive, it is challenged, and joins again as new. The ten minutes keep shards from displacing each other in a loop.
+
+## Test
+
+`there_are_only_so_many_shards_and_one_that_never_had_work_gives_up_its_place`, in `crates/core/src/state/tests/names.rs`, which failed before the fix.
+
+## Cost
+
+Shards that have had work still stay for good, so somebody with both a shard's token for many names and a client's token can fill the table.
