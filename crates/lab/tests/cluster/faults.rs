@@ -44,6 +44,25 @@ fn orphan_suffix_with_its_whole_burst() {
     passes("orphan-suffix", &Vec::from_iter(settings.into_iter().flat_map(|setting| ["--set", setting])));
 }
 
+/// This leader is killed at its limit. One gateway gets half of the default window, or about 3,000 of these operations.
+#[test]
+fn orphan_suffix_that_fills_the_default_window() {
+    let settings = [
+        "transactions.rate=200",
+        "jobs.rate=100",
+        "cluster.shards=12",
+        "cluster.workers=40",
+        "cluster.server_flags=['--failure-timeout', '1s']",
+        "warmup_s=1",
+        "cluster.window_mib=4",
+        "expect.0.at_least=2500",
+        "expect.1.at_least=2500",
+        "expect.2.at_least=2500",
+        "expect.2.at_most=12000",
+    ];
+    passes("orphan-suffix", &Vec::from_iter(settings.into_iter().flat_map(|setting| ["--set", setting])));
+}
+
 /// The same run on replicas that are told to trust their disks, which loses acknowledged work. The lab has to notice.
 #[test]
 fn trusting_an_old_disk_is_caught() {
