@@ -12,6 +12,8 @@ CREATE SCHEMA api;
 
 CREATE FUNCTION api.take_try(wanted text, quantity int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+    -- Until it was cancelled, a negative reservation would free what others have reserved.
+    IF quantity <= 0 THEN RAISE 'the quantity must be positive'; END IF;
     UPDATE stock SET reserved = reserved + quantity WHERE item = wanted AND on_shelf - reserved >= quantity;
     IF NOT FOUND THEN RAISE 'there are not % of % left', quantity, wanted; END IF;
 END $$;

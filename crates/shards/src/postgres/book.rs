@@ -5,7 +5,7 @@
 mod inventory;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     sync::Arc,
 };
@@ -37,8 +37,18 @@ pub struct Voted {
 
 #[derive(Debug)]
 pub enum Task {
-    Prepare { part: u64, transaction: String, hold: Hold },
-    Settle { part: u64, hold: Hold, commit: bool },
+    Prepare {
+        part: u64,
+        transaction: String,
+        hold: Hold,
+    },
+    /// If `is_hurried`, it should hardly wait for a lock.
+    Settle {
+        part: u64,
+        hold: Hold,
+        commit: bool,
+        is_hurried: bool,
+    },
 }
 
 /// What one checkpoint must save, and the answers that may be sent once it has.
@@ -82,6 +92,9 @@ pub struct Book {
     turns: Turns,
     to_prepare: BTreeSet<u64>,
     to_settle: BTreeSet<u64>,
+    settles_newest_next: bool,
+    /// The decisions that have failed, and are due to be tried again.
+    to_retry: VecDeque<u64>,
     /// The parts that have, or are making, a prepared transaction.
     prepared: BTreeSet<u64>,
     unsaved: Checkpoint,
@@ -89,8 +102,21 @@ pub struct Book {
 
 impl Book {
     pub fn new(mode: Mode, accept_data_loss: bool, done: RangeSet<u64>, votes: Vec<Voted>) -> Self {
-        let (parts, turns, to_prepare, to_settle, prepared, unsaved) = Default::default();
-        let mut book = Self { mode, accept_data_loss, done, parts, turns, to_prepare, to_settle, prepared, unsaved };
+        let (parts, turns, to_prepare, to_settle, settles_newest_next, to_retry, prepared, unsaved) =
+            Default::default();
+        let mut book = Self {
+            mode,
+            accept_data_loss,
+            done,
+            parts,
+            turns,
+            to_prepare,
+            to_settle,
+            settles_newest_next,
+            to_retry,
+            prepared,
+            unsaved,
+        };
         for Voted { part, transaction, vote, hold, .. } in votes {
             if let Some(Hold { call, mode: Mode::Prepared }) = &hold {
                 book.turns.join(part, &call.keys);
@@ -231,12 +257,23 @@ impl Book {
         }
     }
 
+    /// Nothing shows that a decision is stuck until it has been tried. So that a heap of such holds up no later ones,
+    /// the oldest and the newest take turns, and all are hurried while failed ones are queueing.
     pub fn next_to_settle(&mut self) -> Option<Task> {
-        let part = self.to_settle.pop_first()?;
+        let part = if self.settles_newest_next { self.to_settle.pop_last() } else { self.to_settle.pop_first() }?;
+        self.settles_newest_next ^= true;
+        Some(self.settlement(part, !self.to_retry.is_empty()))
+    }
+
+    pub fn next_to_retry(&mut self) -> Option<Task> {
+        self.to_retry.pop_front().map(|part| self.settlement(part, false))
+    }
+
+    fn settlement(&self, part: u64, is_hurried: bool) -> Task {
         let Part { hold: Some(hold), decision: Some(decision), .. } = &self.parts[&part] else {
             unreachable!("only a decided part that holds something is settled");
         };
-        Some(Task::Settle { part, hold: hold.clone(), commit: decision.commit })
+        Task::Settle { part, hold: hold.clone(), commit: decision.commit, is_hurried }
     }
 
     /// `most_prepared` is how many prepared transactions the server can hold. Some are kept for the oldest parts:
@@ -298,7 +335,7 @@ impl Book {
     }
 
     pub fn settle_again(&mut self, number: u64) {
-        self.to_settle.insert(number);
+        self.to_retry.push_back(number);
     }
 
     fn finish(&mut self, number: u64) {

@@ -1,12 +1,12 @@
 //! The shard's own records, and the connection that writes them.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::poll_fn, sync::Arc, time::Duration};
 
 use gavel_sdk::{Vote, participant::Fence};
 use postgres_protocol::escape::escape_literal;
 use rangemap::RangeSet;
 use tokio::task::JoinSet;
-use tokio_postgres::{Client, Row, types::Type};
+use tokio_postgres::{AsyncMessage, Client, Row, types::Type};
 
 use super::{
     Error, Mode, Settings,
@@ -22,6 +22,9 @@ const FORMAT: i32 = 3;
 /// The first with multiranges.
 const OLDEST_VERSION: i32 = 14;
 const NETWORK_PATIENCE: Duration = Duration::from_secs(5);
+/// Makes its transaction's commit synchronous. It is not done once for the session, since a reload changes the setting.
+const DURABLY: &str =
+    "set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)";
 
 /// What the last checkpoint left.
 pub struct Saved {
@@ -53,10 +56,9 @@ impl Database {
             tracing::warn!("fsync is off in PostgreSQL, so a power cut can lose what this shard has voted for");
         }
 
-        // A checkpoint must be durable, and takes as long as that takes, whatever the role's settings.
-        let session = "SET statement_timeout = 0; SET lock_timeout = 0;
-            SET default_transaction_isolation = 'read committed';
-            SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+        // Whatever the role's settings, a checkpoint takes as long as it takes, and `connect` sees its warnings.
+        let session = "SET statement_timeout = 0; SET lock_timeout = 0; SET client_min_messages = warning;
+            SET default_transaction_isolation = 'read committed'";
         client.batch_execute(session).await?;
         // One statement, so that an adapter which pauses here holds no lock.
         let install = format!(
@@ -77,7 +79,7 @@ impl Database {
 
     /// After this, no earlier connection of any adapter can change anything.
     pub async fn take_over(&self, name: &str, token: i64, from_another: bool) -> Result<(), Error> {
-        let take_over = format!("SELECT gavel.take_over({}, {token}, {from_another})", escape_literal(name));
+        let take_over = format!("SELECT {DURABLY}, gavel.take_over({}, {token}, {from_another})", escape_literal(name));
         Ok(self.client.batch_execute(&take_over).await?)
     }
 
@@ -140,7 +142,7 @@ impl Database {
         let finished = Vec::from_iter(finished.iter().map(|&part| part as i64));
         self.client
             .query_typed(
-                "SELECT gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)",
+                &format!("SELECT {DURABLY}, gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)"),
                 &[
                     (&fence.cluster(), Type::TEXT),
                     (&(fence.epoch() as i64), Type::INT8),
@@ -184,8 +186,19 @@ async fn connect(settings: &Settings) -> Result<Client, Error> {
     config.connect_timeout(*settings.server.config.get_connect_timeout().unwrap_or(&NETWORK_PATIENCE));
     config.tcp_user_timeout(*settings.server.config.get_tcp_user_timeout().unwrap_or(&(2 * NETWORK_PATIENCE)));
     config.keepalives_idle(NETWORK_PATIENCE).keepalives_interval(NETWORK_PATIENCE);
-    let (client, connection) = config.connect(settings.server.tls.clone()).await?;
-    tokio::spawn(connection);
+    let (client, mut connection) = config.connect(settings.server.tls.clone()).await?;
+    tokio::spawn(async move {
+        while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await {
+            // A commit whose wait for the standby is cancelled is reported as a success, after this warning.
+            // Dropping the connection here makes it an error.
+            if let AsyncMessage::Notice(notice) = message
+                && notice.routine() == Some("SyncRepWaitForLSN")
+            {
+                tracing::warn!("a commit may not have reached the standby; starting over: {}", notice.message());
+                break;
+            }
+        }
+    });
     Ok(client)
 }
 

@@ -7,13 +7,14 @@
 //!
 //! `call` reads payloads. `book` decides what runs next and what is owed, with `turns` for declared keys; neither does
 //! I/O. `database` holds the shard's own tables and its fence, which `schema.sql` defines, and `runner` is a connection
-//! that runs the user's functions. `tenure` joins them for as long as no connection fails, and `suspects` keeps one
-//! part from ending every tenure.
+//! that runs the user's functions. `tenure` joins them for as long as no connection fails, `lanes` shares the
+//! connections out, and `suspects` keeps one part from ending every tenure.
 
 mod book;
 mod call;
 mod database;
 mod error;
+mod lanes;
 mod runner;
 mod server;
 mod suspects;

@@ -17,6 +17,9 @@ use super::{
 };
 
 const MOST_STATEMENTS: usize = 256;
+const HURRIED_LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '20ms';";
+/// Left to the end of the transaction, they would run with no statement timeout.
+const RUN_DEFERRED_TRIGGERS: &str = "SET CONSTRAINTS ALL IMMEDIATE;";
 
 type Attempt<T> = Result<T, tokio_postgres::Error>;
 /// A function's result, and the id of its transaction if that is to be prepared.
@@ -55,6 +58,7 @@ impl Action {
     }
 
     /// Joins a call to the record of it. `$1` is the part, `$2` its payload, and `$3` its transaction's key in hex.
+    /// `call` ends in a WHERE clause.
     fn statement(self, call: &str) -> String {
         match self {
             Self::Prepare => format!("SELECT result, pg_current_xact_id() FROM ({call}) call"),
@@ -67,18 +71,38 @@ impl Action {
             ),
             Self::Confirm | Self::Cancel => format!(
                 "WITH record AS (INSERT INTO gavel.settled VALUES ($1) ON CONFLICT DO NOTHING RETURNING part)
-                {call} WHERE EXISTS (SELECT FROM record)"
+                {call} AND EXISTS (SELECT FROM record)"
             ),
         }
     }
+}
+
+/// A prepared statement. Its text has the types that the function had when it was looked up.
+#[derive(Clone)]
+struct Statement {
+    number: usize,
+    /// An SQL condition: the name still means that function, and no other.
+    is_current: String,
+}
+
+/// A transaction that calls one function.
+struct Script<'a> {
+    action: Action,
+    part: u64,
+    /// That of the part's transaction. Only a try records it.
+    key: &'a str,
+    call: &'a Call,
+    /// The SQL before the call, and after it.
+    settings: &'a str,
+    end: &'a str,
 }
 
 pub struct Runner {
     client: Client,
     schema: String,
     gid_prefix: String,
-    /// The numbers of this connection's statements, by function and the names of its arguments.
-    statements: HashMap<(Action, String, Vec<String>), usize>,
+    /// This connection's, by function and the names of its arguments.
+    statements: HashMap<(Action, String, Vec<String>), Statement>,
 }
 
 impl Runner {
@@ -105,7 +129,8 @@ impl Runner {
                     Outcome::Voted { part, vote: Vote::no(why), prepared_xid: None }
                 }
             },
-            Task::Settle { part, hold, commit } => match self.settle(part, &hold, commit).await {
+            Task::Settle { part, hold, commit, is_hurried } => match self.settle(part, &hold, commit, is_hurried).await
+            {
                 Ok(as_decided) => Outcome::Settled { part, as_decided },
                 Err(error) => {
                     let (function, why) = (&hold.call.function, self.recover(error).await?);
@@ -119,7 +144,7 @@ impl Runner {
     /// Returns what to say of an error. If the connection still answers, the work was undone, unless it was cancelled.
     async fn recover(&mut self, error: tokio_postgres::Error) -> Result<String, Error> {
         // A failure of another class may mean that the function has changed since it was looked up.
-        let is_routine = error.code().is_some_and(|code| ["P0", "23", "40", "55"].contains(&&code.code()[..2]));
+        let is_routine = is_of_class(&error, &["P0", "23", "40", "55"]);
         self.client.batch_execute("ROLLBACK").await?;
         if !is_routine {
             self.forget_statements().await?;
@@ -147,23 +172,27 @@ impl Runner {
         match mode {
             Mode::Prepared => {
                 // Only the role that prepares a transaction may end it, and the function may have taken another.
-                let end = format!("RESET ROLE; PREPARE TRANSACTION '{}{part}'", self.gid_prefix);
-                self.transact(Action::Prepare, part, "", call, &end).await
+                let end =
+                    format!("RESET ROLE; {RUN_DEFERRED_TRIGGERS} PREPARE TRANSACTION '{}{part}'", self.gid_prefix);
+                self.transact(Script { action: Action::Prepare, part, key: "", call, settings: "", end: &end }).await
             }
             Mode::Reserve => {
                 // Nothing may be reserved that could not be settled.
                 self.statement(Action::Confirm, call).await?;
                 self.statement(Action::Cancel, call).await?;
-                self.transact(Action::Try, part, key, call, "COMMIT").await
+                let end = format!("{RUN_DEFERRED_TRIGGERS} COMMIT");
+                self.transact(Script { action: Action::Try, part, key, call, settings: "", end: &end }).await
             }
         }
     }
 
     /// Returns whether the database now agrees with the decision. Doing it twice is harmless.
-    async fn settle(&mut self, part: u64, Hold { call, mode }: &Hold, commit: bool) -> Attempt<bool> {
+    async fn settle(&mut self, part: u64, Hold { call, mode }: &Hold, commit: bool, is_hurried: bool) -> Attempt<bool> {
         if *mode == Mode::Reserve {
             let action = if commit { Action::Confirm } else { Action::Cancel };
-            return self.transact(action, part, "", call, "COMMIT").await.map(|_| true);
+            let settings = if is_hurried { HURRIED_LOCK_TIMEOUT } else { "" };
+            let end = format!("{RUN_DEFERRED_TRIGGERS} COMMIT");
+            return self.transact(Script { action, part, key: "", call, settings, end: &end }).await.map(|_| true);
         }
         let verb = if commit { "COMMIT" } else { "ROLLBACK" };
         match self.client.batch_execute(&format!("{verb} PREPARED '{}{part}'", self.gid_prefix)).await {
@@ -176,15 +205,33 @@ impl Runner {
         }
     }
 
-    /// Only a try records `key`. It goes as hex, since the database's encoding may lack its characters.
-    async fn transact(&mut self, action: Action, part: u64, key: &str, call: &Call, end: &str) -> Attempt<Answer> {
-        let (statement, payload) = (self.statement(action, call).await?, escape_literal(&call.json));
+    /// If it fails because the function has been replaced, it is run again with the new one.
+    async fn transact(&mut self, script: Script<'_>) -> Attempt<Answer> {
+        let Statement { number, is_current } = self.statement(script.action, script.call).await?;
+        let error = match self.execute(number, &script).await {
+            // By class: the statement's own check, a call that no longer parses, a function dropped while it ran.
+            Err(error) if is_of_class(&error, &["22", "42", "XX"]) => error,
+            ended => return ended,
+        };
+        self.client.batch_execute("ROLLBACK").await?;
+        if self.client.query_typed_one(&format!("SELECT ({is_current}) IS TRUE"), &[]).await?.get(0) {
+            return Err(error);
+        }
+        self.forget_statements().await?;
+        let Statement { number, .. } = self.statement(script.action, script.call).await?;
+        self.execute(number, &script).await
+    }
+
+    async fn execute(&self, statement: usize, script: &Script<'_>) -> Attempt<Answer> {
+        let Script { part, key, call, settings, end, .. } = script;
+        let payload = escape_literal(&call.json);
         let trace = match call.traceparent.as_str() {
             "" => String::new(),
             traceparent => format!(" SET LOCAL gavel.traceparent = {};", escape_literal(traceparent)),
         };
+        // As hex, since the database's encoding may lack its characters.
         let key = String::from_iter(key.bytes().map(|byte| format!("{byte:02x}")));
-        let sql = format!("BEGIN;{trace} EXECUTE call_{statement}({part}, {payload}, '{key}'); {end}");
+        let sql = format!("BEGIN;{settings}{trace} EXECUTE call_{statement}({part}, {payload}, '{key}'); {end}");
         let answer = self.client.simple_query(&sql).await?;
         let column = |index: usize| {
             answer.iter().find_map(|message| match message {
@@ -196,25 +243,37 @@ impl Runner {
         Ok((column(0).unwrap_or_default().into(), column(1).and_then(|id| id.parse().ok())))
     }
 
-    async fn statement(&mut self, action: Action, call: &Call) -> Attempt<usize> {
+    async fn statement(&mut self, action: Action, call: &Call) -> Attempt<Statement> {
         let key = (action, format!("{}{}", call.function, action.suffix()), Vec::from_iter(call.args.keys().cloned()));
-        if let Some(&number) = self.statements.get(&key) {
-            return Ok(number);
+        if let Some(statement) = self.statements.get(&key) {
+            return Ok(statement.clone());
         }
         if self.statements.len() >= MOST_STATEMENTS {
             self.forget_statements().await?;
         }
         let (number, (_, function, args)) = (self.statements.len(), &key);
-        let query =
-            self.client.query_one("SELECT gavel.call_query($1, $2, $3)", &[&self.schema, function, args]).await?;
-        let statement = action.statement(query.get(0));
-        self.client.batch_execute(&format!("PREPARE call_{number}(bigint, text, text) AS {statement}")).await?;
-        self.statements.insert(key, number);
-        Ok(number)
+        // A function's types cannot change without its id. The id is read first, so it is never the newer of the two.
+        let look_up =
+            "SELECT format('to_regproc(%L)::oid = %L', name, to_regproc(name)::oid), gavel.call_query($1, $2, $3)
+            FROM format('%I.%I', $1::text, $2::text::name) name";
+        let found = self.client.query_one(look_up, &[&self.schema, function, args]).await?;
+        let (is_current, query): (String, &str) = (found.get(0), found.get(1));
+        // Or the server would cast the old types to the new, silently. Plain SQL can only raise an error by a bad cast.
+        let check =
+            format!("(CASE WHEN {is_current} THEN 'true' ELSE 'the function is replaced or overloaded' END)::bool");
+        let text = action.statement(&format!("{query} WHERE {check}"));
+        self.client.batch_execute(&format!("PREPARE call_{number}(bigint, text, text) AS {text}")).await?;
+        let statement = Statement { number, is_current };
+        self.statements.insert(key, statement.clone());
+        Ok(statement)
     }
 
     async fn forget_statements(&mut self) -> Attempt<()> {
         self.statements.clear();
         self.client.batch_execute("DEALLOCATE ALL").await
     }
+}
+
+fn is_of_class(error: &tokio_postgres::Error, classes: &[&str]) -> bool {
+    error.code().is_some_and(|code| classes.contains(&&code.code()[..2]))
 }

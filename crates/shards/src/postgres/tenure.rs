@@ -15,6 +15,7 @@ use super::{
     Error, Settings,
     book::{Book, Checkpoint, Task},
     database::{Database, Saved},
+    lanes::{Lane, Lanes},
     runner::{Outcome, Runner},
     suspects::Suspects,
 };
@@ -22,7 +23,7 @@ use super::{
 const SETTLE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 enum Finished {
-    Task(Runner, Outcome),
+    Task(Runner, Lane, Outcome),
     Disconnected { part: u64, error: Error },
     Checkpoint { saved: Checkpoint, inventory: Option<Vec<Held>>, then_claim: bool, was_open: bool },
     Backoff(u64),
@@ -39,8 +40,7 @@ pub struct Tenure<'a> {
     book: Book,
     suspects: &'a mut Suspects,
     idle: Vec<Runner>,
-    /// How many more prepares may start. Some runners are kept for decisions, which free the locks that prepares await.
-    spare_prepares: usize,
+    lanes: Lanes,
     running: JoinSet<Result<Finished, Error>>,
     is_saving: bool,
     must_save: bool,
@@ -64,7 +64,7 @@ impl<'a> Tenure<'a> {
             database: Arc::new(database),
             book: Book::new(settings.mode, settings.accept_data_loss, saved.done, saved.votes),
             suspects,
-            spare_prepares: runners.len() * 3 / 4,
+            lanes: Lanes::new(runners.len()),
             idle: runners,
             running: JoinSet::new(),
             is_saving: false,
@@ -111,36 +111,45 @@ impl<'a> Tenure<'a> {
 
     fn start_tasks(&mut self) {
         while !self.idle.is_empty()
-            && let Some(task) = self.next_task()
+            && let Some((lane, task)) = self.next_task()
         {
-            let mut runner = self.idle.pop().expect("one is idle");
             let (Task::Prepare { part, .. } | Task::Settle { part, .. }) = task;
-            let sentence = self.suspects.sentence(part);
-            self.running.spawn(async move {
-                match (&task, sentence) {
-                    (_, None) => {}
-                    (Task::Prepare { .. }, Some(_)) => {
-                        let vote =
-                            Vote::no("the shard lost its connection each time it ran this; see PostgreSQL's log");
-                        return Ok(Finished::Task(runner, Outcome::Voted { part, vote, prepared_xid: None }));
-                    }
-                    (Task::Settle { .. }, Some(delay)) => {
-                        tracing::error!(part, "a decision keeps ending its connection; see PostgreSQL's log");
-                        sleep(delay).await;
-                    }
+            match (lane, self.suspects.sentence(part)) {
+                (Lane::Prepare, Some(_)) => {
+                    self.lanes.end(lane);
+                    let vote = Vote::no("the shard lost its connection each time it ran this; see PostgreSQL's log");
+                    self.book.voted(part, vote, None);
                 }
-                Ok(match runner.run(task).await {
-                    Ok(outcome) => Finished::Task(runner, outcome),
-                    Err(error) => Finished::Disconnected { part, error },
-                })
-            });
+                (Lane::Decision, Some(delay)) => {
+                    self.lanes.end(lane);
+                    tracing::error!(part, "a decision keeps ending its connection; see PostgreSQL's log");
+                    self.retry_after(part, delay);
+                }
+                _ => {
+                    let mut runner = self.idle.pop().expect("one is idle");
+                    self.running.spawn(async move {
+                        Ok(match runner.run(task).await {
+                            Ok(outcome) => Finished::Task(runner, lane, outcome),
+                            Err(error) => Finished::Disconnected { part, error },
+                        })
+                    });
+                }
+            }
         }
     }
 
-    fn next_task(&mut self) -> Option<Task> {
-        self.book.next_to_settle().or_else(|| {
-            let spare = self.spare_prepares.checked_sub(1)?;
-            self.book.next_to_prepare(self.database.most_prepared).inspect(|_| self.spare_prepares = spare)
+    fn retry_after(&mut self, part: u64, delay: Duration) {
+        self.running.spawn(async move {
+            sleep(delay).await;
+            Ok(Finished::Backoff(part))
+        });
+    }
+
+    fn next_task(&mut self) -> Option<(Lane, Task)> {
+        self.lanes.start(|lane| match lane {
+            Lane::Decision => self.book.next_to_settle(),
+            Lane::Prepare => self.book.next_to_prepare(self.database.most_prepared),
+            Lane::Retry => self.book.next_to_retry(),
         })
     }
 
@@ -166,7 +175,8 @@ impl<'a> Tenure<'a> {
 
     fn finish(&mut self, finished: Finished, feed: &mut Feed) -> Result<(), Error> {
         match finished {
-            Finished::Task(runner, outcome) => {
+            Finished::Task(runner, lane, outcome) => {
+                self.lanes.end(lane);
                 self.idle.push(runner);
                 self.note(outcome)?;
             }
@@ -198,17 +208,9 @@ impl<'a> Tenure<'a> {
 
     fn note(&mut self, outcome: Outcome) -> Result<(), Error> {
         match outcome {
-            Outcome::Voted { part, vote, prepared_xid } => {
-                self.spare_prepares += 1;
-                self.book.voted(part, vote, prepared_xid);
-            }
+            Outcome::Voted { part, vote, prepared_xid } => self.book.voted(part, vote, prepared_xid),
             Outcome::Settled { part, as_decided } => self.book.settled(part, as_decided)?,
-            Outcome::Unsettled(part) => {
-                self.running.spawn(async move {
-                    sleep(SETTLE_AGAIN_AFTER).await;
-                    Ok(Finished::Backoff(part))
-                });
-            }
+            Outcome::Unsettled(part) => self.retry_after(part, SETTLE_AGAIN_AFTER),
         }
         Ok(())
     }

@@ -128,3 +128,83 @@ async fn a_confirm_that_fails_is_tried_until_it_is_mended() {
     assert_eq!(bank.balance(0).await, 599);
     bank.assert_holds_nothing().await;
 }
+
+#[tokio::test]
+async fn a_function_that_is_replaced_is_called_with_its_new_types_and_no_part_is_refused() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let define = async |argument: &str, result: &str| {
+        let functions = ["price", "price_try", "price_confirm", "price_cancel"].map(|name| {
+            format!(
+                "DROP FUNCTION IF EXISTS api.{name};
+                CREATE FUNCTION api.{name}(amount {argument}) RETURNS {result} LANGUAGE sql AS
+                    $$INSERT INTO entries VALUES (amount, '{name}') RETURNING tag$$;"
+            )
+        });
+        bank.execute(&format!("TRUNCATE entries; {}", functions.concat())).await;
+    };
+    let price = async || {
+        let payload = json!({"function": "price", "args": {"amount": 1234567.89}});
+        let outcome = apply(&cluster, TransactionSpec::default().part("bank", payload.to_string())).await;
+        assert_eq!(outcome.reason(), None);
+        outcome.parts[0].vote.clone().unwrap().detail
+    };
+    for mode in ["--mode prepared", "--mode reserve"] {
+        let _adapter = bank.adapter(&cluster, &format!("{mode} --connections 2")).await;
+        define("real", "void").await;
+        price().await;
+
+        define("float8", "void").await;
+        price().await;
+        assert_eq!(bank.count("entries WHERE tag <> '1234567.89'").await, 0);
+
+        define("float8", "text").await;
+        assert_eq!(price().await, r#""1234567.89""#);
+
+        define("real", "text").await;
+        assert_eq!(price().await, r#""1.2345679e+06""#);
+
+        // With other types, this replaces nothing: it adds an overload.
+        for name in ["price", "price_try"] {
+            bank.execute(&format!("CREATE OR REPLACE FUNCTION api.{name}(amount float8) RETURNS int RETURN 1")).await;
+        }
+        let payload = json!({"function": "price", "args": {"amount": 1}});
+        assert_mentions(&apply(&cluster, alone(mode, payload)).await.reason().unwrap(), &["give it a name of its own"]);
+        bank.execute("DROP FUNCTION api.price(float8), api.price_try(float8)").await;
+    }
+    bank.assert_holds_nothing().await;
+}
+
+#[tokio::test]
+async fn other_parts_carry_on_beside_many_stuck_confirms_even_after_a_restart() {
+    const STUCK: i64 = 300;
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, "").await;
+    let options = "--mode reserve --connections 4";
+    let mut adapter = bank.adapter(&cluster, options).await;
+    cluster.kill("shard-0").await;
+    let mut stuck = Vec::new();
+    for n in 0..STUCK {
+        stuck.push(begin_undecided(&cluster, &format!("stuck-{n}"), add(0, 1)).await);
+    }
+    bank.until_voted(STUCK).await;
+    let locker = bank.server.connect("postgres").await.unwrap();
+    locker.batch_execute("BEGIN; SELECT FROM accounts WHERE id = 0 FOR UPDATE").await.unwrap();
+    cluster.restart("shard-0");
+    for spec in &stuck {
+        cluster.client().transact(spec.clone()).await.unwrap();
+    }
+
+    cluster.commit(alone("meanwhile", add(1, 1))).await;
+    drop(adapter);
+    adapter = bank.adapter(&cluster, options).await;
+    until("a confirm has failed", async || adapter.output().contains("a decision failed")).await;
+    cluster.commit(alone("after-the-restart", add(1, 1))).await;
+
+    locker.batch_execute("ROLLBACK").await.unwrap();
+    for spec in stuck {
+        cluster.commit(spec).await;
+    }
+    assert_eq!(bank.balance(0).await, 100 + STUCK);
+    bank.assert_holds_nothing().await;
+}

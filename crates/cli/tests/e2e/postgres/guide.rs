@@ -4,7 +4,7 @@ use std::{env, path::Path};
 
 use super::*;
 
-const GUIDE: &str = include_str!("../../../../../docs/postgres.md");
+pub const GUIDE: &str = include_str!("../../../../../docs/postgres.md");
 
 #[tokio::test]
 async fn the_guide_works_as_written_after_the_readme() {

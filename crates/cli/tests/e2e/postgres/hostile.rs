@@ -73,6 +73,23 @@ async fn a_function_that_never_returns_is_refused_and_frees_its_keys() {
 }
 
 #[tokio::test]
+async fn a_deferred_trigger_is_held_to_the_statement_timeout() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    bank.execute(
+        "CREATE FUNCTION hang() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(9999); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER hang AFTER INSERT ON entries INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hang()",
+    )
+    .await;
+    for mode in ["--mode prepared", "--mode reserve"] {
+        let _adapter = bank.adapter(&cluster, &format!("{mode} --connections 2 --statement-timeout 1s")).await;
+        let outcome = apply(&cluster, alone(mode, add(0, 1)).vote_timeout(NEVER)).await;
+        assert_mentions(&outcome.reason().unwrap(), &["statement timeout"]);
+    }
+    bank.assert_holds_nothing().await;
+}
+
+#[tokio::test]
 async fn a_function_that_ends_its_connection_is_refused() {
     let cluster = Cluster::start(SMALL_CLUSTER).await;
     let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;

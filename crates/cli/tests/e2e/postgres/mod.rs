@@ -1,6 +1,8 @@
 //! The PostgreSQL shard, on real servers.
 
 mod calls;
+mod durability;
+mod example;
 mod faults;
 mod guide;
 mod hostile;
