@@ -161,6 +161,9 @@ fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
 }
 
 fn main() -> ExitCode {
+    if let Some(code) = nodes::program::supervisor::run_if_asked() {
+        return code;
+    }
     let Cli { command, log_format } = parse().unwrap_or_else(|error| error.exit());
     let exit = run(command, log_format).unwrap_or_else(|error| {
         if log_format == logging::Format::Json && tracing::enabled!(tracing::Level::ERROR) {

@@ -2,7 +2,7 @@
 
 pub mod gateway;
 mod postgres;
-mod program;
+pub mod program;
 pub mod server;
 pub mod shard;
 pub mod worker;

@@ -50,7 +50,7 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (mut first_signal, mut both_signals) = (StopSignals::catch()?, StopSignals::catch()?);
     let program = match args.command.split_first() {
-        Some((name, arguments)) => Some(Arc::new(Program::find(name, arguments, &args.endpoints)?)),
+        Some((name, arguments)) => Some(Arc::new(Program::find(name, arguments, args.slots, &args.endpoints)?)),
         None => None,
     };
     let connection = super::join(&args.endpoints)?;

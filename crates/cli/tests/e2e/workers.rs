@@ -1,9 +1,15 @@
 //! `gavel worker -- COMMAND`.
 
-use std::{fs, time::Duration};
+use std::{fs, process::Command, time::Duration};
 
 use gavel_sdk::{Job, JobSpec, JobState, JobWait};
-use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+use nix::{
+    sys::signal::{
+        Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM},
+        kill,
+    },
+    unistd::Pid,
+};
 
 use crate::harness::*;
 
@@ -129,4 +135,106 @@ async fn a_script_can_complete_its_job_atomically_with_a_transaction() {
     let done = run_once(&cluster, JobSpec::new("default", r#"{"item": "sku", "add": 4}"#)).await;
     assert_eq!((done.state(), done.result), (JobState::Succeeded, "7".into()));
     until("the stock has arrived", async || cluster.stock(0).await == (4, 0)).await;
+}
+
+#[tokio::test]
+async fn output_that_is_still_in_a_filter_when_the_program_exits_is_part_of_the_result() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let command = cluster.command(["worker", "--slots", "4", "--", "bash", "-c", r#"eval "$(cat)"; echo done"#]);
+    let _worker = Process::start(command, cluster.site.path("worker.log"));
+    let bash = async |script: &'static str| run_once(&cluster, JobSpec::new("default", script)).await;
+    let (quick, slow, held_open, endless) = tokio::join!(
+        bash("exec > >(sleep 0.2; cat)"),
+        bash("exec > >(sleep 2; cat)"),
+        bash("exec > >(sort); sleep 600 & :"),
+        bash("exec > >(sleep 600; cat)"),
+    );
+    for job in [quick, slow, held_open] {
+        assert_eq!((job.state(), job.result), (JobState::Succeeded, "done\n".into()));
+    }
+    assert_eq!(endless.state(), JobState::Failed);
+    assert_mentions(&endless.error, &["its output was still incomplete"]);
+}
+
+#[tokio::test]
+async fn a_process_that_leaves_the_group_or_the_session_ends_with_its_attempt() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let escapes = "sleeper='echo $$ > grandchild-$0; exec sleep 100'; read -r first
+        timeout 100 sh -c \"$sleeper\" $first &
+        (setsid sh -c \"$sleeper\" $((first + 1)) &)
+        until [ -e exit-$first ]; do sleep 0.05; done";
+    let worker = worker(&cluster, escapes);
+    for (first, ending) in [(10, "cancelled"), (20, "exited"), (30, "worker killed")] {
+        cluster.client().enqueue(JobSpec::new("default", format!("{first}\n")).key(ending)).await.unwrap();
+        let escaped = [grandchild(&cluster, first).await, grandchild(&cluster, first + 1).await];
+        match ending {
+            "cancelled" => _ = cluster.cli("job cancel cancelled").await.exits(0),
+            "exited" => fs::write(cluster.site.path("exit-20"), "").unwrap(),
+            _ => worker.signal(SIGKILL),
+        }
+        until(&format!("both are gone: {ending}"), async || !escaped.into_iter().any(is_running)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_program_does_not_outlive_its_supervisor() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let _worker = worker(&cluster, &format!("echo $PPID > grandchild-0; {LINGERS}"));
+    let kill_supervisor = async {
+        let program = grandchild(&cluster, 1).await;
+        kill(Pid::from_raw(grandchild(&cluster, 0).await), SIGKILL).unwrap();
+        until("the grandchild is gone", async || !is_running(program)).await;
+    };
+    let (job, ()) = tokio::join!(run_once(&cluster, job("j")), kill_supervisor);
+    assert_mentions(&job.error, &["supervisor", "SIGKILL"]);
+}
+
+/// A worker with 40 slots, under `prlimit --nofile=LIMITS`. Each program waits until all 40 have started.
+fn worker_with_file_limits(cluster: &Cluster, limits: &str) -> Process {
+    let script = "touch started-$GAVEL_JOB_KEY; until set -- started-*; [ $# = 40 ]; do sleep 0.2; done; ulimit -n";
+    let mut command = Command::new("prlimit");
+    command.arg(format!("--nofile={limits}")).arg(env!("CARGO_BIN_EXE_gavel"));
+    command.args(["worker", "--slots", "40", "--", "sh", "-c", script]).current_dir(cluster.site.path(""));
+    command.env("GAVEL_ENDPOINTS", cluster.endpoints().join(","));
+    Process::start(command, cluster.site.path("worker.log"))
+}
+
+#[tokio::test]
+async fn a_low_soft_limit_on_open_files_fails_no_job_and_is_passed_on_to_the_program() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    for n in 0..40 {
+        cluster.client().enqueue(job(&n.to_string()).retries(1, Duration::from_millis(1))).await.unwrap();
+    }
+    let _worker = worker_with_file_limits(&cluster, "64:");
+    for n in (0..40).rev() {
+        let job = run_once(&cluster, job(&n.to_string())).await;
+        assert_eq!((job.state(), job.result), (JobState::Succeeded, "64\n".into()), "{}", job.error);
+    }
+}
+
+#[tokio::test]
+async fn a_worker_whose_hard_limit_on_open_files_is_too_low_does_not_start() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let mut worker = worker_with_file_limits(&cluster, "64:64");
+    assert!(!worker.exit().await.success());
+    assert_mentions(&worker.output(), &["open files", "--slots"]);
+}
+
+#[tokio::test]
+async fn a_job_waits_while_the_worker_has_no_file_to_spare() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let worker = worker(&cluster, "echo ran");
+    run_once(&cluster, job("first")).await;
+    let limit_files = async |soft: u32| {
+        let mut prlimit = Command::new("prlimit");
+        prlimit.args([format!("--pid={}", worker.pid()), format!("--nofile={soft}:")]);
+        run(prlimit).await.exits(0);
+    };
+    limit_files(3).await;
+    let relieve = async {
+        until("it has run short", async || worker.output().contains("Too many open files")).await;
+        limit_files(256).await;
+    };
+    let (second, ()) = tokio::join!(run_once(&cluster, job("second")), relieve);
+    assert_eq!(second.result, "ran\n", "{}", second.error);
 }

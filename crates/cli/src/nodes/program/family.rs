@@ -1,0 +1,136 @@
+//! A program and every process that descends from it, whatever group or session they have moved to.
+//!
+//! The supervisor is a *subreaper*: an orphan becomes its child, so none can leave its tree.
+
+use std::{
+    fs, io,
+    os::unix::{
+        fs::{FileTypeExt, MetadataExt},
+        process::{CommandExt, ExitStatusExt},
+    },
+    process::{ChildStdin, Command, ExitStatus, Stdio},
+    time::Duration,
+};
+
+use anyhow::Context;
+use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
+use tokio::{
+    signal::unix::{self, SignalKind},
+    time::{Instant, timeout},
+};
+
+/// A process that has become another user's, or is stuck in the kernel, may never die.
+const KILL_WITHIN: Duration = Duration::from_secs(5);
+const KILL_AGAIN_AFTER: Duration = Duration::from_millis(20);
+
+pub fn check_support() -> anyhow::Result<()> {
+    let listed = fs::read(format!("/proc/self/task/{}/children", getpid()));
+    listed.map(drop).context("cannot list a process's children; that needs /proc, and CONFIG_PROC_CHILDREN in Linux")
+}
+
+pub struct Family {
+    program: Pid,
+    status: Option<ExitStatus>,
+    exits: unix::Signal,
+    /// In case the supervisor itself is killed, a shell in the program's group kills that group when this closes.
+    _guard: Option<ChildStdin>,
+}
+
+impl Family {
+    pub fn start(program: &mut Command) -> io::Result<Self> {
+        set_child_subreaper(Some(getpid()))?;
+        let exits = unix::signal(SignalKind::child())?;
+        let mut guard = Command::new("/bin/sh")
+            .args(["-c", "trap '' HUP INT TERM; read -r _; kill -s KILL 0"])
+            .process_group(0)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()?;
+        let child = program.process_group(guard.id().cast_signed()).spawn()?;
+        Ok(Self { program: Pid::from_child(&child), status: None, exits, _guard: guard.stdin.take() })
+    }
+
+    /// Waits for the program itself.
+    pub async fn exit(&mut self) -> ExitStatus {
+        loop {
+            self.reap();
+            if let Some(status) = self.status {
+                return status;
+            }
+            self.exits.recv().await;
+        }
+    }
+
+    /// Returns whether any process is left.
+    fn reap(&mut self) -> bool {
+        loop {
+            match wait(WaitOptions::NOHANG) {
+                Ok(Some((pid, status))) if pid == self.program => {
+                    self.status.get_or_insert(ExitStatus::from_raw(status.as_raw()));
+                }
+                Ok(Some(_)) => {}
+                Ok(None) => return true,
+                Err(_) => return false,
+            }
+        }
+    }
+
+    pub async fn kill(&mut self) {
+        let deadline = Instant::now() + KILL_WITHIN;
+        while self.reap() {
+            kill_trees(children(getpid()));
+            if Instant::now() >= deadline {
+                return;
+            }
+            let _ = timeout(KILL_AGAIN_AFTER, self.exits.recv()).await;
+        }
+    }
+
+    /// Once the program has exited, kills what it left in the background, but not what may have its output in hand.
+    /// `input` is the inode of the payload's pipe.
+    pub fn kill_all_but_filters(&self, input: u64) {
+        let has_filter = |&root: &Pid| descend(vec![root], |_| {}).into_iter().any(|pid| is_filter(pid, input));
+        kill_trees(children(getpid()).into_iter().filter(|root| !has_filter(root)).collect());
+    }
+}
+
+/// All are stopped first, or one could take another's death for the end of its input or of its wait, and act on that.
+fn kill_trees(roots: Vec<Pid>) {
+    for pid in descend(roots, |pid| _ = kill_process(pid, Signal::STOP)) {
+        let _ = kill_process(pid, Signal::KILL);
+    }
+}
+
+/// Lists these processes and their descendants. Each is visited before its children are looked for.
+fn descend(mut found: Vec<Pid>, visit: impl Fn(Pid)) -> Vec<Pid> {
+    let mut next = 0;
+    while let Some(&pid) = found.get(next) {
+        visit(pid);
+        found.extend(children(pid));
+        next += 1;
+    }
+    found
+}
+
+fn children(pid: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let listed =
+        String::from_iter(threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()));
+    listed.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)).collect()
+}
+
+/// Whether it reads from a pipe, other than the payload's or one of its own. If its files are hidden, it may.
+fn is_filter(pid: Pid, input: u64) -> bool {
+    let Ok(files) = fs::read_dir(format!("/proc/{pid}/fd")) else { return true };
+    let (mut read, mut written) = (Vec::new(), vec![input]);
+    for file in files.flatten() {
+        if let (Ok(link), Ok(target)) = (file.metadata(), fs::metadata(file.path()))
+            && target.file_type().is_fifo()
+        {
+            // The link's permissions say how the file was opened.
+            if link.permissions().readonly() { &mut read } else { &mut written }.push(target.ino());
+        }
+    }
+    read.iter().any(|pipe| !written.contains(pipe))
+}

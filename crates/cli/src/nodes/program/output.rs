@@ -1,0 +1,119 @@
+//! Feeds a program, and collects all that it prints, which may still be in a filter such as `tee` when it exits.
+
+use std::{
+    fs::File,
+    io,
+    os::{fd::AsFd, unix::fs::MetadataExt},
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use gavel_sdk::proto::limits;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::unix::pipe::{self, Receiver, Sender},
+    time::timeout,
+};
+
+use super::{family::Family, supervisor::Ending};
+
+/// Leaves room in a job's error for the exit status.
+const STDERR_TAIL_BYTES: usize = limits::DETAIL_BYTES / 2;
+/// How long after the program's exit any process may keep its output open, and how much longer a filter may.
+const GRACE: Duration = Duration::from_secs(1);
+const FILTER_GRACE: Duration = Duration::from_secs(10);
+
+pub struct Pipes {
+    stdin: Option<Sender>,
+    stdin_inode: u64,
+    stdout: Tail,
+    stderr: Tail,
+}
+
+impl Pipes {
+    pub fn attach(program: &mut Command) -> io::Result<Self> {
+        let ((stdin, input), (output, stdout), (errors, stderr)) = (pipe::pipe()?, pipe::pipe()?, pipe::pipe()?);
+        program.stdin(input.into_blocking_fd()?).stdout(output.into_blocking_fd()?).stderr(errors.into_blocking_fd()?);
+        Ok(Self {
+            stdin_inode: File::from(stdin.as_fd().try_clone_to_owned()?).metadata()?.ino(),
+            stdin: Some(stdin),
+            stdout: Tail::new(stdout, limits::RESULT_BYTES),
+            stderr: Tail::new(stderr, STDERR_TAIL_BYTES),
+        })
+    }
+
+    /// Once the program has started, closes this process's copies of its ends.
+    pub fn detach(program: &mut Command) {
+        program.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+    }
+
+    pub async fn collect(&mut self, payload: &[u8], family: &mut Family) -> Ending {
+        let Self { stdin, stdin_inode, stdout, stderr } = self;
+        let feed = async {
+            // A program is free not to read its input.
+            let _ = stdin.as_mut().expect("it is fed once").write_all(payload).await;
+            *stdin = None;
+        };
+        let status = tokio::select! {
+            status = family.exit() => status,
+            _ = async { tokio::join!(feed, stdout.fill(), stderr.fill()) } => family.exit().await,
+        };
+        *stdin = None;
+        let _ = timeout(GRACE, async { tokio::join!(stdout.fill(), stderr.fill()) }).await;
+        if !status.success() {
+            return Ending::Failed(match String::from_utf8_lossy(&stderr.bytes).trim() {
+                "" => status.to_string(),
+                complaint => format!("{status}: {complaint}"),
+            });
+        }
+        if !stdout.has_ended {
+            family.kill_all_but_filters(*stdin_inode);
+            let rest = async {
+                tokio::select! {
+                    () = stdout.fill() => {}
+                    () = stderr.fill() => stdout.fill().await,
+                }
+            };
+            let _ = timeout(FILTER_GRACE, rest).await;
+        }
+        // For good, since another attempt would repeat the program's effects.
+        if stdout.overflowed {
+            Ending::FailedForGood(format!("the program ran, but printed over {} bytes; print less", stdout.limit))
+        } else if !stdout.has_ended {
+            Ending::FailedForGood(format!(
+                "the program ran, but its output was still incomplete {:?} after it exited; have it wait for what it \
+                 starts, or redirect their output",
+                GRACE + FILTER_GRACE
+            ))
+        } else {
+            Ending::Succeeded(stdout.bytes.clone())
+        }
+    }
+}
+
+/// The last bytes of a stream.
+struct Tail {
+    pipe: Receiver,
+    bytes: Vec<u8>,
+    limit: usize,
+    overflowed: bool,
+    has_ended: bool,
+}
+
+impl Tail {
+    fn new(pipe: Receiver, limit: usize) -> Self {
+        Self { pipe, bytes: Vec::new(), limit, overflowed: false, has_ended: false }
+    }
+
+    /// It may be interrupted, and called again.
+    async fn fill(&mut self) {
+        while !self.has_ended
+            && let Ok(count) = self.pipe.read_buf(&mut self.bytes).await
+        {
+            let excess = self.bytes.len().saturating_sub(self.limit);
+            self.bytes.drain(..excess);
+            self.overflowed |= excess > 0;
+            self.has_ended = count == 0;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The process that stands between a worker and the program of one attempt. It is this binary under another name.
+//!
+//! It reads the payload and one more byte from its standard input, and starts the program. If that pipe then closes,
+//! the attempt has been taken away or the worker has died. It tells how the attempt ended by its output and exit code.
+
+use std::{
+    env,
+    ffi::OsString,
+    io::{self, Write},
+    os::fd::AsFd,
+    path::Path,
+    process::{self, ExitCode, ExitStatus},
+};
+
+use rustix::{
+    io::Errno,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
+use tokio::{io::AsyncReadExt, net::unix::pipe, process::Command, runtime};
+
+use super::{family::Family, output::Pipes};
+use crate::process::StopSignals;
+
+/// Without "gavel" in it, so that whoever kills the worker by name spares what cleans up after it.
+const NAME: &str = "job-supervisor";
+/// Follows the payload, so that even with an empty one nothing starts before the worker holds the pipes.
+pub const START: u8 = b'\n';
+
+pub enum Ending {
+    Succeeded(Vec<u8>),
+    Failed(String),
+    FailedForGood(String),
+    /// The machine is short of something, and the program has not been started.
+    Postponed(String),
+}
+
+impl Ending {
+    fn encode(self) -> (u8, Vec<u8>) {
+        match self {
+            Self::Succeeded(result) => (0, result),
+            Self::Failed(error) => (10, error.into()),
+            Self::FailedForGood(error) => (11, error.into()),
+            Self::Postponed(why) => (12, why.into()),
+        }
+    }
+
+    pub fn decode(status: ExitStatus, printed: Vec<u8>) -> Option<Self> {
+        let text = || String::from_utf8_lossy(&printed).into_owned();
+        match status.code()? {
+            0 => Some(Self::Succeeded(printed)),
+            10 => Some(Self::Failed(text())),
+            11 => Some(Self::FailedForGood(text())),
+            12 => Some(Self::Postponed(text())),
+            _ => None,
+        }
+    }
+}
+
+/// Whether it is for want of files, processes or memory.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::AGAIN | Errno::NOMEM))
+}
+
+pub fn command(file_limit: u64, payload_bytes: usize, program: &Path, arguments: &[OsString]) -> Command {
+    // The worker's own version, even if its file has been replaced.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(NAME).args([file_limit.to_string(), payload_bytes.to_string()]).arg(program).args(arguments);
+    command
+}
+
+/// Does a supervisor's work, if this process was started by `command`.
+pub fn run_if_asked() -> Option<ExitCode> {
+    let mut arguments = env::args_os();
+    arguments.next().filter(|name| name == NAME)?;
+    let mut number = || arguments.next()?.to_str()?.parse::<u64>().ok();
+    let (file_limit, payload_bytes) = (number()?, number()? as usize);
+    let mut program = process::Command::new(arguments.next()?);
+    program.args(arguments);
+
+    let runtime = runtime::Builder::new_current_thread().enable_all().build();
+    let ending = runtime.and_then(|runtime| runtime.block_on(supervise(&mut program, file_limit, payload_bytes)));
+    let ending = ending.unwrap_or_else(|error| {
+        let why = format!("cannot run {}: {error}", program.get_program().display());
+        if is_shortage(&error) { Ending::Postponed(why) } else { Ending::Failed(why) }
+    });
+    let (code, report) = ending.encode();
+    let mut stdout = io::stdout();
+    Some(stdout.write_all(&report).and_then(|()| stdout.flush()).map_or(ExitCode::FAILURE, |()| code.into()))
+}
+
+/// An error means that the program was not started.
+async fn supervise(program: &mut process::Command, file_limit: u64, payload_bytes: usize) -> io::Result<Ending> {
+    // A signal to all of a service's processes is for the worker and the program to act on.
+    let _ignored = StopSignals::catch()?;
+    setrlimit(Resource::Nofile, Rlimit { current: Some(file_limit), ..getrlimit(Resource::Nofile) })?;
+    let mut lifeline = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
+    let mut payload = vec![0; payload_bytes];
+    lifeline.read_exact(&mut payload).await?;
+    lifeline.read_u8().await?;
+
+    // They outlast the family, which must not take a closed input for the end of the payload.
+    let mut pipes = Pipes::attach(program)?;
+    let mut family = Family::start(program)?;
+    Pipes::detach(program);
+    let ending = tokio::select! {
+        ending = pipes.collect(&payload, &mut family) => ending,
+        _ = lifeline.read_u8() => Ending::Failed("the worker has left".into()),
+    };
+    family.kill().await;
+    Ok(ending)
+}

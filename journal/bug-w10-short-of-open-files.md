@@ -1,0 +1,22 @@
+# W10: `gavel worker` failed jobs unrun when it was short of open files
+
+## How it showed
+
+With 300 slots and the usual soft limit of 1,024, two thirds of 600 at-most-once jobs failed for good with "Too many open files".
+
+## Cause
+
+Each attempt held five descriptors, the limit was never raised, and a failure to start counted as the attempt's.
+
+## Fix
+
+The worker raises its soft limit, and refuses to start if the hard one is too low for its slots. Programs get the original limit back.
+If files, processes or memory run short all the same, the attempt waits and tries again each second. That is safe, since a supervisor starts nothing until the worker holds its pipes.
+
+## Test
+
+Three tests about open files in `crates/cli/tests/e2e/workers.rs`: a low soft limit, a low hard limit, and a shortage while it runs. Each fails without the fix.
+
+## Cost
+
+A worker needs a hard limit of 4 for each slot, and 64 more.

@@ -1,0 +1,25 @@
+# W9: a program under `timeout` outlived its attempt
+
+## How it showed
+
+`timeout 20 sh effect.sh` had its effect seconds after the job was cancelled or timed out, or its worker was killed.
+
+## Cause
+
+The worker killed a process group, and `timeout` starts its own. So do shells with job control, and `setsid` leaves the session too.
+
+## Fix
+
+Each attempt has a supervisor, which is a subreaper: orphans become its children, so nothing leaves its tree. When the program is done, or the pipe from the worker closes, it stops the whole tree and then kills it, until it has no child left.
+Stopping comes first so that no process takes another's death for the end of its input. The shell that kills the program's group is kept, in case the supervisor itself is killed.
+
+A cgroup would also cover that case in full, and processes of other users, but needs rights that a worker seldom has.
+
+## Test
+
+`a_process_that_leaves_the_group_or_the_session_ends_with_its_attempt` in `crates/cli/tests/e2e/workers.rs`, which fails without the fix, and `a_program_does_not_outlive_its_supervisor`.
+
+## Cost
+
+One more process for each attempt. With 8 slots on two cores of a busy machine, 3,000 jobs of `true` took 9.0 and 8.6 s, in a debug build, against 8.7 and 6.5 s for the release build before.
+Linux must have `CONFIG_PROC_CHILDREN`; the worker checks when it starts.
