@@ -1,6 +1,7 @@
 """What only the Python SDK has: threads, event loops, signals and forks."""
 
 import asyncio
+import contextlib
 import gc
 import os
 import pickle
@@ -36,8 +37,19 @@ def serve(cluster: Cluster, name: str) -> Iterator[Serve]:
 
 def program(source: str, cluster: Cluster) -> subprocess.Popen[str]:
     env = os.environ | {"GAVEL_ENDPOINTS": ",".join(cluster.endpoints)}
+    env.pop("GRPC_ENABLE_FORK_SUPPORT", None)  # This process has it from its own import of the SDK.
     argv = [sys.executable, "-c", source]
     return subprocess.Popen(argv, env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+@contextlib.contextmanager
+def running(source: str, cluster: Cluster) -> Iterator[subprocess.Popen[str]]:
+    """A program that is killed afterwards, in case it hangs."""
+    with program(source, cluster) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
 
 
 def test_a_coroutine_that_blocks_its_loop_keeps_the_lease(serve: Serve, control: gavel.Client, name: str) -> None:
@@ -128,3 +140,109 @@ def test_equal_payloads_are_the_same_request(control: gavel.Client, name: str) -
     with pytest.raises(gavel.KeyReused) as caught:
         control.enqueue(name, {"a": 1}, key=name)
     assert pickle.loads(pickle.dumps(caught.value)).key == name
+
+
+def test_hung_handlers_keep_no_job_from_running_and_no_process_from_exiting(
+    cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    source = f"""
+import gavel, threading
+worker = gavel.Worker()
+worker.handler({name!r})(lambda attempt: attempt.json() == "hang" and threading.Event().wait())
+worker.run()
+"""
+    with running(source, cluster) as worker:
+        for _ in range(3):
+            assert control.enqueue(name, "hang", timeout=0.3, max_attempts=1, wait="finished").state == "failed"
+        assert control.enqueue(name, "return", wait="finished").state == "succeeded"
+        worker.terminate()
+        assert "still running" in worker.communicate(timeout=PATIENCE)[0]
+        assert worker.returncode == 0
+
+
+def test_a_handler_keeps_its_thread_local_state(serve: Serve, control: gavel.Client, name: str) -> None:
+    local = threading.local()
+    serve(lambda attempt: vars(local).setdefault("first", attempt.json()))
+    assert [control.enqueue(name, n, wait="finished").json() for n in range(5)] == [0] * 5
+
+
+def test_a_worker_on_a_thread_outlasts_the_main_thread(cluster: Cluster, control: gavel.Client, name: str) -> None:
+    source = f"""
+import gavel, threading
+worker = gavel.Worker()
+worker.handler({name!r})(lambda attempt: threading.main_thread().join())
+threading.Thread(target=worker.run).start()
+"""
+    with running(source, cluster):
+        for _ in range(2):
+            job = control.enqueue(name, max_attempts=1, wait="finished")
+            assert job.state == "succeeded", job.error
+
+
+def test_the_jobs_of_a_transaction_may_come_from_a_generator_that_calls_the_client(cluster: Cluster, name: str) -> None:
+    source = f"""
+import gavel
+client = gavel.Client()
+jobs = (gavel.JobSpec({name!r}, client.enqueue({name!r}).key) for _ in range(2))
+print(client.transact(gavel.Part("shard-0", {{"item": {name!r}, "add": 1}}), jobs=jobs).state)
+"""
+    with running(source, cluster) as caller:
+        assert caller.communicate(timeout=PATIENCE)[0] == "committed\n"
+
+
+def test_a_blocking_call_on_the_sdks_own_thread_is_an_error_and_no_deadlock(cluster: Cluster, name: str) -> None:
+    source = f"""
+import gavel, queue
+client, raised = gavel.Client(), queue.SimpleQueue()
+def call():  # As a log handler or a finalizer might.
+    try:
+        client.enqueue({name!r})
+    except RuntimeError as error:
+        raised.put(error)
+gavel._thread.loop().call_soon_threadsafe(call)
+print(raised.get())
+"""
+    with running(source, cluster) as caller:
+        assert "would wait for itself" in caller.communicate(timeout=PATIENCE)[0]
+
+
+def test_a_signal_to_a_forked_child_is_the_childs_alone(cluster: Cluster, control: gavel.Client, name: str) -> None:
+    source = f"""
+import gavel, multiprocessing, time
+worker = gavel.Worker()
+
+@worker.handler({name!r})
+def terminate_a_child(attempt):
+    child = multiprocessing.get_context("fork").Process(target=time.sleep, args=(5,))
+    child.start()
+    time.sleep(attempt.json())
+    child.terminate()
+    child.join()
+    return child.exitcode
+
+worker.run()
+"""
+    with running(source, cluster) as worker:
+        for delay in 0.2, 0, 0, 0:
+            assert control.enqueue(name, delay, wait="finished").json() == -signal.SIGTERM
+        worker.terminate()
+        assert worker.wait(PATIENCE) == 0
+
+
+@pytest.mark.parametrize("imports", ["gavel", "grpc, gavel"])
+def test_grpc_leaves_a_forked_child_alone(cluster: Cluster, control: gavel.Client, name: str, imports: str) -> None:
+    """Its fork handlers start threads in the child, which now and then abort it."""
+    source = f"""
+import {imports}, os
+worker = gavel.Worker()
+
+@worker.handler({name!r})
+def count_the_threads_of_a_child(attempt):
+    if not (child := os.fork()):
+        os._exit(len(os.listdir("/proc/self/task")))
+    return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+worker.run()
+"""
+    with running(source, cluster):
+        assert [control.enqueue(name, wait="finished").json() for _ in range(10)] == [1] * 10

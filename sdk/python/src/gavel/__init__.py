@@ -3,6 +3,11 @@
 A payload or a result can be any value. `bytes` are sent as they are, and anything else as JSON. Times are in seconds.
 """
 
+import os
+
+# Otherwise gRPC starts threads in every forked child, and now and then aborts it.
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+
 from .client import AsyncClient, Client
 from .credentials import Credentials
 from .errors import (

@@ -13,19 +13,21 @@ T = TypeVar("T")
 
 _lock = threading.RLock()  # A signal handler may need it while its own thread has it.
 _loop: asyncio.AbstractEventLoop | None = None
+_thread: threading.Thread | None = None
 _pid = 0
 _tasks: set[asyncio.Task[None]] = set()
 
 
 def loop() -> asyncio.AbstractEventLoop:
     """The thread's event loop. It starts when it is first needed, so a program may fork until then."""
-    global _loop, _pid
+    global _loop, _thread, _pid
     if _pid not in (0, os.getpid()):
         raise RuntimeError("gRPC does not survive a fork; fork before the first call to Gavel, or spawn instead")
     with _lock:
         if _loop is None:
             _loop, _pid = asyncio.new_event_loop(), os.getpid()
-            threading.Thread(target=_loop.run_forever, name="gavel", daemon=True).start()
+            _thread = threading.Thread(target=_loop.run_forever, name="gavel", daemon=True)
+            _thread.start()
         return _loop
 
 
@@ -38,6 +40,9 @@ async def run(work: Coroutine[Any, Any, T]) -> T:
 
 def block_on(work: Coroutine[Any, Any, T]) -> T:
     """Waits for work on the thread, from any other. If the wait is interrupted, the work is cancelled."""
+    if threading.current_thread() is _thread:
+        work.close()
+        raise RuntimeError("a blocking call on the SDK's own thread, as from a log handler, would wait for itself")
     future = asyncio.run_coroutine_threadsafe(work, loop())
     try:
         return future.result()

@@ -3,7 +3,7 @@
 import functools
 import time
 from collections.abc import Callable, Coroutine, Iterable
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 from . import _thread, _wire
 from ._link import Options
@@ -131,7 +131,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Fails the calls in flight, and any later ones."""
-        await _thread.run(self._caller.close())
+        await self._run(self._caller.close())
 
     async def __aenter__(self) -> "AsyncClient":
         return self
@@ -140,15 +140,29 @@ class AsyncClient:
         await self.close()
 
     async def _transaction(self, key: str, request: Request, deadline: float | None) -> Transaction:
-        reply = await _thread.run(self._caller.call(key, request, "transaction", self._within(deadline)))
+        reply = await self._run(self._caller.call(key, request, "transaction", self._within(deadline)))
         return _wire.transaction(reply.transaction)
 
     async def _job(self, key: str, request: Request, deadline: float | None) -> Job:
-        reply = await _thread.run(self._caller.call(key, request, "job", self._within(deadline)))
+        reply = await self._run(self._caller.call(key, request, "job", self._within(deadline)))
         return _wire.job(reply.job)
 
     def _within(self, deadline: float | None) -> float:
         return self._deadline if deadline is None else deadline
+
+    async def _run(self, work: Coroutine[Any, Any, T]) -> T:
+        """All waiting goes through here."""
+        return await _thread.run(work)
+
+
+class _BlockingCalls(AsyncClient):
+    """Its coroutines never yield, so they need no event loop, and run on the caller's thread.
+
+    That keeps the caller's own code, such as a generator of jobs, off the SDK's thread, which it could stall.
+    """
+
+    async def _run(self, work: Coroutine[Any, Any, T]) -> T:
+        return _thread.block_on(work)
 
 
 def _blocking(
@@ -156,7 +170,11 @@ def _blocking(
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(method)
     def blocking(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return _thread.block_on(method(self._client, *args, **kwargs))
+        try:
+            method(self._client, *args, **kwargs).send(None)
+        except StopIteration as returned:
+            return cast(T, returned.value)
+        raise AssertionError("a client's method waited for something other than _run")
 
     return blocking
 
@@ -174,7 +192,7 @@ class Client:
         keepalive_timeout: float = 0.25,
         deadline: float = 40,
     ) -> None:
-        self._client = AsyncClient(
+        self._client = _BlockingCalls(
             endpoints,
             cluster=cluster,
             fixed_endpoints=fixed_endpoints,

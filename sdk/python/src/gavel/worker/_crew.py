@@ -6,12 +6,12 @@ import inspect
 import logging
 import traceback
 from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 
 from .. import _wire
 from ..client import AsyncClient
 from ..model import Completion
 from ._docket import Ending
+from ._threads import Threads
 from .attempt import Attempt, Finish, PermanentFailure
 
 Handler = Callable[[Attempt], object]
@@ -31,8 +31,7 @@ class Crew:
     ) -> None:
         self._handlers, self._client, self._ended = handlers, client, ended
         self._loop = asyncio.get_running_loop()
-        # A thread cannot be stopped, so there are spares for while cancelled handlers run on.
-        self._threads = ThreadPoolExecutor(2 * slots, thread_name_prefix="gavel-handler")
+        self._threads = Threads(slots)
         self._tasks: set[asyncio.Task[None]] = set()
         self._wanted: dict[Attempt, asyncio.Task[None]] = {}
         """Those that have not been stopped."""
@@ -46,12 +45,11 @@ class Crew:
         self._soon(lambda: self._stop(attempt))
 
     async def dismiss(self) -> None:
-        """Stops every handler, and waits for the coroutines among them."""
+        """Stops every handler, and waits for the coroutines among them, and a little for the rest."""
         self._is_dismissed = True
         for attempt in list(self._wanted):
             self._stop(attempt)
-        self._threads.shutdown(wait=False)
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await asyncio.gather(self._threads.close(), *self._tasks, return_exceptions=True)
 
     def _soon(self, action: Callable[[], object]) -> None:
         with contextlib.suppress(RuntimeError):  # The loop has closed, and its tasks with it.
@@ -89,7 +87,7 @@ class Crew:
         if inspect.iscoroutinefunction(handler):
             result = handler(attempt)
         else:
-            result = await self._loop.run_in_executor(self._threads, _call, handler, attempt)
+            result = await self._threads.run(lambda: _call(handler, attempt))
         if inspect.isawaitable(result):
             result = await result
         if isinstance(result, Finish):

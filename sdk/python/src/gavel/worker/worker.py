@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import secrets
-import signal
 import threading
 from collections.abc import Callable, Iterable
 from typing import TypeVar
@@ -13,14 +12,13 @@ from .. import _thread
 from .._link import Options
 from ..client import AsyncClient
 from ..credentials import Credentials
+from . import _signals
 from ._crew import Crew, Handler
 from ._docket import Docket, Ending
 from ._shift import Shift
 from .attempt import Attempt
 
 H = TypeVar("H", bound=Handler)
-
-_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 
 class Worker:
@@ -114,19 +112,5 @@ class Worker:
             _thread.loop().call_soon_threadsafe(self._shift.wind_down)
 
     async def _serve_until_signalled(self) -> None:
-        loop = asyncio.get_running_loop()
-        earlier = {number: signal.getsignal(number) for number in _SIGNALS}
-
-        def on_signal() -> None:
-            self.shutdown()
-            for number in _SIGNALS:
-                signal.signal(number, signal.SIG_DFL)
-
-        for number in _SIGNALS:
-            loop.add_signal_handler(number, on_signal)
-        try:
+        with _signals.caught(self.shutdown):
             await self.serve()
-        finally:
-            for number, handler in earlier.items():
-                loop.remove_signal_handler(number)
-                signal.signal(number, handler or signal.SIG_DFL)
