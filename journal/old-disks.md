@@ -29,8 +29,7 @@ every other replica has answered its roll call.
 | a review, on real processes | The list of members was not on disk. Starting one replica alone with a shorter `--peers`, which is what anybody tries when a majority is gone, committed two entries at one index. | The list is recorded at the first start, and any other is refused. |
 | a review | `--trust-disk` also trusted a freshly formatted disk, and the command trusted one that was known to be stale. | The first needs a log that has held an entry; the second needs `--accept-data-loss`. |
 
-**Still open.** Run a replica on another machine, and then go back to the first machine's directory without a reboot: its witness still vouches for it. If
-the only replica that knows better is down, nothing can tell. The guarantees say to delete what a replica leaves behind.
+**Found later.** A witness still vouches for [a directory that the replica has left](bug-l1-a-directory-that-was-left.md), and a roll can be [that of a smaller group](bug-l2-a-disk-from-a-smaller-group.md).
 
 **Evidence.** Trusting the disk, counting an amnesiac, counting only its acknowledgements, and dropping the minimum are all planted bugs. One kind of fault
 scripts the shape that they need (a bare majority commits, one of it forgets, the partition moves) and leaves the timing to the seed. The first three are caught

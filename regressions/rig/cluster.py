@@ -152,6 +152,7 @@ class Cluster:
             self.id = gavel("certs", "init", *names, "--authority", self.authority).stdout.split()[-1]
         for node in self.replicas:
             given = ["--cluster", self.id] if self.id else []
+            given += ["--alone"] if given and len(self.replicas) == 1 else []
             done = gavel("cluster", "init", "--json", "--data", node.data, "--name", node.name, *given)
             self.id = json.loads(done.stdout)["cluster"]
 

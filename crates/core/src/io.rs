@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Epoch, Index, KeyId, LogTime, Name, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis,
     WriteNumber,
-    consensus::{Entry, Header, Member, Pulse, RaftMessage, Roster, Write},
+    consensus::{Entry, Generations, Header, Member, Pulse, RaftMessage, Roster, Write},
     handler::{Frame, Request},
     state::{Image, Parcel},
 };
@@ -60,6 +60,8 @@ pub enum Output {
     Introduce(Member),
     Reply(StreamId, Frame),
     Write(WriteNumber, Write),
+    /// They must be durable before the next write is.
+    SaveGenerations(Generations),
     /// Read back a run of committed entries of one epoch. Any number from one up will do.
     ReadLog {
         from: Position,

@@ -47,11 +47,14 @@ pub fn new_cluster_id() -> String {
 }
 
 /// Prepares the data directory of one replica of a new cluster.
-pub fn init(data: &Path, cluster: &str, name: &str) -> anyhow::Result<()> {
+///
+/// A group of one asks nobody whether its cluster exists already, so founding one needs `may_be_alone`.
+pub fn init(data: &Path, cluster: &str, name: &str, may_be_alone: bool) -> anyhow::Result<()> {
     config::check_name(cluster).map_err(|why| anyhow!("--cluster {why}"))?;
     config::check_name(name).map_err(|why| anyhow!("--name {why}"))?;
     let owner = Owner { cluster: cluster.into(), replica: name.into() };
-    DataDirectory::lock(data, owner).and_then(|directory| directory.format()).with_context(|| cannot_use(data))
+    let format = if may_be_alone { DataDirectory::format } else { DataDirectory::format_for_company };
+    DataDirectory::lock(data, owner).and_then(|directory| format(&directory)).with_context(|| cannot_use(data))
 }
 
 fn cannot_use(data: &Path) -> String {
@@ -138,9 +141,12 @@ fn settle_group(group: &Group, directory: &DataDirectory, opened: &Opened) -> an
 fn open(directory: &DataDirectory, config: &Config) -> gavel_storage::Result<Opened> {
     let open = || directory.open(&config.witness(), config.tuning.log_limits(), config.trust_disk);
     match open() {
-        // A lone replica has nobody to be rebuilt from, so what is left is for a person to look at. One that
-        // joined later need not list anybody else.
-        Err(Error::Damaged(what)) if config.peers.len() > 1 || !directory.belongs_to_a_founder() => {
+        Err(Error::Damaged(what)) if directory.is_indispensable() => Err(Error::Damaged(format!(
+            "{what}. The other replicas that it knows of are too few to rebuild it, and this may be the only copy, so \
+             it is left as it is. Move it away, and then restore a backup, or start on an empty directory if the group \
+             has other copies"
+        ))),
+        Err(Error::Damaged(what)) => {
             tracing::error!(what, "the data is damaged; setting it aside, to be rebuilt from the other replicas");
             directory.set_aside()?;
             open()

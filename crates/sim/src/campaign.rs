@@ -14,7 +14,14 @@ use std::{
 };
 
 use crate::{
-    clock::ms, fault::Fault, group, party::Role, profile::Profile, referee::SINGLE_STEP_ENTRIES, world::World,
+    clock::ms,
+    fault::Fault,
+    group::{self, Change},
+    machine::Machine,
+    party::Role,
+    profile::Profile,
+    referee::SINGLE_STEP_ENTRIES,
+    world::World,
 };
 
 /// From this seed on, an operator also changes the group.
@@ -69,6 +76,8 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
         profile.add_congestion(&mut random);
     } else if seed >= REGROUPING_SEEDS {
         profile.add_regrouping(&mut random);
+    } else if random.f64() < 0.2 {
+        profile.add_growth(&mut random);
     }
     if profile.gateways == 0 && random.bool() {
         profile.add_gateways(random.usize(1..=3), &mut random);
@@ -113,6 +122,7 @@ impl World {
     fn campaign(mut self) -> Tally {
         // A cluster is born with every replica present and every clock right.
         self.run_until(RESUME_WITHIN, |world| world.env.referee.log.model.applied().0 > 2);
+        self.grow();
         if self.env.profile.restores > 0 {
             self.lose_and_restore();
         } else if self.env.profile.burst_size > 0 {
@@ -134,6 +144,26 @@ impl World {
         counts.insert("entries", self.env.referee.log.model.applied().0);
         self.trace.write(&self.env.referee.log.model.image().digest());
         Tally { seeds: 1, trace: self.trace.finish(), counts, slowest_resumption }
+    }
+
+    /// Adds the replicas that are not founders, and then has every replica list them.
+    fn grow(&mut self) {
+        let Profile { founders, replicas, .. } = self.env.profile;
+        if founders == replicas {
+            return;
+        }
+        self.machines[..founders].iter_mut().for_each(Machine::keep_first_disk);
+        let deadline = self.env.now + FINISH_WITHIN;
+        while self.voters().len() < replicas {
+            assert!(self.env.now < deadline, "the group must grow: {}", self.describe());
+            for newcomer in founders..replicas {
+                self.inject(Fault::Start(newcomer));
+                self.inject(Fault::Order(0, Change::Add(newcomer)));
+            }
+            self.run(ms(200));
+        }
+        self.env.profile.founders = replicas;
+        self.env.referee.count("groups grown");
     }
 
     fn heal(&mut self) {

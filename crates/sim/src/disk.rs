@@ -122,6 +122,10 @@ impl SimDisk {
         }
     }
 
+    pub(crate) fn copy_without_fuse(&self) -> Self {
+        Self { fuse: Fuse::default(), ..self.copy() }
+    }
+
     pub(crate) fn flip_bit(&self, random: &mut fastrand::Rng) {
         let directory = self.directory.borrow();
         // The newest file matters most.

@@ -12,8 +12,21 @@ pub enum Loss {
     Power,
     Disk,
     SinceBackup,
+    /// It goes back to its first disk, which may be from a smaller group, or from just after a restore.
+    SinceBirth,
+    /// It goes back to the directory and the witness that it left in a move.
+    SinceMove,
     /// One bit of one file.
     Bit,
+}
+
+/// What a replica finds on the machine that it is moved to.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Move {
+    ToEmptyDisk,
+    ByCopy,
+    /// It is started there with `--trust-disk`.
+    ByTrustedCopy,
 }
 
 /// How a node is slow.
@@ -39,6 +52,8 @@ pub enum Fault {
     Stop(usize),
     Pause(usize, Duration),
     BackUp(usize),
+    /// Kills a replica, and gives it another directory and witness.
+    Move(usize, Move),
     /// The process dies at its disk's operation after this many more.
     CrashAtDiskOperation(usize, u32),
     FailDiskOperation(usize, u32),
@@ -87,5 +102,5 @@ macro_rules! kinds {
 
 kinds! {
     Kill PowerLoss Blackout Amnesia AmnesiaAcrossPartition Stop Pause DiskOperation StallLog StallKeys JumpClock
-    SlowClock Partition OneWay Strand Participant SilentWorker Repeat ShardDisk SlowNode
+    SlowClock Partition OneWay Strand Participant SilentWorker Repeat ShardDisk SlowNode MoveAndReturn FirstDisk
 }

@@ -33,7 +33,7 @@ mod world;
 
 pub use campaign::{Failure, GATEWAY_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed, run_seeds};
 pub use clock::ms;
-pub use fault::{Fault, Loss, Slowness};
+pub use fault::{Fault, Loss, Move, Slowness};
 pub use group::Change;
 pub use party::Answer;
 pub use work::Order;

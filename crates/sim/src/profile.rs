@@ -11,6 +11,8 @@ use crate::{clock::ms, fault::Kind};
 #[derive(Clone, Debug)]
 pub(crate) struct Profile {
     pub(crate) replicas: usize,
+    /// How many of them a replica is told of at its start. The rest join before any fault, and are listed from then on.
+    pub(crate) founders: usize,
     /// Machines with empty disks, which can be added.
     pub(crate) spares: usize,
     pub(crate) fewest_voters: usize,
@@ -97,6 +99,7 @@ impl Profile {
     pub(crate) fn calm(replicas: usize) -> Self {
         Self {
             replicas,
+            founders: replicas,
             spares: 0,
             fewest_voters: replicas,
             shards: 2,
@@ -142,6 +145,7 @@ impl Profile {
         let replicas = pick(random, &[3, 5]);
         Self {
             replicas,
+            founders: replicas,
             spares: 0,
             fewest_voters: replicas,
             shards: random.usize(1..=3),
@@ -220,6 +224,12 @@ impl Profile {
         self.restores = pick(random, &[1, 1, 2]);
         self.shards = pick(random, &[1, 2, 2, 3, 3]);
         self.burst_size = pick(random, &[0, 40, 40, 200]);
+    }
+
+    /// The group starts smaller, so that disks can go back to then.
+    pub(crate) fn add_growth(&mut self, random: &mut fastrand::Rng) {
+        self.founders = pick(random, &[1, self.replicas - 2]);
+        self.faults.push(Kind::FirstDisk);
     }
 
     pub(crate) fn add_regrouping(&mut self, random: &mut fastrand::Rng) {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_core::{Index, KeyId, Record, Replica, Snapshot, state::RestorePlan};
+use gavel_core::{Index, KeyId, Record, Snapshot, state::RestorePlan};
 use gavel_storage::snapshot;
 
 use crate::{
@@ -127,6 +127,8 @@ impl World {
         self.drop_lost_requests();
 
         self.machines[first] = Machine::restored(first, &snapshot, [&backup.records[..], &lost_jobs].concat());
+        self.machines[first].lists_only_itself = self.env.random.bool();
+        self.restored_first = Some(first);
         self.machines[first].start(&mut self.env);
         for machine in others {
             self.machines[machine] = Machine::new(machine, false);
@@ -154,15 +156,7 @@ impl World {
 
     /// Whether a fault, at this moment after a restore, is among the limits in docs/guarantees.md.
     pub(crate) fn is_beyond_a_restores_promises(&self, fault: &Fault) -> bool {
-        let has_regrown = |replica: &Replica| replica.state().roster().is_some() && !replica.state().is_regrowing();
-        match *fault {
-            // A shard that has gone back to a time after the backup is not noticed.
-            Fault::GiveShardOldDisk(_) => self.awaits_inventories(),
-            // A disk that is rolled back to when the group was smaller is only as safe as that group was.
-            Fault::BackUp(machine) => {
-                self.env.referee.log.model.restoration().is_some() && !self.replica(machine).is_some_and(has_regrown)
-            }
-            _ => false,
-        }
+        // A shard that has gone back to a time after the backup is not noticed.
+        matches!(fault, Fault::GiveShardOldDisk(_)) && self.awaits_inventories()
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::{
     clock::ms,
     env::Event,
-    fault::{Fault, Kind, Loss, Slowness},
+    fault::{Fault, Kind, Loss, Move, Slowness},
     group::Change,
     world::World,
 };
@@ -61,6 +61,16 @@ impl World {
             }
             Kind::Amnesia => self.draw_amnesia(target, NOW, a_while),
             Kind::AmnesiaAcrossPartition => self.draw_amnesia_across_partition(leader.unwrap_or(any)),
+            Kind::MoveAndReturn => self.draw_move_and_return(leader.unwrap_or(any)),
+            Kind::FirstDisk => {
+                // The first machine founds a group that starts as one.
+                let first = self.restored_first.unwrap_or(0);
+                let machine = if env.random.bool() { first } else { target };
+                let reboot = env.chance(0.8).then_some(Fault::Crash(machine, Loss::Power));
+                let back =
+                    [Fault::Crash(machine, Loss::SinceBirth), Fault::Partition(vec![machine]), Fault::Start(machine)];
+                reboot.into_iter().chain(back).map(|fault| (NOW, fault)).chain([(a_while, Fault::Heal)]).collect()
+            }
             Kind::Stop => vec![(NOW, Fault::Stop(target))],
             Kind::Pause => vec![(NOW, Fault::Pause(target, a_while))],
             Kind::DiskOperation => {
@@ -178,13 +188,42 @@ impl World {
             .collect()
     }
 
-    /// A bare majority commits, and then one of it forgets and is left with those who never knew.
-    fn draw_amnesia_across_partition(&mut self, leader: usize) -> Script {
+    /// The followers that make a bare majority with the leader, and the other machines.
+    fn draw_bare_majority(&mut self, leader: usize) -> (Vec<usize>, Vec<usize>) {
         let mut others: Vec<_> = (0..self.machines.len()).filter(|&machine| machine != leader).collect();
         self.env.random.shuffle(&mut others);
         let voters = self.voters();
         others.sort_by_key(|machine| !voters.contains(machine));
-        let mut unaware = others.split_off((voters.len() / 2).max(1));
+        let unaware = others.split_off((voters.len() / 2).max(1));
+        (others, unaware)
+    }
+
+    /// A replica is moved, and commits in a bare majority. It then goes back to what it left, among the rest.
+    fn draw_move_and_return(&mut self, leader: usize) -> Script {
+        let (followers, mut unaware) = self.draw_bare_majority(leader);
+        let (moved, env) = (followers[0], &mut self.env);
+        let how = [Move::ToEmptyDisk, Move::ByCopy, Move::ByTrustedCopy][env.random.usize(..3)];
+        let longest = [ms(30), ms(600)][env.random.usize(..2)];
+        let split_at = env.up_to(longest);
+        let back_at = split_at + env.up_to(ms(700));
+        let mut script = vec![(NOW, Fault::Move(moved, how)), (NOW, Fault::Start(moved))];
+        script.push((split_at, Fault::Partition(unaware.clone())));
+        // What they know must be on their disks.
+        for &machine in unaware.iter().filter(|&&machine| self.machines[machine].process.is_some()) {
+            if env.random.bool() {
+                script.extend([(back_at, Fault::Crash(machine, Loss::Nothing)), (back_at, Fault::Start(machine))]);
+            }
+        }
+        unaware.push(moved);
+        let back = [Fault::Crash(moved, Loss::SinceMove), Fault::Partition(unaware), Fault::Start(moved)];
+        script.extend(back.map(|fault| (back_at, fault)));
+        script.push((back_at + env.up_to(ms(1500)), Fault::Heal));
+        script
+    }
+
+    /// A bare majority commits, and then one of it forgets and is left with those who never knew.
+    fn draw_amnesia_across_partition(&mut self, leader: usize) -> Script {
+        let (others, mut unaware) = self.draw_bare_majority(leader);
         // Sometimes it is the old leader that is left behind, to wake up to the amnesiac later.
         if self.env.random.bool() {
             unaware[0] = leader;

@@ -13,7 +13,7 @@ use crate::{
     clock::ms,
     disk::Blow,
     env::{Env, Event},
-    fault::{Fault, Loss, Slowness},
+    fault::{Fault, Loss, Move, Slowness},
     gateway::{GatewayMachine, GatewayProcess},
     group::{self, id},
     machine::Machine,
@@ -40,6 +40,8 @@ pub struct World {
     pub(crate) invited: BTreeSet<usize>,
     pub(crate) doomed: BTreeSet<usize>,
     pub(crate) operator: Operator,
+    /// The machine that the latest backup was restored onto.
+    pub(crate) restored_first: Option<usize>,
     pub(crate) next_fault_at: Duration,
     pub(crate) transfers_hang_until: Duration,
     /// A hash of who did something when.
@@ -66,8 +68,8 @@ impl World {
             (0..profile.workers).map(|n| Role::Worker(Box::new(WorkerHost::new(format!("worker-{n}"), &mut env)))),
         );
         roles.extend((profile.http_clients..profile.clients).map(|_| Role::Client(Box::new(Client::busy()))));
-        let mut machines: Vec<_> = (0..profile.machines()).map(|at| Machine::new(at, at < profile.replicas)).collect();
-        machines[..profile.replicas].iter_mut().for_each(|machine| machine.start(&mut env));
+        let mut machines: Vec<_> = (0..profile.machines()).map(|at| Machine::new(at, at < profile.founders)).collect();
+        machines[..profile.founders].iter_mut().for_each(|machine| machine.start(&mut env));
         let mut gateways: Vec<_> = (profile.machines()..profile.nodes()).map(GatewayMachine::new).collect();
         gateways.iter_mut().for_each(|gateway| gateway.start(&mut env));
         let mut parties = Parties::default();
@@ -91,6 +93,7 @@ impl World {
             invited,
             doomed,
             operator: Operator::default(),
+            restored_first: None,
             next_fault_at: Duration::ZERO,
             transfers_hang_until,
             trace,
@@ -277,7 +280,16 @@ impl World {
         let others =
             self.machines.iter().enumerate().filter(|&(index, other)| index != machine && other.has_lost_data());
         let spare_disks = if self.env.referee.log.model.is_regrowing() { 0 } else { self.env.profile.minority() };
-        if loss == Loss::Power || others.count() < spare_disks { loss } else { Loss::Nothing }
+        let is_possible = loss != Loss::SinceMove || self.may_go_back(machine);
+        if loss == Loss::Power || (is_possible && others.count() < spare_disks) { loss } else { Loss::Nothing }
+    }
+
+    /// A copy that is taken on trust counts before the others have heard of it. Until they have, nothing can tell.
+    fn may_go_back(&self, machine: usize) -> bool {
+        let Some(left) = self.machines[machine].generation_left_behind() else { return false };
+        let mut members = self.env.referee.log.roster().ids().map(group::machine);
+        !self.machines[machine].was_trusted
+            || members.all(|other| self.machines[other].saved_generation(id(machine)) > left)
     }
 
     pub fn inject(&mut self, fault: Fault) {
@@ -297,12 +309,20 @@ impl World {
                 let loss = self.limit_loss(machine, loss);
                 self.machines[machine].crash(loss, &mut self.env);
             }
+            Fault::Move(machine, how) => {
+                let may_lose = self.limit_loss(machine, Loss::Disk) == Loss::Disk;
+                let how = if how == Move::ToEmptyDisk && !may_lose { Move::ByCopy } else { how };
+                self.machines[machine].relocate(how, &mut self.env);
+            }
             Fault::Start(machine) => self.machines[machine].start(env),
             Fault::Stop(machine) => {
                 self.machines[machine].is_stopping = true;
                 self.post(machine, Input::Stop);
             }
-            Fault::TrustDisk(machine) => self.post(machine, Input::TrustDisk),
+            Fault::TrustDisk(machine) => {
+                self.machines[machine].was_trusted = true;
+                self.post(machine, Input::TrustDisk);
+            }
             Fault::Order(machine, change) => self.give_order(machine, change.into()),
             Fault::Pause(machine, span) => self.machines[machine].paused_until = now + span,
             Fault::BackUp(machine) => self.machines[machine].back_up(),

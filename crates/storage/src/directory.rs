@@ -1,12 +1,15 @@
 //! A replica's data directory.
 //!
 //! ```text
-//! identity    the format, the cluster and the replica, as text
-//! founders    the names of the replicas, as of a founder's first start
-//! log/        segments
-//! snapshot    open work as of one entry
-//! keys/       finished keys
-//! damaged/    what was set aside each time damage or a torn write was found; safe to delete
+//! identity        the format, the cluster and the replica, as text
+//! founders        the names of the replicas, as of a founder's first start
+//! not-alone       present if it must not found a group of one
+//! indispensable   present while the other replicas are too few to rebuild this one
+//! generations     the newest that is known of each replica
+//! log/            segments
+//! snapshot        open work as of one entry
+//! keys/           finished keys
+//! damaged/        what was set aside each time damage or a torn write was found; safe to delete
 //! ```
 
 use std::{
@@ -15,16 +18,18 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gavel_core::{Index, Snapshot};
+use gavel_core::{Index, Snapshot, consensus::Generations};
 
 use crate::{
-    Disk, Error, FORMAT, Folder, KeyStore, Recovered, Result, WitnessFile, disk,
+    Disk, Error, FORMAT, Folder, KeyStore, Recovered, Result, WitnessFile, disk, generations,
     log::{self, Limits},
     recover, snapshot,
 };
 
 const IDENTITY: &str = "identity";
 const FOUNDERS: &str = "founders";
+const NOT_ALONE: &str = "not-alone";
+const INDISPENSABLE: &str = "indispensable";
 const LOG: &str = "log";
 const KEYS: &str = "keys";
 const SET_ASIDE: &str = "damaged";
@@ -49,6 +54,7 @@ pub struct Opened {
     pub recovered: Recovered<Folder, WitnessFile>,
     pub snapshot: Option<Snapshot>,
     pub keys: KeyStore,
+    pub generations: Generations,
 }
 
 fn with_checksum(text: &str) -> String {
@@ -85,6 +91,14 @@ impl DataDirectory {
 
     /// Ties the directory to a group until its log has a roster. Under another list, majorities need not overlap.
     pub fn check_founders(&self, names: &[String]) -> Result<()> {
+        if names.len() == 1 && self.path.join(NOT_ALONE).exists() {
+            return Err(Error::Unusable(
+                "it was formatted with a given --cluster, which may exist already, and --peers lists nobody else. To \
+                 join that cluster, empty the directory, and start again without `gavel cluster init`. To found a \
+                 cluster of one, empty it, and run that with --alone"
+                    .into(),
+            ));
+        }
         let Some(other) = self.settle(FOUNDERS, &with_checksum(&format!("{}\n", names.join(","))), true)? else {
             return Ok(());
         };
@@ -92,8 +106,9 @@ impl DataDirectory {
         Err(Error::Unusable(format!("its cluster's replicas are {recorded}; list exactly those in --peers")))
     }
 
-    pub fn belongs_to_a_founder(&self) -> bool {
-        self.path.join(FOUNDERS).exists()
+    /// See [`note_indispensable`].
+    pub fn is_indispensable(&self) -> bool {
+        self.path.join(INDISPENSABLE).exists()
     }
 
     /// Makes sure that a file says what is expected, or returns what it says instead.
@@ -152,6 +167,17 @@ impl DataDirectory {
         crate::format(self.log())
     }
 
+    /// The same for a replica that founds one only with others, who would know if the cluster existed already.
+    pub fn format_for_company(&self) -> Result<()> {
+        let was_marked = self.path.join(NOT_ALONE).exists();
+        disk::replace(&self.root(), NOT_ALONE, b"\n")?;
+        let formatted = self.format();
+        if formatted.is_err() && !was_marked {
+            self.root().remove(NOT_ALONE)?;
+        }
+        formatted
+    }
+
     /// The first step of a restore. Until the last, these keys must not pass for part of a later restore's history.
     pub fn create_keys(&self) -> Result<KeyStore> {
         self.note_damage("a restore into it did not finish; empty it, and restore again")?;
@@ -163,6 +189,7 @@ impl DataDirectory {
         keys.checkpoint(snapshot.image.position().index)?;
         snapshot::save(&self.root(), snapshot)?;
         self.format()?;
+        note_indispensable(&self.root(), true)?;
         self.root().remove(DAMAGE_NOTE)?;
         Ok(self.root().sync()?)
     }
@@ -174,6 +201,7 @@ impl DataDirectory {
         }
         self.create_log_folder()?;
         let snapshot = snapshot::load(&self.root())?;
+        let generations = generations::load(&self.root())?;
         let index = snapshot.as_ref().map(|snapshot| snapshot.image.position().index);
         let keys = KeyStore::open(&self.path.join(KEYS), index.unwrap_or_default())?;
         let witness = WitnessFile::open(witness, &identity_text(&self.owner)).map_err(|error| {
@@ -184,7 +212,7 @@ impl DataDirectory {
         })?;
         let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), trust_disk)?;
         self.set_cuts_aside()?;
-        Ok(Opened { recovered, snapshot, keys })
+        Ok(Opened { recovered, snapshot, keys, generations })
     }
 
     /// Moves whatever recovery cut from the log to where a person will look for it.
@@ -217,12 +245,22 @@ impl DataDirectory {
         let unless_absent =
             |done: io::Result<()>| done.or_else(|e| if e.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(e) });
         let aside = self.create_place_aside()?;
-        for name in [LOG, snapshot::NAME, KEYS, DAMAGE_NOTE] {
+        for name in [LOG, snapshot::NAME, generations::NAME, KEYS, DAMAGE_NOTE] {
             unless_absent(fs::rename(self.path.join(name), aside.join(name)))?;
             self.root().sync()?;
         }
         Ok(())
     }
+}
+
+/// Records whether the other replicas are too few to rebuild this one. The log knows too, but may be what is damaged.
+pub fn note_indispensable(root: &Folder, is_indispensable: bool) -> Result<()> {
+    match (root.0.join(INDISPENSABLE).exists(), is_indispensable) {
+        (false, true) => disk::replace(root, INDISPENSABLE, b"\n")?,
+        (true, false) => root.remove(INDISPENSABLE).and_then(|()| root.sync())?,
+        _ => {}
+    }
+    Ok(())
 }
 
 fn differing_bits(a: &[u8], b: &[u8]) -> u32 {

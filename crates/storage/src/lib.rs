@@ -8,6 +8,7 @@ pub mod backup;
 mod directory;
 mod disk;
 pub mod frame;
+pub mod generations;
 mod keys;
 pub mod log;
 mod recovery;
@@ -16,7 +17,7 @@ mod witness;
 
 use std::io;
 
-pub use directory::{DataDirectory, Opened, Owner};
+pub use directory::{DataDirectory, Opened, Owner, note_indispensable};
 pub use disk::{Disk, DiskFile, Folder};
 pub use keys::{Attention, Batch, KeyStore, Page, Watch};
 pub use recovery::{Recovered, format, recover};

@@ -17,7 +17,7 @@ pub struct Recovered<D: Disk, W> {
 }
 
 fn blank(standing: Standing) -> HardState {
-    HardState { term: Epoch(0), vote: None, commit: Index(0), standing }
+    HardState { term: Epoch(0), vote: None, commit: Index(0), standing, generation: None }
 }
 
 /// Starts the log of a new cluster's replica.
@@ -30,7 +30,7 @@ pub fn format(disk: impl Disk) -> Result<()> {
     match Replay::run(&disk, Position::default(), None) {
         Ok(None) => Log::create(disk, NoWitness, limits, hard).map(drop),
         // A server was started here too early, and has never heard from a cluster.
-        Ok(Some(replay)) if replay.hard() == blank(Standing::Stale) => {
+        Ok(Some(replay)) if (HardState { generation: None, ..replay.hard() }) == blank(Standing::Stale) => {
             let mut log = replay.resume(disk, NoWitness, limits)?;
             log.append(&Write { hard, restart_after: None, entries: Vec::new() });
             log.sync()
@@ -57,7 +57,9 @@ pub fn recover<D: Disk, W: Witness>(
     let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
         Some(mut replay) => {
             let standing = judge(replay.hard().standing, replay.testimony, replay.last(), trust_disk);
-            let (hard, entries) = (HardState { standing, ..replay.hard() }, replay.entries.take());
+            let generation =
+                replay.hard().generation.filter(|_| replay.testimony == Testimony::Reached(Standing::Confirmed));
+            let (hard, entries) = (HardState { standing, generation, ..replay.hard() }, replay.entries.take());
             replay.trim(&disk, limits)?;
             (replay.resume(disk, witness, limits)?, hard, entries)
         }

@@ -27,6 +27,9 @@ pub enum Command {
         /// The cluster's ID [default: a new one]
         #[arg(long, value_name = "ID")]
         cluster: Option<String>,
+        /// Let it found a cluster of one, although it is given the ID. If that cluster exists, work can run twice
+        #[arg(long)]
+        alone: bool,
         #[command(flatten)]
         format: Format,
     },
@@ -58,7 +61,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
         match self {
-            Self::Init { data, name, cluster, format } => init(&data, &name, cluster, format),
+            Self::Init { data, name, cluster, alone, format } => init(&data, &name, cluster, alone, format),
             Self::Status(common) => common.conclude(status::run(&common).await),
             Self::Shards(common) => common.conclude(shards(&common).await),
             Self::Epochs(common) => common.conclude(epochs(&common).await),
@@ -71,9 +74,10 @@ impl Command {
     }
 }
 
-fn init(data: &Path, name: &str, cluster: Option<String>, format: Format) -> anyhow::Result<Exit> {
+fn init(data: &Path, name: &str, cluster: Option<String>, alone: bool, format: Format) -> anyhow::Result<Exit> {
+    let may_be_alone = alone || cluster.is_none();
     let cluster = cluster.unwrap_or_else(gavel_server::new_cluster_id);
-    gavel_server::init(data, &cluster, name)?;
+    gavel_server::init(data, &cluster, name, may_be_alone)?;
     output::warn(format_args!("formatted {} as {name}; start it with `gavel server`", data.display()));
     format.print(&json!({"cluster": cluster, "name": name}), |_| cluster.clone());
     Ok(Exit::Success)

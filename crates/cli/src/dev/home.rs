@@ -114,7 +114,7 @@ impl Home {
         );
         let cluster = gavel_server::new_cluster_id();
         for name in &names {
-            gavel_server::init(&self.data_of(name), &cluster, name)?;
+            gavel_server::init(&self.data_of(name), &cluster, name, true)?;
         }
         self.write_atomically(RECORD, &Record { cluster: cluster.clone(), replicas })?;
         Ok(cluster)

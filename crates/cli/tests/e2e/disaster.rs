@@ -2,7 +2,10 @@
 
 use std::{fs, time::Duration};
 
-use gavel_sdk::{Code, JobSpec, JobState, TransactionSpec, TransactionState, TransactionWait, proto::Evidence};
+use gavel_sdk::{
+    Code, JobSpec, JobState, TransactionSpec, TransactionState, TransactionWait,
+    proto::{Evidence, Status},
+};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use tokio::task::JoinSet;
 
@@ -47,6 +50,10 @@ pub async fn restore(cluster: &mut Cluster, backup: &str) -> Run {
     let options = ["--data", "--name", "--peers", "--witness"].map(option).join(" ");
     let restored = cluster.cli(&format!("cluster restore {backup} {options}")).await.exits(0);
     cluster.restart("replica-1");
+    // It waits for the others, unless it is told that it is no old copy.
+    let is_waiting = |status: &Status| status.unavailable.as_ref().is_some_and(|why| why.detail.contains("its disk"));
+    cluster.until_status("replica-1", "waits for the roll", is_waiting).await;
+    cluster.admin("replica-1").trust_disk(false).await.unwrap();
     cluster.until_serving("replica-1").await;
     let early =
         cluster.http("replica-1").put("/v1/jobs/early", &serde_json::json!({"queue": "default", "payload": 1})).await;

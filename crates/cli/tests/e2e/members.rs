@@ -1,9 +1,9 @@
 //! Adding, removing and replacing replicas.
 
-use std::time::Duration;
+use std::{fs, process::Command, time::Duration};
 
 use gavel_sdk::{
-    Admin, Code, JobState, JobWait, TransactionState,
+    Admin, Client, Code, Connection, JobState, JobWait, TransactionState,
     proto::{Role, Status},
 };
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
@@ -164,7 +164,9 @@ async fn an_empty_replica_follows_only_one_of_two_histories_that_have_its_cluste
     let (site, mut founders) = (Site::claim(), Vec::new());
     for (name, port) in [("a", 0), ("b", 2)] {
         let data = site.arg(name);
-        run(gavel(["cluster", "init", "--data", &data, "--name", name, "--cluster", "twins"])).await.exits(0);
+        run(gavel(["cluster", "init", "--data", &data, "--name", name, "--cluster", "twins", "--alone"]))
+            .await
+            .exits(0);
         founders.push(start_alone(&site, "twins", name, port));
         let (newcomer, endpoint) = (site.address(51), site.address(port));
         until("it serves", async || founders.last().unwrap().2.status().await.is_ok_and(|it| it.unavailable.is_none()))
@@ -203,4 +205,56 @@ async fn a_newcomer_takes_a_dead_replicas_address() {
     cluster.cli(&format!("cluster replace replica-3 new={address}")).await.exits(0);
     cluster.kill("replica-2").await;
     cluster.commit(movement("t", &[(0, 1)])).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_that_was_formatted_by_mistake_founds_no_second_cluster() {
+    let site = Site::claim();
+    run(gavel(["cluster", "init", "--data", &site.arg("new"), "--name", "new", "--cluster", "exists"])).await.exits(0);
+    let (mut process, ..) = start_alone(&site, "exists", "new", 0);
+    assert_eq!(process.exit().await.code(), Some(1));
+    assert_mentions(&process.output(), &["--alone", "empty the directory"]);
+}
+
+#[tokio::test]
+async fn the_last_replica_of_a_group_that_has_shrunk_leaves_its_damaged_data_in_place() {
+    let cluster = Cluster::start(&format!("--replicas 3 --shards 1 --workers 0 -- {SMALL_LOG}")).await;
+    cluster.compact_past(10, &["replica-1"]).await;
+    for name in ["replica-3", "replica-2"] {
+        cluster.cli(&format!("cluster remove {name}")).await.exits(0);
+    }
+    cluster.client_of("replica-1").enqueue(job("the only copy")).await.unwrap();
+    cluster.kill("replica-1").await;
+    let snapshot = cluster.data("replica-1").join("snapshot");
+    let mut bytes = fs::read(&snapshot).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&snapshot, &bytes).unwrap();
+
+    run(cluster.argv("replica-1", &[])).await.complains(1, &["damaged", "only copy"]);
+    assert!(fs::read(&snapshot).unwrap() == bytes && !cluster.data("replica-1").join("damaged").exists());
+}
+
+/// Nothing tells it of the others until they are woken, so it cannot be kept from serving alone before that.
+#[tokio::test]
+async fn a_disk_that_has_served_as_a_group_of_one_stops_for_good_when_it_hears_of_the_larger_group() {
+    let mut cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    cluster.kill("replica-1").await;
+    let (data, copy) = (cluster.data("replica-1"), cluster.site.path("copy"));
+    assert!(Command::new("cp").arg("-r").args([&data, &copy]).status().unwrap().success());
+    cluster.restart("replica-1");
+    let (newcomer, peer, _) = start_newcomer(&cluster, "new", 50).await;
+    cluster.cli(&format!("cluster add {peer}")).await.exits(0);
+    // A read through the newcomer shows that it has its vote in its own log.
+    Client::new(Connection::open([cluster.site.address(50)]).unwrap()).enqueue(job("grown")).await.unwrap();
+
+    newcomer.signal(SIGSTOP);
+    cluster.kill("replica-1").await;
+    cluster.lose_witness("replica-1");
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&copy, &data).unwrap();
+    let mut old = Process::start(cluster.argv("replica-1", &[]), cluster.site.path("old.log"));
+    cluster.until_serving("replica-1").await;
+    newcomer.signal(SIGCONT);
+    assert_eq!(old.exit().await.code(), Some(1));
+    run(cluster.argv("replica-1", &[])).await.complains(1, &["before the group grew"]);
 }

@@ -28,7 +28,9 @@ async fn rows(command: Command) -> Vec<String> {
 #[tokio::test]
 async fn a_replica_serves_from_a_file_whose_paths_start_beside_it() {
     let site = Site::claim();
-    run(gavel(["cluster", "init", "--data", &site.arg("data"), "--name", "a", "--cluster", "c"])).await.exits(0);
+    run(gavel(["cluster", "init", "--data", &site.arg("data"), "--name", "a", "--cluster", "c", "--alone"]))
+        .await
+        .exits(0);
     let (listen, peer) = (site.address(0), site.address(1));
     let file =
         format!("name = 'a'\ncluster = 'c'\ndata = 'data'\nwitness = 'w'\nlisten = '{listen}'\npeers = ['a={peer}']");

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Generation;
 use crate::{Epoch, Index, Position, ReplicaId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub struct HardState {
     /// Only a hint, to shorten a restart. What lies beyond it may be committed too, and is never cut for that.
     pub commit: Index,
     pub standing: Standing,
+    /// Of the run that wrote this. Recovery clears it unless the witness vouches for the disk.
+    pub generation: Option<Generation>,
 }
 
 /// One atomic change to the log.

@@ -141,10 +141,6 @@ impl Consensus {
         }
     }
 
-    fn is_alone(&self) -> bool {
-        self.roster().voters().eq([self.id])
-    }
-
     /// Nothing is appended meanwhile, so it is tried only for a moment.
     pub(crate) fn hand_over(&mut self, successor: ReplicaId) {
         self.timers.handover_until = self.now + 2 * ELECTION_TIMEOUT;

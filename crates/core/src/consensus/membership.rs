@@ -68,9 +68,29 @@ impl Consensus {
         roll
     }
 
+    /// Those that this replica was started with, and that its log has never heard of.
+    pub(super) fn unknown_to_log(&self) -> impl Iterator<Item = &Member> {
+        let is_known = |id| self.roster().member(id).is_some() || self.roster().removed.contains(&id);
+        self.rosters.founders.members.iter().filter(move |member| !is_known(member.id))
+    }
+
+    /// Those whose removal is known to be committed, oldest first.
+    fn removed(&self) -> &[ReplicaId] {
+        let committed = self.rosters.logged.iter().rfind(|(at, _)| at.index <= self.commit());
+        committed.map_or(&[], |(_, roster)| &roster.removed)
+    }
+
     pub(super) fn last_removed(&self) -> Option<ReplicaId> {
-        let (_, roster) = self.rosters.logged.iter().rfind(|(at, _)| at.index <= self.commit())?;
-        roster.removed.last().copied()
+        self.removed().last().copied()
+    }
+
+    pub(super) fn is_removed(&self, id: ReplicaId) -> bool {
+        self.removed().contains(&id)
+    }
+
+    /// Whether it is the only voter.
+    pub(crate) fn is_alone(&self) -> bool {
+        self.roster().voters().eq([self.id])
     }
 
     /// Follows a step that may have cut the log after `settled`, and may have taken what was `offered`.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::Member;
+use super::{Generation, Generations, Member};
 use crate::{BootId, Epoch, Index, Position, ReplicaId};
 
 /// Who a message is from and for, down to the run of each process.
@@ -21,6 +21,9 @@ pub struct Header {
     pub to_boot: Option<BootId>,
     /// Whether the sender could be counted in a quorum when it wrote this.
     pub counts: bool,
+    pub generation: Generation,
+    /// Rises whenever the generations in the sender's pulses change.
+    pub revision: u64,
     /// By the sender's clock. It only shows which of two messages is the later.
     pub written_at: Duration,
 }
@@ -40,6 +43,10 @@ pub struct Pulse {
     pub leader: Option<ReplicaId>,
     /// On its disk, so that it would not come back from a power cut as stale.
     pub confirmed: bool,
+    /// Its log gives it a vote.
+    pub votes: bool,
+    pub generations: Generations,
+    pub has_saved_generations: bool,
     pub hears_you: bool,
     /// When the receiver wrote the newest message that the sender has, plus how long the sender has had it.
     pub echo: Option<Duration>,

@@ -4,6 +4,7 @@
 //!
 //! - `election` keeps all the time. The library is never ticked, so its own random timeouts never fire;
 //! - `rejoin` keeps a replica whose disk may be old out of every quorum;
+//! - `generation` does the same for a disk that the replica has left for another;
 //! - `membership` changes the group, by rosters in the log;
 //! - `peers` knows who is alive, and which run of each process it is talking to;
 //! - `slow_leader` moves the leadership away from a replica that is alive but slow;
@@ -14,6 +15,7 @@
 
 mod durable;
 mod election;
+mod generation;
 mod log;
 mod membership;
 mod message;
@@ -34,10 +36,12 @@ use bytes::Bytes;
 use raft::{RaftState, RawNode, StateRole, eraftpb};
 
 pub use durable::{Entry, HardState, RecoveredLog, Standing, Write};
+pub use generation::{Generation, Generations};
 pub use message::{Ballot, Header, Pulse, RaftBody, RaftMessage};
 pub use roster::{Member, Roster};
 
-use crate::{BootId, Epoch, Index, Position, ReplicaId, Settings, WriteNumber};
+use crate::{BootId, Epoch, Index, Position, ReplicaId, Settings, UnixMillis, WriteNumber};
+use generation::Knowledge;
 use log::Log;
 use membership::Rosters;
 use peers::Peer;
@@ -57,8 +61,10 @@ const HELD_REPLIES: usize = 1024;
 pub struct Identity {
     pub id: ReplicaId,
     pub boot: BootId,
-    /// The group, until the log says what it is.
+    /// The group, until the log says what it is. After that, any that the log has not heard of suggest that it is old.
     pub founders: Roster,
+    /// As last saved.
+    pub generations: Generations,
 }
 
 /// What consensus needs to know of a snapshot.
@@ -68,12 +74,15 @@ pub(crate) struct Outline<'a> {
     /// The entries that opened the latest epochs, ending with the one that `last` is in.
     pub(crate) epochs: &'a [Position],
     pub(crate) roster: Option<&'a Roster>,
+    pub(crate) admitted: &'a Generations,
 }
 
 #[derive(Debug)]
 pub(crate) enum Action {
     Send(ReplicaId, Header, RaftMessage),
     Write(WriteNumber, Write),
+    /// They must be durable before the next write is.
+    SaveGenerations(Generations),
     /// Read back entries of one epoch, from the first to at most the second.
     ReadLog(Position, Index),
     FetchSnapshot(ReplicaId),
@@ -88,15 +97,20 @@ pub(crate) struct Consensus {
     node: RawNode<Log>,
     id: ReplicaId,
     boot: BootId,
+    generation: Generation,
+    knowledge: Knowledge,
     rosters: Rosters,
     roster_is_news: bool,
     /// The other members, and any replica that has spoken lately: its roster may be newer than ours.
     peers: BTreeMap<ReplicaId, Peer>,
+    /// Those that are to join, and are in no roster yet.
+    invited: Vec<Member>,
     standing: Standing,
     /// What a restart would find.
     durable_standing: Standing,
     /// Set once the roll has been called: the worst log that this replica may help to elect.
     minimum: Option<Position>,
+    has_forked: bool,
     timers: election::Timers,
     reputation: slow_leader::Reputation,
     write_delay: slow_leader::AverageDelay,
@@ -121,7 +135,13 @@ fn alone(id: ReplicaId) -> eraftpb::ConfState {
 }
 
 impl Consensus {
-    pub(crate) fn new(identity: &Identity, settings: &Settings, recovered: RecoveredLog, outline: Outline) -> Self {
+    pub(crate) fn new(
+        identity: &Identity,
+        settings: &Settings,
+        recovered: RecoveredLog,
+        outline: Outline,
+        wall: UnixMillis,
+    ) -> Self {
         let (RecoveredLog { hard, base, entries }, snapshot) = (recovered, outline.last.index);
         let hard_state = eraftpb::HardState {
             term: hard.term.0,
@@ -153,12 +173,16 @@ impl Consensus {
             node: node.expect("the configuration is valid"),
             id: identity.id,
             boot: identity.boot,
+            generation: Generation::default(),
+            knowledge: Knowledge::new(identity.generations.clone(), wall.0),
             rosters: Rosters::new(identity.founders.clone(), rosters),
             roster_is_news: false,
             peers: BTreeMap::new(),
+            invited: Vec::new(),
             standing: hard.standing,
             durable_standing: hard.standing,
             minimum: None,
+            has_forked: false,
             timers: election::Timers::new(settings.failure_timeout, identity.boot),
             reputation: slow_leader::Reputation::Unproven { since: Duration::ZERO, quick_since: Duration::ZERO },
             write_delay: Default::default(),
@@ -175,6 +199,8 @@ impl Consensus {
             applied_at: Duration::ZERO,
         };
         consensus.adopt_roster();
+        consensus.rejoin(hard.generation);
+        consensus.learn_generations(outline.admitted);
         consensus
     }
 
@@ -268,7 +294,12 @@ impl Consensus {
 
     /// Continues from a snapshot that is on this replica's disk, and was taken by a replica in `term`.
     /// Returns false if the log already reaches it.
-    pub(crate) fn install(&mut self, Outline { last: snapshot, epochs, roster }: Outline, term: Epoch) -> bool {
+    pub(crate) fn install(
+        &mut self,
+        Outline { last: snapshot, epochs, roster, admitted }: Outline,
+        term: Epoch,
+    ) -> bool {
+        self.learn_generations(admitted);
         if snapshot.index <= self.commit() || (self.is_leader() && term <= self.term()) {
             return false;
         }

@@ -2,7 +2,7 @@
 
 use std::{collections::btree_map::Entry, time::Duration};
 
-use super::{Action, Consensus, Header, Pulse, Standing, slow_leader::AverageDelay};
+use super::{Action, Consensus, Generation, Header, Member, Pulse, Standing, slow_leader::AverageDelay};
 use crate::{
     BootId, Index, ReplicaId,
     tuning::HEARTBEAT_EVERY,
@@ -14,7 +14,10 @@ const FORGET_STRANGER_AFTER: Duration = Duration::from_secs(5);
 #[derive(Debug, Default)]
 pub(super) struct Peer {
     pub(super) boot: Option<BootId>,
+    /// These three are as of its latest pulse.
     pub(super) counts: bool,
+    pub(super) generation: Generation,
+    pub(super) revision: u64,
     heard_at: Option<Duration>,
     /// Its connection has closed since then, so its silence is no queue.
     has_hung_up: bool,
@@ -42,6 +45,8 @@ impl Consensus {
             from_boot: self.boot,
             to_boot: self.peers.get(&to).and_then(|peer| peer.boot),
             counts: self.counts(),
+            generation: self.generation,
+            revision: self.knowledge.revision,
             written_at: self.now,
         }
     }
@@ -61,19 +66,23 @@ impl Consensus {
             }
             (peer.newest, peer.has_hung_up) = (Some(header.written_at), false);
         }
-        header.to_boot == Some(self.boot)
+        header.to_boot == Some(self.boot) && !self.has_forked
     }
 
     /// A restarted peer may have lost anything, so all that was known of its log, or said on that basis, is dropped.
     fn meet(&mut self, id: ReplicaId, boot: BootId) {
         self.peers.insert(id, Peer { boot: Some(boot), ..Peer::default() });
         self.node.raft.msgs.retain(|message| message.to != id.0);
+        self.forget_progress(id);
+        self.lose(id);
+        self.timers.pulse_now();
+    }
+
+    pub(super) fn forget_progress(&mut self, id: ReplicaId) {
         let next = self.last().index.0;
         if let Some(progress) = self.node.raft.mut_prs().get_mut(id.0) {
             *progress = raft::Progress::new(next.max(1), super::APPENDS_IN_FLIGHT);
         }
-        self.lose(id);
-        self.timers.pulse_now();
     }
 
     /// The peer's process is gone, or its connection is.
@@ -84,9 +93,17 @@ impl Consensus {
         }
     }
 
-    /// Forgets strangers that have fallen silent, and calls on those that a roll needs: they may not know this replica.
+    /// Has this replica call on these newcomers whenever it leads.
+    pub(crate) fn invite(&mut self, newcomers: Vec<Member>) {
+        self.invited = newcomers;
+    }
+
+    /// Forgets strangers that have fallen silent, and calls on those that are wanted: they may not know this replica.
     pub(super) fn tend_strangers(&mut self) {
-        let wanted = if self.standing == Standing::Unvouched { self.absent() } else { Vec::new() };
+        let mut wanted = if self.standing == Standing::Unvouched { self.absent() } else { Vec::new() };
+        if self.is_leader() {
+            wanted.extend(self.invited.iter().filter(|member| member.id != self.id).cloned());
+        }
         let is_gone = |peer: &Peer| peer.heard_at.is_none_or(|at| self.now > at + FORGET_STRANGER_AFTER);
         let gone = self.peers().filter(|id| self.roster().member(*id).is_none() && is_gone(&self.peers[id]));
         for id in gone.filter(|&id| wanted.iter().all(|member| member.id != id)).collect::<Vec<_>>() {
@@ -100,9 +117,15 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn take_pulse(&mut self, Header { from, written_at, counts, .. }: Header, pulse: Pulse) {
+    pub(crate) fn take_pulse(&mut self, header: Header, pulse: Pulse) {
+        let Header { from, written_at, counts, generation, revision, .. } = header;
+        if self.shows_fork(from, &pulse) {
+            self.has_forked = true;
+            return;
+        }
+        self.learn_generations(&pulse.generations);
         let peer = self.peers.get_mut(&from).expect("it has been heard");
-        if written_at < peer.pulse_written_at {
+        if (written_at, revision) < (peer.pulse_written_at, peer.revision) {
             return;
         }
         let (term, leader) = (pulse.term, pulse.leader);
@@ -114,6 +137,7 @@ impl Consensus {
             peer.least_round_trip = aged.into_iter().chain([peer.round_trip]).min();
         }
         (peer.pulse, peer.pulse_written_at, peer.counts) = (Some(pulse), written_at, counts);
+        (peer.generation, peer.revision) = (generation, revision);
         if self.leader() == Some(from) && term >= self.term() && leader != Some(from) {
             self.forget_leader();
         }
@@ -127,7 +151,10 @@ impl Consensus {
             roll: if self.is_confirmed(to) { Vec::new() } else { self.roll() },
             removed: self.last_removed(),
             leader: self.leader(),
-            confirmed: self.durable_standing == Standing::Confirmed,
+            confirmed: self.durable_standing == Standing::Confirmed && self.standing == Standing::Confirmed,
+            votes: self.logged_roster().is_some_and(|roster| roster.has_voter(self.id)),
+            generations: self.knowledge.newest.clone(),
+            has_saved_generations: self.knowledge.saved_revision == self.knowledge.revision,
             hears_you: self.hears(to),
             echo: self.peers.get(&to).and_then(|peer| Some(peer.newest? + (self.now - peer.heard_at?))),
             write_delay: self.write_delay.0,
@@ -168,12 +195,21 @@ impl Consensus {
     }
 
     pub(super) fn is_confirmed(&self, id: ReplicaId) -> bool {
-        self.pulse_of(id).is_some_and(|pulse| pulse.confirmed)
+        self.pulse_of(id).is_some_and(|pulse| pulse.confirmed) && self.is_current(id)
+    }
+
+    /// Whether the run at the other end is of the peer's newest generation.
+    pub(super) fn is_current(&self, id: ReplicaId) -> bool {
+        !self.is_superseded(id, self.peers[&id].generation)
     }
 
     /// Whether it could take part in a quorum with this replica.
     pub(crate) fn is_present(&self, id: ReplicaId) -> bool {
-        if id == self.id { self.counts() } else { self.is_in_touch(id) && self.peers[&id].counts }
+        if id == self.id {
+            self.counts()
+        } else {
+            self.is_in_touch(id) && self.peers[&id].counts && self.is_current(id)
+        }
     }
 
     /// Whether this replica, and those that it is in touch with, could make a quorum.

@@ -13,6 +13,7 @@ pub(super) struct Unwritten {
     pub(super) since: Duration,
     pub(super) bytes: usize,
     standing: Standing,
+    revision: u64,
     /// The last of the library's batches that is done when this write is.
     ready: u64,
     pub(super) held: Vec<Action>,
@@ -25,6 +26,9 @@ impl Consensus {
             self.node.on_persist_ready(write.ready);
             self.last_write_took = self.now - write.since;
             self.durable_standing = write.standing;
+            if std::mem::replace(&mut self.knowledge.saved_revision, write.revision) < write.revision {
+                self.timers.pulse_now();
+            }
             self.actions.extend(write.held);
         }
     }
@@ -41,7 +45,7 @@ impl Consensus {
         if std::mem::take(&mut self.roster_is_news) {
             self.actions.extend(self.logged_roster().cloned().map(Action::Adopt));
         }
-        while self.node.has_ready() || self.standing != self.written_hard.standing {
+        while self.node.has_ready() || self.has_more_to_save() {
             self.take_ready();
         }
         self.announce_commit();
@@ -53,6 +57,11 @@ impl Consensus {
             self.actions.push(Action::ReadLog(from, through));
         }
         std::mem::take(&mut self.actions)
+    }
+
+    /// Besides what the library asks for.
+    fn has_more_to_save(&self) -> bool {
+        self.standing != self.written_hard.standing || self.knowledge.written_revision < self.knowledge.revision
     }
 
     fn announce_commit(&mut self) {
@@ -82,7 +91,7 @@ impl Consensus {
         let restart = ready.snapshot().get_metadata();
         let restart_after =
             (restart.index > 0).then_some(Position { epoch: Epoch(restart.term), index: Index(restart.index) });
-        let must_write = ready.must_sync() || self.standing != self.written_hard.standing;
+        let must_write = ready.must_sync() || self.has_more_to_save();
         self.node.advance_append_async(ready);
 
         let mut cut = Vec::new();
@@ -109,14 +118,17 @@ impl Consensus {
 
     fn write(&mut self, restart_after: Option<Position>, entries: Vec<Entry>) {
         let vote = Some(self.node.raft.vote).filter(|&vote| vote != raft::INVALID_ID).map(ReplicaId);
-        self.written_hard = HardState { term: self.term(), vote, commit: self.commit(), standing: self.standing };
+        let (standing, generation) = (self.standing, Some(self.generation));
+        self.written_hard = HardState { term: self.term(), vote, commit: self.commit(), standing, generation };
+        self.save_generations();
         self.last_write = self.last_write.next();
         let bytes = entries.iter().map(Entry::bytes).sum();
         self.unwritten.push_back(Unwritten {
             number: self.last_write,
             since: self.now,
             bytes,
-            standing: self.standing,
+            standing,
+            revision: self.knowledge.revision,
             ready: 0,
             held: Vec::new(),
         });

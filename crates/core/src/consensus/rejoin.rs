@@ -4,16 +4,42 @@
 //! three ways to come to count:
 //!
 //! 1. The witness vouches for the disk at start. Storage then reports it as [`Standing::Confirmed`].
-//! 2. It applies an entry that admits this run. That entry is newer than all that its earlier runs did, and a majority
+//! 2. It applies an entry that admits its generation. That entry is newer than all that its earlier runs did, and a majority
 //!    stored it without their help.
 //! 3. Its disk is merely unvouched, and *every* other replica answers this run. Between them they know each term it
 //!    can have voted in and each entry it can have acknowledged. It then counts, within those limits, but is not
-//!    confirmed until the second way admits it. Its own roster may be as old as its disk, so "every" is by the best log.
+//!    confirmed until the second way admits it. Its own roster may be as old as its disk, so "every" is by the best log,
+//!    and takes in any replica that it was started with and its own log has never heard of.
 
-use super::{Consensus, Header, Member, RaftBody, RaftMessage, Standing};
-use crate::{BootId, Epoch, Index, Position, ReplicaId};
+use super::{Consensus, Generation, Header, Member, Pulse, RaftBody, RaftMessage, Roster, Standing};
+use crate::{Epoch, Index, Position, ReplicaId};
 
 impl Consensus {
+    /// Begins a run. `witnessed` is the last run's generation, if the witness vouches for the disk.
+    pub(super) fn rejoin(&mut self, witnessed: Option<Generation>) {
+        // With no other voter, nobody need have been told if this directory was left for another.
+        let has_company = self.roster().members.len() > 1 || self.unknown_to_log().next().is_some();
+        if witnessed.is_some() && self.standing == Standing::Confirmed && self.is_alone() && has_company {
+            (self.standing, self.durable_standing) = (Standing::Unvouched, Standing::Unvouched);
+        }
+        match witnessed.filter(|_| self.standing == Standing::Confirmed) {
+            Some(generation) => self.generation = generation,
+            None => self.claim_generation(),
+        }
+    }
+
+    /// Only a lone voter can begin to add another. So if it has not heard of a voter, its disk is from before then,
+    /// and whatever it has decided by itself is no part of the group's history, although the positions may match.
+    pub(super) fn shows_fork(&self, from: ReplicaId, pulse: &Pulse) -> bool {
+        let is_stranger = |roster: &Roster| roster.member(from).is_none() && !roster.removed.contains(&from);
+        pulse.votes && self.is_alone() && self.logged_roster().is_some_and(is_stranger) && self.may_campaign()
+    }
+
+    /// If so, it takes no more messages, and must be stopped.
+    pub(crate) fn has_forked(&self) -> bool {
+        self.has_forked
+    }
+
     /// As the disk has it. An operator who sees a replica recovered may go on to replace the next.
     pub(crate) fn durable_standing(&self) -> Standing {
         self.durable_standing
@@ -36,10 +62,13 @@ impl Consensus {
 
     /// Takes out of a message whatever an amnesiac, at either end, could get wrong. Returns whether any is left.
     pub(super) fn screen(&self, header: Header, message: &mut RaftMessage) -> bool {
+        let counts = header.counts && !self.is_superseded(header.from, header.generation);
         match &mut message.body {
             RaftBody::AskVote { last, .. } => self.counts() && self.minimum.is_none_or(|minimum| *last >= minimum),
+            _ if !self.knows_as_much_as(header) => false,
+            RaftBody::Vote { granted: true, .. } => counts,
             RaftBody::TakeOver => self.may_campaign(),
-            RaftBody::Appended { through } if !header.counts => {
+            RaftBody::Appended { through } if !counts => {
                 *through = self.commit().min(*through);
                 true
             }
@@ -100,10 +129,11 @@ impl Consensus {
     }
 
     /// The runs, this one included, that are waiting to be admitted.
-    pub(crate) fn unconfirmed(&self) -> impl Iterator<Item = (ReplicaId, BootId)> {
-        let waiting = self.followers().filter(|&id| self.pulse_of(id).is_some_and(|pulse| !pulse.confirmed));
-        let own = (self.standing != Standing::Confirmed).then_some((self.id, self.boot));
-        waiting.filter_map(|id| Some((id, self.peers[&id].boot?))).chain(own)
+    pub(crate) fn unconfirmed(&self) -> impl Iterator<Item = (ReplicaId, Generation)> {
+        let is_waiting =
+            |&id: &ReplicaId| self.pulse_of(id).is_some_and(|pulse| !pulse.confirmed) && self.is_current(id);
+        let own = (self.standing != Standing::Confirmed).then_some((self.id, self.generation));
+        self.followers().filter(is_waiting).map(|id| (id, self.peers[&id].generation)).chain(own)
     }
 
     /// Those on the roll that have not answered this run.
@@ -114,6 +144,8 @@ impl Consensus {
         let roll = best.map_or(&self.roster().members, |best| &best.roll);
         // The best log need not be the one that knows the most to be committed.
         let is_excused = |id| id == self.id || answers().any(|answer| answer.removed == Some(id));
-        roll.iter().filter(|member| !is_excused(member.id) && self.pulse_of(member.id).is_none()).cloned().collect()
+        let unknown = self.unknown_to_log().filter(|listed| roll.iter().all(|member| member.id != listed.id));
+        let is_absent = |member: &&Member| !is_excused(member.id) && !self.has_saved_own_generation(member.id);
+        roll.iter().chain(unknown).filter(is_absent).cloned().collect()
     }
 }

@@ -16,6 +16,8 @@ impl Replica {
         {
             self.consensus.hand_over(successor);
         }
+        let invited = self.state.members().filter(|member| self.roster().member(member.id).is_none());
+        self.consensus.invite(invited.filter(|member| !self.state.is_leaving(member.id)).cloned().collect());
         if self.state.is_leaving(self.id) && self.health.stopping_since.is_none() {
             self.prepare_for_removal();
         }
@@ -55,6 +57,12 @@ impl Replica {
     /// Whether it is stopping, or has stopped, because it is no longer in the group.
     pub fn is_removed(&self) -> bool {
         self.is_removed
+    }
+
+    /// Whether it has counted as a group of one, and then learned that the group had grown. The host must stop it, and
+    /// keep its data from being used again.
+    pub fn has_forked(&self) -> bool {
+        self.consensus.has_forked()
     }
 
     /// The roster that binds this replica, which may not be committed yet.

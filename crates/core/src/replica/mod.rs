@@ -71,7 +71,7 @@ impl Replica {
         now: Now,
     ) -> Self {
         let image = snapshot.map(|snapshot| snapshot.image).unwrap_or_default();
-        let consensus = Consensus::new(identity, &settings, log, image.outline());
+        let consensus = Consensus::new(identity, &settings, log, image.outline(), now.wall);
         let state = State::restore(image);
         Self {
             id: identity.id,
@@ -227,6 +227,7 @@ impl Replica {
                     self.outgoing.entry(to).or_default().push(Envelope { header, message: Message::Raft(message) })
                 }
                 Action::Write(number, write) => out(Output::Write(number, write)),
+                Action::SaveGenerations(generations) => out(Output::SaveGenerations(generations)),
                 Action::Adopt(roster) => out(Output::Adopt(roster)),
                 Action::Introduce(member) => out(Output::Introduce(member)),
                 Action::ReadLog(from, through) => out(Output::ReadLog { from, through }),
@@ -270,7 +271,7 @@ impl Replica {
         if self.state.time() != self.log_time.0 {
             self.log_time = (self.state.time(), self.now.monotonic);
         }
-        if self.state.admitted(self.id) == Some(self.boot) && self.consensus.confirm() {
+        if self.state.admitted(self.id) == Some(self.consensus.generation()) && self.consensus.confirm() {
             tracing::info!("this replica has caught up and been admitted");
         }
         self.follow_orders();

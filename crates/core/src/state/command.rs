@@ -6,7 +6,8 @@ use smol_str::SmolStr;
 
 use crate::{
     BootId, ClusterSettings, Few, Index, JobSpec, Key, KeyId, Keyed, LogTime, Name, Names, ReplicaId, Sequence,
-    SessionId, TransactionSpec, UnixMillis, Vote, consensus::Member,
+    SessionId, TransactionSpec, UnixMillis, Vote,
+    consensus::{Generation, Member},
 };
 
 /// Tells a batch from the entries that consensus writes for itself.
@@ -45,8 +46,8 @@ pub enum Directive {
     RestartDeadlines,
     /// Puts the leader's settings in force, in its first batch.
     Configure(ClusterSettings),
-    /// Confirms a replica's run once that run has applied this.
-    Admit(ReplicaId, BootId),
+    /// Confirms a generation of a replica once it has applied this.
+    Admit(ReplicaId, Generation),
     ExpireWorker(SessionId),
     /// Names the leader, in its first batch.
     Introduce(Name),

@@ -44,7 +44,12 @@ impl Image {
     }
 
     pub(crate) fn outline(&self) -> Outline<'_> {
-        Outline { last: self.position(), epochs: &self.head.epochs, roster: self.roster() }
+        Outline {
+            last: self.position(),
+            epochs: &self.head.epochs,
+            roster: self.roster(),
+            admitted: &self.head.admitted,
+        }
     }
 
     pub fn horizon(&self) -> UnixMillis {

@@ -31,10 +31,7 @@ mod workers;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +49,7 @@ pub use transactions::{Doubt, Evidence, VOTE_WRITTEN_OFF};
 use crate::{
     BootId, ClusterSettings, Epoch, Fingerprint, Index, JobState, JobStatus, Key, KeyId, Kind, LogTime, Milestone,
     Position, Record, ReplicaId, SessionId, Status, Times, Token, UnixMillis,
-    consensus::{Entry, Roster},
+    consensus::{Entry, Generation, Generations, Roster},
 };
 
 /// How many epochs' openings are remembered. The log cannot be sent to a follower from before the oldest.
@@ -76,7 +73,7 @@ struct Head {
     retention: retention::Retention,
     /// No deadline counts from before this. Each is put back when it comes up, so restarting them all costs nothing.
     deadlines_restarted: LogTime,
-    admitted: BTreeMap<ReplicaId, BootId>,
+    admitted: Generations,
     roster: Option<Roster>,
     orders: orders::Orders,
     restoration: Option<Arc<Restoration>>,
@@ -168,7 +165,7 @@ impl State {
         match directive {
             Directive::RestartDeadlines => self.head.deadlines_restarted = self.head.time,
             Directive::Configure(settings) => self.head.settings = settings,
-            Directive::Admit(replica, boot) => _ = self.head.admitted.insert(replica, boot),
+            Directive::Admit(replica, generation) => _ = self.head.admitted.raise(replica, generation),
             Directive::ExpireWorker(session) => {
                 self.head.annals.tally.workers_lost += u64::from(self.workers.holder(session).is_some());
                 self.end_worker(session, Dismissal::Expired(session));
@@ -239,9 +236,9 @@ impl State {
         self.head.counters.operations
     }
 
-    /// The run of `replica` that was last admitted.
-    pub fn admitted(&self, replica: ReplicaId) -> Option<BootId> {
-        self.head.admitted.get(&replica).copied()
+    /// The newest generation of `replica` that has been admitted.
+    pub fn admitted(&self, replica: ReplicaId) -> Option<Generation> {
+        self.head.admitted.of(replica)
     }
 
     /// When an entry is next needed for a deadline or a delay to take effect.

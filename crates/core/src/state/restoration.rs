@@ -22,7 +22,7 @@ const CLOCK_ERROR: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug)]
 pub struct RestorePlan {
     pub now: UnixMillis,
-    /// It starts alone.
+    /// It is the only voter at first.
     pub first: Member,
     /// They join by themselves, and no new work is taken until they have.
     pub others: Vec<Member>,
@@ -70,10 +70,13 @@ impl Image {
         state.head.recovering_shards.clear();
 
         let newcomers = plan.others.iter().map(|member| member.id).collect();
+        // They are members from the start, so that a copy of this first disk calls on them before it counts.
+        let alone = Roster { lineage: Lineage(term.0), members: vec![plan.first], removed: Vec::new() };
+        let enrol = |roster: Roster, other: &Member| roster.with(Member { votes: false, ..other.clone() });
+        state.head.roster = Some(plan.others.iter().fold(alone, enrol));
         let join = |member: Member| (member.id, Wish::join(member, None));
         state.head.orders.wishes = plan.others.into_iter().map(join).collect();
-        state.head.roster = Some(Roster { lineage: Lineage(term.0), members: vec![plan.first], removed: Vec::new() });
-        state.head.admitted.clear();
+        state.head.admitted = Default::default();
 
         let records = std::mem::take(&mut state.out.finished);
         let verdicts = state.restoration().map(|earlier| earlier.verdicts.clone()).unwrap_or_default();

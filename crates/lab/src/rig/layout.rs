@@ -140,7 +140,16 @@ impl Layout {
 
     pub fn format_replica(&self, replica: Node) -> Result<()> {
         let mut command = Command::new(&self.gavel);
-        command.args(["cluster", "init", "--name", &replica.to_string(), "--cluster", &self.cluster, "--data"]);
+        command.args([
+            "cluster",
+            "init",
+            "--alone",
+            "--name",
+            &replica.to_string(),
+            "--cluster",
+            &self.cluster,
+            "--data",
+        ]);
         let output = command.arg(self.data(replica)).output()?;
         ensure!(output.status.success(), "cannot format {replica}: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())

@@ -1,10 +1,14 @@
 //! The log's threads: one that writes and syncs, in order, and one for slow chores that must not delay it.
 
 use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{Index, Input, Position, WriteNumber, consensus::Write};
+use gavel_core::{
+    Index, Input, Position, WriteNumber,
+    consensus::{Generations, Write},
+};
 use gavel_storage::{
-    Error, Folder, Result, WitnessFile,
+    DataDirectory, Error, Folder, Result, WitnessFile, generations,
     log::{self, Log, Segment},
+    note_indispensable,
 };
 
 use crate::{
@@ -15,6 +19,8 @@ use crate::{
 
 pub(crate) enum Task {
     Write(WriteNumber, Write),
+    SaveGenerations(Generations),
+    NoteIndispensable(bool),
     Read {
         from: Position,
         through: Index,
@@ -39,14 +45,15 @@ impl LogKeeper {
     /// `is_believed_alone` tells whether, after a power cut, this disk would count without the others' word.
     pub(crate) fn start(
         log: Log<Folder, WitnessFile>,
-        folder: Folder,
+        directory: &DataDirectory,
         is_believed_alone: impl Fn() -> bool + Send + 'static,
         core: &Handle,
     ) -> Self {
+        let (root, folder) = (directory.root(), directory.log());
         let (tasks, queued_tasks) = crossbeam_channel::unbounded();
         let (chores, queued_chores) = crossbeam_channel::unbounded();
         let (writer, reader, failures) = (core.clone(), core.clone(), tasks.clone());
-        spawn("log", move || _ = writer.check(write(log, is_believed_alone, &queued_tasks, &chores, &writer)));
+        spawn("log", move || _ = writer.check(write(log, &root, is_believed_alone, &queued_tasks, &chores, &writer)));
         spawn("log-chores", move || _ = reader.check(do_chores(&folder, queued_chores, &failures, &reader)));
         Self(tasks)
     }
@@ -59,6 +66,7 @@ impl LogKeeper {
 
 fn write(
     mut log: Log<Folder, WitnessFile>,
+    root: &Folder,
     is_believed_alone: impl Fn() -> bool,
     tasks: &Receiver<Task>,
     chores: &Sender<Chore>,
@@ -67,13 +75,15 @@ fn write(
     hurry();
     while let Ok(first) = tasks.recv() {
         // Whatever queued up during the last sync shares the next.
-        let mut unsynced = None;
+        let (mut unsynced, mut unsaved) = (None, None);
         for task in [first].into_iter().chain(tasks.try_iter().take(tasks.len())) {
             match task {
                 Task::Write(number, write) => {
                     log.append(&write);
                     unsynced = Some(number);
                 }
+                Task::SaveGenerations(newest) => unsaved = Some(newest),
+                Task::NoteIndispensable(is_so) => note_indispensable(root, is_so)?,
                 Task::Read { from, through } => _ = chores.send(Chore::Read(log.locate(from.index), from, through)),
                 Task::Trim { snapshot, wanted_after } => {
                     let _ = chores.send(Chore::Remove(log.trim(snapshot, wanted_after)));
@@ -87,6 +97,9 @@ fn write(
                     core.send(Input::LogRead(Vec::new()));
                 }
             }
+        }
+        if let Some(newest) = unsaved {
+            generations::save(root, &newest)?;
         }
         if let Some(number) = unsynced {
             METERS.log_syncs.time(|| log.sync())?;

@@ -14,7 +14,7 @@ use std::{
 
 use crossbeam_channel::Receiver;
 use gavel_core::{BootId, Input, Name, Now, Output, Replica, Settings, consensus::Identity};
-use gavel_storage::{DataDirectory, Opened, Result};
+use gavel_storage::{DataDirectory, Error, Opened, Result};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
@@ -51,14 +51,14 @@ struct Outputs {
 /// Starts the replica. The receiver tells how it ended.
 pub(crate) fn start(
     directory: &DataDirectory,
-    Opened { recovered, snapshot, keys: store }: Opened,
+    Opened { recovered, snapshot, keys: store, generations }: Opened,
     settings: Settings,
     group: Arc<Group>,
     peer_listener: TcpListener,
     trust_disk: bool,
 ) -> anyhow::Result<(Handle, oneshot::Receiver<Result<()>>)> {
     let (handle, events) = Handle::new();
-    let identity = Identity { id: group.own.id, boot: BootId(random()), founders: group.listed.clone() };
+    let identity = Identity { id: group.own.id, boot: BootId(random()), founders: group.listed.clone(), generations };
     let keys = KeyKeeper::start(store, directory.root(), snapshot.as_ref(), &handle);
     let is_believed_alone = {
         let group = group.clone();
@@ -68,7 +68,7 @@ pub(crate) fn start(
         replies: replies::Dispatcher::start(handle.clone()),
         peers: Peers::start(peer_listener, group.clone(), handle.clone(), keys.clone())?,
         group,
-        log: log::LogKeeper::start(recovered.log, directory.log(), is_believed_alone, &handle),
+        log: log::LogKeeper::start(recovered.log, directory, is_believed_alone, &handle),
         keys,
     };
     let started = Instant::now();
@@ -107,6 +107,10 @@ impl Host {
                     Event::Failed(error) => return Err(error),
                 }
             }
+            if self.replica.has_forked() {
+                let what = "it is from before the group grew, and has counted as a group of one since";
+                return Err(Error::Damaged(what.into()));
+            }
             self.replica.drain(&mut |output| self.outputs.perform(output));
             // First, so that nobody is told of a revocation, or welcomed after one, while the token still works.
             self.publish_revocations();
@@ -138,7 +142,13 @@ impl Outputs {
     fn perform(&mut self, output: Output) {
         match output {
             Output::Send(to, envelopes) => self.peers.send(to, envelopes),
-            Output::Adopt(roster) => self.group.adopt(roster),
+            Output::Adopt(roster) => {
+                let own = self.group.own.id;
+                let others_suffice = !roster.has_voter(own) || roster.has_majority(|voter| voter != own);
+                self.log.send(log::Task::NoteIndispensable(!others_suffice));
+                self.group.adopt(roster);
+            }
+            Output::SaveGenerations(generations) => self.log.send(log::Task::SaveGenerations(generations)),
             Output::Introduce(member) => self.group.note_stranger(member),
             Output::Reply(stream, frame) => self.replies.send(stream, frame),
             Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),

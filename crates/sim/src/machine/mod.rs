@@ -7,10 +7,10 @@ mod storage;
 use std::time::Duration;
 
 use gavel_core::{
-    BootId, KeyId, Now, Record, Replica, Settings, Snapshot, UnixMillis,
-    consensus::{Identity, Standing},
+    BootId, KeyId, Now, Record, Replica, ReplicaId, Settings, Snapshot, UnixMillis,
+    consensus::{Generation, Identity, Roster, Standing},
 };
-use gavel_storage::{Error, Result, recover, snapshot};
+use gavel_storage::{Error, Result, generations, recover, snapshot};
 
 pub(crate) use process::Process;
 pub(crate) use storage::Storage;
@@ -19,16 +19,31 @@ use crate::{
     clock::{ms, true_wall},
     disk::{Fuse, SimWitness},
     env::{Env, Event},
-    fault::{Fault, Loss},
+    fault::{Fault, Loss, Move},
     group,
     network::address,
 };
+
+/// A directory that a replica has been moved from.
+struct LeftBehind {
+    storage: Storage,
+    witness: SimWitness,
+    has_rot: bool,
+}
 
 pub(crate) struct Machine {
     index: usize,
     pub(crate) storage: Storage,
     backup: Storage,
     backup_has_rot: bool,
+    first_disk: Storage,
+    left_behind: Option<LeftBehind>,
+    /// It has gone back to that, and has not yet been told so.
+    is_deluded: bool,
+    /// Since the last move, its disk has been taken on trust, or is about to be.
+    pub(crate) was_trusted: bool,
+    is_to_be_trusted: bool,
+    pub(crate) lists_only_itself: bool,
     pub(crate) fuse: Fuse,
     witness: SimWitness,
     pub(crate) process: Option<Process>,
@@ -54,6 +69,12 @@ impl Machine {
             index,
             backup: storage.copy(),
             backup_has_rot: false,
+            first_disk: storage.copy(),
+            left_behind: None,
+            is_deluded: false,
+            was_trusted: false,
+            is_to_be_trusted: false,
+            lists_only_itself: false,
             storage,
             witness: SimWitness::new(&fuse),
             fuse,
@@ -70,10 +91,9 @@ impl Machine {
     /// The first replica of a restored cluster, as `gavel cluster restore` leaves its disk.
     pub(crate) fn restored(index: usize, snapshot: &Snapshot, records: Vec<(KeyId, Record)>) -> Self {
         let mut machine = Self::new(index, true);
-        // The disk is formatted only once it holds the backup, so no older copy of it is formatted.
-        machine.backup = Storage::empty(&machine.fuse);
         machine.storage.store(records);
         machine.storage.save(snapshot).expect("no fuse is set");
+        machine.keep_first_disk();
         machine
     }
 
@@ -91,11 +111,40 @@ impl Machine {
     }
 
     pub(crate) fn is_dependable(&self) -> bool {
-        !self.has_rot && !self.is_stopping
+        !self.has_rot && !self.is_stopping && !self.is_deluded
     }
 
     pub(crate) fn back_up(&mut self) {
         (self.backup, self.backup_has_rot) = (self.storage.copy(), self.has_rot);
+    }
+
+    /// No copy of its disk is older than this.
+    pub(crate) fn keep_first_disk(&mut self) {
+        self.back_up();
+        self.first_disk = self.storage.copy();
+    }
+
+    pub(crate) fn relocate(&mut self, how: Move, env: &mut Env) {
+        self.crash(Loss::Nothing, env);
+        let storage = self.storage.copy();
+        let witness = std::mem::replace(&mut self.witness, SimWitness::new(&self.fuse));
+        self.left_behind = Some(LeftBehind { storage, witness, has_rot: self.has_rot });
+        if how == Move::ToEmptyDisk {
+            self.crash(Loss::Disk, env);
+        }
+        self.is_to_be_trusted = how == Move::ByTrustedCopy && !self.has_lost_data();
+        self.was_trusted |= self.is_to_be_trusted;
+        env.referee.count("replicas moved");
+    }
+
+    /// Its generation in the directory that it has left, if there is one.
+    pub(crate) fn generation_left_behind(&self) -> Option<Option<Generation>> {
+        self.left_behind.as_ref().map(|left| left.storage.saved_generation(group::id(self.index)))
+    }
+
+    /// The newest generation of a replica that is on this machine's disk.
+    pub(crate) fn saved_generation(&self, id: ReplicaId) -> Option<Generation> {
+        self.storage.saved_generation(id)
     }
 
     fn now(&self, env: &Env) -> Now {
@@ -111,7 +160,11 @@ impl Machine {
         let now = self.now(env);
         let Some(process) = &mut self.process else { return };
         let outcome = process.wake(&mut self.storage, now, env);
-        if self.has_amnesia && process.replica.status().standing == Standing::Confirmed {
+        if self.is_deluded && process.replica.status().standing != Standing::Confirmed {
+            self.is_deluded = false;
+            env.referee.count("directories that were left found out");
+        }
+        if self.has_amnesia && !self.is_deluded && process.replica.status().standing == Standing::Confirmed {
             self.has_amnesia = false;
             env.referee.count("stale disks repaired");
         }
@@ -132,14 +185,19 @@ impl Machine {
 
     fn try_start(&mut self, env: &mut Env) -> Result<()> {
         let snapshot = snapshot::load(&self.storage.root)?;
+        let generations = generations::load(&self.storage.root)?;
+        let trust_disk = std::mem::take(&mut self.is_to_be_trusted) && !self.has_lost_data();
         let recovered =
-            recover(self.storage.log.clone(), self.witness.clone(), env.profile.log, snapshot.as_ref(), false)?;
+            recover(self.storage.log.clone(), self.witness.clone(), env.profile.log, snapshot.as_ref(), trust_disk)?;
         let standing = recovered.contents.hard.standing;
         tracing::info!(replica = self.index, ?standing, "starting");
         assert!(standing != Standing::Stale || self.may_be_damaged, "a sound disk was taken for stale");
 
-        let founders = group::listed(self.index, env.profile.replicas);
-        let identity = Identity { id: group::id(self.index), boot: BootId(env.random.u64(..)), founders };
+        let mut founders = group::listed(self.index, env.profile.founders);
+        if self.lists_only_itself {
+            founders = Roster { members: vec![group::member(self.index)], ..founders };
+        }
+        let identity = Identity { id: group::id(self.index), boot: BootId(env.random.u64(..)), founders, generations };
         let entries = recovered.contents.entries.clone();
         // Recovery syncs whatever it finds.
         entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));
@@ -179,6 +237,7 @@ impl Machine {
             process.close_sockets(loss, env);
         }
         self.storage.lose_buffered_keys(&mut env.random);
+        let mut has_rot = false;
         match loss {
             Loss::Nothing => return,
             Loss::Power => {
@@ -187,13 +246,19 @@ impl Machine {
                 return self.witness.forget();
             }
             Loss::Disk => self.storage = Storage::empty(&self.fuse),
-            Loss::SinceBackup => self.storage = self.backup.copy(),
+            Loss::SinceBackup => (self.storage, has_rot) = (self.backup.copy(), self.backup_has_rot),
+            Loss::SinceBirth => self.storage = self.first_disk.copy(),
+            Loss::SinceMove => {
+                let left = self.left_behind.take().expect("it has been moved");
+                (self.storage, self.witness, has_rot) = (left.storage, left.witness, left.has_rot);
+                (self.is_deluded, self.was_trusted) = (true, false);
+            }
             Loss::Bit if env.chance(0.25) => self.storage.root.flip_bit(&mut env.random),
             Loss::Bit => self.storage.log.flip_bit(&mut env.random),
         }
         self.has_amnesia = true;
-        // A backup may hold rot too.
-        self.has_rot = loss == Loss::Bit || (loss == Loss::SinceBackup && self.backup_has_rot);
+        // A copy may hold rot too.
+        self.has_rot = loss == Loss::Bit || has_rot;
         self.may_be_damaged = true;
     }
 

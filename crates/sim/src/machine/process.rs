@@ -8,12 +8,12 @@ use std::{
 use gavel_core::{
     Envelope, Index, Input, KeyId, LookUp, Message, Need, Now, Output, Record, Relay, Replica, ReplicaId, Snapshot,
     WriteNumber,
-    consensus::{Entry, Write},
+    consensus::{Entry, Generations, Write},
     handler::Request,
     state::State,
 };
 use gavel_storage::{
-    Result,
+    Result, generations,
     log::{self, Log},
 };
 
@@ -97,6 +97,7 @@ pub(crate) struct Process {
     outputs: VecDeque<(Duration, Output)>,
     inbox: Queue<Input>,
     pub(super) writes: Queue<(WriteNumber, Write)>,
+    unsaved_generations: Option<Generations>,
     pub(super) chores: Queue<Output>,
     pub(super) keys: Queue<KeyTask>,
     pub(super) saves: Queue<Save>,
@@ -126,6 +127,7 @@ impl Process {
             outputs: VecDeque::new(),
             inbox: Queue::default(),
             writes: Queue::default(),
+            unsaved_generations: None,
             chores: Queue::default(),
             keys: Queue::default(),
             saves: Queue::default(),
@@ -186,7 +188,7 @@ impl Process {
     }
 
     pub(super) fn wake(&mut self, storage: &mut Storage, now: Now, env: &mut Env) -> Result<()> {
-        self.write_log(env)?;
+        self.write_log(storage, env)?;
         self.do_chores(storage, env)?;
         self.keep_keys(storage, env)?;
         self.perform_due_outputs(env);
@@ -203,9 +205,12 @@ impl Process {
         Ok(())
     }
 
-    fn write_log(&mut self, env: &mut Env) -> Result<()> {
+    fn write_log(&mut self, storage: &Storage, env: &mut Env) -> Result<()> {
         let writes = self.writes.take_due(env.now);
         let Some(&(last, _)) = writes.back() else { return Ok(()) };
+        if let Some(newest) = self.unsaved_generations.take() {
+            generations::save(&storage.root, &newest)?;
+        }
         writes.iter().for_each(|(_, write)| self.log.append(write));
         self.log.sync()?;
         for entry in writes.iter().flat_map(|(_, write)| &write.entries) {
@@ -277,6 +282,7 @@ impl Process {
             self.note_heartbeats(&input, env);
             self.replica.handle(input);
         }
+        assert!(!self.replica.has_forked(), "a disk from a smaller group must not count alone");
         // What the inputs alone have skipped came from a snapshot.
         self.checked = self.replica.state().applied();
         self.replica.drain(&mut |output| self.outputs.push_back((time_reached(), output)));
@@ -343,6 +349,7 @@ impl Process {
             Output::Adopt(_) | Output::Introduce(_) => {}
             Output::Reply(stream, frame) => self.links.send(stream, frame, env),
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
+            Output::SaveGenerations(newest) => self.unsaved_generations = Some(newest),
             Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk + env.profile.chore, env),
             Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records), disk, env),
             Output::LookUp(keys) => self.keys.push(KeyTask::LookUp(keys), disk, env),

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use gavel_core::{Found, Index, KeyId, LookUp, Record, Snapshot};
-use gavel_storage::{Result, snapshot};
+use gavel_core::{Found, Index, KeyId, LookUp, Record, ReplicaId, Snapshot, consensus::Generation};
+use gavel_storage::{Result, generations, snapshot};
 
 use crate::disk::{Fuse, SimDisk};
 
@@ -38,6 +38,11 @@ impl Storage {
 
     pub(crate) fn record(&self, id: KeyId) -> Option<&Record> {
         self.keys.get(&id).map(|(record, _)| record)
+    }
+
+    pub(crate) fn saved_generation(&self, id: ReplicaId) -> Option<Generation> {
+        // Reading syncs, which must not touch the disk itself, or its fuse.
+        generations::load(&self.root.copy_without_fuse()).ok()?.of(id)
     }
 
     pub(crate) fn look_up(&self, LookUp { ticket, key, job_keys }: &LookUp) -> Found {

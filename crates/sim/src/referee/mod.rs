@@ -65,7 +65,7 @@ pub(crate) struct Referee {
 impl Referee {
     pub(crate) fn new(profile: &Profile) -> Self {
         Self {
-            log: log::LogReferee::new(profile.replicas),
+            log: log::LogReferee::new(profile.founders),
             keys: keys::KeyReferee::default(),
             leases: Default::default(),
             restores: Default::default(),

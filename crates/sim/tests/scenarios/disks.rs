@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use gavel_proto::Code;
-use gavel_sim::{Fault::*, Loss, Order, World, ms};
+use gavel_sim::{Fault::*, Loss, Move as How, Order, World, ms};
 
 use crate::{Script, code, story};
 
@@ -142,4 +142,25 @@ fn a_replica_that_says_it_has_recovered_has_that_on_its_disk() {
         world.all([Crash(b, Loss::Nothing), Start(b)]);
         assert!(world.is_confirmed(b), "it must not be stale again");
     });
+}
+
+#[test]
+fn a_directory_that_was_left_in_a_move_cannot_elect_those_who_never_knew() {
+    let moves = [(How::ToEmptyDisk, false), (How::ByCopy, false), (How::ByCopy, true), (How::ByTrustedCopy, false)];
+    for (how, is_trusted_later) in moves {
+        story(|world, [a, b, c, d, e]| {
+            world.all([Move(c, how), Start(c)]);
+            world.all(is_trusted_later.then_some(TrustDisk(c)));
+            world.await_service(c);
+            world.run(ms(100));
+            world.all([Crash(d, Loss::Nothing), Crash(e, Loss::Nothing)]);
+            world.save(a, "x");
+            world.all([Crash(c, Loss::SinceMove), Partition(vec![c, d, e]), Start(c), Start(d), Start(e)]);
+            world.expect_no_service(&[c, d, e]);
+
+            world.inject(Partition(vec![b, c, d, e]));
+            world.await_service(c);
+            assert!(world.job(c, "x").is_ok());
+        });
+    }
 }

@@ -205,3 +205,15 @@ fn a_newcomer_does_not_vote_before_its_disk_says_that_it_is_confirmed() {
         assert!(world.is_confirmed(5) || !world.voters().contains(&5), "a power cut must not make it a stale voter");
     });
 }
+
+#[test]
+fn a_newcomer_that_never_came_does_not_hold_up_the_start_after_a_blackout() {
+    story(3, |world, founders| {
+        world.inject(Order(founders[0], Add(5)));
+        world.run(ms(1000));
+        world.all(founders.iter().flat_map(|&machine| [Crash(machine, Loss::Power), Start(machine)]));
+        world.await_service(founders[0]);
+        world.inject(Start(5));
+        assert!(world.run_until(ms(2000), |world| world.voters().contains(&5)), "it must join when it does come");
+    });
+}

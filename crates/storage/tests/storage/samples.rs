@@ -27,7 +27,13 @@ pub fn entries(indexes: RangeInclusive<u64>) -> Vec<Entry> {
 
 /// A confirmed replica's write.
 pub fn write(indexes: RangeInclusive<u64>) -> Write {
-    let hard = HardState { term: EPOCH, vote: Some(ReplicaId(2)), commit: Index(0), standing: Standing::Confirmed };
+    let hard = HardState {
+        term: EPOCH,
+        vote: Some(ReplicaId(2)),
+        commit: Index(0),
+        standing: Standing::Confirmed,
+        generation: None,
+    };
     Write { hard, restart_after: None, entries: entries(indexes) }
 }
 
@@ -42,7 +48,7 @@ pub fn snapshot(index: u64) -> Snapshot {
 pub fn batch(parcels: Vec<Parcel>) -> Batch {
     let directives = vec![
         Directive::Configure(ClusterSettings { recent_keys: 8, ..Default::default() }),
-        Directive::Admit(ReplicaId(1), BootId(1)),
+        Directive::Admit(ReplicaId(1), Default::default()),
     ];
     Batch { time: LogTime(1000), wall: UnixMillis(2000), directives, parcels }
 }
@@ -94,6 +100,8 @@ pub fn envelopes() -> Vec<Envelope> {
         from_boot: BootId(1),
         to_boot: Some(BootId(2)),
         counts: true,
+        generation: Default::default(),
+        revision: 1,
         written_at: Default::default(),
     };
     let entries = entries(2..=3).into_iter().map(|entry| (EPOCH, entry.data)).collect();

@@ -16,7 +16,7 @@ async fn listening_beyond_loopback_takes_certificates_or_a_plain_word() {
     let cluster = in_site(&site, "certs init one two=db.example,10.0.0.2").await.exits(0).stdout.trim().to_owned();
     in_site(&site, "certs init one").await.complains(1, &["already holds"]);
     in_site(&site, "certs issue three=10.0.0.3:7401").await.complains(1, &["leave out any port"]);
-    in_site(&site, &format!("cluster init --data data --name one --cluster {cluster}")).await.exits(0);
+    in_site(&site, &format!("cluster init --data data --name one --cluster {cluster} --alone")).await.exits(0);
     let (api, peer) = (site.address(0), site.address(1));
     let server = format!("server --name one --cluster {cluster} --data data --witness witness --peers one={peer}");
     let everywhere = |address: &str| address.replace("127.0.0.1", "0.0.0.0");

@@ -115,7 +115,7 @@ impl Cluster {
     pub(super) fn start_with_founders(&mut self, id: ReplicaId, mut disk: Disk, standing: Standing, founders: Roster) {
         disk.hard.standing = standing;
         self.last_boot = self.last_boot.next();
-        let identity = Identity { id, boot: self.last_boot, founders };
+        let identity = Identity { id, boot: self.last_boot, founders, generations: disk.generations.clone() };
         self.nodes.insert(id, Node::start(&identity, &self.settings, disk));
     }
 
@@ -195,6 +195,9 @@ impl Cluster {
         let node = self.nodes.get_mut(&id).expect("the replica has been started");
         let (number, write) = node.pending_writes.remove(0);
         self.written.extend(write.entries.iter().map(|entry| (id, entry.position)));
+        if let Some(generations) = node.pending_generations.take() {
+            node.disk.generations = generations;
+        }
         node.disk.apply(write, &self.committed);
         node.consensus.written(number);
     }
@@ -308,6 +311,7 @@ impl Cluster {
             match action {
                 Action::Send(to, header, message) => self.send(Packet { to, header, payload: Payload::Raft(message) }),
                 Action::Write(number, write) => self.node(id).pending_writes.push((number, write)),
+                Action::SaveGenerations(generations) => self.node(id).pending_generations = Some(generations),
                 Action::ReadLog(from, through) => {
                     let earlier = self.node(id).pending_read.replace((from, through));
                     assert!(earlier.is_none(), "a replica must read one run of the log at a time");

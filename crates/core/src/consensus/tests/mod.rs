@@ -2,6 +2,7 @@
 
 mod cluster;
 mod election;
+mod generation;
 mod log;
 mod membership;
 mod node;

@@ -6,6 +6,7 @@ use super::*;
 #[derive(Clone)]
 pub(super) struct Disk {
     pub(super) hard: HardState,
+    pub(super) generations: Generations,
     /// Every entry from the first. Those up to `snapshot` stand for the contents of the snapshot.
     pub(super) log: Vec<Entry>,
     pub(super) snapshot: Index,
@@ -15,8 +16,9 @@ pub(super) struct Disk {
 
 impl Disk {
     pub(super) fn empty() -> Self {
-        let hard = HardState { term: Epoch(0), vote: None, commit: Index(0), standing: Standing::Stale };
-        Self { hard, log: Vec::new(), snapshot: Index(0), base: Index(0) }
+        let hard =
+            HardState { term: Epoch(0), vote: None, commit: Index(0), standing: Standing::Stale, generation: None };
+        Self { hard, generations: Generations::default(), log: Vec::new(), snapshot: Index(0), base: Index(0) }
     }
 
     /// `committed` supplies the contents of a snapshot that the write restarts the log from.
@@ -49,6 +51,7 @@ pub(super) struct Snapshot {
     last: Position,
     epochs: Vec<Position>,
     roster: Option<Roster>,
+    admitted: Generations,
 }
 
 impl Snapshot {
@@ -56,11 +59,15 @@ impl Snapshot {
         let mut epochs: Vec<_> = entries.iter().map(|entry| entry.position).collect();
         let last = epochs.last().copied().unwrap_or_default();
         epochs.dedup_by_key(|position| position.epoch);
-        Self { last, epochs, roster: entries.iter().rev().find_map(Entry::roster) }
+        let mut admitted = Generations::default();
+        for (id, generation) in entries.iter().filter_map(admitted_by) {
+            admitted.raise(id, generation);
+        }
+        Self { last, epochs, roster: entries.iter().rev().find_map(Entry::roster), admitted }
     }
 
     pub(super) fn outline(&self) -> Outline<'_> {
-        Outline { last: self.last, epochs: &self.epochs, roster: self.roster.as_ref() }
+        Outline { last: self.last, epochs: &self.epochs, roster: self.roster.as_ref(), admitted: &self.admitted }
     }
 }
 
@@ -77,9 +84,11 @@ pub(super) struct Node {
     pub(super) is_applying_stalled: bool,
 
     pub(super) pending_writes: Vec<(WriteNumber, Write)>,
+    /// They become durable with the next write that finishes.
+    pub(super) pending_generations: Option<Generations>,
     pub(super) pending_read: Option<(Position, Index)>,
     /// The admissions that this run has proposed, each with the epoch in which it did.
-    pub(super) proposed_admissions: Vec<(Epoch, BootId)>,
+    pub(super) proposed_admissions: Vec<(Epoch, Generation)>,
     /// Every action so far that is not a message or a write.
     pub(super) actions: Vec<Action>,
 }
@@ -89,7 +98,7 @@ impl Node {
         let (before, after) = disk.log.split_at(disk.snapshot.0 as usize);
         let recovered = RecoveredLog { hard: disk.hard, base: disk.base, entries: after.to_vec() };
         Self {
-            consensus: Consensus::new(identity, settings, recovered, Snapshot::of(before).outline()),
+            consensus: Consensus::new(identity, settings, recovered, Snapshot::of(before).outline(), UnixMillis(0)),
             uptime: Duration::ZERO,
             applied: disk.snapshot,
             disk,
@@ -97,6 +106,7 @@ impl Node {
             is_disk_stalled: false,
             is_applying_stalled: false,
             pending_writes: Vec::new(),
+            pending_generations: None,
             pending_read: None,
             proposed_admissions: Vec::new(),
             actions: Vec::new(),
@@ -106,11 +116,11 @@ impl Node {
     /// On a leader, proposes an admission for each run that waits for one.
     pub(super) fn propose_admissions(&mut self) {
         let waiting: Vec<_> = self.consensus.unconfirmed().collect();
-        for (_, boot) in waiting {
-            let proposal = (self.consensus.term(), boot);
+        for (id, generation) in waiting {
+            let proposal = (self.consensus.term(), generation);
             if self.consensus.can_propose() && !self.proposed_admissions.contains(&proposal) {
                 self.proposed_admissions.push(proposal);
-                self.consensus.propose(admission(boot));
+                self.consensus.propose(admission(id, generation));
             }
         }
     }
@@ -119,7 +129,7 @@ impl Node {
     pub(super) fn apply(&mut self, entry: &Entry) {
         assert_eq!(entry.position.index, self.applied.next(), "entries must be applied in order");
         self.applied = entry.position.index;
-        if entry.data == admission(self.consensus.boot) {
+        if admitted_by(entry) == Some((self.consensus.id, self.consensus.generation)) {
             self.consensus.confirm();
         }
     }
@@ -141,6 +151,10 @@ impl Node {
     }
 }
 
-fn admission(boot: BootId) -> Bytes {
-    format!("admit {boot}").into()
+fn admission(id: ReplicaId, generation: Generation) -> Bytes {
+    postcard::to_extend(&(id, generation), b"admit ".to_vec()).unwrap().into()
+}
+
+fn admitted_by(entry: &Entry) -> Option<(ReplicaId, Generation)> {
+    postcard::from_bytes(entry.data.strip_prefix(b"admit ")?).ok()
 }

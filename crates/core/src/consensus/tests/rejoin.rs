@@ -13,9 +13,25 @@ fn leaderless() -> Cluster {
     cluster
 }
 
-/// A and B stand in one epoch. C votes for A, and loses the record of that while the vote is still in the network.
+/// C elects A, and loses the record of that. A loses its opening entry, so the minimum that C learns does not bar B.
 #[test]
 fn an_old_disk_does_not_vote_twice_in_an_epoch() {
+    let mut cluster = leaderless();
+    let backup = cluster.backup(C);
+    cluster.drop_if(|packet| packet.raft().is_some() && (packet.goes(A, B) || packet.goes(B, A)));
+    cluster.elect(A);
+    let epoch = cluster[A].term();
+    cluster.candidates = Some(Vec::new());
+    cluster.restart(A, Standing::Confirmed);
+    cluster.start(C, backup, Standing::Unvouched);
+    cluster.run_until(|cluster| cluster[C].counts());
+    assert!(cluster[A].last() == cluster[B].last() && cluster[B].term() < epoch);
+    cluster.elect(B);
+}
+
+/// A and B stand in one epoch. C votes for A, and loses the record of that while the vote is still in the network.
+#[test]
+fn a_vote_from_before_a_roll_call_is_not_counted_after_it() {
     let mut cluster = leaderless();
     let backup = cluster.backup(C);
     cluster.candidates = Some(vec![A]);
@@ -34,7 +50,7 @@ fn an_old_disk_does_not_vote_twice_in_an_epoch() {
     cluster.node(A).is_paused = false;
     cluster.delay_if(|_| false);
     cluster.run(1);
-    assert!(cluster[A].is_leader(), "the late vote arrives");
+    assert!(!cluster[A].is_leader());
 }
 
 /// A is a deposed leader, and is paused. It has an entry that one more acknowledgement would commit, although the
@@ -167,7 +183,7 @@ fn a_leader_admits_each_run_that_waits_and_no_other() {
     cluster.admits = false;
     cluster.start(B, Disk::empty(), Standing::Stale);
     cluster.run(100);
-    let waiting = [(B, cluster[B].boot)];
+    let waiting = [(B, cluster[B].generation)];
     assert!(cluster[A].unconfirmed().eq(waiting) && cluster[B].unconfirmed().eq(waiting));
 
     cluster.admits = true;
@@ -260,4 +276,78 @@ fn an_empty_disk_that_is_told_it_is_alone_does_not_lead_beside_the_cluster() {
     cluster.start_with_founders(C, Disk::empty(), Standing::Confirmed, alone);
     cluster.run(600);
     assert!(!cluster[C].is_leader());
+}
+
+/// Adds a voter to the group that A leads.
+fn grow(cluster: &mut Cluster, id: ReplicaId) {
+    cluster.start(id, Disk::empty(), Standing::Stale);
+    for votes in [false, true] {
+        cluster.propose_roster(A, |roster| roster.with(member(id, votes)));
+        cluster.run(100);
+    }
+}
+
+fn listing(ids: &[ReplicaId]) -> Roster {
+    Roster { members: ids.iter().map(|&id| member(id, true)).collect(), ..Roster::default() }
+}
+
+/// A group that has grown from A alone to three, and has committed "saved". Also returns A's disk from before.
+fn grown_from_one() -> (Cluster, Disk) {
+    let mut cluster = Cluster::new(1);
+    let backup = cluster.backup(A);
+    grow(&mut cluster, B);
+    grow(&mut cluster, C);
+    cluster.commit(A, "saved");
+    cluster.partition(&[A]);
+    (cluster, backup)
+}
+
+#[test]
+fn a_disk_from_a_group_of_one_waits_for_the_replicas_that_it_is_told_of_even_with_its_witness() {
+    for standing in [Standing::Unvouched, Standing::Confirmed] {
+        let (mut cluster, backup) = grown_from_one();
+        cluster.start_with_founders(A, backup, standing, listing(&[A, B, C]));
+        cluster.run(600);
+        assert_eq!(cluster[A].absent(), [member(B, true), member(C, true)]);
+
+        cluster.partition(&[]);
+        cluster.run_until(|cluster| cluster[A].durable_standing() == Standing::Confirmed && cluster.is_level(A));
+        assert!(!cluster[A].has_forked());
+    }
+}
+
+/// A and B go back to when there were three, and C has missed everything since.
+#[test]
+fn two_disks_from_a_group_of_three_wait_for_the_other_two_of_five() {
+    let mut cluster = Cluster::new(3);
+    let backups = [A, B].map(|id| (id, cluster.backup(id)));
+    cluster.partition(&[C]);
+    grow(&mut cluster, D);
+    grow(&mut cluster, E);
+    cluster.commit(A, "saved");
+
+    cluster.partition(&[D, E]);
+    for (id, backup) in backups {
+        cluster.start_with_founders(id, backup, Standing::Unvouched, listing(&[A, B, C, D, E]));
+    }
+    cluster.run(1000);
+    assert_eq!(cluster.leader(), None);
+}
+
+#[test]
+fn a_disk_that_has_counted_as_a_group_of_one_stops_when_it_hears_of_the_larger_group() {
+    let (mut cluster, backup) = grown_from_one();
+    cluster.start(A, backup, Standing::Confirmed);
+    cluster.partition(&[]);
+    cluster.run_until(|cluster| cluster[A].has_forked());
+}
+
+/// A sees exactly what it would if the group had never grown, so nothing can stop this.
+#[test]
+#[should_panic(expected = "an index must have one committed entry")]
+fn known_issue_a_disk_from_a_group_of_one_that_is_told_of_nobody_and_hears_nobody() {
+    let (mut cluster, backup) = grown_from_one();
+    cluster.candidates = Some(vec![A]);
+    cluster.start(A, backup, Standing::Unvouched);
+    cluster.run(600);
 }

@@ -19,6 +19,8 @@ mod traces;
 mod transactions;
 mod worst_entries;
 
+use std::collections::BTreeMap;
+
 use std::time::Duration;
 
 use harness::*;

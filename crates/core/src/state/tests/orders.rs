@@ -154,8 +154,9 @@ fn only_a_voter_that_is_staying_is_named_to_lead() {
 fn a_revocation_outlasts_a_restore_and_an_admission_does_not() {
     let mut log = with_voters(1);
     log.run(Command::Order(Order::Revoke("stolen".into())));
-    log.direct(Directive::Admit(ReplicaId(1), BootId(7)));
-    assert_eq!(log.state.admitted(ReplicaId(1)), Some(BootId(7)));
+    let generation = crate::consensus::Generation { number: 1, boot: BootId(7) };
+    log.direct(Directive::Admit(ReplicaId(1), generation));
+    assert_eq!(log.state.admitted(ReplicaId(1)), Some(generation));
     log.restore(plan(&log));
     assert_eq!(Vec::from_iter(log.state.revoked()), ["stolen"]);
     assert_eq!(log.state.admitted(ReplicaId(1)), None);

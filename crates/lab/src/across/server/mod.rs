@@ -101,7 +101,7 @@ impl<'a> Server<'a> {
     fn format(&self) -> Result<()> {
         let is_new = fs::read_dir(&self.share.data)?.next().is_none();
         ensure!(is_new, "this share was ended from outside, while the workload had no power_loss in force");
-        let output = self.command(&["cluster", "init"]).arg("--data").arg(&self.share.data).output();
+        let output = self.command(&["cluster", "init", "--alone"]).arg("--data").arg(&self.share.data).output();
         let output = output.with_context(|| format!("cannot run {}; pass --gavel", self.gavel.display()))?;
         ensure!(output.status.success(), "cannot format {}: {}", self.node, String::from_utf8_lossy(&output.stderr));
         Ok(())

@@ -1,0 +1,146 @@
+//! Replicas that come back on a directory that they had left for another, with its witness.
+//!
+//! Where a test ends by letting the cluster run, the cluster's own safety checks are what it relies on.
+
+use super::{node::Disk, *};
+
+#[derive(Clone, Copy, Debug)]
+enum Move {
+    ToEmptyDisk,
+    ByCopy,
+    ByTrustedCopy,
+}
+
+/// Starts `id` on another directory, and returns the one that it leaves behind.
+fn relocate(cluster: &mut Cluster, id: ReplicaId, how: Move) -> Disk {
+    let left = cluster.backup(id);
+    let mut copy = left.clone();
+    copy.hard.generation = None;
+    match how {
+        Move::ToEmptyDisk => cluster.start(id, Disk::empty(), Standing::Stale),
+        Move::ByCopy => cluster.start(id, copy, Standing::Unvouched),
+        Move::ByTrustedCopy => cluster.start(id, copy, Standing::Confirmed),
+    }
+    left
+}
+
+/// Commits "saved" on A, B and the moved C alone, and then starts C, on what it left, with D and E, which are restarted.
+fn save_and_go_back(cluster: &mut Cluster, left: Disk) {
+    cluster.partition(&[D, E]);
+    cluster.commit(A, "saved");
+    cluster.partition(&[C, D, E]);
+    cluster.start(C, left, Standing::Confirmed);
+    cluster.restart(D, Standing::Confirmed);
+    cluster.restart(E, Standing::Confirmed);
+    cluster.run(1000);
+}
+
+#[test]
+fn a_directory_that_was_left_does_not_count_and_is_then_admitted_again() {
+    for how in [Move::ToEmptyDisk, Move::ByCopy, Move::ByTrustedCopy] {
+        let mut cluster = Cluster::new(5);
+        let left = relocate(&mut cluster, C, how);
+        cluster.run(200);
+        save_and_go_back(&mut cluster, left);
+        assert_eq!((cluster.leader(), cluster[C].durable_standing()), (None, Standing::Stale), "{how:?}");
+
+        cluster.partition(&[]);
+        cluster.run_until(|cluster| cluster[C].durable_standing() == Standing::Confirmed && cluster.is_level(C));
+    }
+}
+
+/// The copy counts by a roll call, so its admission commits on A, B and itself. D and E have only answered.
+#[test]
+fn those_that_answered_a_copys_roll_call_remember_it() {
+    let mut cluster = Cluster::new(5);
+    cluster.drop_if(|packet| packet.raft().is_some() && [D, E].contains(&packet.to));
+    let left = relocate(&mut cluster, C, Move::ByCopy);
+    cluster.run_until(|cluster| cluster[C].durable_standing() == Standing::Confirmed);
+    cluster.partition(&[D, E]);
+    cluster.drop_if(|_| false);
+    save_and_go_back(&mut cluster, left);
+    assert_eq!(cluster.leader(), None);
+}
+
+#[test]
+fn a_roll_call_waits_until_every_replica_has_saved_the_new_generation() {
+    let mut cluster = Cluster::new(3);
+    cluster.admits = false;
+    cluster.node(B).is_disk_stalled = true;
+    relocate(&mut cluster, C, Move::ByCopy);
+    cluster.run(200);
+    assert!(!cluster[C].counts() && cluster[C].absent() == [member(B, true)]);
+    cluster.node(B).is_disk_stalled = false;
+    cluster.run_until(|cluster| cluster[C].counts());
+}
+
+/// C is back on what it left, with D and E, which lack "saved". Only E knows of the move, and C does not hear E.
+fn known_to_one() -> Cluster {
+    let mut cluster = Cluster::new(5);
+    cluster.partition(&[D]);
+    cluster.drop_if(|packet| packet.to == E && packet.raft().is_some());
+    let left = relocate(&mut cluster, C, Move::ByTrustedCopy);
+    cluster.run(100);
+    cluster.commit(A, "saved");
+    cluster.partition(&[C, D, E]);
+    cluster.drop_if(|packet| packet.header.from == E);
+    cluster.start(C, left, Standing::Confirmed);
+    cluster.candidates = Some(vec![D]);
+    cluster.run(300);
+    cluster
+}
+
+#[test]
+fn a_candidate_does_not_count_a_vote_before_it_knows_what_the_voter_knew() {
+    let mut cluster = known_to_one();
+    cluster.drop_if(|packet| packet.header.from == E && packet.raft().is_none());
+    cluster[D].node.raft.campaign(raft::CAMPAIGN_ELECTION);
+    cluster.run(50);
+    assert!(cluster.sent_between(E, D).any(|body| *body == RaftBody::Vote { pre: false, granted: true }));
+    assert!(!cluster[D].is_leader());
+}
+
+#[test]
+fn a_candidate_drops_the_vote_of_a_generation_that_turns_out_to_be_old() {
+    let mut cluster = known_to_one();
+    cluster.drop_if(|packet| packet.goes(E, C));
+    cluster.delay_if(|packet| packet.goes(E, D));
+    cluster.run(30);
+    cluster[D].node.raft.campaign(raft::CAMPAIGN_ELECTION);
+    cluster.run(10);
+    assert_eq!(cluster[D].node.raft.prs().votes().get(&C.0), Some(&true));
+    cluster.delay_if(|_| false);
+    cluster.run(1);
+    assert!(!cluster[D].is_leader());
+}
+
+#[test]
+fn a_restart_that_the_witness_vouches_for_keeps_its_generation() {
+    let mut cluster = Cluster::new(3);
+    let generation = cluster[C].generation();
+    cluster.restart(C, Standing::Confirmed);
+    cluster.run(100);
+    assert!(cluster[C].generation() == generation && cluster[A].is_present(C));
+}
+
+#[test]
+fn a_removed_replicas_generation_is_forgotten() {
+    let mut cluster = Cluster::new(5);
+    cluster.propose_roster(A, |roster| roster.without(E));
+    cluster.run(50);
+    cluster.restart(B, Standing::Unvouched);
+    cluster.run(100);
+    assert_eq!([A, C, D].map(|id| cluster.backup(id).generations.of(E)), [None; 3]);
+}
+
+/// D and E see exactly what they would if C had only been restarted, so nothing can stop this.
+#[test]
+#[should_panic(expected = "an index must have one committed entry")]
+fn known_issue_a_copy_that_was_trusted_while_the_others_were_away() {
+    let mut cluster = Cluster::new(5);
+    cluster.partition(&[D, E]);
+    let left = relocate(&mut cluster, C, Move::ByTrustedCopy);
+    cluster.run_until(|cluster| cluster[C].leader().is_some());
+    cluster.elect(A);
+    save_and_go_back(&mut cluster, left);
+}
