@@ -45,6 +45,12 @@ pub struct Restoration {
     pub(super) verdicts: RedBlackTreeMapSync<KeyId, Option<bool>>,
 }
 
+impl Restoration {
+    pub fn doubts_remembered(&self) -> usize {
+        self.verdicts.size()
+    }
+}
+
 impl Image {
     /// Returns the new cluster's first snapshot, and the records to be stored with it.
     pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {

@@ -15,7 +15,7 @@ const ACCESSES_PER_STEP: usize = 16;
 const KINDS_OF_DUE_WORK: usize = 7;
 /// What the state may hold besides open work: its roster, epochs, shards, workers and counters.
 const FIXED_BYTES: usize = 8 << 10;
-/// The digest of a recently finished key, or a verdict on a doubt.
+/// The digest of a recently finished key, or a verdict on a doubt. One key may have both.
 const BYTES_PER_FINISHED_KEY: usize = KeyId::BYTES + 2;
 /// An inventory of this many parts is counted as big.
 const BIG_INVENTORY_PARTS: usize = 40;
@@ -90,7 +90,8 @@ impl Referee {
         let model = &self.log.model;
         let encoded = postcard::experimental::serialized_size(&model.image()).expect("a state always encodes");
         let counted = model.transaction_bytes() + model.job_bytes();
-        let allowance = FIXED_BYTES + BYTES_PER_FINISHED_KEY * self.log.finished.len();
+        let verdicts = model.restoration().map_or(0, |restoration| restoration.doubts_remembered());
+        let allowance = FIXED_BYTES + BYTES_PER_FINISHED_KEY * (self.log.finished.len() + verdicts);
         assert!(
             encoded <= counted + allowance,
             "the backlog must count what the state holds, and counts {counted} of {encoded} bytes"
