@@ -123,7 +123,7 @@ pub struct Envelope {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Pulse(Pulse, PeerReport),
+    Pulse(Box<Pulse>, PeerReport),
     Raft(RaftMessage),
     /// From a handler to the leader of an epoch, and good for no other.
     ToLeader(Epoch, Relay),

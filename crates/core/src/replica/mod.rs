@@ -153,7 +153,7 @@ impl Replica {
             Message::Raft(RaftMessage { body: RaftBody::Append { .. }, .. }) if self.can_do_without_log() => {}
             Message::Raft(message) => self.consensus.step(header, message),
             Message::Pulse(pulse, report) => {
-                self.consensus.take_pulse(header, pulse);
+                self.consensus.take_pulse(header, *pulse);
                 self.reports.insert(header.from, report);
             }
             Message::ToLeader(epoch, relay) => {
