@@ -68,6 +68,12 @@ impl<W: Write> Writer<W> {
         if self.record_bytes >= PIECE_BYTES || self.records.len() >= 256 { self.put_records() } else { Ok(()) }
     }
 
+    /// Writes at least a few bytes, which shows a reader that the backup is going on.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.put_records()?;
+        self.out.flush()
+    }
+
     pub fn finish(mut self, snapshot: &Snapshot, label: Label) -> io::Result<()> {
         self.put_records()?;
         snapshot::encode(snapshot)

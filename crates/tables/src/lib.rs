@@ -2,6 +2,7 @@
 //!
 //! The replicas' key store and the SDK's shard store both use it that way. This relies on fjall 3's file layout.
 
+mod tree;
 mod view;
 
 use std::{
@@ -13,6 +14,7 @@ use std::{
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::PartitioningPolicy};
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use tree::{Expiry, Tree};
 pub use view::View;
 
 /// The engine's folder, with a tree for each keyspace and one for its own settings.
@@ -55,11 +57,18 @@ pub fn ingest<'a>(
     keyspace: &Keyspace,
     entries: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
 ) -> fjall::Result<()> {
+    make_room(database, keyspace)?;
+    add_table(keyspace, entries)
+}
+
+fn add_table<'a>(
+    keyspace: &Keyspace,
+    entries: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+) -> fjall::Result<()> {
     let mut entries = entries.peekable();
     if entries.peek().is_none() {
         return Ok(());
     }
-    make_room(database, keyspace)?;
     let mut table = keyspace.start_ingestion()?;
     for (key, value) in entries {
         match value {

@@ -12,7 +12,7 @@ pub struct View {
 }
 
 impl View {
-    pub fn of(keyspace: &Keyspace) -> Self {
+    pub(crate) fn of(keyspace: &Keyspace) -> Self {
         let version = keyspace.tree.current_version();
         Self { runs: version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec()).collect() }
     }

@@ -3,7 +3,7 @@
 use std::{
     io::{self, BufWriter, Write},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use gavel_core::{
@@ -24,6 +24,8 @@ use crate::wire;
 const CHUNK_BYTES: usize = 256 << 10;
 /// A reader that is slower than this would keep old tables on the disk for good.
 const READ_WITHIN: Duration = Duration::from_secs(30);
+/// Skipping keys must not look like silence.
+const SEND_EVERY: Duration = Duration::from_secs(1);
 /// A page of doubts is closed at this many parts, which keeps it well within a frame.
 const PAGE_PARTS: usize = 2000;
 
@@ -80,14 +82,20 @@ impl Service {
         let stopped = || io::Error::other("this replica has stopped");
         let mut writer = Writer::new(out)?;
         self.core.check(self.keys.flush()).ok_or_else(stopped)?;
+        let (image, swept, mut flushed_at) = (&snapshot.image, self.keys.horizon(), Instant::now());
         for entry in self.keys.records() {
             let (id, record) = self.core.check(entry).ok_or_else(stopped)?;
-            if record.finished_at <= snapshot.image.position().index {
+            if record.finished_at <= image.position().index && !record.has_expired(swept) {
                 writer.add(id, record)?;
+            }
+            if flushed_at.elapsed() > SEND_EVERY {
+                writer.flush()?;
+                flushed_at = Instant::now();
             }
         }
         let horizon = runtime::Handle::current().block_on(self.core.inspect(|replica| replica.state().horizon()));
-        let horizon = horizon.ok_or_else(stopped)?;
+        // The store is ahead of the state while a fetched snapshot is being installed.
+        let horizon = horizon.ok_or_else(stopped)?.max(self.keys.horizon());
         writer.finish(snapshot, Label { cluster: self.sender.cluster.clone(), is_complete, horizon })
     }
 

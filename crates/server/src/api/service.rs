@@ -119,7 +119,7 @@ impl Service {
         self.read_keys(move |keys| {
             let mut listed = proto::ListJobsResponse::default();
             let (mut last, mut bytes) = (None, 0);
-            for entry in keys.needing_attention(kind, page)? {
+            for entry in keys.needing_attention(kind, page) {
                 let (id, record) = entry?;
                 let at = (record.finished_at, id);
                 let wanted = |job: &proto::Job| list.queue.is_empty() || job.queue == list.queue;

@@ -1,9 +1,9 @@
-//! The threads that store and look up finished keys, save snapshots, and sweep out expired keys.
+//! The threads that store and look up finished keys, save snapshots, and merge and sweep the keys' tables.
 
 use std::{thread, time::Duration};
 
 use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{Index, Input, KeyId, LookUp, Record, ReplicaId, Snapshot, UnixMillis};
+use gavel_core::{Index, Input, KeyId, LookUp, Record, ReplicaId, Snapshot};
 use gavel_storage::{Folder, KeyStore, Result, snapshot};
 use tokio::sync::oneshot;
 
@@ -13,8 +13,7 @@ use crate::{
     meters::METERS,
 };
 
-/// Each sweep starts from the oldest key, and must step over what the last one deleted.
-const SWEEP_EVERY: Duration = Duration::from_secs(60);
+const TIDY_EVERY: Duration = Duration::from_millis(100);
 
 /// How much of what has been looked up may be waiting for the core.
 const ANSWER_BYTES: usize = 4 << 20;
@@ -44,13 +43,12 @@ impl KeyKeeper {
     pub(crate) fn start(store: KeyStore, folder: Folder, saved: Option<&Snapshot>, core: &Handle) -> Self {
         let (tasks, queued_tasks) = crossbeam_channel::unbounded();
         let (saves, queued_saves) = crossbeam_channel::unbounded();
-        let (horizons, latest_horizon) = crossbeam_channel::bounded(1);
+        store.raise_horizon(saved.map(|snapshot| snapshot.image.horizon()).unwrap_or_default());
         let keeper = Self { tasks, store, folder };
         let saved = saved.map(|snapshot| snapshot.image.position().index).unwrap_or_default();
         keeper.spawn("keys", core, move |keeper, core| keeper.serve(queued_tasks, &saves, core));
-        keeper
-            .spawn("snapshots", core, move |keeper, core| keeper.save_snapshots(queued_saves, saved, &horizons, core));
-        keeper.spawn("key-sweeper", core, |keeper, _| keeper.sweep(latest_horizon));
+        keeper.spawn("snapshots", core, move |keeper, core| keeper.save_snapshots(queued_saves, saved, core));
+        keeper.spawn("key-tables", core, |keeper, _| keeper.tidy());
         keeper
     }
 
@@ -113,13 +111,7 @@ impl KeyKeeper {
         Ok(())
     }
 
-    fn save_snapshots(
-        &self,
-        saves: Receiver<Save>,
-        mut saved: Index,
-        horizons: &Sender<UnixMillis>,
-        core: &Handle,
-    ) -> Result<()> {
+    fn save_snapshots(&self, saves: Receiver<Save>, mut saved: Index, core: &Handle) -> Result<()> {
         for Save { snapshot, fetched_from } in saves {
             let index = snapshot.image.position().index;
             if index > saved {
@@ -128,8 +120,7 @@ impl KeyKeeper {
                     snapshot::save(&self.folder, &snapshot)
                 })?;
                 saved = index;
-                // If the sweeper is busy, it will get a later one.
-                let _ = horizons.try_send(snapshot.image.horizon());
+                self.store.raise_horizon(snapshot.image.horizon());
             }
             core.send(
                 fetched_from.map_or(Input::SnapshotSaved(index), |from| Input::SnapshotFetched(from, Some(snapshot))),
@@ -138,12 +129,11 @@ impl KeyKeeper {
         Ok(())
     }
 
-    fn sweep(&self, horizons: Receiver<UnixMillis>) -> Result<()> {
-        for horizon in horizons {
-            let swept = self.store.sweep(horizon)?;
-            tracing::debug!(swept, "deleted expired keys");
-            thread::sleep(SWEEP_EVERY);
+    fn tidy(&self) -> Result<()> {
+        loop {
+            if !self.store.tidy()? {
+                thread::sleep(TIDY_EVERY);
+            }
         }
-        Ok(())
     }
 }

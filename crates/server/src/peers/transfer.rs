@@ -2,15 +2,13 @@
 
 use std::{
     io,
-    sync::{
-        Arc,
-        mpsc::{Receiver, TryRecvError},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use gavel_core::{Index, KeyId, Need, Record, Snapshot};
+use crossbeam_channel::{Receiver, TryRecvError};
+use gavel_core::{Index, KeyId, Need, Record, Snapshot, UnixMillis};
 use gavel_storage::{Batch, Watch, snapshot};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +19,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 /// Even if each is a failed job with the largest payload, they fit in a frame.
 const RECORDS_PER_CHUNK: usize = 16;
 const RECORDS_PER_WRITE: usize = 1024;
-/// Skipping keys that the receiver has must not look like silence.
+const BYTES_PER_WRITE: usize = 4 << 20;
+/// Reading must not look like silence. Only progress is reported, so that a fetch from a hung disk does time out.
 const SEND_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +46,8 @@ fn disk_failed() -> io::Error {
 /// are written, and the snapshot is chosen last, when it is fresh. After a short absence, there is no scan at all.
 pub(super) fn send(link: Link, Wanted { since, need }: Wanted, keys: &KeyKeeper, core: &Handle) -> io::Result<()> {
     let Watch { is_complete, written } = keys.store.watch(since);
-    let mut sender = Sender { link, since, core, written, records: Vec::new(), sent_at: Instant::now() };
+    let horizon = keys.store.horizon();
+    let mut sender = Sender { link, since, horizon, core, written, records: Vec::new(), sent_at: Instant::now() };
     if !is_complete {
         if need == Need::Shortcut {
             return sender.link.send(&Chunk::NoShortcut);
@@ -58,13 +58,20 @@ pub(super) fn send(link: Link, Wanted { since, need }: Wanted, keys: &KeyKeeper,
         }
     }
     sender.offer_newly_written()?;
-    let snapshot = core.check(snapshot::load(&keys.folder)).ok_or_else(disk_failed)?;
+    let mut kept_alive = Ok(());
+    let snapshot = snapshot::read_encoded(&keys.folder, || {
+        if kept_alive.is_ok() {
+            kept_alive = sender.send_what_is_due();
+        }
+    });
+    let snapshot = core.check(snapshot).ok_or_else(disk_failed)?;
+    kept_alive?;
     let snapshot = snapshot.ok_or_else(|| io::Error::other("there is no snapshot yet"))?;
     sender.offer_newly_written()?;
 
     let Sender { mut link, records, .. } = sender;
     link.send(&Chunk::Keys(records))?;
-    for chunk in snapshot::encode(&snapshot).chunks(CHUNK_BYTES) {
+    for chunk in snapshot.chunks(CHUNK_BYTES) {
         link.send(&Chunk::Snapshot(Bytes::copy_from_slice(chunk)))?;
     }
     link.send(&Chunk::End)
@@ -73,6 +80,8 @@ pub(super) fn send(link: Link, Wanted { since, need }: Wanted, keys: &KeyKeeper,
 struct Sender<'a> {
     link: Link,
     since: Index,
+    /// The snapshot that follows refuses the keys that had expired by now.
+    horizon: UnixMillis,
     core: &'a Handle,
     written: Receiver<Arc<Batch>>,
     records: Vec<(KeyId, Record)>,
@@ -82,9 +91,13 @@ struct Sender<'a> {
 impl Sender<'_> {
     fn offer(&mut self, entry: gavel_storage::Result<(KeyId, Record)>) -> io::Result<()> {
         let (id, record) = self.core.check(entry).ok_or_else(disk_failed)?;
-        if record.finished_at > self.since {
+        if record.finished_at > self.since && !record.has_expired(self.horizon) {
             self.records.push((id, record));
         }
+        self.send_what_is_due()
+    }
+
+    fn send_what_is_due(&mut self) -> io::Result<()> {
         let is_due = self.sent_at.elapsed() > SEND_EVERY;
         if self.records.len() == RECORDS_PER_CHUNK || is_due {
             self.link.queue(&Chunk::Keys(std::mem::take(&mut self.records)));
@@ -111,15 +124,19 @@ impl Sender<'_> {
 
 /// Stores the keys as they come. They are committed and final, so it does no harm if the rest never does.
 pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Result<Box<Snapshot>> {
-    let mut records = Vec::new();
+    let (mut records, mut record_bytes) = (Vec::new(), 0);
     let mut encoded = Vec::new();
     loop {
         let chunk = link.receive()?;
-        if records.len() >= RECORDS_PER_WRITE || !matches!(chunk, Chunk::Keys(_)) {
+        if records.len() >= RECORDS_PER_WRITE || record_bytes >= BYTES_PER_WRITE || !matches!(chunk, Chunk::Keys(_)) {
+            record_bytes = 0;
             core.check(keys.store.store(&std::mem::take(&mut records))).ok_or_else(disk_failed)?;
         }
         match chunk {
-            Chunk::Keys(more) => records.extend(more),
+            Chunk::Keys(more) => {
+                record_bytes += more.iter().map(|(_, record)| record.status.bytes()).sum::<usize>();
+                records.extend(more);
+            }
             Chunk::Snapshot(bytes) => encoded.extend_from_slice(&bytes),
             Chunk::NoShortcut => return Err(io::Error::other("it would have to scan every key; the log is quicker")),
             Chunk::End => return snapshot::decode(&encoded).map(Box::new).map_err(io::Error::other),

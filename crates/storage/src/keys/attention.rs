@@ -4,6 +4,8 @@ use std::ops::Bound;
 
 use gavel_core::{Index, JobState, JobStatus, KeyId, Record, Status};
 
+use super::COMPLETE_THROUGH;
+
 /// Jobs that wait for a person.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Attention {
@@ -27,6 +29,17 @@ pub(super) fn key_for(id: KeyId, record: &Record) -> Option<Vec<u8>> {
     Some(key(kind, (record.finished_at, id)))
 }
 
-pub(super) fn after(kind: Attention, page: Option<Page>) -> (Bound<Vec<u8>>, Bound<Vec<u8>>) {
+/// An entry's value is its record's expiry, and is empty if that has none.
+pub(super) fn value_for(record: &Record) -> Vec<u8> {
+    record.expires.map(|expires| expires.0.to_be_bytes().into()).unwrap_or_default()
+}
+
+pub(super) fn expiry(key: &[u8], value: &[u8]) -> Option<u64> {
+    value.try_into().ok().filter(|_| key != COMPLETE_THROUGH).map(u64::from_be_bytes)
+}
+
+pub(super) type Bounds = (Bound<Vec<u8>>, Bound<Vec<u8>>);
+
+pub(super) fn after(kind: Attention, page: Option<Page>) -> Bounds {
     (Bound::Excluded(page.map_or(vec![kind as u8], |page| key(kind, page))), Bound::Excluded(vec![kind as u8 + 1]))
 }

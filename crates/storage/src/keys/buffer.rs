@@ -1,6 +1,6 @@
 //! Records that have not been written yet.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use foldhash::HashMap;
 use gavel_core::{Index, KeyId, Record};
@@ -11,7 +11,7 @@ use super::attention;
 pub(super) struct Buffer {
     encoded: Vec<u8>,
     places: HashMap<KeyId, Range<usize>>,
-    pub(super) attention: Vec<Vec<u8>>,
+    pub(super) attention: BTreeMap<Vec<u8>, Vec<u8>>,
     pub(super) latest_finish: Index,
 }
 
@@ -28,7 +28,7 @@ impl Buffer {
         self.encoded = postcard::to_extend(record, std::mem::take(&mut self.encoded)).expect("records always encode");
         self.places.insert(id, start..self.encoded.len());
         self.latest_finish = self.latest_finish.max(record.finished_at);
-        self.attention.extend(attention::key_for(id, record));
+        self.attention.extend(attention::key_for(id, record).map(|key| (key, attention::value_for(record))));
     }
 
     pub(super) fn get(&self, id: KeyId) -> Option<&[u8]> {

@@ -11,14 +11,21 @@ mod buffer;
 mod recent;
 
 use std::{
+    collections::BTreeMap,
     mem,
+    ops::Bound,
     path::Path,
-    sync::{Arc, Mutex, RwLock},
+    sync::{
+        Arc, Mutex, RwLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
 };
 
-use fjall::{Database, Keyspace, config::CompressionPolicy};
+use fjall::{Database, compaction::Leveled, config::CompressionPolicy};
 use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
-use gavel_tables::{View, ingest};
+use gavel_tables::{Expiry, Tree, View};
 
 pub use attention::{Attention, Page};
 use buffer::Buffer;
@@ -32,25 +39,29 @@ use crate::{Error, Result, damaged};
 const COMPLETE_THROUGH: [u8; 1] = [0xff];
 /// If snapshots do not keep up, whoever fills the buffer this far writes it.
 const BUFFER_BYTES: usize = 128 << 20;
+const TABLE_BYTES: u64 = 64 << 20;
+/// A listing takes this many entries of its index at a time.
+const LISTED_AT_ONCE: usize = 256;
 const OPEN_FILES: usize = 256;
 const POISONED: &str = "nothing panics under this lock";
 
 /// A handle that any number of threads may share.
 #[derive(Clone)]
 pub struct KeyStore {
-    database: Database,
-    records: Keyspace,
-    attention: Keyspace,
+    records: Arc<Tree>,
+    attention: Arc<Tree>,
+    _database: Database,
+    horizon: Arc<AtomicU64>,
     layers: Arc<RwLock<Layers>>,
     /// Locked while a buffer is being written.
     recent: Arc<Mutex<Recent>>,
 }
 
-/// Every record is in one of these. The lock on them is never held through a write.
+/// Every record is in one of these. The lock on them is never held through a read or a write of the disk.
 struct Layers {
     filling: Buffer,
     writing: Arc<Buffer>,
-    written: View,
+    written: Arc<View>,
     /// The next to be filled. Growing a new one would hold up look-ups.
     spare: Buffer,
 }
@@ -78,20 +89,22 @@ fn id_at_end(key: &[u8]) -> Result<KeyId> {
     key.last_chunk().map_or_else(|| damaged("a finished key is cut short"), |id| Ok(KeyId(*id)))
 }
 
-fn entries(iter: fjall::Iter) -> impl Iterator<Item = Result<(KeyId, Record)>> {
-    iter.map(|entry| {
-        let (key, value) = entry.into_inner()?;
-        Ok((id_at_end(&key)?, decode(&value)?))
-    })
+fn expiry(key: &[u8], value: &[u8]) -> Option<u64> {
+    KeyId(key.try_into().ok()?).time()?;
+    decode(value).ok()?.expires.map(|expires| expires.0)
 }
 
 impl KeyStore {
     /// Opens the store, which must hold every key that finished by `snapshot`.
     pub fn open(path: &Path, snapshot: Index) -> Result<Self> {
-        gavel_tables::prepare(path, |aside| Self::start(aside, snapshot, 0).map(drop))?;
-        let store = Self::start(path, snapshot, 2)?;
-        for keyspace in [&store.records, &store.attention] {
-            let mark = keyspace.get(COMPLETE_THROUGH)?;
+        Self::open_with_tables_of(TABLE_BYTES, path, snapshot)
+    }
+
+    fn open_with_tables_of(table_bytes: u64, path: &Path, snapshot: Index) -> Result<Self> {
+        gavel_tables::prepare(path, |aside| Self::start(table_bytes, aside, snapshot).map(drop))?;
+        let store = Self::start(table_bytes, path, snapshot)?;
+        for tree in [&store.records, &store.attention] {
+            let mark = tree.view().get(&COMPLETE_THROUGH)?;
             if mark.and_then(|mark| mark.first_chunk().copied()).map_or(0, u64::from_be_bytes) < snapshot.0 {
                 return damaged("the key store is older than the snapshot");
             }
@@ -99,22 +112,40 @@ impl KeyStore {
         Ok(store)
     }
 
-    fn start(path: &Path, snapshot: Index, compactors: usize) -> fjall::Result<Self> {
+    fn start(table_bytes: u64, path: &Path, snapshot: Index) -> fjall::Result<Self> {
+        let horizon = Arc::<AtomicU64>::default();
+        let expiry_in = {
+            let horizon = horizon.clone();
+            move |name: &str| Expiry {
+                horizon: horizon.clone(),
+                time_of: if name == "records" { expiry } else { attention::expiry },
+            }
+        };
+        let filter_for = expiry_in.clone();
         let builder = Database::builder(path).cache_size(256 << 20).max_cached_files(Some(OPEN_FILES));
-        let database = builder.worker_threads_unchecked(compactors).open()?;
-        // Digests do not compress.
-        let options = || gavel_tables::options().data_block_compression_policy(CompressionPolicy::disabled());
-        let (records, attention) = (database.keyspace("records", options)?, database.keyspace("attention", options)?);
+        let builder = builder.with_compaction_filter_factories(Arc::new(move |name| Some(Arc::new(filter_for(name)))));
+        let database = builder.worker_threads_unchecked(0).open()?;
+        let options = || {
+            let merging = Arc::new(Leveled::default().with_table_target_size(table_bytes));
+            // Digests do not compress.
+            gavel_tables::options()
+                .data_block_compression_policy(CompressionPolicy::disabled())
+                .compaction_strategy(merging)
+        };
+        let tree =
+            |name| database.keyspace(name, options).map(|keyspace| Arc::new(Tree::new(keyspace, expiry_in(name))));
+        let (records, attention) = (tree("records")?, tree("attention")?);
         let layers = Layers {
             filling: Buffer::default(),
             writing: Arc::default(),
-            written: View::of(&records),
+            written: Arc::new(records.view()),
             spare: Buffer::default(),
         };
         Ok(Self {
-            database,
             records,
             attention,
+            _database: database,
+            horizon,
             layers: Arc::new(RwLock::new(layers)),
             recent: Arc::new(Mutex::new(Recent::new(snapshot))),
         })
@@ -150,33 +181,27 @@ impl KeyStore {
             *writing = Arc::new(mem::replace(filling, mem::take(spare)));
             writing.clone()
         };
-        let mut attention: Vec<_> = buffer.attention.iter().map(|key| (&key[..], Some(&[][..]))).collect();
-        attention.sort_unstable();
-        attention.dedup();
-        let mark = mark.as_ref().map(|mark| (&COMPLETE_THROUGH[..], Some(&mark[..])));
-        ingest(&self.database, &self.attention, attention.into_iter().chain(mark))?;
+        let mark = mark.as_ref().map(|mark| (&COMPLETE_THROUGH[..], &mark[..]));
+        self.attention.ingest(buffer.attention.iter().map(|(key, value)| (&key[..], &value[..])).chain(mark))?;
         let sorted = buffer.sorted();
-        ingest(
-            &self.database,
-            &self.records,
-            sorted.iter().map(|(id, record)| (&id.0[..], Some(*record))).chain(mark),
-        )?;
+        self.records.ingest(sorted.iter().map(|(id, record)| (&id.0[..], *record)).chain(mark))?;
 
         self.show_written();
+        self.layers.write().expect(POISONED).writing = Arc::default();
         recent.add(Arc::new(Batch::new(&sorted, buffer.latest_finish)));
         let spare = Arc::into_inner(buffer).expect("look-ups only borrow it").emptied();
         self.layers.write().expect(POISONED).spare = spare;
         Ok(())
     }
 
-    /// The caller must hold `recent`, so that no buffer is half written.
+    /// The caller must hold `recent`, so that an older view never replaces a newer.
     fn show_written(&self) {
-        let mut view = View::of(&self.records);
-        let mut layers = self.layers.write().expect(POISONED);
-        mem::swap(&mut layers.written, &mut view);
-        layers.writing = Arc::default();
-        // Dropping the old view may delete files.
-        drop(layers);
+        let view = Arc::new(self.records.view());
+        let old = mem::replace(&mut self.layers.write().expect(POISONED).written, view);
+        // Whoever drops it last may have to delete files, which no look-up should wait for.
+        while Arc::strong_count(&old) > 1 {
+            thread::sleep(Duration::from_micros(100));
+        }
     }
 
     /// For a replica that has every key that finished by `since`.
@@ -184,12 +209,17 @@ impl KeyStore {
         self.recent.lock().expect(POISONED).watch(since)
     }
 
+    /// A key's record, unless it has expired by [`KeyStore::horizon`].
     pub fn get(&self, id: KeyId) -> Result<Option<Record>> {
-        let Layers { filling, writing, written, .. } = &*self.layers.read().expect(POISONED);
-        match filling.get(id).or_else(|| writing.get(id)) {
-            Some(bytes) => decode(bytes).map(Some),
-            None => written.get(&id.0)?.map(|bytes| decode(&bytes)).transpose(),
-        }
+        let layers = self.layers.read().expect(POISONED);
+        let record = if let Some(bytes) = layers.filling.get(id).or_else(|| layers.writing.get(id)) {
+            Some(decode(bytes)?)
+        } else {
+            let written = layers.written.clone();
+            drop(layers);
+            written.get(&id.0)?.map(|bytes| decode(&bytes)).transpose()?
+        };
+        Ok(record.filter(|record| !record.has_expired(self.horizon())))
     }
 
     pub fn look_up(&self, look_up: &LookUp) -> Result<Found> {
@@ -201,8 +231,13 @@ impl KeyStore {
     }
 
     /// Every record that has been written, in the order of their ids.
+    ///
+    /// Some may have expired. The caller skips those itself, and so can tell whoever waits for it that it is at work.
     pub fn records(&self) -> impl Iterator<Item = Result<(KeyId, Record)>> + use<> {
-        entries(self.records.range(..COMPLETE_THROUGH))
+        self.records.range(..COMPLETE_THROUGH.to_vec()).map(|entry| {
+            let (key, value) = entry?;
+            Ok((id_at_end(&key)?, decode(&value)?))
+        })
     }
 
     /// Failed or lost jobs, oldest first, from after `page`.
@@ -210,48 +245,67 @@ impl KeyStore {
         &self,
         kind: Attention,
         page: Option<Page>,
-    ) -> Result<impl Iterator<Item = Result<(KeyId, Record)>>> {
-        let is_all_written = {
-            let Layers { filling, writing, .. } = &*self.layers.read().expect(POISONED);
-            filling.attention.is_empty() && writing.attention.is_empty()
+    ) -> impl Iterator<Item = Result<(KeyId, Record)>> {
+        let (mut bounds, mut taken) = (attention::after(kind, page), BTreeMap::new());
+        let mut next = move || loop {
+            if taken.is_empty() {
+                taken = self.first_in_index(&bounds)?;
+            }
+            let Some((key, value)) = taken.pop_first() else { return Ok(None) };
+            let (id, expires) = (id_at_end(&key)?, attention::expiry(&key, &value));
+            bounds.0 = Bound::Excluded(key);
+            if expires.is_none_or(|expires| expires >= self.horizon().0)
+                && let Some(record) = self.get(id)?
+            {
+                return Ok(Some((id, record)));
+            }
         };
-        if !is_all_written {
-            self.flush()?;
-        }
-        Ok(self.attention.range(attention::after(kind, page)).filter_map(|entry| {
-            let id = entry.key().map_err(Error::from).and_then(|key| id_at_end(&key));
-            id.and_then(|id| Ok(self.get(id)?.map(|record| (id, record)))).transpose()
-        }))
+        std::iter::from_fn(move || next().transpose())
     }
 
-    /// Deletes the written records that have expired. Returns how many there were.
-    pub fn sweep(&self, horizon: UnixMillis) -> Result<usize> {
-        self.sweep_in_tables_of(1 << 20, horizon)
+    /// An entry leaves the buffers only once it is in the tables, so they are read in that order.
+    fn first_in_index(&self, bounds: &attention::Bounds) -> Result<BTreeMap<Vec<u8>, Vec<u8>>> {
+        let mut found = BTreeMap::new();
+        let layers = self.layers.read().expect(POISONED);
+        for buffer in [&layers.filling, &layers.writing] {
+            let entries = buffer.attention.range(bounds.clone()).take(LISTED_AT_ONCE);
+            found.extend(entries.map(|(key, value)| (key.clone(), value.clone())));
+        }
+        drop(layers);
+        for entry in self.attention.range(bounds.clone()).take(LISTED_AT_ONCE) {
+            let (key, value) = entry?;
+            found.insert(key.to_vec(), value.to_vec());
+        }
+        Ok(found.into_iter().take(LISTED_AT_ONCE).collect())
     }
 
-    /// Deletions are written `keys_per_table` at a time, which bounds the memory that a sweep takes.
-    fn sweep_in_tables_of(&self, keys_per_table: usize, horizon: UnixMillis) -> Result<usize> {
-        let old = entries(self.records.range(KeyId::first_at(UnixMillis(0)).0..KeyId::first_at(horizon).0));
-        let mut expired = old.filter(|entry| !matches!(entry, Ok((_, record)) if !record.has_expired(horizon)));
-        let mut swept = 0;
-        loop {
-            let (mut ids, mut attention) = (Vec::new(), Vec::new());
-            for entry in expired.by_ref().take(keys_per_table) {
-                let (id, record) = entry?;
-                ids.push(id);
-                attention.extend(attention::key_for(id, &record));
-            }
-            attention.sort_unstable();
-            ingest(&self.database, &self.attention, attention.iter().map(|key| (&key[..], None)))?;
-            ingest(&self.database, &self.records, ids.iter().map(|id| (&id.0[..], None)))?;
-            swept += ids.len();
-            if ids.len() < keys_per_table {
-                // Look-ups see the deletions from the next write on.
-                return Ok(swept);
-            }
+    /// Records that expired before this may be gone.
+    pub fn horizon(&self) -> UnixMillis {
+        UnixMillis(self.horizon.load(Ordering::Acquire))
+    }
+
+    /// The horizon must be that of a snapshot which has been saved.
+    pub fn raise_horizon(&self, to: UnixMillis) {
+        self.horizon.fetch_max(to.0, Ordering::AcqRel);
+    }
+
+    /// Does one step of merging tables, and of dropping those that have expired. Returns false if none is left.
+    pub fn tidy(&self) -> Result<bool> {
+        let [oldest, horizon] = [UnixMillis(0), self.horizon()].map(KeyId::first_at);
+        // Sweeps go first, since they make room on a full disk.
+        let has_worked = self.records.sweep(&oldest.0..&horizon.0)?
+            | self.attention.sweep(&[]..&COMPLETE_THROUGH)?
+            | self.records.merge()?
+            | self.attention.merge()?;
+        if has_worked {
+            let _recent = self.recent.lock().expect(POISONED);
+            self.show_written();
         }
+        Ok(has_worked)
     }
 }
 
+#[cfg(test)]
+mod steady_load;
 #[cfg(test)]
 mod tests;

@@ -1,13 +1,8 @@
 //! The records that were written last, for replicas that have been away only briefly.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        mpsc::{self, Receiver, SyncSender},
-    },
-};
+use std::{collections::VecDeque, sync::Arc};
 
+use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{Index, KeyId, Record};
 
 use crate::{Error, Result};
@@ -15,6 +10,8 @@ use crate::{Error, Result};
 const KEPT_BYTES: usize = 256 << 20;
 const KEPT_BATCHES: usize = 64;
 const UNREAD_BATCHES: usize = 32;
+/// What one watcher may hold in memory, including the batches that it starts with.
+const UNREAD_BYTES: usize = 2 * KEPT_BYTES;
 
 /// The records of one write.
 pub struct Batch {
@@ -47,11 +44,26 @@ pub struct Watch {
     pub written: Receiver<Arc<Batch>>,
 }
 
+struct Watcher {
+    sender: Sender<Arc<Batch>>,
+    /// The sizes of the last batches sent. Those that it has yet to take are among them.
+    sent: VecDeque<usize>,
+}
+
+impl Watcher {
+    /// Returns false if it has gone, or is too far behind.
+    fn offer(&mut self, batch: &Arc<Batch>) -> bool {
+        self.sent.drain(..self.sent.len() - self.sender.len());
+        self.sent.push_back(batch.encoded.len());
+        self.sent.iter().sum::<usize>() <= UNREAD_BYTES && self.sender.try_send(batch.clone()).is_ok()
+    }
+}
+
 pub(super) struct Recent {
     kept: VecDeque<Arc<Batch>>,
     /// Every record that finished after this entry, and by the latest checkpoint, is in a batch that is kept.
     complete_after: Index,
-    watchers: Vec<SyncSender<Arc<Batch>>>,
+    watchers: Vec<Watcher>,
 }
 
 impl Recent {
@@ -61,7 +73,7 @@ impl Recent {
     }
 
     pub(super) fn add(&mut self, written: Arc<Batch>) {
-        self.watchers.retain(|watcher| watcher.try_send(written.clone()).is_ok());
+        self.watchers.retain_mut(|watcher| watcher.offer(&written));
         self.kept.push_back(written);
         while self.kept.len() > KEPT_BATCHES || self.kept.iter().map(|it| it.encoded.len()).sum::<usize>() > KEPT_BYTES
         {
@@ -71,10 +83,11 @@ impl Recent {
     }
 
     pub(super) fn watch(&mut self, since: Index) -> Watch {
-        let (watcher, written) = mpsc::sync_channel(KEPT_BATCHES + UNREAD_BATCHES);
+        let (sender, written) = crossbeam_channel::bounded(KEPT_BATCHES + UNREAD_BATCHES);
+        let mut watcher = Watcher { sender, sent: VecDeque::new() };
         let is_complete = since >= self.complete_after;
         for batch in self.kept.iter().filter(|batch| is_complete && batch.latest_finish > since) {
-            watcher.try_send(batch.clone()).expect("there is room for all that are kept");
+            assert!(watcher.offer(batch), "there is room for all that are kept");
         }
         self.watchers.push(watcher);
         Watch { is_complete, written }

@@ -5,7 +5,7 @@ use tempfile::TempDir;
 
 use super::*;
 
-fn finished(key: &str, finish_ms: u64) -> (KeyId, Record) {
+pub(super) fn finished(key: &str, finish_ms: u64) -> (KeyId, Record) {
     let id = KeyId::new(Kind::Job, key);
     let status = JobStatus { state: JobState::Cancelled, queue: "q".into(), attempts: 0, error: None, retry_of: None };
     let expires = id.time().map(|made| made.max(UnixMillis(finish_ms)));
@@ -21,12 +21,12 @@ fn finished(key: &str, finish_ms: u64) -> (KeyId, Record) {
     )
 }
 
-fn with_state((id, record): (KeyId, Record), state: JobState, finished_at: u64) -> (KeyId, Record) {
+pub(super) fn with_state((id, record): (KeyId, Record), state: JobState, finished_at: u64) -> (KeyId, Record) {
     let status = JobStatus { state, queue: "q".into(), attempts: 1, error: None, retry_of: None };
     (id, Record { status: Status::Job(status), finished_at: Index(finished_at), ..record })
 }
 
-fn job() -> Box<Keyed<JobSpec>> {
+pub(super) fn job() -> Box<Keyed<JobSpec>> {
     let spec = JobSpec {
         queue: "q".into(),
         payload: "p".into(),
@@ -45,8 +45,18 @@ fn empty_store() -> (TempDir, KeyStore) {
     (directory, store)
 }
 
-fn listed(store: &KeyStore, kind: Attention, page: Option<Page>) -> Vec<KeyId> {
-    store.needing_attention(kind, page).unwrap().map(|entry| entry.unwrap().0).collect()
+pub(super) fn listed(store: &KeyStore, kind: Attention, page: Option<Page>) -> Vec<KeyId> {
+    store.needing_attention(kind, page).map(|entry| entry.unwrap().0).collect()
+}
+
+pub(super) fn sweep(store: &KeyStore, horizon: u64) {
+    store.raise_horizon(UnixMillis(horizon));
+    while store.tidy().unwrap() {}
+}
+
+fn table_files(directory: &TempDir) -> Vec<std::path::PathBuf> {
+    let files = std::fs::read_dir(directory.path().join("keys/keyspaces/1/tables")).unwrap();
+    files.map(|file| file.unwrap().path()).collect()
 }
 
 #[test]
@@ -82,8 +92,8 @@ fn sweeping_takes_a_failed_job_out_of_the_index_too() {
         .store(&[with_state(finished("00000000-0010-7000-8000-000000000000", 20), JobState::Failed(job()), 1)])
         .unwrap();
     store.flush().unwrap();
-    store.sweep(UnixMillis(1000)).unwrap();
-    assert!(store.attention.is_empty().unwrap());
+    sweep(&store, 1000);
+    assert_eq!(store.attention.range(..).count(), 0);
 }
 
 #[test]
@@ -172,8 +182,7 @@ fn sweeping_spares_untimed_keys_and_those_that_finished_late() {
     ];
     store.store(&records).unwrap();
     store.flush().unwrap();
-    assert_eq!(store.sweep(UnixMillis(1000)).unwrap(), 1);
-    store.flush().unwrap();
+    sweep(&store, 1000);
     assert_eq!(records.map(|(id, _)| store.get(id).unwrap().is_some()), [false, true, true]);
 }
 
@@ -191,8 +200,106 @@ fn a_sweep_goes_on_until_nothing_that_has_expired_is_left() {
     let (_directory, store) = empty_store();
     let records: Vec<_> =
         (0..5).map(|nth| finished(&format!("00000000-0010-7000-8000-00000000000{nth}"), 20)).collect();
-    store.store(&records).unwrap();
-    store.flush().unwrap();
-    assert_eq!(store.sweep_in_tables_of(2, UnixMillis(1000)).unwrap(), 5);
+    for some in records.chunks(2) {
+        store.store(some).unwrap();
+        store.flush().unwrap();
+    }
+    sweep(&store, 1000);
     assert_eq!(store.records().count(), 0);
+}
+
+/// The engine drops every table within a range, whatever its level.
+#[test]
+fn a_sweep_keeps_the_live_keys_of_a_table_and_of_those_within_it() {
+    let (directory, store) = empty_store();
+    let key = |nth: u32, finish| finished(&format!("00000000-0010-7000-8000-{nth:012}"), finish);
+    let mut keys = Vec::from_iter((0..100).map(|nth| key(nth, 20)));
+    keys.sort_by_key(|&(id, _)| id);
+    keys[10].1.expires = None;
+    keys[50].1.expires = Some(UnixMillis(1000));
+    for table in [[&keys[..50], &keys[51..]].concat(), vec![keys[50].clone()]] {
+        store.store(&table).unwrap();
+        store.flush().unwrap();
+    }
+    sweep(&store, 1000);
+    drop(store);
+    let store = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
+    assert_eq!(store.records().collect::<Result<Vec<_>>>().unwrap(), [keys[10].clone(), keys[50].clone()]);
+}
+
+/// Whoever fetches a snapshot hears from its sender only between the steps of a scan.
+#[test]
+fn a_scan_steps_over_no_expired_record_unseen() {
+    let (directory, store) = empty_store();
+    let result = JobState::Succeeded(vec![0; 10_000].into());
+    let key = |nth: u64| finished(&format!("00000000-0010-7000-8000-{nth:012}"), if nth < 40 { 20 } else { 2000 });
+    store.store(&Vec::from_iter((0..100).map(|nth| with_state(key(nth), result.clone(), 1)))).unwrap();
+    store.flush().unwrap();
+    sweep(&store, 1000);
+    let on_disk: u64 = table_files(&directory).iter().map(|file| file.metadata().unwrap().len()).sum();
+    assert!(on_disk < 11_000 * store.records().count() as u64);
+}
+
+#[test]
+fn rot_that_a_merge_meets_is_damage() {
+    let (directory, store) = empty_store();
+    for entry in 1..=4 {
+        let result = JobState::Succeeded(vec![0; 10_000].into());
+        store.store(&[with_state(finished(&format!("order-{entry}"), 0), result, entry)]).unwrap();
+        store.checkpoint(Index(entry)).unwrap();
+    }
+    let table = table_files(&directory).remove(0);
+    let mut bytes = std::fs::read(&table).unwrap();
+    bytes[5000] ^= 1;
+    std::fs::write(table, bytes).unwrap();
+    let ended = std::iter::repeat_with(|| store.tidy()).find(|step| !matches!(step, Ok(true)));
+    assert!(matches!(ended, Some(Err(Error::Damaged(_)))), "{ended:?}");
+}
+
+#[test]
+fn a_listing_writes_nothing_and_misses_nothing_that_is_written_meanwhile() {
+    let (directory, store) = empty_store();
+    let failed = |entry: u64| with_state(finished(&format!("order-{entry}"), 0), JobState::Failed(job()), entry);
+    let all = Vec::from_iter((0..4 * LISTED_AT_ONCE as u64).map(failed));
+    let (written, buffered): (Vec<_>, _) = all.iter().cloned().partition(|(_, record)| record.finished_at.0 % 3 == 0);
+    store.store(&written).unwrap();
+    store.flush().unwrap();
+    store.store(&buffered).unwrap();
+
+    let mut listing = store.needing_attention(Attention::Failed, None).map(Result::unwrap);
+    let mut seen = Vec::from_iter(listing.by_ref().take(LISTED_AT_ONCE + 1));
+    assert_eq!(table_files(&directory).len(), 1);
+    store.flush().unwrap();
+    seen.extend(listing);
+    assert!(seen == all);
+}
+
+#[test]
+fn a_crowd_of_new_tables_is_merged_without_rewriting_the_old() {
+    let (directory, store) = empty_store();
+    store.store(&[finished("00000000-0010-7000-8000-000000000000", 20)]).unwrap();
+    store.flush().unwrap();
+    sweep(&store, 0);
+    let old = table_files(&directory).remove(0);
+    for entry in 1..=260 {
+        store.store(&[finished(&format!("00000001-{entry:04}-7000-8000-000000000000"), 20)]).unwrap();
+        store.checkpoint(Index(entry)).unwrap();
+    }
+    drop(store);
+    let store = KeyStore::open(&directory.path().join("keys"), Index(260)).unwrap();
+    assert!(old.exists() && store.records().count() == 261);
+}
+
+#[test]
+fn a_watcher_is_cut_off_when_what_it_has_not_read_is_too_big() {
+    let mut recent = Recent::new(Index(0));
+    let record = vec![0; 100 << 20];
+    let batch = Arc::new(Batch::new(&[(KeyId([0; KeyId::BYTES]), &record)], Index(1)));
+    let [quick, slow] = [(); 2].map(|()| recent.watch(Index(0)));
+    for _ in 0..10 {
+        recent.add(batch.clone());
+        quick.written.try_recv().unwrap();
+    }
+    assert_eq!(slow.written.try_iter().count(), 5);
+    assert!(slow.written.try_recv().is_err_and(|error| error.is_disconnected()));
 }

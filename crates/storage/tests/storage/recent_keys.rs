@@ -1,7 +1,8 @@
 //! What the key store offers a replica that has been away, and what its look-ups see meanwhile.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::mpsc::TryRecvError};
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
+use crossbeam_channel::TryRecvError;
 use gavel_core::{Index, KeyId, Record};
 use gavel_storage::{KeyStore, Watch};
 use tempfile::{TempDir, tempdir};
@@ -101,6 +102,7 @@ fn no_look_up_misses_a_key_while_tables_are_added_and_merged() {
                 store.store(&entries.clone().map(key).collect::<Vec<_>>()).unwrap();
                 stored.send(*entries.end()).unwrap();
                 store.flush().unwrap();
+                store.tidy().unwrap();
             }
         });
         for (id, record) in through.iter().flat_map(|last| (1..=last).rev()).map(key) {

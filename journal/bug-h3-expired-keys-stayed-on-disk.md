@@ -1,0 +1,32 @@
+# H3: expired keys stayed on the disk once the store passed 256 MiB
+
+## How it showed
+
+After 799 MiB of keys had expired and been swept three times, 778 were still on the disk. Under a steady load with 230 MiB of live keys, the store grew in a straight line to 3 GiB. Every replica fills at the same time.
+
+## Cause
+
+A sweep only added tombstones. The engine moves a table down unmerged if it overlaps none below, which is always so for timed keys, so the tombstones stayed a level above the records that they hid.
+
+## Fix
+
+There are no tombstones any more. As in other stores of data that expires, a merge leaves expired records out, and a table that no merge will reach is dropped whole (`crates/tables/src/tree.rs`).
+
+- A table is read once its last key is older than the horizon, and goes when half of its bytes have expired. What is still live is first copied to a new table: a key that finished long after it was made,
+  a lost job, or a key with no time. So none of those holds on to its neighbours, and none is copied often. The index of failed jobs is treated alike.
+- The engine drops by range, not by table. A compaction that ended between our reading and our dropping could put unread keys in that range. So the engine's own compactor is off, and one thread of ours does both.
+  Just before dropping, with writers locked out, it checks that it has read every table in the range.
+- Copying forward is safe because a record never changes. The one entry that does, the checkpoint's mark, is in no table that is swept.
+- Scans read the engine's newest tables, and not one of its snapshots. A snapshot would keep every table that is replaced while a backup runs.
+
+A look-up treats a record as gone once the horizon of a saved snapshot has passed it, as it did after a sweep. The state then refuses the key.
+
+## Test
+
+`crates/storage/src/keys/steady_load.rs` runs ten retention periods at a thousandth of the size, with small and with large records, with a restart in each period, and then looks for every live key.
+`a_sweep_keeps_the_live_keys_of_a_table_and_of_those_within_it` covers the dropping by range.
+
+## Cost
+
+A table that is less than half expired stays, so expired keys can take as much room as the long-lived ones among them. Up to 64 MiB at each level waits for its last key to expire.
+Each record is decoded when it is merged, and each entry in the index of failed jobs has 8 bytes more. Merging and sweeping share a thread.
