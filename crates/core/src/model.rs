@@ -170,16 +170,30 @@ pub struct Record {
 }
 
 impl Status {
-    /// The bytes of the results and payloads that it holds.
+    /// About how much memory it holds besides its own.
     pub fn bytes(&self) -> usize {
         match self {
             Self::Transaction(status) => {
-                status.parts.iter().flat_map(|(_, vote)| vote).map(|vote| vote.detail.len()).sum()
+                TransactionStatus::bytes_of(status.parts.iter().map(|(shard, vote)| (shard, vote)), &status.jobs)
             }
-            Self::Job(JobStatus { state: JobState::Succeeded(result), .. }) => result.len(),
-            Self::Job(JobStatus { state: JobState::Failed(job) | JobState::Lost(job), .. }) => job.spec.payload.len(),
-            Self::Job(_) => 0,
+            Self::Job(JobStatus { state, error, .. }) => {
+                let contents = match state {
+                    JobState::Succeeded(result) => result.len(),
+                    JobState::Failed(job) | JobState::Lost(job) => job.spec.payload.len(),
+                    _ => 0,
+                };
+                contents + error.as_ref().map_or(0, SmolStr::len)
+            }
         }
+    }
+}
+
+impl TransactionStatus {
+    pub(crate) fn bytes_of<'a>(parts: impl Iterator<Item = (&'a Name, &'a Option<Vote>)>, jobs: &[Key]) -> usize {
+        let part = |(shard, vote): (&Name, &Option<Vote>)| {
+            size_of::<(Name, Option<Vote>)>() + shard.len() + vote.as_ref().map_or(0, |vote| vote.detail.len())
+        };
+        parts.map(part).chain(jobs.iter().map(|key| size_of::<Key>() + key.len())).sum()
     }
 }
 

@@ -50,9 +50,13 @@ pub(crate) const LEAVE_WITHIN: Duration = Duration::from_millis(1250);
 /// Metric: `gavel_gateway_frames_total`.
 pub(crate) const FRAME_SPACING: Duration = Duration::from_micros(500);
 
-/// How much payload a gateway's shards and workers are sent between two of its pings, and one item more at most. It pings
+/// The longest time between two frames to a gateway, however many say that they are busy. It is their interval between
+/// pings, and far from what makes them give a replica up. Metric: `gavel_gateway_link_delay_seconds`.
+pub(crate) const LONGEST_FRAME_SPACING: Duration = Duration::from_millis(20);
+
+/// How much work a gateway's shards and workers are sent between two of its pings, and one item more at most. It pings
 /// only as fast as it reads the answers, so those never queue behind much. Metric: `gavel_gateway_link_delay_seconds`.
-pub(crate) const PAYLOAD_BYTES_PER_PING: usize = 512 << 10;
+pub(crate) const WORK_BYTES_PER_PING: usize = 512 << 10;
 
 /// The longest that a decision waits for a prepare to travel with, while shards are busy. Sharing saves a packet each
 /// way and one of the shard's syncs. Metric: `gavel_undelivered_decisions`.

@@ -15,7 +15,7 @@ pub(crate) struct Call {
     /// The id that the client gave it.
     pub(crate) id: u64,
     pub(crate) request: Bytes,
-    is_read: bool,
+    pub(crate) is_read: bool,
     pub(crate) bytes: usize,
     arrived_at: Duration,
     /// A copy has reached a replica, and was not definitely refused. This never clears: the copy may yet commit.

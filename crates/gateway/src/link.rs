@@ -22,6 +22,13 @@ pub(crate) struct Outgoing {
     pub(crate) token: Option<Arc<str>>,
 }
 
+impl Outgoing {
+    /// What it holds while it waits. An empty report is two bytes on the wire.
+    fn held_bytes(&self) -> usize {
+        size_of::<Self>() + self.body.encoded_len()
+    }
+}
+
 /// A ping, which is *met* once the replica has acknowledged it, and has applied all that any replica had when it was sent.
 struct Ping {
     id: u64,
@@ -135,7 +142,7 @@ impl Link {
     }
 
     pub(crate) fn push_urgent(&mut self, item: Outgoing) {
-        self.urgent_bytes += item.body.encoded_len();
+        self.urgent_bytes += item.held_bytes();
         self.urgent.push_back(item);
     }
 
@@ -143,7 +150,7 @@ impl Link {
     /// of a worker that may have died meanwhile.
     pub(crate) fn drop_participant_messages(&mut self) {
         self.urgent.retain(|item| !matches!(item.body, Body::Request(_)));
-        self.urgent_bytes = self.urgent.iter().map(|item| item.body.encoded_len()).sum();
+        self.urgent_bytes = self.urgent.iter().map(Outgoing::held_bytes).sum();
     }
 
     pub(crate) fn has_window(&self) -> bool {
@@ -167,7 +174,7 @@ impl Link {
             && let Some(item) = self.urgent.pop_front()
         {
             let bytes = item.body.encoded_len();
-            self.urgent_bytes -= bytes;
+            self.urgent_bytes -= item.held_bytes();
             self.add(&mut frame, item, bytes, Duration::ZERO);
         }
         frame

@@ -24,9 +24,32 @@ use crate::{
 
 /// The most memory that calls may hold, whether they are queued or forwarded.
 const CALL_BYTES: usize = 256 << 20;
+/// The part of that which reads may hold.
+const READ_BYTES: usize = CALL_BYTES / 4;
 /// The most that participants' messages may hold while they wait for the link.
 const URGENT_BYTES: usize = 64 << 20;
-const MOST_PARTICIPANTS: usize = 1 << 17;
+/// Beyond this, the stream that has most is ended.
+const MOST_PARTICIPANTS: usize = 1 << 15;
+
+#[derive(Default)]
+pub(crate) struct CallBytes {
+    pub(crate) all: usize,
+    reads: usize,
+}
+
+impl CallBytes {
+    /// Returns whether there was room. The call is counted either way, until it is answered.
+    fn add(&mut self, call: &Call) -> bool {
+        self.all += call.bytes;
+        self.reads += if call.is_read { call.bytes } else { 0 };
+        self.all <= CALL_BYTES && self.reads <= READ_BYTES
+    }
+
+    fn remove(&mut self, call: &Call) {
+        self.all -= call.bytes;
+        self.reads -= if call.is_read { call.bytes } else { 0 };
+    }
+}
 
 /// A call that a replica has yet to answer.
 pub(crate) struct Forwarded {
@@ -43,9 +66,7 @@ pub(crate) struct Participant {
 
 impl Gateway {
     pub(crate) fn take_call(&mut self, call: Call) {
-        let has_room = self.call_bytes + call.bytes <= CALL_BYTES;
-        self.call_bytes += call.bytes;
-        if has_room {
+        if self.call_bytes.add(&call) {
             self.enqueue(call);
         } else {
             self.refuse(call, retry_later(Code::Overloaded, "this gateway has too many requests in hand"));
@@ -76,7 +97,7 @@ impl Gateway {
     }
 
     fn answer(&mut self, call: Call, answer: reply::Body) {
-        self.call_bytes -= call.bytes;
+        self.call_bytes.remove(&call);
         self.streams.send(call.stream, call.id, answer);
     }
 
@@ -88,7 +109,7 @@ impl Gateway {
             && let Some(call) = self.queue.admit(self.now)
         {
             let Some(stream) = self.streams.live(call.stream) else {
-                self.call_bytes -= call.bytes;
+                self.call_bytes.remove(&call);
                 continue;
             };
             let id = self.ids.next();
@@ -105,7 +126,7 @@ impl Gateway {
         let Some(stream) = self.streams.live(from) else { return };
         let Some(link) = self.home.link.and_then(|home| self.links.get_mut(&home)) else { return };
         let known = stream.participants.get(&own_id).copied();
-        if link.urgent_bytes > URGENT_BYTES || (known.is_none() && self.participants.len() >= MOST_PARTICIPANTS) {
+        if link.urgent_bytes > URGENT_BYTES {
             let detail = "this gateway has too much to pass on; try again with the same keys";
             return self.streams.end(from, Problem::new(Code::OutcomeUnknown, detail));
         }
@@ -118,6 +139,12 @@ impl Gateway {
             id
         });
         link.push_urgent(Outgoing { id, body: link_request::Body::Request(message), token });
+        if self.participants.len() > MOST_PARTICIPANTS {
+            let detail = "this gateway has too many shards and workers, and this stream has most; add gateways";
+            let fullest = self.streams.with_most_participants();
+            self.streams.end(fullest, Problem::new(Code::OutcomeUnknown, detail));
+            self.release_stream(fullest);
+        }
     }
 
     pub(crate) fn take_reply(&mut self, from: LinkId, LinkReply { reply, is_interrupted, has_more }: LinkReply) {
@@ -167,7 +194,7 @@ impl Gateway {
             self.queue.push(call, self.now);
         } else if why.code() == Code::Unauthenticated && is_on_sdk_stream {
             self.streams.end(call.stream, why);
-            self.call_bytes -= call.bytes;
+            self.call_bytes.remove(&call);
         } else {
             self.fail(call, why);
         }
@@ -207,7 +234,7 @@ impl Gateway {
         for id in mem::take(&mut stream.forwarded) {
             let link = self.forwarded[&id].link;
             let call = self.take_forwarded(link, id).expect("a stream lists only forwarded calls");
-            self.call_bytes -= call.bytes;
+            self.call_bytes.remove(&call);
             self.release(link, id);
         }
         for id in participants.into_values() {

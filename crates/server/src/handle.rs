@@ -1,7 +1,7 @@
 //! How other threads and tasks reach the core.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -9,24 +9,21 @@ use std::{
 };
 
 use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{
-    Input, Name, Replica, StreamId,
-    handler::{Directory, LinkStatus, Reply, Request},
-};
+use gavel_core::{Input, Name, Replica, StreamId, handler::Request};
 use gavel_storage::{Error, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+
+use crate::unread::{Totals, Unread};
 
 /// How many bytes of requests may be waiting for the core. Small, because heartbeats wait in the same queue.
 const ALLOWANCE_BYTES: u32 = 8 << 20;
 /// What a request is taken to cost besides its own bytes.
 const REQUEST_BYTES: usize = 512;
-/// How many batches of replies a stream may leave unread.
-const UNREAD_REPLIES: usize = 8192;
 
 #[allow(clippy::large_enum_variant, reason = "nearly every event is the large one")]
 pub(crate) enum Event {
     Input(Input, Option<OwnedSemaphorePermit>),
-    StreamOpened(StreamId, mpsc::Sender<Replies>),
+    StreamOpened(StreamId, Arc<Unread>),
     Inspect(Box<dyn FnOnce(&Replica) + Send>),
     AfterKeys(oneshot::Sender<()>),
     Failed(Error),
@@ -37,31 +34,32 @@ pub(crate) struct Handle {
     events: Sender<Event>,
     allowance: Arc<Semaphore>,
     last_stream: Arc<AtomicU64>,
+    pub(crate) unread: Arc<Totals>,
     /// The ids of the tokens whose revocations the replica has applied.
     pub(crate) revoked: watch::Sender<BTreeSet<Name>>,
-}
-
-#[derive(Default)]
-pub(crate) struct Replies {
-    pub(crate) items: VecDeque<(u64, Reply)>,
-    pub(crate) status: Option<LinkStatus>,
-    pub(crate) directory: Option<Arc<Directory>>,
-    /// Of the allowance for large answers, until they have been sent.
-    pub(crate) shares: Vec<OwnedSemaphorePermit>,
 }
 
 /// The sending half of a connection to the handler. Dropping it closes the connection.
 pub(crate) struct Stream {
     handle: Handle,
     id: StreamId,
-    replies: mpsc::WeakSender<Replies>,
+    replies: Arc<Unread>,
 }
 
 impl Handle {
     pub(crate) fn new() -> (Self, Receiver<Event>) {
         let (events, receiver) = crossbeam_channel::unbounded();
         let allowance = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
-        (Self { events, allowance, last_stream: Arc::default(), revoked: watch::Sender::default() }, receiver)
+        (
+            Self {
+                events,
+                allowance,
+                last_stream: Arc::default(),
+                unread: Arc::default(),
+                revoked: watch::Sender::default(),
+            },
+            receiver,
+        )
     }
 
     fn post(&self, event: Event) {
@@ -111,11 +109,11 @@ impl Handle {
         let _ = wait.blocking_recv();
     }
 
-    pub(crate) fn open_stream(&self) -> (Stream, mpsc::Receiver<Replies>) {
+    pub(crate) fn open_stream(&self) -> (Stream, Arc<Unread>) {
         let id = StreamId(self.last_stream.fetch_add(1, Ordering::Relaxed));
-        let (sender, replies) = mpsc::channel(UNREAD_REPLIES);
-        let stream = Stream { handle: self.clone(), id, replies: sender.downgrade() };
-        self.post(Event::StreamOpened(id, sender));
+        let replies = Arc::new(Unread::new(self.unread.clone()));
+        let stream = Stream { handle: self.clone(), id, replies: replies.clone() };
+        self.post(Event::StreamOpened(id, replies.clone()));
         (stream, replies)
     }
 }
@@ -130,7 +128,7 @@ impl Stream {
     /// Returns false if the replica has closed the stream.
     pub(crate) fn send(&self, requests: Vec<(u64, Request)>, share: OwnedSemaphorePermit) -> bool {
         self.handle.post(Event::Input(Input::Requests(self.id, requests), Some(share)));
-        self.replies.strong_count() > 0
+        !self.replies.has_ended()
     }
 }
 

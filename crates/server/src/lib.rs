@@ -23,6 +23,7 @@ mod restore;
 mod standalone;
 mod tcp;
 mod trust;
+mod unread;
 pub mod wire;
 
 use std::{net::ToSocketAddrs, path::Path, sync::Arc};

@@ -20,6 +20,14 @@ pub fn hurry() {
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), URGENT_NICENESS);
 }
 
+/// Undoes [`hurry`] for this thread.
+pub(crate) fn stop_hurrying() {
+    let thread = Some(rustix::thread::gettid());
+    if rustix::process::getpriority_process(thread).is_ok_and(|niceness| niceness < 0) {
+        let _ = rustix::process::setpriority_process(thread, 0);
+    }
+}
+
 pub(crate) fn wall_clock() -> UnixMillis {
     UnixMillis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }

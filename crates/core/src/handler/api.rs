@@ -3,10 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use crate::{
-    Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Milestone, Name, Names, Refusal, Sequence, SessionId,
+    Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Milestone, Name, Names, Refusal, Sequence, SessionId,
     Status, TransactionSpec,
     state::{Delivery, Dismissal, Dispatch, Inventory, OpenShard, OpenWorker, Order, ShardReport, WorkerReport},
 };
+
+/// A small request can have a large answer, so one of this size is given only if there is room for it.
+pub const LARGE_ANSWER_BYTES: usize = 768;
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -144,6 +147,14 @@ pub enum Reply {
         has_more: bool,
     },
     Assignments(Assignments),
+}
+
+impl Reply {
+    /// Takes the place of a large answer that there is no room for.
+    pub fn withheld() -> Self {
+        let detail = "too many large answers are waiting to be read; try again with the same key";
+        Self::Refused(Refusal::new(Code::OutcomeUnknown, detail))
+    }
 }
 
 #[derive(Clone, Debug, Default)]

@@ -11,13 +11,15 @@ use super::{
     admission::{self, overloaded},
 };
 use crate::{
-    ClientKeyedMap, Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, LookUp, Milestone, Record, Refusal,
+    ClientKeyedMap, Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, Kind, LookUp, Milestone, Record, Refusal,
     Status, Ticket,
     state::{KeyCheck, Outgoing, State, Verdict},
 };
 
 /// Calls are refused while this much beyond the window is unsaved, which only a gateway that ignores its window causes.
 const OVERDRAFT_BYTES: usize = 32 << 20;
+/// How large the calls that only wait may be together. Their gateways keep them, to send again, in twice this room.
+const WATCHING_BYTES: usize = 128 << 20;
 /// What a call is taken to cost besides its payloads.
 const OVERHEAD_BYTES: usize = 256;
 
@@ -42,6 +44,9 @@ enum Wait {
 struct Pending {
     from: Address,
     call: Call,
+    /// That of the body, if it is a submission. The body itself is dropped once it is saved.
+    fingerprint: Option<Fingerprint>,
+    bytes: usize,
     stage: Stage,
     /// This call put the key on record.
     took_effect: bool,
@@ -51,9 +56,11 @@ struct Pending {
 #[derive(Default)]
 pub(super) struct Calls {
     pending: HashMap<Ticket, Pending>,
-    /// The calls that are watching, by their keys and by when their waits run out.
+    /// The calls that are watching: by their keys, by when their waits run out, and by age.
     watchers: ClientKeyedMap<KeyId, BTreeSet<Ticket>>,
     deadlines: BTreeSet<(Duration, Ticket)>,
+    oldest_watchers: BTreeSet<Ticket>,
+    watching_bytes: usize,
     last_ticket: Ticket,
     unsent_look_ups: Vec<LookUp>,
     unanswered_look_ups: usize,
@@ -85,15 +92,23 @@ impl Calls {
     }
 
     fn watch(&mut self, ticket: Ticket) {
-        let id = self.set_stage(ticket, Stage::Watching).id;
-        self.watchers.entry(id).or_default().insert(ticket);
-        self.deadlines.insert((self.pending[&ticket].answer_by, ticket));
+        let pending = self.pending.get_mut(&ticket).expect("the call is pending");
+        pending.stage = Stage::Watching;
+        if pending.fingerprint.is_some() {
+            pending.call.action = Action::Read;
+        }
+        self.watchers.entry(pending.call.id).or_default().insert(ticket);
+        self.deadlines.insert((pending.answer_by, ticket));
+        self.oldest_watchers.insert(ticket);
+        self.watching_bytes += pending.bytes;
     }
 
     fn remove(&mut self, ticket: Ticket) -> Pending {
         let pending = self.pending.remove(&ticket).expect("the call is pending");
         if pending.stage == Stage::Watching {
             self.deadlines.remove(&(pending.answer_by, ticket));
+            self.oldest_watchers.remove(&ticket);
+            self.watching_bytes -= pending.bytes;
             let watchers = self.watchers.get_mut(&pending.call.id).expect("a watching call is listed");
             watchers.remove(&ticket);
             if watchers.is_empty() {
@@ -122,7 +137,8 @@ fn payload_bytes(action: &Action) -> usize {
 impl Handler {
     pub(super) fn take_call(&mut self, from: Address, call: Call, state: &State) {
         let is_overdrawn = self.links.unsaved_bytes() > self.settings.window_bytes + OVERDRAFT_BYTES;
-        if self.calls.len() >= self.settings.max_calls || is_overdrawn {
+        let kept_from_reads = if matches!(call.action, Action::Read) { self.settings.max_calls / 8 } else { 0 };
+        if self.calls.len() + kept_from_reads >= self.settings.max_calls || is_overdrawn {
             return self.links.send(from, Reply::Refused(overloaded("this replica has too many requests in hand")));
         }
         // A gateway never uses an id twice. If a faulty one does, the earlier call could never be released.
@@ -130,9 +146,11 @@ impl Handler {
 
         let ticket = self.calls.last_ticket.next();
         self.calls.last_ticket = ticket;
-        self.links.add_call(from, ticket, OVERHEAD_BYTES + payload_bytes(&call.action));
+        let (fingerprint, bytes) = (call.action.fingerprint(), OVERHEAD_BYTES + payload_bytes(&call.action));
+        self.links.add_call(from, ticket, bytes);
         let answer_by = self.now.saturating_add(call.wait);
-        self.calls.pending.insert(ticket, Pending { from, call, stage: Stage::InLog, took_effect: false, answer_by });
+        let pending = Pending { from, call, fingerprint, bytes, stage: Stage::InLog, took_effect: false, answer_by };
+        self.calls.pending.insert(ticket, pending);
         self.start(ticket, state);
     }
 
@@ -177,7 +195,7 @@ impl Handler {
         // A job that was submitted after a cancellation may have finished by now, and its end is no answer to that.
         let is_too_late = |record: &Record| matches!(*stage, Stage::Fetching(at) if record.finished_at > at);
         if let Some(record) = record.filter(|record| !record.has_expired(state.horizon()) && !is_too_late(record)) {
-            return self.answer_with(ticket, Wait::Over, record.fingerprint, record.status);
+            return self.answer_with(ticket, Wait::Over, record.fingerprint, record.status.bytes(), || record.status);
         }
         let Stage::Checking(through) = *stage else {
             let refusal = if state.is_beyond_recall(call.id) {
@@ -218,8 +236,27 @@ impl Handler {
             {
                 self.answer_from_state(ticket, Wait::Over, state);
             }
-            Some(_) => self.calls.watch(ticket),
+            Some(_) => {
+                self.calls.watch(ticket);
+                self.limit_waits(state);
+            }
             None => self.fetch_record(ticket, state),
+        }
+    }
+
+    /// Keeps room for other work by ending the oldest waits, so that short ones are seen through whatever else waits.
+    fn limit_waits(&mut self, state: &State) {
+        let most = self.settings.max_calls - self.settings.max_calls / 4;
+        while self.calls.oldest_watchers.len() > most || self.calls.watching_bytes > WATCHING_BYTES {
+            let ticket = *self.calls.oldest_watchers.first().expect("there are too many");
+            if let Pending { call: Call { action: Action::Read, .. }, fingerprint: None, .. } =
+                self.calls.pending[&ticket]
+            {
+                // Given the state so far, its caller would ask again at once.
+                self.answer(ticket, Reply::Refused(overloaded("this replica has too many calls that are waiting")));
+            } else {
+                self.answer_from_state(ticket, Wait::Over, state);
+            }
         }
     }
 
@@ -238,8 +275,11 @@ impl Handler {
     }
 
     pub(super) fn note_finished(&mut self, id: KeyId, record: &Record) {
-        for ticket in Vec::from_iter(self.calls.watching(id)) {
-            self.answer_with(ticket, Wait::Over, record.fingerprint, record.status.clone());
+        let watching = Vec::from_iter(self.calls.watching(id));
+        // The copies of a job's status share what is large in it.
+        let copied = if id.kind() == Kind::Transaction && !watching.is_empty() { record.status.bytes() } else { 0 };
+        for ticket in watching {
+            self.answer_with(ticket, Wait::Over, record.fingerprint, copied, || record.status.clone());
         }
     }
 
@@ -276,17 +316,27 @@ impl Handler {
                           yet, and the job succeeds if that commits; cancel again to learn which";
             return self.answer(ticket, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
         }
-        let (open, status) = state.open(id).zip(state.status(id)).expect("a watched key is open");
-        self.answer_with(ticket, wait, open.fingerprint, status);
+        let on_record = state.open(id).expect("a watched key is open").fingerprint;
+        let copied = state.transaction_status_bytes(id).unwrap_or(0);
+        self.answer_with(ticket, wait, on_record, copied, || state.status(id).expect("a watched key is open"));
     }
 
-    fn answer_with(&mut self, ticket: Ticket, wait: Wait, on_record: Fingerprint, status: Status) {
-        let Pending { from, call, took_effect, .. } = self.remove_call(ticket);
-        let reply = match call.action.fingerprint() {
+    /// Builds the status only if there is room for the `copied` bytes that it takes.
+    fn answer_with(
+        &mut self,
+        ticket: Ticket,
+        wait: Wait,
+        on_record: Fingerprint,
+        copied: usize,
+        status: impl FnOnce() -> Status,
+    ) {
+        let Pending { from, call, fingerprint, took_effect, .. } = self.remove_call(ticket);
+        let reply = match fingerprint {
             Some(own) if own != on_record => Reply::Refused(Refusal::key_reused("key", &call.key)),
+            _ if !self.links.make_room(from.stream, copied) => Reply::withheld(),
             own => Reply::Status {
                 key: call.key,
-                status,
+                status: status(),
                 duplicate: own.is_some() && !took_effect,
                 is_interrupted: wait == Wait::Interrupted,
             },

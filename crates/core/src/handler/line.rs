@@ -12,7 +12,9 @@ use crate::{
 
 /// A participant is sent this much, and one item more at most, before its gateway must ask for more.
 pub(super) const PAGE_BYTES: usize = 256 << 10;
+/// What an item is taken to cost besides its payload: to build and to hold, and on the wire.
 const ITEM_OVERHEAD_BYTES: usize = 300;
+const ITEM_WIRE_BYTES: usize = 64;
 
 pub(super) struct Line {
     pub(super) address: Address,
@@ -50,7 +52,7 @@ struct Floors {
 #[derive(Default)]
 pub(super) struct Load {
     items: usize,
-    pub(super) payload_bytes: usize,
+    payload_bytes: usize,
 }
 
 impl Load {
@@ -61,6 +63,10 @@ impl Load {
 
     pub(super) fn bytes(&self) -> usize {
         self.items * ITEM_OVERHEAD_BYTES + self.payload_bytes
+    }
+
+    pub(super) fn wire_bytes(&self) -> usize {
+        self.items * ITEM_WIRE_BYTES + self.payload_bytes
     }
 }
 

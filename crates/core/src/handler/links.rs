@@ -9,14 +9,16 @@ use std::{
     time::Duration,
 };
 
-use super::{Address, Directory, Frame, GatewayId, GatewayReport, LinkStatus, Reply};
+use super::{Address, Directory, Frame, GatewayId, GatewayReport, LARGE_ANSWER_BYTES, LinkStatus, Reply};
 use crate::{
     Index, Output, Refusal, StreamId, Ticket,
-    tuning::{FRAME_SPACING, HOLD, PAYLOAD_BYTES_PER_PING, SLOW_MARGIN},
+    tuning::{FRAME_SPACING, HOLD, LONGEST_FRAME_SPACING, SLOW_MARGIN, WORK_BYTES_PER_PING},
 };
 
 /// Every gateway may have this much on its way, so that busy ones cannot shut a quiet one out.
 const LEAST_WINDOW_BYTES: usize = 64 << 10;
+/// How much may have been copied for large answers that await their frames.
+const COPIED_BYTES: usize = 64 << 20;
 
 /// A gateway that has a link to this replica.
 #[derive(Clone, Debug)]
@@ -43,12 +45,14 @@ struct Gateway {
 struct Link {
     gateway: Option<Gateway>,
     replies: Vec<(u64, Reply)>,
+    /// For the large answers among those.
+    copied_bytes: usize,
     calls: BTreeMap<u64, Ticket>,
     /// The size of each call that is neither saved nor answered, by its id.
     unsaved: BTreeMap<u64, usize>,
     participants: BTreeSet<u64>,
     /// Of what its participants have been sent since its last ping.
-    payload_bytes: usize,
+    work_bytes: usize,
 }
 
 /// What every link is told of the replica.
@@ -66,6 +70,7 @@ pub(super) struct Links {
     /// Those that have something to be sent.
     due: BTreeSet<StreamId>,
     unsaved_bytes: usize,
+    copied_bytes: usize,
     announced: Availability,
     directory: Arc<Directory>,
     pub(super) network_delay: Option<Duration>,
@@ -97,7 +102,7 @@ impl Links {
     }
 
     pub(super) fn remove(&mut self, stream: StreamId) {
-        self.open.remove(&stream);
+        self.copied_bytes -= self.open.remove(&stream).map_or(0, |link| link.copied_bytes);
         self.due.remove(&stream);
     }
 
@@ -115,8 +120,8 @@ impl Links {
     }
 
     pub(super) fn take_ping(&mut self, from: Address, report: GatewayReport, now: Duration) {
-        if let Some(Link { gateway: Some(gateway), payload_bytes, .. }) = self.open.get_mut(&from.stream) {
-            *payload_bytes = 0;
+        if let Some(Link { gateway: Some(gateway), work_bytes, .. }) = self.open.get_mut(&from.stream) {
+            *work_bytes = 0;
             gateway.ping = from.id;
             gateway.heard_at = now;
             gateway.linked.report = report;
@@ -131,13 +136,26 @@ impl Links {
         }
     }
 
-    /// Whether its participants may be sent more work now.
-    pub(super) fn takes_work(&self, stream: StreamId) -> bool {
-        self.open.get(&stream).is_none_or(|link| link.payload_bytes < PAYLOAD_BYTES_PER_PING)
+    /// Whether an answer that takes a copy of so many bytes may be built. A link may have as much as is still free,
+    /// and always one.
+    pub(super) fn make_room(&mut self, stream: StreamId, bytes: usize) -> bool {
+        if bytes < LARGE_ANSWER_BYTES {
+            return true;
+        }
+        let free = COPIED_BYTES.saturating_sub(self.copied_bytes);
+        let Some(link) = self.open.get_mut(&stream).filter(|link| link.copied_bytes <= free) else { return false };
+        link.copied_bytes += bytes;
+        self.copied_bytes += bytes;
+        true
     }
 
-    pub(super) fn note_work(&mut self, stream: StreamId, payload_bytes: usize) {
-        self.open.get_mut(&stream).expect("a participant is on an open stream").payload_bytes += payload_bytes;
+    /// Whether its participants may be sent more work now.
+    pub(super) fn takes_work(&self, stream: StreamId) -> bool {
+        self.open.get(&stream).is_none_or(|link| link.work_bytes < WORK_BYTES_PER_PING)
+    }
+
+    pub(super) fn note_work(&mut self, stream: StreamId, work_bytes: usize) {
+        self.open.get_mut(&stream).expect("a participant is on an open stream").work_bytes += work_bytes;
     }
 
     pub(super) fn call_at(&self, address: Address) -> Option<Ticket> {
@@ -263,16 +281,17 @@ impl Links {
 
         for stream in mem::take(&mut self.due) {
             let link = self.open.get_mut(&stream).expect("only an open stream is due");
+            if link.gateway.as_ref().is_some_and(|gateway| now < gateway.next_frame_at) {
+                self.due.insert(stream);
+                continue;
+            }
+            self.copied_bytes -= mem::take(&mut link.copied_bytes);
             let Some(gateway) = &mut link.gateway else {
                 out(Output::Reply(stream, Frame { items: mem::take(&mut link.replies), ..Frame::default() }));
                 continue;
             };
-            if now < gateway.next_frame_at {
-                self.due.insert(stream);
-                continue;
-            }
             if gateway.is_busy_here() {
-                gateway.next_frame_at = now + FRAME_SPACING * busy_gateways as u32;
+                gateway.next_frame_at = now + (FRAME_SPACING * busy_gateways as u32).min(LONGEST_FRAME_SPACING);
             }
 
             let Availability { unavailable, is_leaving, leads, follows } = self.announced.clone();

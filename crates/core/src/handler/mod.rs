@@ -25,6 +25,8 @@ use crate::{
 
 /// How often the leader is told which workers have been heard from.
 const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
+/// Every gateway is sent the addresses of all, so each one lengthens the time between two lists by this much.
+const RELIST_SPACING: Duration = Duration::from_millis(2);
 /// With this much on its way to the log, the replica stops serving, since reports cannot be refused one by one.
 const OUTBOX_BYTES: usize = 128 << 20;
 
@@ -74,6 +76,7 @@ pub(crate) struct Handler {
     orders: Vec<Address>,
     outbox: outbox::Outbox,
     report_alive_at: Duration,
+    relist_at: Duration,
 }
 
 pub(crate) fn stopping() -> Refusal {
@@ -92,6 +95,7 @@ impl Handler {
             orders: Vec::new(),
             outbox: outbox::Outbox::new(boot),
             report_alive_at: Duration::ZERO,
+            relist_at: Duration::ZERO,
         }
     }
 
@@ -204,7 +208,8 @@ impl Handler {
         let told = self.links.directory();
         let has_same_addresses =
             (&told.replicas, &told.gateways, &told.underused) == (&replicas, &gateways, &underused);
-        if !has_same_addresses || told.revoked.len() != state.revoked().len() {
+        if (!has_same_addresses && self.now >= self.relist_at) || told.revoked.len() != state.revoked().len() {
+            self.relist_at = self.now + RELIST_SPACING * gateways.len() as u32;
             let revoked = state.revoked().iter().cloned().collect();
             self.links.set_directory(Directory { replicas, gateways, underused, revoked });
         }

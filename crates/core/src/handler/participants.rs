@@ -301,7 +301,7 @@ impl Handler {
             if !line.awaits_more() {
                 let address = line.address;
                 let load = line.send_work(state, |message| self.links.send(address, message));
-                self.links.note_work(address.stream, load.payload_bytes);
+                self.links.note_work(address.stream, load.wire_bytes());
                 bytes += load.bytes();
             }
             participants.messages_since_sweep += 1;

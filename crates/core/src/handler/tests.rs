@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::{
-    Epoch, Found, JobSpec, KeyId, Keyed, Kind, LogTime, LookUp, Milestone, Position, Record, Retries, SessionId,
-    UnixMillis,
+    Epoch, Found, JobSpec, KeyId, Keyed, Kind, LogTime, LookUp, Milestone, PartSpec, Position, Record, Retries,
+    SessionId, TransactionSpec, UnixMillis,
     consensus::Entry,
     state::{Batch, Claim, Intent, OpenWorker, Parcel},
 };
@@ -20,6 +20,19 @@ struct Fixture {
     replies: Vec<(u64, Reply)>,
     records: Vec<(KeyId, Record)>,
     last_id: u64,
+}
+
+fn job(key: &str, payload_bytes: usize) -> Keyed<JobSpec> {
+    let spec = JobSpec {
+        queue: "q".into(),
+        payload: vec![0; payload_bytes].into(),
+        priority: 0,
+        delay: Duration::ZERO,
+        timeout: None,
+        retries: Retries::AtMostOnce,
+        retry_of: None,
+    };
+    Keyed::new(Kind::Job, key.into(), spec)
 }
 
 impl Fixture {
@@ -86,16 +99,11 @@ impl Fixture {
     }
 
     fn enqueue(&mut self, key: &str, payload_bytes: usize, until: Milestone) -> u64 {
-        let spec = JobSpec {
-            queue: "q".into(),
-            payload: vec![0; payload_bytes].into(),
-            priority: 0,
-            delay: Duration::ZERO,
-            timeout: None,
-            retries: Retries::AtMostOnce,
-            retry_of: None,
-        };
-        self.call(Kind::Job, key, Action::Enqueue(Box::new(Keyed::new(Kind::Job, key.into(), spec))), until)
+        self.call(Kind::Job, key, Action::Enqueue(Box::new(job(key, payload_bytes))), until)
+    }
+
+    fn answer_to(&self, call: u64) -> Option<&Reply> {
+        self.replies.iter().find(|(id, _)| *id == call).map(|(_, reply)| reply)
     }
 
     fn claim_worker(&mut self) {
@@ -237,4 +245,82 @@ fn a_dispatch_that_ends_before_it_is_sent_leaves_no_gap_unexplained() {
     };
     assert_eq!((&ended.revoked[..], *position, &running[..]), (&[Sequence(1)][..], Sequence(3), &[Sequence(3)][..]));
     assert_eq!(fixture.dispatched(), [3]);
+}
+
+#[test]
+fn the_answers_to_many_reads_of_one_large_transaction_are_not_all_built() {
+    const READS: usize = 10_000;
+    const KEY_BYTES: usize = 255;
+    let mut fixture = Fixture::new(Settings::default());
+    let jobs = Vec::from_iter((0..64).map(|n| job(&format!("{n:x<KEY_BYTES$}"), 0)));
+    let parts = [PartSpec { shard: "s".into(), payload: Default::default() }].into_iter().collect();
+    let spec = TransactionSpec { parts, jobs, completes: None, vote_timeout: Duration::from_secs(1) };
+    let claim = Claim { name: "s".into(), incarnation: 1, serial: 1, intent: Intent::StartIfFree };
+    fixture
+        .send(1, Request::OpenShard(crate::state::OpenShard { claim, position: Sequence(0), accept_data_loss: false }));
+    fixture.settle();
+    let begin = Action::Begin(Box::new(Keyed::new(Kind::Transaction, "t".into(), spec)));
+    fixture.call(Kind::Transaction, "t", begin, Milestone::Saved);
+    (0..READS).for_each(|_| _ = fixture.call(Kind::Transaction, "t", Action::Read, Milestone::Finished));
+    fixture.settle();
+    fixture.replies.clear();
+
+    fixture.handler.set_time(Duration::from_secs(3600));
+    fixture.flush();
+    let built = fixture.replies.iter().filter(|(_, reply)| matches!(reply, Reply::Status { .. })).count();
+    assert_eq!(fixture.replies.len(), READS);
+    assert!((1..(64 << 20) / (64 * KEY_BYTES)).contains(&built), "{built} were built");
+
+    let retry = fixture.call(Kind::Transaction, "t", Action::Read, Milestone::Saved);
+    fixture.settle();
+    assert!(matches!(fixture.answer_to(retry), Some(Reply::Status { .. })));
+}
+
+#[test]
+fn calls_that_only_wait_leave_room_for_other_work_and_the_oldest_make_way() {
+    let mut fixture = Fixture::new(Settings { max_calls: 16, ..Settings::default() });
+    let submission = fixture.enqueue("unserved", 0, Milestone::Finished);
+    let reads = Vec::from_iter((0..20).map(|_| {
+        fixture.settle();
+        fixture.call(Kind::Job, "unserved", Action::Read, Milestone::Finished)
+    }));
+    fixture.settle();
+    assert!(matches!(fixture.answer_to(submission), Some(Reply::Status { duplicate: false, .. })));
+    assert!(matches!(fixture.answer_to(reads[0]), Some(Reply::Refused(why)) if why.code == Code::Overloaded));
+    assert!(fixture.answer_to(reads[19]).is_none());
+
+    // Nor can reads that are on their way take the last places.
+    (0..20).for_each(|_| _ = fixture.call(Kind::Job, "unserved", Action::Read, Milestone::Saved));
+    let write = fixture.enqueue("other", 0, Milestone::Saved);
+    let cancellation = fixture.call(Kind::Job, "unserved", Action::Cancel, Milestone::Finished);
+    fixture.settle();
+    for call in [write, cancellation, reads[19]] {
+        assert!(matches!(fixture.answer_to(call), Some(Reply::Status { .. })), "{:?}", fixture.answer_to(call));
+    }
+}
+
+#[test]
+fn submissions_that_only_wait_do_not_fill_their_gateway() {
+    let mut fixture = Fixture::new(Settings::default());
+    let job = Box::new(job("unserved", 1 << 20));
+    for _ in 0..200 {
+        fixture.call(Kind::Job, "unserved", Action::Enqueue(job.clone()), Milestone::Finished);
+        fixture.settle();
+    }
+    assert_eq!(fixture.handler.calls(), 127);
+}
+
+#[test]
+fn a_gateway_is_answered_soon_however_many_say_that_they_are_busy() {
+    let mut fixture = Fixture::new(Settings::default());
+    let ping = || (1, Request::Ping(GatewayReport { is_home: true, streams: 1, ..GatewayReport::default() }));
+    for n in 2..258 {
+        let id = GatewayId { name: n.to_string().into(), address: "g:1".into(), is_embedded: false };
+        fixture.handler.take_requests(StreamId(n), vec![(0, Request::Hello(id)), ping()], &fixture.state);
+    }
+    fixture.flush();
+    fixture.handler.take_requests(StreamId(2), vec![ping()], &fixture.state);
+    fixture.handler.set_time(Duration::from_millis(20));
+    fixture.flush();
+    assert!(!fixture.handler.holds_frames());
 }

@@ -459,6 +459,12 @@ impl State {
         Some(self.describe(self.transactions.rows[slot].clone()))
     }
 
+    /// What the status of an open transaction would hold, found without building it.
+    pub(crate) fn transaction_status_bytes(&self, id: KeyId) -> Option<usize> {
+        let Transaction { parts, job_keys, .. } = &self.transactions.rows[*self.transactions.by_key.get(&id)?];
+        Some(TransactionStatus::bytes_of(parts.iter().map(|part| (self.shards.name(part.shard), &part.vote)), job_keys))
+    }
+
     fn describe(&self, transaction: Transaction) -> TransactionStatus {
         TransactionStatus {
             decision: transaction.decision(),

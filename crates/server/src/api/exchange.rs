@@ -7,7 +7,7 @@ use std::{
 };
 
 use gavel_gateway::{StreamId, TICK};
-use gavel_proto::{Code, EncodedRequest, Problem, Replies};
+use gavel_proto::{Code, EncodedRequest, Problem, Replies, RequestKind};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
@@ -26,7 +26,7 @@ pub(super) fn open(gateway: GatewayHandle, caller: Caller, requests: Streaming<F
             biased;
             why = caller.lapse() => why,
             // Without an error, the sender has no more to say, but may be waiting for answers.
-            Err(status) = read(&gateway, id, requests) => garbled(status),
+            Err(status) = read(&gateway, id, &caller, requests) => garbled(status),
         };
         gateway.with(|gateway| gateway.end_stream(id, why));
     });
@@ -42,7 +42,12 @@ pub(super) fn garbled(status: Status) -> Problem {
     }
 }
 
-async fn read(gateway: &GatewayHandle, stream: StreamId, mut requests: Streaming<Frame>) -> Result<(), Status> {
+async fn read(
+    gateway: &GatewayHandle,
+    stream: StreamId,
+    caller: &Caller,
+    mut requests: Streaming<Frame>,
+) -> Result<(), Status> {
     while let Some(mut frame) = requests.message().await? {
         if frame.items() == 0 {
             gateway.with(|gateway| gateway.take_ping(stream));
@@ -50,7 +55,16 @@ async fn read(gateway: &GatewayHandle, stream: StreamId, mut requests: Streaming
         while frame.items() > 0 {
             let requests = frame.take_batch()?.read_items(EncodedRequest::read)?;
             let is_backlogged = gateway.with(|gateway| {
-                requests.into_iter().for_each(|request| gateway.take_request(stream, request));
+                for request in requests {
+                    // The replica checks this too, but by then the gateway has given the participant a place.
+                    if request.kind == RequestKind::ParticipantMessage
+                        && let Err(why) = caller.check_participant()
+                    {
+                        gateway.reject(stream, request.id, why);
+                    } else {
+                        gateway.take_request(stream, request);
+                    }
+                }
                 gateway.is_backlogged(stream)
             });
             if is_backlogged {

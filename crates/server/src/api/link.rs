@@ -8,16 +8,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use gavel_core::handler::{GatewayId, Request};
 use gavel_proto::{
-    self as proto, Code, EncodedRequest, LinkReplies, LinkReply, LinkRequest, Problem, RequestKind, limits,
-    link_request::Body, reply,
+    self as proto, Code, EncodedRequest, LinkReplies, LinkReply, LinkRequest, Problem, RequestKind, link_request::Body,
+    reply,
 };
 use prost::Message;
 use tokio::{
-    sync::mpsc,
+    sync::{OwnedSemaphorePermit, mpsc},
     time::{MissedTickBehavior, interval},
 };
 use tokio_stream::StreamExt;
@@ -28,19 +27,20 @@ use super::{
     access::{Caller, Policy},
     decode::{self, Frame},
     exchange::garbled,
+    link_places::{OWN_PARTICIPANTS, Presence},
     service::Service,
     stopwatches::Stopwatches,
 };
 use crate::{
     gateway::GatewayHandle,
-    handle::{Replies, Stream},
+    handle::Stream,
     meters::METERS,
+    unread::{Replies, Unread},
     wire,
 };
 
 /// How many batches of answers to bad requests may be unread before the link's further requests wait.
 const UNREAD_REJECTIONS: usize = 16;
-const MOST_PARTICIPANTS: usize = 1 << 18;
 /// How often participants whose tokens have lapsed are looked for. Their own messages are refused at once.
 const CHECK_TOKENS_EVERY: Duration = Duration::from_millis(250);
 
@@ -54,13 +54,22 @@ struct Reader {
     gateway: Option<Caller>,
     is_greeted: bool,
     last_call: u64,
+    last_participant: u64,
     stream: Stream,
+    /// After the stream, so that the core hears of this link's end before that of the next in its place begins.
+    place: Option<OwnedSemaphorePermit>,
+    presence: Arc<Presence>,
     rejections: Rejections,
     stopwatches: Arc<Stopwatches>,
     /// Whose token the link gave last.
     caller: Result<Caller, Problem>,
-    /// Whose token came with the first message of each participant.
-    participants: HashMap<u64, Result<Caller, Problem>>,
+    participants: HashMap<u64, Participant>,
+}
+
+struct Participant {
+    /// Whose token came with its first message.
+    caller: Caller,
+    _shared_place: Option<OwnedSemaphorePermit>,
 }
 
 /// What to pass to the core of one batch, and what to answer at once.
@@ -86,25 +95,37 @@ fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (R
         gateway,
         is_greeted: false,
         last_call: 0,
+        last_participant: 0,
         stream,
+        place: None,
+        presence: Presence::new(),
         rejections,
         stopwatches: stopwatches.clone(),
         participants: HashMap::default(),
     };
-    (reader, Frames { service, stopwatches, replies, rejected, ready: Replies::default(), reader: None })
+    (reader, Frames { service, stopwatches, replies, rejected, reader: None })
 }
 
 /// Serves a gateway in another process.
 pub(super) fn open(service: Arc<Service>, policy: Policy, gateway: Caller, requests: Streaming<Frame>) -> Frames {
     let (mut reader, mut frames) = connect(service, policy, Some(gateway.clone()));
+    let (presence, rejections) = (reader.presence.clone(), reader.rejections.clone());
     let task = tokio::spawn(async move {
         let outcome = tokio::select! {
             biased;
             why = gateway.lapse() => Err(why.into()),
+            () = presence.must_leave.notified() => {
+                let detail = "a newer link has taken this one's place; give each gateway a name of its own";
+                Err(Problem::new(Code::Overloaded, detail).into())
+            }
             outcome = reader.read_remote(requests) => outcome.map_err(|status| garbled(status).into()),
         };
-        if let Err(status) = outcome {
-            let _ = reader.rejections.send(Err(status)).await;
+        drop(presence);
+        // The reason goes before the end of the replies, but a gateway that reads nothing must not keep what it holds.
+        let unsent = outcome.err().and_then(|status| rejections.try_send(Err(status)).err());
+        drop(reader);
+        if let Some(unsent) = unsent {
+            let _ = rejections.send(unsent.into_inner()).await;
         }
     });
     frames.reader = Some(AbortOnDropHandle::new(task));
@@ -154,6 +175,7 @@ impl Reader {
     }
 
     async fn take_encoded(&mut self, mut frame: Frame) -> Result<(), Status> {
+        self.presence.note_heard();
         while frame.items() > 0 {
             let batch = frame.take_batch()?;
             let bytes = batch.bytes();
@@ -173,6 +195,10 @@ impl Reader {
                 Ok(mut request) => {
                     if let Request::Call(call) = &mut request {
                         call.wait = call.wait.saturating_sub(Duration::from_millis(waited_ms.into()));
+                    }
+                    if let (Request::Hello(hello), Some(gateway)) = (&request, &self.gateway) {
+                        self.place =
+                            Some(self.service.links.take(hello.name.clone(), gateway.token(), &self.presence).await);
                     }
                     batch.accepted.push((id, request));
                 }
@@ -204,7 +230,18 @@ impl Reader {
                 Ok(Request::Release)
             }
             Some(Body::Request(request)) => {
-                let checked = self.check_relayed(id, request);
+                // Before the rest is decoded, so that a participant's token is noted even if its first message is bad.
+                let outline = EncodedRequest::read(request.clone());
+                let is_participants = outline.is_ok_and(|outline| outline.kind == RequestKind::ParticipantMessage);
+                let caller = if is_participants {
+                    self.participant(id)?
+                } else {
+                    self.caller.as_ref().cloned().map_err(Problem::clone)
+                };
+                let checked = caller.and_then(|caller| {
+                    caller.why_lapsed().map_or(Ok(()), Err)?;
+                    caller.request(decode::relayed(request)?, &self.service.sender.cluster)
+                });
                 // Refusing only this call would read as a refusal of the earlier one, which may yet take effect.
                 if matches!(checked, Ok(Request::Call(_))) && id <= std::mem::replace(&mut self.last_call, id) {
                     let detail = format!("a call has id {id}, and each call's must be higher than the last one's");
@@ -216,31 +253,35 @@ impl Reader {
         })
     }
 
-    fn check_relayed(&mut self, id: u64, request: Bytes) -> Result<Request, Problem> {
-        // Before the rest is decoded, so that a participant's token is noted even if its first message is bad.
-        let outline = EncodedRequest::read(request.clone());
-        let is_participants = outline.is_ok_and(|outline| outline.kind == RequestKind::ParticipantMessage);
-        if is_participants && !self.participants.contains_key(&id) {
-            if self.participants.len() >= MOST_PARTICIPANTS {
-                return Err(Problem::new(Code::TooLarge, "this link has too many participants; add gateways"));
-            }
-            self.participants.insert(id, self.caller.clone());
+    /// Whose token a participant's message is judged by. The outer error ends the link.
+    fn participant(&mut self, id: u64) -> Result<Result<Caller, Problem>, Problem> {
+        if let Some(known) = self.participants.get(&id) {
+            return Ok(Ok(known.caller.clone()));
         }
-        let caller = if is_participants { &self.participants[&id] } else { &self.caller };
-        let caller = caller.as_ref().map_err(Problem::clone)?;
-        caller.why_lapsed().map_or(Ok(()), Err)?;
-        caller.request(decode::relayed(request)?, &self.service.sender.cluster)
+        // An id is never given to another token, since a claim that was made under it may yet be granted.
+        if id <= self.last_participant {
+            let detail = "this participant's token was refused, or it has been released; connect again";
+            return Ok(Err(Problem::new(Code::Unauthenticated, detail)));
+        }
+        self.last_participant = id;
+        let caller = self.caller.clone().and_then(|caller| caller.check_participant().map(|()| caller));
+        if let Ok(caller) = &caller {
+            let is_beyond_own = self.gateway.is_some() && self.participants.len() >= OWN_PARTICIPANTS;
+            let place = is_beyond_own.then(|| self.service.links.participants.clone().try_acquire_owned()).transpose();
+            let full = |_| Problem::new(Code::Overloaded, "this replica's links have too many participants");
+            self.participants.insert(id, Participant { caller: caller.clone(), _shared_place: place.map_err(full)? });
+        }
+        Ok(caller)
     }
 
     async fn release_lapsed(&mut self) -> Result<(), Status> {
         let mut batch = Batch::default();
-        for (&id, caller) in &mut self.participants {
-            if let Some(why) = caller.as_ref().ok().and_then(Caller::why_lapsed) {
-                *caller = Err(why.clone());
-                batch.accepted.push((id, Request::Release));
-                batch.refused.push((id, why));
-            }
-        }
+        self.participants.retain(|&id, participant| {
+            let Some(why) = participant.caller.why_lapsed() else { return true };
+            batch.accepted.push((id, Request::Release));
+            batch.refused.push((id, why));
+            false
+        });
         self.pass_on(batch, 0).await
     }
 
@@ -270,10 +311,8 @@ impl Reader {
 pub(super) struct Frames {
     service: Arc<Service>,
     stopwatches: Arc<Stopwatches>,
-    replies: mpsc::Receiver<Replies>,
+    replies: Arc<Unread>,
     rejected: mpsc::Receiver<Result<LinkReplies, Status>>,
-    /// Taken from the core, and left over from the last frame.
-    ready: Replies,
     reader: Option<AbortOnDropHandle<()>>,
 }
 
@@ -281,31 +320,19 @@ impl tokio_stream::Stream for Frames {
     type Item = Result<LinkReplies, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        // Or a long backlog would keep its thread from every other task.
+        std::task::ready!(tokio::task::coop::poll_proceed(cx)).made_progress();
         if let Poll::Ready(Some(rejection)) = self.rejected.poll_recv(cx) {
             return Poll::Ready(Some(rejection));
         }
-        if self.ready.items.is_empty() {
-            match std::task::ready!(self.replies.poll_recv(cx)) {
-                Some(replies) => self.ready = replies,
-                None => return Poll::Ready(Some(Err(closed()))),
-            }
-        }
-
-        let Self { service, ready, stopwatches, .. } = &mut *self;
-        let mut frame = service.sender.link_frame(ready.status.take(), ready.directory.take().as_deref());
-        let mut bytes = 0;
-        while bytes < limits::FRAME_TARGET_BYTES
-            && let Some((id, reply)) = ready.items.pop_front()
-        {
-            let item = service.sender.link_reply(id, reply);
-            bytes += item.encoded_len();
-            frame.items.push(item);
-        }
-        stopwatches.stop(frame.items.iter().filter_map(|item| item.reply.as_ref()));
-        if ready.items.is_empty() {
-            // An idle link must not keep its share of the allowance for large answers.
-            *ready = Replies::default();
-        }
+        let Some(Replies { items, status, directory }) = std::task::ready!(self.replies.poll(cx)) else {
+            // The reader gives its reason before it closes the stream.
+            return Poll::Ready(Some(self.rejected.try_recv().unwrap_or_else(|_| Err(closed()))));
+        };
+        let sender = &self.service.sender;
+        let mut frame = sender.link_frame(status, directory.as_deref());
+        frame.items.extend(items.into_iter().map(|(id, reply)| sender.link_reply(id, reply)));
+        self.stopwatches.stop(frame.items.iter().filter_map(|item| item.reply.as_ref()));
         Poll::Ready(Some(Ok(frame)))
     }
 }

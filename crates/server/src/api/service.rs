@@ -1,6 +1,6 @@
 //! What the API does, apart from how it is spoken.
 
-use std::sync::Arc;
+use std::{future::poll_fn, sync::Arc};
 
 use gavel_core::{
     Index, Input, JobState, KeyId, Record, Replica, Role, Status,
@@ -13,13 +13,15 @@ use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
 use tokio::sync::Semaphore;
 
-use super::{access::Caller, monitor::gateways};
+use super::{access::Caller, link_places::LinkPlaces, monitor::gateways};
 use crate::{group::Group, handle::Handle, wire};
 
 const DEFAULT_PAGE: u32 = 100;
 const LARGEST_PAGE: u32 = 1000;
 /// Each takes a thread.
 const DISK_READS_AT_ONCE: usize = 4;
+/// Each holds a job's payload, which its caller did not have to send.
+const RETRIES_AT_ONCE: usize = 64;
 
 pub(super) type Result<T> = std::result::Result<T, Problem>;
 
@@ -29,6 +31,8 @@ pub(super) struct Service {
     pub(super) keys: KeyStore,
     pub(super) backups: Arc<Semaphore>,
     disk_reads: Arc<Semaphore>,
+    retries: Semaphore,
+    pub(super) links: LinkPlaces,
     pub(super) group: Arc<Group>,
 }
 
@@ -45,14 +49,23 @@ impl Service {
     pub(super) fn new(core: Handle, keys: KeyStore, group: Arc<Group>) -> Self {
         let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.own.name.to_string() };
         let [backups, disk_reads] = [1, DISK_READS_AT_ONCE].map(|turns| Arc::new(Semaphore::new(turns)));
-        Self { core, sender, keys, backups, disk_reads, group }
+        Self {
+            core,
+            sender,
+            keys,
+            backups,
+            disk_reads,
+            retries: Semaphore::new(RETRIES_AT_ONCE),
+            links: LinkPlaces::default(),
+            group,
+        }
     }
 
     /// Puts one request to the handler, on a stream of its own.
     async fn ask(&self, request: Request, bytes: usize) -> Result<Reply> {
-        let (stream, mut replies) = self.core.open_stream();
+        let (stream, replies) = self.core.open_stream();
         stream.send(vec![(0, request)], stream.reserve(1, bytes).await);
-        match replies.recv().await.and_then(|mut replies| replies.items.pop_front()) {
+        match poll_fn(|cx| replies.poll(cx)).await.and_then(|mut replies| replies.items.pop_front()) {
             Some((_, Reply::Refused(why))) => Err(wire::problem(why)),
             Some((_, reply)) => Ok(reply),
             None => Err(Problem::new(Code::OutcomeUnknown, "this replica has stopped; try another with the same key")),
@@ -85,6 +98,7 @@ impl Service {
     }
 
     pub(super) async fn retry_job(&self, retry: proto::RetryJobRequest) -> Result<proto::Job> {
+        let _turn = self.retries.acquire().await.expect("it is never closed");
         let get = proto::GetJobRequest { key: retry.key, ..Default::default() };
         let Reply::Status { key, status: Status::Job(job), .. } =
             self.call(&Caller::UNRESTRICTED, Body::GetJob(get)).await?

@@ -17,17 +17,25 @@ pub(super) const ALONE: &str = "--secure --replicas 1 --shards 0 --workers 0";
 
 impl Cluster {
     pub(super) async fn tls(&self) -> TlsStream<TcpStream> {
+        self.try_tls().await.unwrap()
+    }
+
+    async fn try_tls(&self) -> std::io::Result<TlsStream<TcpStream>> {
         let identity = Identity::new(&Files::read(&self.authority().folder_of("replica-1")).unwrap(), "replica-1");
         let socket = TcpStream::connect(self.site.address(0)).await.unwrap();
         socket.set_nodelay(true).unwrap();
         let name = gavel_sdk::proto::TLS_NAME.try_into().unwrap();
-        TlsConnector::from(identity.unwrap().dialling).connect(name, socket).await.unwrap()
+        TlsConnector::from(identity.unwrap().dialling).connect(name, socket).await
     }
 
     pub(super) async fn http2(&self) -> SendRequest<Bytes> {
-        let (requests, connection) = h2::client::handshake(self.tls().await).await.unwrap();
+        self.try_http2().await.unwrap()
+    }
+
+    pub(super) async fn try_http2(&self) -> Option<SendRequest<Bytes>> {
+        let (requests, connection) = h2::client::handshake(self.try_tls().await.ok()?).await.ok()?;
         tokio::spawn(connection);
-        requests
+        Some(requests)
     }
 
     /// A number from the replica's `/proc/PID/status`.

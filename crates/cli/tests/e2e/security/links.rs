@@ -4,7 +4,9 @@ use gavel_sdk::{
     Bytes, JobSpec, JobWait,
     proto::{
         Claim, GetJobRequest, LinkHello, LinkReplies, LinkRequest, LinkRequests, OpenShard, Request, SubmitJobRequest,
-        link_request::Body, reply, request,
+        claim,
+        link_request::{Body, Release},
+        reply, request,
     },
 };
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
@@ -262,4 +264,69 @@ async fn a_link_that_is_never_read_is_closed_while_others_are_served() {
 
     assert_mentions(&link.end().await.detail, &["closed the link", "not being read"]);
     client.enqueue(job("afterwards")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_participants_id_cannot_be_taken_over_by_another_token() {
+    let cluster = Cluster::start(ALONE).await;
+    let mut link = Link::greeted(&cluster, "replica-1").await;
+    let [victim, other] = ["victim", "other"].map(|name| cluster.token(Role::Shard, name));
+    let claim = Claim { name: "other".into(), incarnation: 1, serial: 1, intent: Some(claim::Intent::Resume(999)) };
+    let hopeless = request::Body::OpenShard(OpenShard { claim: Some(claim), ..Default::default() });
+    link.send([
+        relayed(7, Some(&victim), claim_shard("victim")),
+        item(7, Body::Release(Release {})),
+        relayed(7, Some(&other), hopeless),
+    ]);
+    assert_problem(&link.next_refusal().await, Code::Unauthenticated, &["released"]);
+
+    // Once a later claim has been granted, the victim's has been too, and to nobody.
+    link.send([relayed(8, Some(&other), claim_shard("other"))]);
+    assert!(matches!(link.next().await, Ok(reply::Body::SessionOpened(opened)) if opened.session == 2));
+}
+
+#[tokio::test]
+async fn a_gateways_token_has_only_so_many_links_and_takes_none_from_another() {
+    let cluster = Cluster::start(ALONE).await;
+    let mut honest = Link::greeted(&cluster, "replica-1").await;
+    let client = cluster.token(Role::Client, "c");
+    assert_problem(&honest.refusal(relayed(2, Some(&client), read("j"))).await, Code::NotFound, &[]);
+
+    let thief = cluster.token(Role::Gateway, "thief-*");
+    let open = async |name: String| {
+        let mut link = Link::open(&cluster, "replica-1", &thief).await.unwrap();
+        link.send([item(1, Body::Hello(LinkHello { name, ..hello(&cluster) }))]);
+        assert_problem(&link.refusal(relayed(2, None, read("j"))).await, Code::Unauthenticated, &[]);
+        link
+    };
+    for (count, names) in [(5, 1), (256, 256)] {
+        let mut links = Vec::new();
+        for n in 0..count {
+            links.push(open(format!("thief-{count}-{}", n % names)).await);
+        }
+        assert_problem(&links.remove(0).end().await, Code::Overloaded, &["a newer link"]);
+    }
+    assert_problem(&honest.refusal(relayed(3, None, read("j"))).await, Code::NotFound, &[]);
+}
+
+#[tokio::test]
+async fn a_link_that_leaves_large_answers_unread_costs_others_none() {
+    const WAITERS: u64 = 4400;
+    static RESULT: [u8; 65_000] = [b'1'; 65_000];
+    let cluster = Cluster::start(ALONE).await;
+    let token = cluster.token(Role::Client, "c");
+    cluster.client().enqueue(job("awaited")).await.unwrap();
+    let mut paused = Link::greeted(&cluster, "replica-1").await;
+    let wait = GetJobRequest { key: "awaited".into(), wait: JobWait::Finished.into(), wait_ms: Some(u32::MAX.into()) };
+    for id in 0..WAITERS {
+        paused.send([relayed(2 + id, Some(&token), request::Body::GetJob(wait.clone()))]);
+    }
+    assert_problem(&paused.refusal(relayed(2 + WAITERS, None, read("absent"))).await, Code::NotFound, &[]);
+
+    let mut worker = ManualWorker::start(&cluster.connect_with(&cluster.token(Role::Worker, "*")), &["default"], 1);
+    worker.next().await.succeed(str::from_utf8(&RESULT).unwrap());
+    let finished = async || cluster.admin("replica-1").status().await.unwrap().open_jobs == 0;
+    until("the job has finished", finished).await;
+    let (status, _) = cluster.curl("GET", "/v1/jobs/awaited", Some(&token), "").await;
+    assert_eq!(status, 200);
 }

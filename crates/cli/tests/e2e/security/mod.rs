@@ -4,6 +4,7 @@ mod bounds;
 mod browsers;
 mod decoding;
 mod gateways;
+mod hoarding;
 mod hostile;
 mod lapsing;
 mod links;

@@ -1,6 +1,7 @@
 //! Stands before every call and route: finds out who is calling, and holds them to the `rules`.
 
 mod browsers;
+mod holdings;
 mod passes;
 mod prompt;
 mod rules;
@@ -24,7 +25,7 @@ use passes::{Pass, unauthenticated};
 use rules::Need;
 pub(super) use rules::{is_proxied_write, proxied_routes};
 
-pub(super) use visit::{Visit, Visitor};
+pub(super) use visit::{Room, Visit, Visitor};
 
 use super::{
     drain::drain,
@@ -96,6 +97,14 @@ impl Caller {
         Err(Problem::new(Code::Forbidden, detail))
     }
 
+    pub(super) fn check_participant(&self) -> Result<(), Problem> {
+        self.allow(Need::Participate)
+    }
+
+    fn is_admin(&self) -> bool {
+        self.0.as_ref().is_some_and(|pass| pass.claims.role == Role::Admin)
+    }
+
     fn allow(&self, need: Need) -> Result<(), Problem> {
         let Some(pass) = self.0.as_ref().filter(|pass| !need.roles().contains(&pass.claims.role)) else {
             return Ok(());
@@ -126,13 +135,27 @@ impl Caller {
     }
 }
 
-pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, next: Next) -> Response {
-    let (caller, visit) = (policy.identify(&request), request.extensions().get::<Visit>().expect("the gate adds it"));
-    match &caller {
-        Ok(caller) => visit.introduce(caller.clone()),
-        Err(_) if request.version() == Version::HTTP_2 => visit.count_call(),
-        Err(_) => {}
+pub(super) async fn guard(State(policy): State<Policy>, request: Request, next: Next) -> Response {
+    let visit = request.extensions().get::<Visit>().expect("the gate adds it");
+    let caller = policy.identify(&request).and_then(|caller| visit.introduce(&caller).map(|()| caller));
+    if caller.is_err() && request.version() == Version::HTTP_2 {
+        visit.count_call();
     }
+    // Strangers' calls are few, and counting them would let strangers have others' connections closed.
+    if visit.0.latest.borrow().is_none() {
+        return serve(caller, request, next).await;
+    }
+    let call = visit.0.account.open_call();
+    let (has_many_answers, is_grpc) = (rules::has_many_answers(request.uri().path()), is_grpc(request.headers()));
+    let response = serve(caller, request, next).await;
+    if has_many_answers {
+        call.answer_often(response)
+    } else {
+        call.answer_once(response).await.unwrap_or_else(|problem| refuse(problem, is_grpc))
+    }
+}
+
+async fn serve(caller: Result<Caller, Problem>, mut request: Request, next: Next) -> Response {
     let path = request.uri().path();
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
     let is_grpc = is_grpc(request.headers());
@@ -154,7 +177,7 @@ pub(super) async fn guard(State(policy): State<Policy>, mut request: Request, ne
                 why = caller.lapse() => Problem::new(Code::OutcomeUnknown, format!("the call was cut short: {}", why.detail)),
             }
         }
-        Err(problem) if need == Need::Nothing && problem.code() == Code::Unauthenticated => {
+        Err(problem) if need == Need::Nothing && matches!(problem.code(), Code::Unauthenticated | Code::Overloaded) => {
             // Nothing reads them, and a few compressed bytes can stand for hundreds.
             *request.headers_mut() = HeaderMap::new();
             return next.run(request).await;

@@ -18,6 +18,8 @@ pub(super) enum Need {
     View,
     /// Change the cluster, or copy all that it holds.
     Operate,
+    /// Be either of the next two.
+    Participate,
     BeShard,
     /// This includes completing an attempt with a transaction.
     BeWorker,
@@ -35,6 +37,7 @@ impl Need {
             Self::Steer => &[Client, Admin],
             Self::View => &[Viewer, Admin],
             Self::Operate => &[Admin],
+            Self::Participate => &[Shard, Worker],
             Self::BeShard => &[Shard],
             Self::BeWorker => &[Worker],
             Self::BeGateway => &[Gateway],
@@ -138,6 +141,11 @@ pub(super) fn for_grpc(path: &str) -> Option<Need> {
     STREAMING.iter().chain(GRPC).find(|rule| rule.0 == path).map(|rule| rule.1)
 }
 
+/// Whether the answer is a stream of messages.
+pub(super) fn has_many_answers(path: &str) -> bool {
+    is_streaming(path) || ["/grpc.health.v1.Health/Watch", "/gavel.v1.Gavel/Backup"].contains(&path)
+}
+
 pub(super) fn is_streaming(path: &str) -> bool {
     STREAMING.iter().any(|rule| rule.0 == path)
 }
@@ -174,6 +182,7 @@ mod tests {
             let path = format!("/gavel.v1.Gavel/{name}");
             assert!(for_grpc(&path).is_some(), "{path} is refused until it has a rule");
             assert_eq!(is_streaming(&path), rest.starts_with("stream "), "{path}");
+            assert_eq!(has_many_answers(&path), rest.contains("(stream ") || is_streaming(&path), "{path}");
         }
         let schema: serde_json::Value = serde_json::from_str(include_str!("../http/openapi.json")).unwrap();
         for (route, operations) in schema["paths"].as_object().unwrap() {

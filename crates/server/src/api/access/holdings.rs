@@ -1,0 +1,180 @@
+//! Bounds what connections hold in open calls, and in answers that have been encoded and not yet sent.
+//!
+//! When they hold too much between them, the one that holds most is closed. Refusing newcomers instead would let one
+//! caller that reads nothing keep everybody else from an answer.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Mutex, MutexGuard, Weak,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use axum::{body::Body, response::Response};
+use bytes::Bytes;
+use gavel_proto::{Code, Problem};
+use http_body::Body as _;
+use http_body_util::{BodyExt, Full};
+use tokio::sync::Notify;
+
+const ALL_BYTES: usize = 512 << 20;
+/// A connection that holds this much is refused single answers, as soon as it could read the refusal.
+const CONNECTION_BYTES: usize = 64 << 20;
+/// What an open call is taken to cost, and a piece of an answer besides its own bytes.
+const CALL_BYTES: usize = 4 << 10;
+const PIECE_BYTES: usize = 1 << 10;
+
+#[derive(Default)]
+pub(super) struct Holdings {
+    bytes: AtomicUsize,
+    last_number: AtomicU64,
+    /// Those that have not been told to close.
+    accounts: Mutex<BTreeMap<u64, Weak<Account>>>,
+}
+
+/// What one connection holds.
+pub(super) struct Account {
+    holdings: Arc<Holdings>,
+    number: u64,
+    bytes: AtomicUsize,
+    must_close: Arc<Notify>,
+}
+
+/// Counts against its account until it is dropped.
+pub(super) struct Charge {
+    account: Arc<Account>,
+    bytes: usize,
+}
+
+struct Piece {
+    data: Bytes,
+    _charge: Charge,
+}
+
+impl Holdings {
+    fn accounts(&self) -> MutexGuard<'_, BTreeMap<u64, Weak<Account>>> {
+        self.accounts.lock().expect("nothing panics under this lock")
+    }
+
+    pub(super) fn open(self: &Arc<Self>, must_close: Arc<Notify>) -> Arc<Account> {
+        let number = self.last_number.fetch_add(1, Relaxed);
+        let account = Arc::new(Account { holdings: self.clone(), number, bytes: AtomicUsize::new(0), must_close });
+        self.accounts().insert(number, Arc::downgrade(&account));
+        account
+    }
+
+    /// Frees an eighth of the room, so that this is seldom needed.
+    fn close_fullest(&self) {
+        let mut accounts = self.accounts();
+        let with_bytes = |account: Arc<Account>| (account.bytes.load(Relaxed), account);
+        let mut open = Vec::from_iter(accounts.values().filter_map(Weak::upgrade).map(with_bytes));
+        let mut held: usize = open.iter().map(|(bytes, _)| bytes).sum();
+        if held > ALL_BYTES {
+            open.sort_unstable_by_key(|&(bytes, _)| std::cmp::Reverse(bytes));
+            for (bytes, account) in &open {
+                tracing::warn!(bytes, "closing a connection that has too many calls open, or answers unread");
+                accounts.remove(&account.number);
+                account.must_close.notify_one();
+                held -= bytes;
+                if held <= ALL_BYTES - ALL_BYTES / 8 {
+                    break;
+                }
+            }
+        }
+        // An account that is dropped takes the lock.
+        drop(accounts);
+    }
+}
+
+impl Account {
+    fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
+        self.bytes.fetch_add(bytes, Relaxed);
+        if self.holdings.bytes.fetch_add(bytes, Relaxed) > ALL_BYTES {
+            self.holdings.close_fullest();
+        }
+        Charge { account: self.clone(), bytes }
+    }
+
+    pub(super) fn open_call(self: &Arc<Self>) -> Charge {
+        self.charge(CALL_BYTES)
+    }
+}
+
+impl Charge {
+    /// The HTTP layer keeps what this returns until it has been written to the socket.
+    fn hold(&self, data: Bytes) -> Bytes {
+        Bytes::from_owner(Piece { _charge: self.account.charge(data.len() + PIECE_BYTES), data })
+    }
+
+    /// Counts a call for as long as it is open, and each of its answers.
+    pub(super) fn answer_often(self, response: Response) -> Response {
+        response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(|data| self.hold(data)))))
+    }
+
+    /// Counts a call's one answer at once, since the HTTP layer may not ask for it until there is room to send it.
+    pub(super) async fn answer_once(self, response: Response) -> Result<Response, Problem> {
+        if response.body().is_end_stream() {
+            return Ok(response);
+        }
+        let unknown = |why| Problem::new(Code::OutcomeUnknown, format!("{why}; try again with the same key"));
+        if self.account.bytes.load(Relaxed) > CONNECTION_BYTES {
+            return Err(unknown("this connection has left too many answers unread"));
+        }
+        let (head, body) = response.into_parts();
+        let collected = body.collect().await.map_err(|_| unknown("the answer could not be encoded"))?;
+        let trailers = collected.trailers().cloned();
+        // A copy, since the buffer that it was encoded in may be far larger.
+        let data = Full::new(self.hold(Bytes::copy_from_slice(&collected.to_bytes())));
+        let body = match trailers {
+            Some(trailers) => Body::new(data.with_trailers(std::future::ready(Some(Ok(trailers))))),
+            None => Body::new(data),
+        };
+        Ok(Response::from_parts(head, body))
+    }
+}
+
+impl AsRef<[u8]> for Piece {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.account.bytes.fetch_sub(self.bytes, Relaxed);
+        self.account.holdings.bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.holdings.accounts().remove(&self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        pin::pin,
+        task::{Context, Waker},
+    };
+
+    use super::*;
+
+    #[test]
+    fn the_connection_that_holds_most_is_closed_and_no_other() {
+        let holdings = Arc::<Holdings>::default();
+        let [hoarder, modest] = [(); 2].map(|()| holdings.open(Arc::default()));
+        let must_close =
+            |it: &Account| pin!(it.must_close.notified()).poll(&mut Context::from_waker(Waker::noop())).is_ready();
+        let mut charges = vec![hoarder.charge(ALL_BYTES - CALL_BYTES), modest.open_call()];
+        assert!(!must_close(&hoarder));
+
+        // What the first holds is not free until its connection has gone.
+        charges.extend((0..10).map(|_| modest.open_call()));
+        assert!(must_close(&hoarder) && !must_close(&modest));
+        drop((charges, hoarder, modest));
+        assert_eq!((holdings.bytes.load(Relaxed), holdings.accounts().len()), (0, 0));
+    }
+}
