@@ -261,6 +261,7 @@ fn the_answers_to_many_reads_of_one_large_transaction_are_not_all_built() {
     fixture.settle();
     let begin = Action::Begin(Box::new(Keyed::new(Kind::Transaction, "t".into(), spec)));
     fixture.call(Kind::Transaction, "t", begin, Milestone::Saved);
+    fixture.settle();
     (0..READS).for_each(|_| _ = fixture.call(Kind::Transaction, "t", Action::Read, Milestone::Finished));
     fixture.settle();
     fixture.replies.clear();

@@ -85,7 +85,7 @@ async fn refusal(replies: &mut RecvStream) -> (u64, Problem) {
 
 #[tokio::test]
 async fn no_list_of_empty_entries_takes_much_memory() {
-    let attacker = Attacker::start(Role::Viewer).await;
+    let attacker = Attacker::start(Role::Worker).await;
     let (connection, count) = (attacker.cluster.http2().await, 2_000_000);
 
     let (answer, _body) = attacker.send(&connection, EXCHANGE, &empties(&[1], count)).await;
