@@ -195,7 +195,8 @@ impl Handler {
         // A job that was submitted after a cancellation may have finished by now, and its end is no answer to that.
         let is_too_late = |record: &Record| matches!(*stage, Stage::Fetching(at) if record.finished_at > at);
         if let Some(record) = record.filter(|record| !record.has_expired(state.horizon()) && !is_too_late(record)) {
-            return self.answer_with(ticket, Wait::Over, record.fingerprint, record.status.bytes(), || record.status);
+            // This needs no copy, and the host reads only a few megabytes of records for each step.
+            return self.answer_with(ticket, Wait::Over, record.fingerprint, 0, || record.status);
         }
         let Stage::Checking(through) = *stage else {
             let refusal = if state.is_beyond_recall(call.id) {
