@@ -124,6 +124,7 @@ impl<'de, T: Clone + Deserialize<'de>> Deserialize<'de> for Table<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::sequencer::MOST_ENTRY_STEPS;
 
     #[test]
     fn a_clone_does_not_see_later_changes() {
@@ -134,5 +135,21 @@ mod tests {
         table.remove(slots[99]);
         assert!(frozen.iter().map(|(_, &row)| row).eq(0..100));
         assert_eq!((table.len(), table[slots[3]]), (99, -1));
+    }
+
+    /// H24. `worst_entries` measures 0.4 µs for each row that is copied, so 200,000 take the failure timeout.
+    #[test]
+    #[should_panic(expected = "one entry must not copy")]
+    fn known_issue_an_entry_during_a_snapshot_can_outlast_the_failure_timeout() {
+        // Its count of references tells how many rows there are.
+        let row = std::rc::Rc::new(());
+        let mut table = Table::default();
+        let slots: Vec<_> = (0..1 << 20).map(|_| table.insert(row.clone())).collect();
+        let _being_saved = table.clone();
+        for &slot in slots.iter().step_by(slots.len() / MOST_ENTRY_STEPS as usize) {
+            table[slot] = row.clone();
+        }
+        let copied = std::rc::Rc::strong_count(&row) - 1 - slots.len();
+        assert!(copied < 200_000, "one entry must not copy {copied} rows");
     }
 }

@@ -83,6 +83,23 @@ fn a_slow_followers_own_gateway_is_drained_within_five_seconds_and_then_not_felt
     }
 }
 
+/// H24. A round trip that stays long is taken for distance in the end, which is not held against a follower.
+#[test]
+#[should_panic(expected = "it must still send its streams away")]
+fn known_issue_a_follower_whose_link_stays_slow_keeps_its_streams() {
+    let mut world = World::calm_with_gateways(5, 0, HomePolicy::Follower, 0);
+    let slow = (world.leader().expect("the world is calm") + 1) % 5;
+    world.inject(SlowDown(slow, Slowness::Link(ms(20))));
+    let is_sent_away_after = |world: &mut World, span| {
+        world.run(span);
+        let client = world.add_client(slow);
+        world.run(ms(5000));
+        world.gateway_of(client) != Some(slow)
+    };
+    assert!(is_sent_away_after(&mut world, ms(1000)), "the control must be sent away");
+    assert!(is_sent_away_after(&mut world, ms(100_000)), "it must still send its streams away");
+}
+
 #[test]
 fn a_slow_gateway_is_drained_within_five_seconds_and_then_not_felt() {
     for slowness in [Slowness::Processor, Slowness::Link(ms(20))] {

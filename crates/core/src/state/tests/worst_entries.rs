@@ -7,6 +7,7 @@ use super::{restores::plan, *};
 const MILLION: u64 = 1 << 20;
 /// The most list entries in one request.
 const REQUEST_ENTRIES: u64 = 2048;
+const ENTRY_STEPS: u64 = crate::sequencer::MOST_ENTRY_STEPS as u64;
 
 /// The time that this thread has spent running, to within a tick, which a busy machine does not add to. Linux only.
 fn cpu_time() -> Duration {
@@ -157,12 +158,12 @@ fn jobs() {
     let endings =
         || (1..=10_000).step_by(2).map(|n| (Sequence(n), Ending::Failed { error: "".into(), permanent: true }));
     let fail = |&session| Command::WorkerReport(session, WorkerReport { endings: endings().collect(), goodbye: false });
-    watch.entry(Vec::new(), sessions[..12].iter().map(fail));
-    watch.report("300 KB of failures while a snapshot is saved");
+    watch.entry(Vec::new(), sessions[..2].iter().map(fail));
+    watch.report("10,000 failures while a snapshot is saved");
     let _being_saved = watch.image("a million jobs");
     let cancel = |n| Command::Cancel(KeyId::new(Kind::Job, &format!("job-{n}")));
-    watch.entry(Vec::new(), (0..MILLION).step_by(64).map(cancel));
-    watch.report("280 KB of cancellations, one in each page, while a snapshot is saved");
+    watch.entry(Vec::new(), (0..MILLION).step_by((MILLION / ENTRY_STEPS) as usize).map(cancel));
+    watch.report("a full entry of cancellations, each in another page, while a snapshot is saved");
     watch.entry(sessions.into_iter().map(Directive::ExpireWorker).collect(), []);
     watch.report("losing every worker");
 }
@@ -182,14 +183,15 @@ fn transactions() {
         });
         watch.report(&format!("beginning a million parts, {width} to a transaction"));
 
-        // Numbers below 16,384 take two bytes each.
-        let parts = || 1..=MILLION / 64;
-        watch.run_all(64, 4, |n, _| report(shards[n as usize], parts(), 0..0));
-        watch.report("their votes, 330 KB at a time");
-        watch.run_all(56, 8, |n, _| report(shards[n as usize], 0..0, parts()));
-        watch.report("their acknowledgements, 260 KB at a time");
+        // Each shard has two entries' worth of parts.
+        let shard = |n: u64| shards[n as usize / 2];
+        let parts = |n: u64| n % 2 * ENTRY_STEPS + 1..=(n % 2 + 1) * ENTRY_STEPS;
+        watch.run_all(128, 1, |n, _| report(shard(n), parts(n), 0..0));
+        watch.report("their votes, in full entries");
+        watch.run_all(112, 1, |n, _| report(shard(n), 0..0, parts(n)));
+        watch.report("their acknowledgements, likewise");
         let _being_saved = watch.image("an eighth of them");
-        watch.run_all(8, 8, |n, _| report(shards[56 + n as usize], 0..0, parts()));
-        watch.report("the last 260 KB, while a snapshot is saved");
+        watch.run_all(16, 1, |n, _| report(shard(112 + n), 0..0, parts(112 + n)));
+        watch.report("the last of them, while a snapshot is saved");
     }
 }
