@@ -142,6 +142,8 @@ pub struct PeerReport {
     pub address: Name,
     /// The time of the last entry applied.
     pub time: LogTime,
+    /// What its own wall clock reads.
+    pub wall: UnixMillis,
     /// A replica that has applied fewer operations than this would catch up sooner by copying the sender's snapshot.
     pub shortcut_below: u64,
     pub is_serving: bool,

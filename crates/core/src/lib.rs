@@ -7,6 +7,7 @@
 //! - `sequencer` runs on the leader, and packs what the handlers send into log entries, and any roster that `steward` chooses;
 //! - [`handler`] takes the requests that gateways relay from clients, shards and workers.
 
+mod clocks;
 pub mod consensus;
 mod detail;
 mod fingerprint;

@@ -231,7 +231,8 @@ impl Refusal {
     pub(crate) fn key_expired(key: &str) -> Self {
         let detail = format!(
             "key {key:?} is older than the retention period, or than a restore from a backup; it may have run once, \
-             and was not run now. Look for its effect before using a new key"
+             and was not run now. Look for its effect before using a new key. If it is new, this machine's clock is \
+             slow, or the replicas' clocks are fast"
         );
         Self::new(Code::KeyExpired, detail)
     }

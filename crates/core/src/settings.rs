@@ -19,6 +19,8 @@ pub struct Settings {
     pub worker_lease: Duration,
     /// How long a key that carries its time is remembered.
     pub key_retention: Duration,
+    /// How far a new key's time may be ahead of the cluster's. A restored cluster waits this out before it takes work.
+    pub key_lead: Duration,
     /// How many of the latest finished keys stay in memory, at least, to cover the time between a look-up and its entry.
     pub recent_keys: usize,
     /// How many steps each kind of due work may take in one entry, a step being about a microsecond. At least 1.
@@ -46,6 +48,7 @@ pub struct ClusterSettings {
     /// The lease of each worker session that starts from now on.
     pub worker_lease: Duration,
     pub key_retention: Duration,
+    pub key_lead: Duration,
     pub recent_keys: usize,
     pub steps_per_entry: usize,
     /// The memory that open jobs' errors may take before further ones are shortened.
@@ -54,8 +57,21 @@ pub struct ClusterSettings {
 
 impl From<&Settings> for ClusterSettings {
     fn from(settings: &Settings) -> Self {
-        let &Settings { worker_lease, key_retention, recent_keys, steps_per_entry, backlog_bytes, .. } = settings;
-        Self { worker_lease, key_retention, recent_keys, steps_per_entry, job_error_bytes: backlog_bytes / 8 }
+        Self {
+            worker_lease: settings.worker_lease,
+            key_retention: settings.key_retention,
+            key_lead: settings.key_lead,
+            recent_keys: settings.recent_keys,
+            steps_per_entry: settings.steps_per_entry,
+            job_error_bytes: settings.backlog_bytes / 8,
+        }
+    }
+}
+
+impl ClusterSettings {
+    /// How far the cluster's time may be from the median of the replicas' clocks.
+    pub(crate) fn clock_tolerance(&self) -> Duration {
+        self.key_lead / 10
     }
 }
 
@@ -73,6 +89,7 @@ impl Default for Settings {
             failure_timeout: Duration::from_millis(80),
             worker_lease: Duration::from_secs(4),
             key_retention: Duration::from_secs(24 * 3600),
+            key_lead: Duration::from_secs(10),
             recent_keys: 100_000,
             steps_per_entry: 4096,
             snapshot_every_bytes: 128 << 20,

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use gavel_core::{
-    Snapshot,
+    Epoch, Snapshot,
     state::{RestorePlan, State},
 };
 use gavel_storage::{
@@ -48,6 +48,15 @@ pub struct Restore {
     /// end as lost, for a person to retry
     #[arg(long)]
     rerun_jobs: bool,
+
+    /// This machine's clock is right, although the backup's time is later
+    #[arg(long)]
+    trust_clock: bool,
+
+    /// The last epoch of a cluster that was restored on a machine whose clock was fast, and is being discarded.
+    /// Shards that have seen it refuse any lower one
+    #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u64).range(..1 << 48))]
+    epoch_above: Option<u64>,
 }
 
 /// What a backup holds, or what restoring one has made of it.
@@ -99,7 +108,12 @@ impl Restore {
         ensure!(listed.members.len() <= 7, "--peers lists {} replicas; list 7 at most", listed.members.len());
         let verified = verify_backup(&self.backup)?;
         let now = machine::wall_clock();
-        ensure!(now.0 >= verified.time_ms, "this machine's clock is behind the backup's time; set it right");
+        ensure!(
+            now.0 >= verified.time_ms || self.trust_clock,
+            "this machine's clock is {} s behind the backup's time; set it or, if it is right and the lost cluster's \
+             clocks were fast, give --trust-clock",
+            (verified.time_ms - now.0).div_ceil(1000)
+        );
         let is_empty =
             fs::read_dir(&self.data).map_or(true, |entries| entries.flatten().all(|it| it.file_name() == "lost+found"));
         ensure!(is_empty, "{} is not empty; move what it holds aside, or choose another", self.data.display());
@@ -112,7 +126,8 @@ impl Restore {
             backup::read(open(&self.backup)?, |records| keys.store(records))?;
 
         let others = listed.members.into_iter().filter(|member| member.id != first.id).collect();
-        let plan = RestorePlan { now, first, others, horizon: label.horizon, rerun_jobs: self.rerun_jobs };
+        let (rerun_jobs, epoch_above) = (self.rerun_jobs, self.epoch_above.map(Epoch));
+        let plan = RestorePlan { now, first, others, horizon: label.horizon, rerun_jobs, epoch_above };
         let (snapshot, lost) = image.restore_from_backup(plan);
         keys.store(&lost)?;
         if witness.exists() {

@@ -74,8 +74,8 @@ impl World {
     /// The replica may be behind the others, as a survivor without a majority is.
     fn back_up(&self, machine: usize) -> Option<Backup> {
         let state = self.machines[machine].replica_with_keys_stored()?.state();
-        // A backup that holds nothing is refused, and so is the restore of one whose time is still to come.
-        if state.roster().is_none() || state.wall().0 == 0 || state.wall() > true_wall(self.env.now) {
+        // A backup that holds nothing is refused.
+        if state.roster().is_none() || state.wall().0 == 0 {
             return None;
         }
         tracing::info!(machine, index = state.applied().0, "taking a backup");
@@ -116,6 +116,7 @@ impl World {
             others: others.iter().copied().map(group::member).collect(),
             horizon: image.horizon(),
             rerun_jobs: self.env.random.bool(),
+            epoch_above: None,
         };
         tracing::info!(?plan, "restoring");
         let (snapshot, lost_jobs) = image.clone().restore_from_backup(plan.clone());
@@ -156,7 +157,17 @@ impl World {
 
     /// Whether a fault, at this moment after a restore, is among the limits in docs/guarantees.md.
     pub(crate) fn is_beyond_a_restores_promises(&self, fault: &Fault) -> bool {
-        // A shard that has gone back to a time after the backup is not noticed.
-        matches!(fault, Fault::GiveShardOldDisk(_)) && self.awaits_inventories()
+        match *fault {
+            // A shard that has gone back to a time after the backup is not noticed.
+            Fault::GiveShardOldDisk(_) => self.awaits_inventories(),
+            // Until a restored cluster has fixed its cut-off for keys, its replicas must be able to outvote a wrong clock.
+            Fault::SetClockError(_, error)
+                if error != 0 && self.env.referee.log.model.is_restore_cut_off_provisional() =>
+            {
+                let is_another_wrong = self.machines.iter().any(|machine| machine.wall_error_ms != 0);
+                is_another_wrong || self.env.profile.replicas < 3
+            }
+            _ => false,
+        }
     }
 }

@@ -87,7 +87,11 @@ impl World {
             Kind::SlowClock => {
                 let behind = [2_000, 10_000, 2 * 86_400_000][env.random.usize(..3)];
                 let slow_for = ms(500) + env.up_to(ms(2500));
-                vec![(NOW, Fault::SetClockError(target, -behind)), (slow_for, Fault::SetClockError(target, 0))]
+                // One clock alone would be outvoted.
+                let slow = |machine| {
+                    [(NOW, Fault::SetClockError(machine, -behind)), (slow_for, Fault::SetClockError(machine, 0))]
+                };
+                (0..replicas).flat_map(slow).collect()
             }
             Kind::Partition => {
                 let side = (0..replicas).filter(|&machine| machine == target || env.chance(0.3)).collect();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gavel_core::Settings;
+use gavel_core::{Settings, UnixMillis};
 use gavel_gateway::{HomePolicy, Stats};
 use gavel_proto::reply;
 use gavel_storage::log::Limits;
@@ -58,6 +58,11 @@ impl World {
 
     pub fn now(&self) -> Duration {
         self.env.now
+    }
+
+    /// The time on the last entry that was committed.
+    pub fn cluster_time(&self) -> UnixMillis {
+        self.env.referee.log.model.wall()
     }
 
     /// Sends one request to one node's gateway, once, as over HTTP. Returns the party that asked.

@@ -18,6 +18,11 @@ pub(super) fn check(action: &Action, state: &State, settings: &Settings) -> Resu
                 "the cluster has been restored, and waits for its other replicas; start them on empty directories";
             return Err(Refusal::new(Code::Recovering, detail));
         }
+        _ if state.is_waiting_out_lost_keys() => {
+            let detail = "the cluster has just been restored, and waits until no new key can be mistaken for one that \
+                          the lost cluster took; try again in a few seconds";
+            return Err(Refusal::new(Code::Recovering, detail));
+        }
         Action::Enqueue(job) => return check_job(job, state, settings),
         Action::Begin(transaction) => &transaction.spec,
     };

@@ -15,7 +15,9 @@ pub use bulletins::{Bulletin, Load, PeerTiming};
 pub use health::{ReplicaStatus, Role};
 
 use crate::{
-    BootId, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, ReplicaId, Settings, Snapshot,
+    BootId, ClusterSettings, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, ReplicaId, Settings,
+    Snapshot,
+    clocks::Clocks,
     consensus::{Action, Consensus, Identity, RaftBody, RaftMessage, RecoveredLog},
     handler::{Handler, Leadership},
     sequencer::Sequencer,
@@ -44,6 +46,9 @@ pub struct Replica {
     sequencer: Option<Sequencer>,
     /// The latest from each peer.
     reports: BTreeMap<ReplicaId, PeerReport>,
+    clocks: Clocks,
+    /// This machine's clock is far from the cluster's time, and that has been logged.
+    has_wrong_clock: bool,
     health: health::Health,
     snapshots: snapshots::Snapshots,
     story: story::Story,
@@ -81,6 +86,8 @@ impl Replica {
             handler: Handler::new(identity.boot, settings.clone()),
             sequencer: None,
             reports: BTreeMap::new(),
+            clocks: Clocks::new(ClusterSettings::from(&settings).clock_tolerance()),
+            has_wrong_clock: false,
             health: health::Health::default(),
             story: story::Story::default(),
             bulletins: BTreeMap::new(),
@@ -154,6 +161,9 @@ impl Replica {
             Message::Raft(message) => self.consensus.step(header, message),
             Message::Pulse(pulse, report) => {
                 self.consensus.take_pulse(header, *pulse);
+                if self.consensus.roster().member(header.from).is_some() {
+                    self.clocks.hear(header.from, report.wall, self.now, self.uptime);
+                }
                 self.reports.insert(header.from, report);
             }
             Message::ToLeader(epoch, relay) => {
@@ -218,8 +228,11 @@ impl Replica {
                 None => self.post(leader, Message::ToLeader(epoch, relay)),
             }
         }
-        if let Some(sequencer) = &mut self.sequencer {
-            while sequencer.propose(&mut self.consensus, &self.state, self.now) {}
+        if let Some(mut sequencer) = self.sequencer.take() {
+            let now = Now { wall: self.cluster_time(), ..self.now };
+            let is_majority_serving = self.is_majority_serving();
+            while sequencer.propose(&mut self.consensus, &self.state, now, is_majority_serving) {}
+            self.sequencer = Some(sequencer);
         }
         for action in self.consensus.take_actions() {
             match action {

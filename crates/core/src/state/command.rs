@@ -17,7 +17,7 @@ const MARK: u8 = b'B';
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub time: LogTime,
-    /// The leader's wall clock.
+    /// The cluster's time: the median of the replicas' wall clocks.
     pub wall: UnixMillis,
     pub directives: Vec<Directive>,
     pub parcels: Vec<Parcel>,
@@ -42,7 +42,7 @@ impl Batch {
 /// What the leader itself decides.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Directive {
-    /// Gives every vote and attempt its full time again, after a spell in which nobody could have been heard.
+    /// Gives more time to each vote and attempt that has had none yet, after a spell in which nobody could have been heard.
     RestartDeadlines,
     /// Puts the leader's settings in force, in its first batch.
     Configure(ClusterSettings),

@@ -17,6 +17,8 @@ use crate::{
 };
 
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
+/// How long after an election or a stall an overdue attempt has to report a result that could not be heard meanwhile.
+const GRACE: Duration = Duration::from_secs(2);
 /// How much is kept of a waiting job's error once errors have used up their share of memory.
 const SHORT_ERROR_BYTES: usize = 128;
 
@@ -47,6 +49,8 @@ pub(super) struct Attempt {
     pub(super) worker: SessionId,
     dispatch: Sequence,
     deadline: Option<LogTime>,
+    /// Its deadline is put back only once, or elections that recur would keep it from ever ending.
+    has_had_grace: bool,
     pin: Option<Pin>,
 }
 
@@ -191,6 +195,7 @@ impl State {
         if let Err(why) = self.check_free(job.id, check.through) {
             return why.verdict(&job);
         }
+        self.note_accepted(job.id);
         self.add_job(job);
         Verdict::Accepted
     }
@@ -223,8 +228,8 @@ impl State {
         self.finish_job(slot, JobState::Lost(submission), Some(error));
     }
 
-    /// After a restore, any job may have run, unless its delay lasts beyond `safe_after`.
-    pub(super) fn lose_open_jobs(&mut self, rerun: bool, safe_after: LogTime) {
+    /// After a restore, any job may have run. Only clocks could show that a delay had not ended, and they may be wrong.
+    pub(super) fn lose_open_jobs(&mut self, rerun: bool) {
         for slot in self.jobs.rows.slots_by(|job| job.serial) {
             let job = &self.jobs.rows[slot];
             // A job that was waiting may have had an attempt since.
@@ -232,7 +237,6 @@ impl State {
             let may_rerun =
                 rerun && matches!(job.submission.spec.retries, Retries::UpTo { attempts, .. } if made < attempts);
             match job.phase {
-                Phase::Delayed { until } if until > safe_after => {}
                 Phase::Delayed { .. } | Phase::Ready if may_rerun => {}
                 Phase::Running(Attempt { pin: None, .. }) if may_rerun => self.set_phase(slot, Phase::Ready),
                 _ => self.lose_job(slot),
@@ -319,7 +323,10 @@ impl State {
         job.attempts += 1;
         job.started = self.head.wall;
         let deadline = job.submission.spec.timeout.map(|timeout| self.head.time + timeout);
-        self.set_phase(slot, Phase::Running(Attempt { token, worker, dispatch, deadline, pin: None }));
+        self.set_phase(
+            slot,
+            Phase::Running(Attempt { token, worker, dispatch, deadline, has_had_grace: false, pin: None }),
+        );
 
         let job = &self.jobs.rows[slot];
         self.queues.note_served(&job.submission.spec.queue, token);
@@ -427,9 +434,13 @@ impl State {
         {
             budget.spend(1);
             let job = &self.jobs.rows[slot];
-            match (&job.phase, job.submission.spec.timeout.map(|timeout| self.head.deadlines_restarted + timeout)) {
-                (Phase::Running(_), Some(restarted)) if restarted > due => {
-                    self.change_attempt(slot, |attempt| attempt.deadline = Some(restarted));
+            let grace = job.submission.spec.timeout.map(|timeout| self.head.deadlines_restarted + timeout.min(GRACE));
+            match (&job.phase, grace) {
+                (Phase::Running(Attempt { has_had_grace: false, .. }), Some(end)) if end > due => {
+                    self.change_attempt(slot, |attempt| {
+                        attempt.deadline = Some(end);
+                        attempt.has_had_grace = true;
+                    });
                 }
                 (Phase::Running(_), _) => {
                     // A pinned attempt outlives its deadline, which must not fire again.

@@ -3,7 +3,7 @@
 //! The handler has looked on its disk as of some entry. What finished after that entry is among the recent keys here;
 //! if the entry is too old for them to cover, the handler is asked to look again.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub(super) enum NotFree {
     /// An undecided transaction will enqueue a job with it, or release it.
     Reserved,
     Expired,
+    /// Its time is ahead of the cluster's by this much.
+    Ahead(Duration),
     Unchecked,
 }
 
@@ -57,7 +59,7 @@ impl Keys {
 }
 
 impl State {
-    /// The time before which unknown keys are refused.
+    /// Records that expire before this time may be forgotten.
     pub fn horizon(&self) -> UnixMillis {
         self.head.retention.horizon()
     }
@@ -72,7 +74,25 @@ impl State {
         } else if self.is_beyond_recall(id) {
             Err(NotFree::Expired)
         } else {
-            Ok(())
+            // A restore could not tell such a key from one that was made after it.
+            let lead = Duration::from_millis(id.time().map_or(0, |made| made.0.saturating_sub(self.wall().0)));
+            if lead > self.head.settings.key_lead { Err(NotFree::Ahead(lead)) } else { Ok(()) }
+        }
+    }
+
+    /// Whether a key that is not on record may have been used all the same.
+    pub fn is_beyond_recall(&self, id: KeyId) -> bool {
+        let oldest = self.head.retention.oldest_key().max(self.restore_cut_off().unwrap_or_default());
+        id.time().is_some_and(|made| made < oldest)
+            || self.restoration().is_some_and(|restoration| restoration.verdicts.contains_key(&id))
+    }
+
+    /// A timed key that is accepted shows that a client's clock agrees with the cluster's. Nothing is fixed by the
+    /// cluster's time before then, so even a lone replica can have a wrong clock put right.
+    pub(super) fn note_accepted(&mut self, id: KeyId) {
+        if let Some(made) = id.time() {
+            self.head.retention.start(made.min(self.head.wall), self.head.settings.key_retention);
+            self.fix_restore_cut_off();
         }
     }
 }
@@ -84,6 +104,14 @@ impl NotFree {
             Self::OnRecord => Verdict::Duplicate,
             Self::Unchecked => Verdict::CheckAgain,
             Self::Expired => Verdict::Refused(Refusal::key_expired(key)),
+            Self::Ahead(lead) => Verdict::Refused(Refusal::new(
+                Code::Conflict,
+                format!(
+                    "the time in key {key:?} is {} s ahead of the cluster's; set the clock of the machine that made \
+                     it or, if that is right, the replicas' clocks",
+                    lead.as_secs()
+                ),
+            )),
             Self::Reserved => Verdict::Refused(Refusal::new(
                 Code::Conflict,
                 format!("job key {key:?} is held by a transaction that is not decided yet; try again shortly"),

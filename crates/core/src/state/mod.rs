@@ -71,7 +71,7 @@ struct Head {
     wall: UnixMillis,
     settings: ClusterSettings,
     retention: retention::Retention,
-    /// No deadline counts from before this. Each is put back when it comes up, so restarting them all costs nothing.
+    /// The end of the last election or stall. Each deadline is put back when it comes up, so this costs nothing.
     deadlines_restarted: LogTime,
     admitted: Generations,
     roster: Option<Roster>,
@@ -223,7 +223,7 @@ impl State {
         self.head.time
     }
 
-    /// By the clock of the leader that made the last entry.
+    /// The cluster's time at the last entry.
     pub fn wall(&self) -> UnixMillis {
         self.head.wall
     }

@@ -3,20 +3,24 @@
 //! The lost cluster went on after the backup, and shards, workers and clients remember what it said. So nothing that it
 //! may have decided is decided again: its open transactions are in doubt, its open jobs are lost, and every number that
 //! it may have issued is skipped. Each shard says what it still holds before it is sent anything.
+//!
+//! The restoring machine cannot tell whether its clock is right. So which keys the lost cluster may have taken is
+//! decided later, by the time on which the new replicas agree.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use super::{Image, State, Wish};
 use crate::{
-    Epoch, KeyId, Lineage, Record, ReplicaId, SessionId, Snapshot, Token, UnixMillis,
+    Epoch, KeyId, Lineage, LogTime, Record, ReplicaId, SessionId, Snapshot, Token, UnixMillis,
     consensus::{Member, Roster},
 };
 
-/// A delay that ends sooner than this after the restore may have ended already, by the lost cluster's clock.
-const CLOCK_ERROR: Duration = Duration::from_secs(60);
+/// How far to skip past an epoch that an operator names. Its cluster's tokens began at a thousand times its first
+/// epoch, and would take nine years to get this far at 15,000 a second.
+const EPOCH_GAP: u64 = 1 << 32;
 
 /// What an operator asks of a restore.
 #[derive(Clone, Debug)]
@@ -30,6 +34,8 @@ pub struct RestorePlan {
     pub horizon: UnixMillis,
     /// Leave open the jobs that allow retries, although they may have finished since.
     pub rerun_jobs: bool,
+    /// The last epoch of a cluster that was restored under a fast clock, and that shards may have seen.
+    pub epoch_above: Option<Epoch>,
 }
 
 /// What the state remembers of its latest restore.
@@ -37,9 +43,17 @@ pub struct RestorePlan {
 pub struct Restoration {
     /// The time of the backup's last entry. Whatever came later is lost.
     pub backup_time: UnixMillis,
+    /// By the restoring machine's clock.
     pub time: UnixMillis,
     pub lost_jobs: u64,
     newcomers: Vec<ReplicaId>,
+    /// The log's time at the restore.
+    resumed: LogTime,
+    /// No work is taken before this, by when the time in every key that the lost cluster can have taken has passed.
+    opens: LogTime,
+    /// The cluster's time at `resumed`, once a client's clock has agreed with the cluster's.
+    resumed_wall: Option<UnixMillis>,
+    first_epoch: Epoch,
     /// Whether each doubt that has been settled commits. One that only shards knew of is here from the start.
     /// The map is persistent, or the first change after each snapshot would copy all of it.
     pub(super) verdicts: RedBlackTreeMapSync<KeyId, Option<bool>>,
@@ -56,21 +70,16 @@ impl Image {
     pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {
         let mut state = State::restore(self);
         let backup_time = state.head.wall;
-        let now = plan.now.max(backup_time);
-        state.head.wall = now;
+        let term = state.epoch_after_restore(&plan);
+        state.head.wall = plan.now;
         state.head.retention.raise_horizon(plan.horizon);
 
-        // No cluster opens an epoch each millisecond, or issues a token each microsecond, so these are past its last.
-        let term = Epoch(now.0.max(state.epoch().0 + 1));
         let counters = &mut state.head.counters;
-        counters.token = counters.token.max(Token(now.0 * 1000));
-        counters.session = counters.session.max(SessionId(now.0 * 1000));
+        counters.token = counters.token.max(Token(term.0 * 1000));
+        counters.session = counters.session.max(SessionId(term.0 * 1000));
 
         state.doubt_open_transactions();
-        // The backup's time is from a leader's wall clock, and if that was slow the backup seems older than it is. So
-        // its age only decides which jobs may have run. Adding it to the log's time could cut delays and retention short.
-        let backup_age = Duration::from_millis(now.0 - backup_time.0);
-        state.lose_open_jobs(plan.rerun_jobs, state.time() + backup_age + CLOCK_ERROR);
+        state.lose_open_jobs(plan.rerun_jobs);
         state.workers = Default::default();
         state.shards.await_inventories();
         state.head.recovering_shards.clear();
@@ -86,7 +95,19 @@ impl Image {
 
         let records = std::mem::take(&mut state.out.finished);
         let verdicts = state.restoration().map(|earlier| earlier.verdicts.clone()).unwrap_or_default();
-        let restoration = Restoration { backup_time, time: now, lost_jobs: records.len() as u64, newcomers, verdicts };
+        // The time of each cluster, the lost and the new, may be off by the tolerance.
+        let wait = state.settings().key_lead + 2 * state.settings().clock_tolerance();
+        let restoration = Restoration {
+            backup_time,
+            time: plan.now,
+            lost_jobs: records.len() as u64,
+            newcomers,
+            resumed: state.time(),
+            opens: state.time() + wait,
+            resumed_wall: None,
+            first_epoch: term,
+            verdicts,
+        };
         state.head.restoration = Some(Arc::new(restoration));
         (Snapshot { term, image: state.image() }, records)
     }
@@ -107,10 +128,42 @@ impl State {
         self.restoration().is_some_and(|restoration| restoration.newcomers.iter().any(is_awaited))
     }
 
-    /// Whether a key that is not on record may have been used all the same.
-    pub fn is_beyond_recall(&self, id: KeyId) -> bool {
-        let made_before = |time| id.time().is_some_and(|made| made < time);
-        made_before(self.horizon())
-            || self.restoration().is_some_and(|lost| made_before(lost.time) || lost.verdicts.contains_key(&id))
+    /// Whether a key made now could still be one that the lost cluster took from a client whose clock was fast.
+    pub fn is_waiting_out_lost_keys(&self) -> bool {
+        self.restoration().is_some_and(|restoration| self.time() < restoration.opens)
+    }
+
+    /// The log's time never runs faster than real time, so this is no earlier than the truth.
+    fn resumed_wall(&self, restoration: &Restoration) -> UnixMillis {
+        let elapsed = self.time().since(restoration.resumed).as_millis() as u64;
+        restoration.resumed_wall.unwrap_or(UnixMillis(self.wall().0.saturating_sub(elapsed)))
+    }
+
+    /// The lost cluster may have taken any key from before this.
+    pub fn restore_cut_off(&self) -> Option<UnixMillis> {
+        let restoration = self.restoration()?;
+        let wait = restoration.opens.since(restoration.resumed).as_millis() as u64;
+        Some(UnixMillis(self.resumed_wall(restoration).0 + wait))
+    }
+
+    /// Whether the cut-off still moves with the cluster's time.
+    pub fn is_restore_cut_off_provisional(&self) -> bool {
+        self.restoration().is_some_and(|restoration| restoration.resumed_wall.is_none())
+    }
+
+    pub(super) fn fix_restore_cut_off(&mut self) {
+        if self.is_restore_cut_off_provisional() {
+            let resumed_wall = self.restoration().map(|restoration| self.resumed_wall(restoration));
+            Arc::make_mut(self.head.restoration.as_mut().expect("it has a cut-off")).resumed_wall = resumed_wall;
+        }
+    }
+
+    /// No cluster opens an epoch each millisecond, or issues a token each microsecond. So the time is past the lost
+    /// cluster's last epoch, once allowance is made for any earlier restore whose epoch was ahead of the time.
+    fn epoch_after_restore(&self, plan: &RestorePlan) -> Epoch {
+        let lead = |earlier: &Restoration| earlier.first_epoch.0.saturating_sub(self.resumed_wall(earlier).0);
+        let by_clock = plan.now.0 + self.restoration().map_or(0, lead);
+        let by_operator = plan.epoch_above.map_or(0, |epoch| epoch.0 + EPOCH_GAP);
+        Epoch(by_clock.max(by_operator).max(self.epoch().0 + 1))
     }
 }

@@ -1,11 +1,13 @@
 //! Decides when keys that carry their time are forgotten.
 //!
-//! The *horizon* is a wall-clock time that follows the leader's clock, one retention period behind. A record is
+//! The *horizon* is a wall-clock time that follows the cluster's time, one retention period behind. A record is
 //! forgotten when the horizon passes its expiry, and an unknown key from before the horizon is refused.
 //!
-//! A leader's wall clock may be wrong in either direction, so two limits apply, both measured in log time, which never
+//! The cluster's time may be wrong in either direction, so two limits apply, both measured in log time, which never
 //! runs faster than real time. The horizon moves at a bounded rate. And it does not pass the expiry of any key that
 //! finished less than a retention period ago.
+//!
+//! Until the first timed key is accepted there is nothing to forget, so the horizon can still be corrected.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -22,6 +24,8 @@ const CATCH_UP_DIVISOR: u32 = 8;
 pub(super) struct Retention {
     /// Since 1970, and finer than a millisecond so that short steps add up. Unset until the first batch.
     horizon: Option<Duration>,
+    /// A timed key has been accepted, and the horizon never falls again.
+    has_started: bool,
     /// A sliding-window minimum over the expiries of the last retention period: both fields rise from front to back.
     recent: VecDeque<Finish>,
 }
@@ -42,8 +46,21 @@ fn in_millis(time: Duration) -> UnixMillis {
 }
 
 impl Retention {
+    /// What storage may sweep up to, at any later time. So it never falls.
     pub(super) fn horizon(&self) -> UnixMillis {
+        if self.has_started { self.oldest_key() } else { UnixMillis(0) }
+    }
+
+    /// The time before which unknown keys are refused.
+    pub(super) fn oldest_key(&self) -> UnixMillis {
         in_millis(self.horizon.unwrap_or_default())
+    }
+
+    /// It is at least this late, by both a client's clock and the cluster's.
+    pub(super) fn start(&mut self, agreed: UnixMillis, period: Duration) {
+        if !std::mem::replace(&mut self.has_started, true) {
+            self.horizon = self.horizon.max(Some(since_1970(agreed).saturating_sub(period)));
+        }
     }
 
     /// Moves the horizon for a batch that takes the log's time from `before` to `now`.
@@ -56,7 +73,8 @@ impl Retention {
         let wanted = self.recent.front().map_or(by_clock, |finish| by_clock.min(since_1970(finish.expires)));
         let elapsed = now.since(before);
         let horizon = self.horizon.get_or_insert(wanted);
-        *horizon = wanted.clamp(*horizon, *horizon + elapsed + elapsed / CATCH_UP_DIVISOR);
+        let lowest = if self.has_started { *horizon } else { Duration::ZERO };
+        *horizon = wanted.clamp(lowest, *horizon + elapsed + elapsed / CATCH_UP_DIVISOR);
     }
 
     /// Accounts for keys that were swept from the disk while a backup was being taken.

@@ -57,6 +57,8 @@ pub(super) enum Phase {
 pub(super) struct Voting {
     timeout: Duration,
     deadline: LogTime,
+    /// Its timeout starts afresh only once, or elections that recur would keep it from ever ending.
+    was_restarted: bool,
     jobs: Vec<Keyed<JobSpec>>,
     completes: Option<Box<Completion>>,
 }
@@ -152,7 +154,7 @@ impl Transactions {
         Some(Delivery { number, part: part.prepare, transaction: transaction.key.clone(), step, trace })
     }
 
-    fn set_deadline(&mut self, slot: Slot, deadline: LogTime) {
+    fn set_deadline(&mut self, slot: Slot, deadline: LogTime) -> &mut Voting {
         let transaction = &mut self.rows[slot];
         let Phase::Voting(voting) = &mut transaction.phase else {
             unreachable!("only a transaction that is voting has a deadline");
@@ -160,6 +162,7 @@ impl Transactions {
         self.deadlines.remove(&(voting.deadline, transaction.serial, slot));
         self.deadlines.insert((deadline, transaction.serial, slot));
         voting.deadline = deadline;
+        voting
     }
 }
 
@@ -169,6 +172,8 @@ impl State {
             Ok(shards) => shards,
             Err(verdict) => return verdict,
         };
+        self.note_accepted(submission.id);
+        submission.spec.jobs.iter().for_each(|job| self.note_accepted(job.id));
         match submission.spec.completes.as_deref().map(|completion| self.pin_attempt(completion, by)) {
             None | Some(Pinning::Pinned) => self.start_voting(submission, shards),
             Some(Pinning::Stale) => self.abort_unasked(submission),
@@ -238,6 +243,7 @@ impl State {
             phase: Phase::Voting(Voting {
                 timeout: spec.vote_timeout,
                 deadline: self.time() + spec.vote_timeout,
+                was_restarted: false,
                 jobs: spec.jobs,
                 completes: spec.completes,
             }),
@@ -443,11 +449,12 @@ impl State {
             };
             budget.spend(transaction.steps());
 
-            let restarted = self.head.deadlines_restarted + voting.timeout;
+            let restarted =
+                if voting.was_restarted { deadline } else { self.head.deadlines_restarted + voting.timeout };
             if let Some(decision) = transaction.decision_by_votes() {
                 self.decide_by_votes(slot, decision);
             } else if restarted > deadline {
-                self.transactions.set_deadline(slot, restarted);
+                self.transactions.set_deadline(slot, restarted).was_restarted = true;
             } else {
                 self.decide(slot, Decision::Abort(AbortCause::TimedOut));
             }

@@ -62,7 +62,11 @@ impl Cluster {
         let batch = Batch {
             time: self.time,
             wall: self.wall,
-            directives: vec![Directive::Configure(ClusterSettings { recent_keys: 8, ..Default::default() })],
+            directives: vec![Directive::Configure(ClusterSettings {
+                recent_keys: 8,
+                key_lead: Duration::ZERO,
+                ..Default::default()
+            })],
             parcels: vec![Parcel { origin: HANDLER, number: 0, operations: 0, steps: 0, commands }],
         };
         let mut applied = self.apply(self.state.epoch(), batch.encode().into());
@@ -167,7 +171,14 @@ impl Cluster {
     pub fn restore(&mut self, Backup(image, records): &Backup) {
         self.wall.0 += 1000;
         let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
-        let plan = RestorePlan { now: self.wall, first, others: Vec::new(), horizon: UnixMillis(0), rerun_jobs: false };
+        let plan = RestorePlan {
+            now: self.wall,
+            first,
+            others: Vec::new(),
+            horizon: UnixMillis(0),
+            rerun_jobs: false,
+            epoch_above: None,
+        };
         let (snapshot, _) = postcard::from_bytes::<Image>(image).unwrap().restore_from_backup(plan);
         assert!(snapshot.term > self.state.epoch(), "an epoch is used again");
         (self.state, self.records) = (State::restore(snapshot.image), records.clone());

@@ -130,6 +130,7 @@ impl Node {
     }
 
     pub fn commits(&self, payload: &str) -> u8 {
-        self.ledger.get(payload).unwrap().map_or(0, |count| count[0])
+        let mut entries = self.ledger.inspect(payload).unwrap().into_iter();
+        entries.find(|(key, _)| key == payload.as_bytes()).map_or(0, |(_, count)| count[0])
     }
 }

@@ -18,8 +18,8 @@ use crate::group;
 pub(crate) struct LogReferee {
     founders: Roster,
     leaders: BTreeMap<Epoch, usize>,
-    /// When each epoch's opening entry was first applied.
-    pub(super) opened_at: BTreeMap<Epoch, Duration>,
+    /// When each transaction first met an election or a stall while it was undecided.
+    pub(super) first_restarts: BTreeMap<KeyId, Duration>,
     /// A bit for each machine that has ever synced the entry.
     synced: BTreeMap<Position, u8>,
     /// Each entry that anybody has applied, with the digest of the state after it.
@@ -70,9 +70,8 @@ impl LogReferee {
     }
 
     /// Returns what the entry did, if it is a batch that no replica had applied before.
-    pub(super) fn note_applied(&mut self, entry: &Entry, now: Duration) -> Option<AppliedBatch> {
-        let Position { epoch, index } = entry.position;
-        self.opened_at.entry(epoch).or_insert(now);
+    pub(super) fn note_applied(&mut self, entry: &Entry) -> Option<AppliedBatch> {
+        let index = entry.position.index;
         if let Some((first, _)) = self.committed.get(index.0 as usize - 1) {
             let positions = (first.position, entry.position);
             assert!(first == entry, "one entry must be committed at each index, not {positions:?}");

@@ -13,7 +13,11 @@ mod write_offs;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_core::{Epoch, KeyId, Kind, SessionId, Settings, consensus::Entry, state::State};
+use gavel_core::{
+    Epoch, KeyId, Kind, Milestone, SessionId, Settings,
+    consensus::Entry,
+    state::{Batch, Directive, State},
+};
 use gavel_proto::{AbortCause, Code, Dispatch, Problem, SessionOpened, Transaction, reply::Body};
 use gavel_sdk::Bytes;
 
@@ -100,13 +104,34 @@ impl Referee {
     }
 
     pub(crate) fn note_applied(&mut self, entry: &Entry, now: Duration) {
-        let Some(applied) = self.log.note_applied(entry, now) else { return };
+        self.note_restart_of_votes(entry, now);
+        let Some(applied) = self.log.note_applied(entry) else { return };
         self.check_cost(&applied);
         self.check_leases(&applied, now);
         self.check_retention(&applied, now);
         self.cancellations.note_batch(&applied, &self.log.model);
         self.restores.note_batch(&applied, &self.log.model);
         self.write_offs.check(&applied, &self.log.model);
+    }
+
+    /// A new epoch is taken for a restart here, whether or not its leader goes on to order one.
+    fn note_restart_of_votes(&mut self, entry: &Entry, now: Duration) {
+        if entry.position.index <= self.log.model.applied() {
+            return;
+        }
+        let at = if entry.position.epoch > self.log.model.epoch() {
+            now
+        } else if Batch::decode(&entry.data).is_ok_and(|batch| batch.directives.contains(&Directive::RestartDeadlines))
+        {
+            self.retention.appended_at(entry.position)
+        } else {
+            return;
+        };
+        for id in self.open_transactions() {
+            if self.log.model.open(id).is_some_and(|open| open.milestone == Milestone::Saved) {
+                self.log.first_restarts.entry(id).or_insert(at);
+            }
+        }
     }
 
     /// A gateway has answered a call by itself.
@@ -157,13 +182,14 @@ impl Referee {
         }
     }
 
-    /// Shards get their full time to vote, and get it afresh in each epoch.
-    fn check_timeout(&mut self, Transaction { key, epoch, .. }: &Transaction, now: Duration) {
+    /// Shards get their full time to vote, and get it afresh after the first election or stall.
+    fn check_timeout(&mut self, Transaction { key, .. }: &Transaction, now: Duration) {
         self.count("votes timed out");
         let Some(origin) = &self.keys.stories[key].winner else { return };
         let submission = &self.keys.by_origin[origin];
         let timeout = submission.transaction().and_then(|spec| spec.vote_timeout_ms).map(Duration::from_millis);
-        let since = submission.first_sent.max(self.log.opened_at[&Epoch(*epoch)]);
+        let restarted = self.log.first_restarts.get(&KeyId::new(Kind::Transaction, key));
+        let since = submission.first_sent.max(restarted.copied().unwrap_or_default());
         assert!(timeout.is_some_and(|timeout| now >= since + timeout), "{key} must not time out early");
     }
 
@@ -172,7 +198,8 @@ impl Referee {
         match problem.code() {
             Code::OutcomeUnknown => return self.count("outcomes unknown"),
             Code::NotFound => assert_eq!(sent.progress, 0, "a read must find {key}, which was saved before it began"),
-            Code::KeyExpired => self.check_key_expired(sent, now),
+            // A gateway's earlier copy of this very request may have run, and been forgotten since.
+            Code::KeyExpired => return self.check_key_expired(sent, now),
             Code::KeyReused => self.count("keys reused"),
             _ => self.count("refusals"),
         }

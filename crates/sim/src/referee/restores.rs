@@ -152,7 +152,6 @@ impl Referee {
         }
     }
 
-    /// No delay here is long enough to be sure that the lost cluster did not start the job.
     fn check_restored_job(&mut self, key: &str, plan: &RestorePlan) {
         let id = KeyId::new(Kind::Job, key);
         if let Some(record) = self.log.finished.get(&id) {

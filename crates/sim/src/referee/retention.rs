@@ -19,12 +19,14 @@ const ROUNDING: Duration = ms(1);
 pub(crate) struct RetentionReferee {
     /// The shortest retention that any replica has been started with.
     period: Duration,
-    /// When each entry was appended by its leader, and what the leader's wall clock read.
+    /// When each entry was appended by its leader.
     appended: BTreeMap<Position, Now>,
     /// When the latest batch to be applied was appended.
     latest_batch_at: Duration,
-    /// For how long in all the leaders' clocks have been ahead.
+    /// For how long in all the cluster's time has been ahead.
     time_ahead: Duration,
+    /// The latest that a restored cluster's cut-off for keys has been.
+    restore_cut_off: Option<UnixMillis>,
     finishes: BTreeMap<KeyId, Finish>,
     /// The finished keys that the horizon has yet to pass, by when it will.
     remembered: BTreeSet<(UnixMillis, KeyId)>,
@@ -43,6 +45,7 @@ impl Default for RetentionReferee {
             appended: BTreeMap::new(),
             latest_batch_at: Duration::ZERO,
             time_ahead: Duration::ZERO,
+            restore_cut_off: None,
             finishes: BTreeMap::new(),
             remembered: BTreeSet::new(),
         }
@@ -57,6 +60,10 @@ impl RetentionReferee {
     /// The first replica to append an entry is its leader.
     pub(crate) fn note_appended(&mut self, entry: Position, now: Now) {
         self.appended.entry(entry).or_insert(now);
+    }
+
+    pub(super) fn appended_at(&self, entry: Position) -> Duration {
+        self.appended[&entry].monotonic
     }
 
     /// `finished` has the backup's keys, and the jobs that the restore has ended, which `was_open` tells apart.
@@ -95,13 +102,18 @@ impl RetentionReferee {
 }
 
 impl Referee {
-    pub(super) fn check_retention(&mut self, AppliedBatch { position, applied, .. }: &AppliedBatch, now: Duration) {
+    pub(super) fn check_retention(
+        &mut self,
+        AppliedBatch { position, batch, applied, .. }: &AppliedBatch,
+        now: Duration,
+    ) {
         let appended = self.retention.appended[position];
-        let clock_error = appended.wall.cmp(&true_wall(appended.monotonic));
+        let clock_error = batch.wall.cmp(&true_wall(appended.monotonic));
         if clock_error == Ordering::Greater {
             self.retention.time_ahead += appended.monotonic - self.retention.latest_batch_at;
         }
         self.retention.latest_batch_at = appended.monotonic;
+        self.retention.restore_cut_off = self.retention.restore_cut_off.max(self.log.model.restore_cut_off());
 
         let under_slow_clock = clock_error == Ordering::Less;
         for (id, record) in &applied.finished {
@@ -128,7 +140,7 @@ impl Referee {
         self.count("keys expired");
         if sent.was_saved {
             self.retention.check_forgetting(id, now);
-        } else if self.log.model.restoration().is_some_and(|restoration| made < restoration.time) {
+        } else if self.retention.restore_cut_off.is_some_and(|cut_off| made < cut_off) {
             self.count("keys from before a restore refused");
         } else {
             self.retention.check_refusing(made, now);

@@ -83,6 +83,19 @@ fn a_wall_clock_a_year_ahead_expires_no_key() {
 }
 
 #[test]
+fn a_leader_with_a_wrong_clock_stamps_entries_with_the_others_time() {
+    for error in [-30 * 86_400_000, 30 * 86_400_000] {
+        story(|world, [a, b, ..]| {
+            let before = world.cluster_time().0;
+            world.inject(SetClockError(a, error));
+            world.run(ms(1000));
+            world.save(b, "01a3185c-5000-7000-8000-000000000000");
+            assert!((before..before + 2000).contains(&world.cluster_time().0), "one wrong clock must change nothing");
+        });
+    }
+}
+
+#[test]
 fn late_repeats_do_not_keep_a_cut_off_leader_alive() {
     story(|world, [a, b, ..]| {
         world.inject(Echo(a));

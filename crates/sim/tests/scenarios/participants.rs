@@ -3,7 +3,7 @@
 use gavel_proto::{Code, JobState};
 use gavel_sim::{Fault::*, Loss, Order, ms};
 
-use crate::{SHARD, Script, WORKER, progress, story};
+use crate::{REPLICAS, SHARD, Script, WORKER, progress, story};
 
 #[test]
 fn old_prepares_and_decisions_change_nothing_even_after_a_restart() {
@@ -73,5 +73,20 @@ fn a_retry_that_races_its_original_through_another_front_joins_it() {
         world.save(b, "x");
         world.run(ms(1000));
         assert_eq!((world.count("jobs started"), world.count("duplicates recognised")), (1, 1));
+    });
+}
+
+#[test]
+fn a_lease_runs_out_while_commits_are_slow() {
+    story(|world, [a, ..]| {
+        world.set_job_length(WORKER, ms(500));
+        world.save(a, "x");
+        world.run(ms(100));
+        world.inject(PauseParty(WORKER, ms(9000)));
+        for _ in 0..20 {
+            world.all(REPLICAS.map(|replica| StallLog(replica, ms(400))));
+            world.run(ms(401));
+        }
+        assert_eq!(world.count("leases expired"), 1, "a lease must end while entries commit");
     });
 }

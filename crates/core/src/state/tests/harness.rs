@@ -235,7 +235,12 @@ impl Log {
 }
 
 pub(super) fn usual_settings() -> ClusterSettings {
-    ClusterSettings { key_retention: RETENTION, recent_keys: 100, ..ClusterSettings::default() }
+    ClusterSettings {
+        key_retention: RETENTION,
+        key_lead: Duration::ZERO,
+        recent_keys: 100,
+        ..ClusterSettings::default()
+    }
 }
 
 /// Every delivery to the shard that has no answer in the log, in order.

@@ -100,6 +100,7 @@ fn a_key_that_finishes_under_a_wrong_clock_is_remembered_for_the_whole_period() 
 #[test]
 fn no_record_expires_while_its_key_could_still_be_accepted() {
     let mut log = Log::new();
+    log.configure(|settings| settings.key_lead = seconds(1_000_000));
     let future = UnixMillis(START.0 + 1_000_000_000);
     for (key, expires) in [(key_made_at(future), Some(future)), ("order-1".into(), None)] {
         log.enqueue(&key, job_in("q"));
@@ -111,6 +112,7 @@ fn no_record_expires_while_its_key_could_still_be_accepted() {
 #[test]
 fn a_wild_clock_moves_the_horizon_slowly_and_never_back() {
     let mut log = Log::new();
+    log.enqueue(&key_made_at(START), job_in("q"));
     let before = log.state.horizon();
     log.wall.0 *= 2;
     log.wait(seconds(8));

@@ -1,6 +1,8 @@
 //! Stories told to the state machine through one [`Log`], and properties of arbitrary logs.
 
 mod bounds;
+mod clocks;
+mod deadlines;
 mod entries;
 mod harness;
 mod jobs;

@@ -1,0 +1,113 @@
+//! Works out the *cluster's time* from the replicas' wall clocks, so that a minority of wrong ones changes nothing.
+//!
+//! It is their median, as in fault-tolerant clock synchronisation (Lamport and Melliar-Smith, 1985). Leaders stamp it
+//! on entries. It decides which keys are too old or too new, and no timeout or lease depends on it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{Now, ReplicaId, UnixMillis};
+
+/// A heartbeat that is late makes its sender's clock seem slow, so the fastest of those in the last one or two such
+/// periods is believed. They pass only while this process runs: after a pause, every heartbeat that waits is late.
+const PERIOD: Duration = Duration::from_millis(250);
+
+pub(crate) struct Clocks {
+    /// This machine's clock is used as it is while it is this close to the median, which also reflects network delays.
+    tolerance: Duration,
+    /// A silent peer's last reading still counts, since a clock that was right stays about right.
+    peers: BTreeMap<ReplicaId, Reading>,
+}
+
+/// How many milliseconds a peer's wall clock is ahead of this machine's monotonic clock.
+struct Reading {
+    this_period: i128,
+    last_period: i128,
+    period_began: Duration,
+}
+
+impl Clocks {
+    pub(crate) fn new(tolerance: Duration) -> Self {
+        Self { tolerance, peers: BTreeMap::new() }
+    }
+
+    pub(crate) fn hear(&mut self, peer: ReplicaId, wall: UnixMillis, now: Now, uptime: Duration) {
+        let offset = i128::from(wall.0) - now.monotonic.as_millis() as i128;
+        let first = Reading { this_period: offset, last_period: offset, period_began: uptime };
+        let reading = self.peers.entry(peer).or_insert(first);
+        if uptime >= reading.period_began + PERIOD {
+            *reading = Reading { this_period: offset, last_period: reading.this_period, period_began: uptime };
+        }
+        reading.this_period = reading.this_period.max(offset);
+    }
+
+    pub(crate) fn retain(&mut self, is_member: impl Fn(ReplicaId) -> bool) {
+        self.peers.retain(|&peer, _| is_member(peer));
+    }
+
+    /// `by_log` is the last entry's time, carried forward. It chooses between the middle two of an even number.
+    pub(crate) fn cluster_time(&self, now: Now, by_log: UnixMillis) -> UnixMillis {
+        let read = |reading: &Reading| {
+            let millis = now.monotonic.as_millis() as i128 + reading.this_period.max(reading.last_period);
+            UnixMillis(millis.try_into().unwrap_or_default())
+        };
+        let mut clocks: Vec<_> = self.peers.values().map(read).chain([now.wall]).collect();
+        clocks.sort_unstable();
+
+        let middle = [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]];
+        let median = middle.into_iter().min_by_key(|clock| clock.0.abs_diff(by_log.0)).expect("there are two");
+        let is_close = u128::from(median.0.abs_diff(now.wall.0)) <= self.tolerance.as_millis();
+        if is_close { now.wall } else { median }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOON: u64 = 1_800_000_000_000;
+    const HOUR: u64 = 3_600_000;
+
+    fn at(millis: u64, wall: u64) -> Now {
+        Now { monotonic: Duration::from_millis(millis), wall: UnixMillis(wall) }
+    }
+
+    fn cluster_time(own: u64, others: &[u64], by_log: u64) -> u64 {
+        let mut clocks = Clocks::new(Duration::from_secs(1));
+        for (peer, &wall) in (1..).map(ReplicaId).zip(others) {
+            clocks.hear(peer, UnixMillis(wall), at(0, own), Duration::ZERO);
+        }
+        clocks.cluster_time(at(0, own), UnixMillis(by_log)).0
+    }
+
+    #[test]
+    fn one_wrong_clock_is_outvoted_even_while_a_third_replica_is_down() {
+        for wrong in [NOON - HOUR, NOON + HOUR] {
+            assert_eq!(cluster_time(wrong, &[NOON, NOON], wrong), NOON);
+            assert_eq!(cluster_time(NOON, &[wrong, NOON], wrong), NOON);
+            assert_eq!(cluster_time(wrong, &[NOON], NOON - 5000), NOON);
+            assert_eq!(cluster_time(NOON, &[wrong], NOON - 5000), NOON);
+        }
+    }
+
+    #[test]
+    fn heartbeats_that_waited_out_a_pause_do_not_put_the_time_back() {
+        let mut clocks = Clocks::new(Duration::from_secs(1));
+        let awake = at(HOUR, NOON + HOUR);
+        for peer in [1, 2].map(ReplicaId) {
+            clocks.hear(peer, UnixMillis(NOON), at(0, NOON), Duration::ZERO);
+            clocks.hear(peer, UnixMillis(NOON + 20), awake, PERIOD);
+        }
+        assert_eq!(clocks.cluster_time(awake, UnixMillis(NOON)), awake.wall);
+    }
+
+    #[test]
+    fn a_clock_that_is_set_back_is_soon_believed() {
+        let mut clocks = Clocks::new(Duration::from_secs(1));
+        for (period, wall) in [NOON + HOUR, NOON, NOON].into_iter().enumerate() {
+            for peer in [1, 2].map(ReplicaId) {
+                clocks.hear(peer, UnixMillis(wall), at(0, NOON), PERIOD * period as u32);
+            }
+        }
+        assert_eq!(clocks.cluster_time(at(0, NOON), UnixMillis(NOON + HOUR)).0, NOON);
+    }
+}
