@@ -97,6 +97,11 @@ pub struct Vote {
     pub detail: Detail,
 }
 
+impl Vote {
+    /// The longest detail. The host refuses a longer one.
+    pub const DETAIL_BYTES: usize = 4 << 10;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
     Commit,
@@ -217,6 +222,10 @@ pub struct Refusal {
 impl Refusal {
     pub fn new(code: Code, detail: impl Into<String>) -> Self {
         Self { code, detail: detail.into() }
+    }
+
+    pub(crate) fn overloaded(what: &str) -> Self {
+        Self::new(Code::Overloaded, format!("{what}; try again shortly, and send less"))
     }
 
     /// `what` says whose key it is: the request's own, or that of one of its jobs.

@@ -53,6 +53,8 @@ pub struct ClusterSettings {
     pub steps_per_entry: usize,
     /// The memory that open jobs' errors may take before further ones are shortened.
     pub job_error_bytes: usize,
+    pub shard_backlog: usize,
+    pub backlog_bytes: usize,
 }
 
 impl From<&Settings> for ClusterSettings {
@@ -64,6 +66,8 @@ impl From<&Settings> for ClusterSettings {
             recent_keys: settings.recent_keys,
             steps_per_entry: settings.steps_per_entry,
             job_error_bytes: settings.backlog_bytes / 8,
+            shard_backlog: settings.shard_backlog,
+            backlog_bytes: settings.backlog_bytes,
         }
     }
 }

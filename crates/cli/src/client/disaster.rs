@@ -123,7 +123,8 @@ fn describe_restore(contents: &Contents) -> String {
     format!(
         "restored cluster {cluster}, with {keys} finished keys\n{}\n\
          - {transactions_in_doubt} transactions that were open are in doubt, and shards may hold others.\n\
-         Start this replica, then the others on empty directories, then the shards; then run `gavel cluster doubts`.",
+         Start this replica, then the others on empty directories, then the shards; then run `gavel cluster doubts`.\n\
+         New work is refused until all replicas have joined, and for the first few seconds.",
         what_is_lost(contents.time_ms, contents.lost_jobs)
     )
 }

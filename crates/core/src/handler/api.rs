@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use crate::{
     Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Milestone, Name, Names, Refusal, Sequence, SessionId,
     Status, TransactionSpec,
-    state::{Delivery, Dismissal, Dispatch, Inventory, OpenShard, OpenWorker, Order, ShardReport, WorkerReport},
+    state::{Delivery, Dismissal, Dispatch, Inventory, OpenShard, OpenWorker, Order, ShardReport, State, WorkerReport},
 };
 
 /// A small request can have a large answer, so one of this size is given only if there is room for it.
@@ -106,6 +106,14 @@ pub enum Action {
 }
 
 impl Action {
+    pub(super) fn admit(&self, state: &State) -> Result<(), Refusal> {
+        match self {
+            Self::Read | Self::Cancel => Ok(()),
+            Self::Begin(transaction) => state.admit_transaction(&transaction.spec),
+            Self::Enqueue(job) => state.admit_job(&job.spec),
+        }
+    }
+
     /// That of the body, if this is a submission.
     pub(super) fn fingerprint(&self) -> Option<Fingerprint> {
         match self {

@@ -6,10 +6,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use super::{
-    Action, Address, Call, Handler, Reply, Waiter,
-    admission::{self, overloaded},
-};
+use super::{Action, Address, Call, Handler, Reply, Waiter};
 use crate::{
     ClientKeyedMap, Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, Kind, LookUp, Milestone, Record, Refusal,
     Status, Ticket,
@@ -139,7 +136,9 @@ impl Handler {
         let is_overdrawn = self.links.unsaved_bytes() > self.settings.window_bytes + OVERDRAFT_BYTES;
         let kept_from_reads = if matches!(call.action, Action::Read) { self.settings.max_calls / 8 } else { 0 };
         if self.calls.len() + kept_from_reads >= self.settings.max_calls || is_overdrawn {
-            return self.links.send(from, Reply::Refused(overloaded("this replica has too many requests in hand")));
+            return self
+                .links
+                .send(from, Reply::Refused(Refusal::overloaded("this replica has too many requests in hand")));
         }
         // A gateway never uses an id twice. If a faulty one does, the earlier call could never be released.
         self.drop_call(from);
@@ -207,7 +206,7 @@ impl Handler {
             return self.answer(ticket, Reply::Refused(refusal));
         };
         let check = KeyCheck { through, taken_job };
-        let command = match (&call.action, admission::check(&call.action, state, &self.settings)) {
+        let command = match (&call.action, call.action.admit(state)) {
             (_, Err(refusal)) => return self.answer(ticket, Reply::Refused(refusal)),
             (Action::Begin(transaction), _) => match &call.on_behalf_of {
                 None => Outgoing::Begin(transaction, check),
@@ -254,7 +253,10 @@ impl Handler {
                 self.calls.pending[&ticket]
             {
                 // Given the state so far, its caller would ask again at once.
-                self.answer(ticket, Reply::Refused(overloaded("this replica has too many calls that are waiting")));
+                self.answer(
+                    ticket,
+                    Reply::Refused(Refusal::overloaded("this replica has too many calls that are waiting")),
+                );
             } else {
                 self.answer_from_state(ticket, Wait::Over, state);
             }

@@ -3,7 +3,6 @@
 //! It sends commands to the leader, and learns their fate as every replica does: by applying the log. So all that it
 //! ever says comes from committed state. It keeps its calls and participants through an election.
 
-mod admission;
 mod api;
 mod calls;
 mod line;

@@ -185,6 +185,12 @@ impl Jobs {
         Some(job.status(if matches!(job.phase, Phase::Running(_)) { JobState::Running } else { JobState::Waiting }))
     }
 
+    /// The job that this would complete, if it names the current attempt.
+    pub(super) fn running(&self, completion: &Completion) -> Option<&Keyed<JobSpec>> {
+        let job = &self.rows[*self.by_key.get(&completion.job)?];
+        (job.attempt()?.token == completion.token).then_some(&job.submission)
+    }
+
     pub(super) fn next_timer(&self) -> Option<LogTime> {
         self.timers.first().map(|&(due, ..)| due)
     }
@@ -194,6 +200,9 @@ impl State {
     pub(super) fn enqueue(&mut self, job: Keyed<JobSpec>, check: KeyCheck) -> Verdict {
         if let Err(why) = self.check_free(job.id, check.through) {
             return why.verdict(&job);
+        }
+        if let Err(refusal) = self.admit_job(&job.spec) {
+            return Verdict::Refused(refusal);
         }
         self.note_accepted(job.id);
         self.add_job(job);

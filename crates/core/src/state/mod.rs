@@ -8,6 +8,7 @@
 //!
 //! Each component keeps rows, which go into an [`Image`], and indexes, which are rebuilt from the rows.
 
+mod admission;
 mod annals;
 mod budget;
 mod command;
@@ -40,7 +41,7 @@ pub use command::*;
 pub use effect::*;
 pub use image::Image;
 pub use orders::Wish;
-pub use queues::QueueSummary;
+pub use queues::{QueueCounts, QueueSummary};
 pub use restoration::{Restoration, RestorePlan};
 pub use shards::ShardSummary;
 pub use survey::*;

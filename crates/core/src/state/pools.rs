@@ -78,6 +78,14 @@ impl Pools {
         self.by_id.contains_key(&id) || self.listed_queues + queues.len() <= limits::LISTED_QUEUES
     }
 
+    pub(super) fn serves(&self, queue: &Name) -> bool {
+        self.by_queue.contains_key(queue)
+    }
+
+    pub(super) fn served_queues(&self) -> usize {
+        self.by_queue.len()
+    }
+
     /// Makes the pool, unless it exists. A worker must join it next.
     pub(super) fn ensure(&mut self, id: PoolId, queues: Arc<[Name]>) {
         self.by_id.entry(id).or_insert_with(|| {
@@ -180,7 +188,7 @@ impl Pools {
     }
 
     /// Each pool's queues, with the number of its workers.
-    pub(super) fn count_by_queue(&self) -> impl Iterator<Item = (&Name, usize)> {
-        self.by_id.values().flat_map(|pool| pool.queues.iter().map(|queue| (queue, pool.members)))
+    pub(super) fn count_members(&self) -> Vec<(Arc<[Name]>, usize)> {
+        self.by_id.values().map(|pool| (pool.queues.clone(), pool.members)).collect()
     }
 }

@@ -3,32 +3,36 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
 };
 
 use super::{
     State,
     budget::Budget,
-    jobs::{Job, Phase},
+    jobs::{Job, Phase, submission_bytes},
     pools::PoolId,
     table::Slot,
 };
-use crate::{ClientKeyedMap, Name, Token};
+use crate::{ClientKeyedMap, JobSpec, Keyed, Name, Token};
 
 #[derive(Debug, Default)]
 struct Queue {
     ready: BTreeSet<(Reverse<i32>, u64, Slot)>,
     delayed: usize,
     running: usize,
+    /// The jobs that undecided transactions would add. They count in `bytes` already.
+    reserved: usize,
     bytes: usize,
     /// The token of its latest attempt or, before it has one, the latest token when it appeared.
     served: Token,
 }
 
-/// The queues that have open jobs.
+/// The queues that have open or reserved jobs.
 #[derive(Debug, Default)]
 pub(super) struct Queues {
     by_name: ClientKeyedMap<Name, Queue>,
     ready: usize,
+    pub(super) reserved_bytes: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -37,6 +41,32 @@ pub struct QueueSummary {
     pub delayed: usize,
     pub running: usize,
     pub workers: usize,
+}
+
+/// A plain copy, which is quick to take on the core's thread. Sorting and merging it is not.
+#[derive(Debug, Default)]
+pub struct QueueCounts {
+    jobs: Vec<(Name, QueueSummary)>,
+    workers: Vec<(Arc<[Name]>, usize)>,
+}
+
+impl QueueCounts {
+    /// The queues that have jobs or workers.
+    pub fn by_name(&self) -> BTreeMap<Name, QueueSummary> {
+        let mut summaries: BTreeMap<_, _> = self.jobs.iter().cloned().collect();
+        for (queues, workers) in &self.workers {
+            for queue in queues.iter() {
+                summaries.entry(queue.clone()).or_default().workers += workers;
+            }
+        }
+        summaries
+    }
+}
+
+impl Queue {
+    fn open_jobs(&self) -> usize {
+        self.ready.len() + self.delayed + self.running
+    }
 }
 
 fn rank(job: &Job, slot: Slot) -> (Reverse<i32>, u64, Slot) {
@@ -56,9 +86,34 @@ impl Queues {
 
     pub(super) fn drop_if_empty(&mut self, name: &Name) {
         let queue = &self.by_name[name];
-        if queue.ready.len() + queue.delayed + queue.running == 0 {
+        if queue.open_jobs() + queue.reserved == 0 {
             self.by_name.remove(name);
         }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.by_name.len()
+    }
+
+    pub(super) fn contains(&self, name: &Name) -> bool {
+        self.by_name.contains_key(name)
+    }
+
+    /// Counts the job of an undecided transaction against its queue, since a commit cannot be refused.
+    pub(super) fn reserve(&mut self, job: &Keyed<JobSpec>, latest_token: Token) {
+        self.ensure(&job.spec.queue, latest_token);
+        let queue = self.queue(&job.spec.queue);
+        queue.reserved += 1;
+        queue.bytes += submission_bytes(job);
+        self.reserved_bytes += submission_bytes(job);
+    }
+
+    pub(super) fn release(&mut self, job: &Keyed<JobSpec>) {
+        let queue = self.queue(&job.spec.queue);
+        queue.reserved -= 1;
+        queue.bytes -= submission_bytes(job);
+        self.reserved_bytes -= submission_bytes(job);
+        self.drop_if_empty(&job.spec.queue);
     }
 
     pub(super) fn note_served(&mut self, name: &Name, token: Token) {
@@ -150,24 +205,22 @@ impl State {
         budget.spend(queues.len());
     }
 
-    /// The memory that a queue's open jobs hold.
+    /// The memory that a queue's open and reserved jobs hold.
     pub fn queue_bytes(&self, name: &str) -> usize {
         self.queues.by_name.get(name).map_or(0, |queue| queue.bytes)
     }
 
-    /// The queues that have jobs or workers.
-    pub fn queues(&self) -> BTreeMap<Name, QueueSummary> {
+    pub fn count_queues(&self) -> QueueCounts {
         let summarise = |Queue { ready, delayed, running, .. }: &Queue| QueueSummary {
             ready: ready.len(),
             delayed: *delayed,
             running: *running,
             workers: 0,
         };
-        let mut summaries: BTreeMap<_, _> =
-            self.queues.by_name.iter().map(|(name, queue)| (name.clone(), summarise(queue))).collect();
-        for (queue, workers) in self.workers.pools.count_by_queue() {
-            summaries.entry(queue.clone()).or_default().workers += workers;
+        let with_jobs = self.queues.by_name.iter().filter(|(_, queue)| queue.open_jobs() > 0);
+        QueueCounts {
+            jobs: with_jobs.map(|(name, queue)| (name.clone(), summarise(queue))).collect(),
+            workers: self.workers.pools.count_members(),
         }
-        summaries
     }
 }

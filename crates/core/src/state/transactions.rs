@@ -37,7 +37,7 @@ pub(super) struct Transaction {
     /// When it was decided or, until then, begun.
     epoch: Epoch,
     pub(super) saved: Saved,
-    /// The most memory that it has held, which counts as backlog.
+    /// The memory that counts as backlog. Until the decision, that includes room for the longest detail in every vote.
     bytes: usize,
     pub(super) parts: Few<Part>,
     job_keys: Vec<Key>,
@@ -66,6 +66,8 @@ pub(super) struct Voting {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Part {
     pub(super) shard: ShardId,
+    /// How many of the transaction's parts are on that shard.
+    parts_on_shard: u8,
     prepare: Sequence,
     /// Kept until the shard has voted or the transaction is decided.
     payload: Option<Bytes>,
@@ -77,7 +79,22 @@ pub(super) struct Part {
     awaits_inventory: bool,
 }
 
+impl Phase {
+    /// Those that a commit would enqueue.
+    fn jobs(&self) -> &[Keyed<JobSpec>] {
+        match self {
+            Self::Voting(Voting { jobs, .. }) | Self::InDoubt(jobs) => jobs,
+            Self::Decided(..) => &[],
+        }
+    }
+}
+
 impl Part {
+    /// How much of its transaction's memory it counts against its shard, which is to be charged for the whole once.
+    fn share_of(&self, bytes: usize) -> usize {
+        bytes / usize::from(self.parts_on_shard)
+    }
+
     /// Whether it waits for its own shard.
     pub(super) fn is_owed(&self) -> bool {
         !self.applied && (self.vote.is_none() || self.decision.is_some())
@@ -111,6 +128,13 @@ impl Transaction {
         votes.all(|vote| vote == Some(true)).then_some(Decision::Commit)
     }
 
+    /// A decision lets go of its payloads and its jobs.
+    fn bytes_once_decided(&self) -> usize {
+        let details = self.parts.iter().flat_map(|part| &part.vote).map(|vote| vote.detail.len());
+        let job_keys = self.job_keys.iter().map(|key| size_of::<Key>() + key_bytes(key));
+        key_bytes(&self.key) + self.parts.len() * ROW_BYTES + details.chain(job_keys).sum::<usize>()
+    }
+
     /// How many steps it takes to decide it.
     fn steps(&self) -> usize {
         self.parts.len() + self.job_keys.len()
@@ -122,6 +146,15 @@ impl Transaction {
             Phase::Decided(decision, _) => Some(decision),
         }
     }
+}
+
+/// The memory that is set aside for a transaction until it is decided.
+pub(super) fn voting_bytes(spec: &TransactionSpec) -> usize {
+    let payloads = spec.parts.iter().map(|part| &part.payload).chain(spec.completes.iter().map(|it| &it.result));
+    let payload_bytes: usize = payloads.map(|payload| payload.len() + ROW_BYTES).sum();
+    // A job's key is held twice: with the job, and in the list that outlasts the decision.
+    let job_bytes: usize = spec.jobs.iter().map(|job| submission_bytes(job) + key_bytes(&job.key)).sum();
+    payload_bytes + job_bytes + spec.parts.len() * Vote::DETAIL_BYTES
 }
 
 impl Transactions {
@@ -172,6 +205,9 @@ impl State {
             Ok(shards) => shards,
             Err(verdict) => return verdict,
         };
+        if let Err(refusal) = self.admit_transaction(&submission.spec) {
+            return Verdict::Refused(refusal);
+        }
         self.note_accepted(submission.id);
         submission.spec.jobs.iter().for_each(|job| self.note_accepted(job.id));
         match submission.spec.completes.as_deref().map(|completion| self.pin_attempt(completion, by)) {
@@ -215,13 +251,10 @@ impl State {
 
     fn start_voting(&mut self, submission: Keyed<TransactionSpec>, shards: Few<ShardId>) {
         let Keyed { key, id, fingerprint, spec, trace } = submission;
-        let payloads = spec.parts.iter().map(|part| &part.payload).chain(spec.completes.iter().map(|it| &it.result));
-        let payload_bytes: usize = payloads.map(|payload| payload.len() + ROW_BYTES).sum();
-        // A job's key is held twice: with the job, and in the list that outlasts the decision.
-        let job_bytes: usize = spec.jobs.iter().map(|job| submission_bytes(job) + key_bytes(&job.key)).sum();
-        let bytes = key_bytes(&key) + payload_bytes + job_bytes;
-        let parts = spec.parts.into_iter().zip(shards).map(|(part, shard)| Part {
+        let bytes = key_bytes(&key) + voting_bytes(&spec);
+        let parts = spec.parts.into_iter().zip(&shards).map(|(part, &shard)| Part {
             shard,
+            parts_on_shard: shards.iter().filter(|&&other| other == shard).count() as u8,
             prepare: self.shards.next_number(shard),
             payload: Some(part.payload),
             vote: None,
@@ -263,10 +296,12 @@ impl State {
         *bytes += transaction.bytes;
         if let Phase::Voting(voting) = &transaction.phase {
             deadlines.insert((voting.deadline, transaction.serial, slot));
-            reserved_job_keys.extend(voting.jobs.iter().map(|job| job.id));
-        } else if let Phase::InDoubt(jobs) = &transaction.phase {
+        } else if let Phase::InDoubt(_) = &transaction.phase {
             doubts.add(transaction, slot);
-            reserved_job_keys.extend(jobs.iter().map(|job| job.id));
+        }
+        for job in transaction.phase.jobs() {
+            reserved_job_keys.insert(job.id);
+            self.queues.reserve(job, self.head.counters.token);
         }
         for (position, part) in (0..).zip(&transaction.parts).filter(|(_, part)| !part.applied) {
             self.shards.add_part(part.shard, part.prepare, PartRef { slot, position });
@@ -274,7 +309,7 @@ impl State {
                 self.shards.add_decision(part.shard, number, PartRef { slot, position });
             }
             if part.is_owed() {
-                self.shards.charge(part.shard, transaction.bytes);
+                self.shards.charge(part.shard, part.share_of(transaction.bytes));
             }
         }
     }
@@ -299,12 +334,8 @@ impl State {
         if part.payload.take().is_none() {
             return;
         }
-        let detail_bytes = vote.detail.len();
         part.vote = Some(vote);
-        self.shards.discharge(part.shard, transaction.bytes);
-        if detail_bytes > 0 {
-            self.add_bytes(at.slot, detail_bytes);
-        }
+        self.shards.discharge(part.shard, part.share_of(transaction.bytes));
 
         let transaction = &self.transactions.rows[at.slot];
         let Some(decision) = transaction.decision_by_votes() else { return };
@@ -318,26 +349,24 @@ impl State {
         }
     }
 
-    /// Counts more memory against the transaction, and so against each shard that keeps it waiting.
-    fn add_bytes(&mut self, slot: Slot, bytes: usize) {
-        let transaction = &mut self.transactions.rows[slot];
-        for part in transaction.parts.iter().filter(|part| part.is_owed()) {
-            self.shards.discharge(part.shard, transaction.bytes);
-            self.shards.charge(part.shard, transaction.bytes + bytes);
-        }
-        transaction.bytes += bytes;
-        self.transactions.bytes += bytes;
-    }
-
     /// Records a decision, and issues it to each part that is still held. Returns the phase that this ends.
     fn record_decision(&mut self, slot: Slot, decision: Decision) -> Phase {
         self.head.annals.tally.count_decision(decision);
         let transaction = &mut self.transactions.rows[slot];
         transaction.epoch = self.head.applied.epoch;
+        for job in transaction.phase.jobs() {
+            self.transactions.reserved_job_keys.remove(&job.id);
+            self.queues.release(job);
+        }
+
+        let bytes_before = transaction.bytes;
+        transaction.bytes = transaction.bytes_once_decided();
+        self.transactions.bytes = self.transactions.bytes - bytes_before + transaction.bytes;
         for (position, part) in (0..).zip(&mut transaction.parts).filter(|(_, part)| !part.applied) {
-            if !part.is_owed() {
-                self.shards.charge(part.shard, transaction.bytes);
+            if part.is_owed() {
+                self.shards.discharge(part.shard, part.share_of(bytes_before));
             }
+            self.shards.charge(part.shard, part.share_of(transaction.bytes));
             part.decision = Some(self.shards.issue_decision(part.shard, PartRef { slot, position }));
             part.payload = None;
             self.out.effects.push(Effect::Deliver(part.shard, DeliveryKind::Decision));
@@ -353,9 +382,8 @@ impl State {
         self.transactions.deadlines.remove(&(voting.deadline, self.transactions.rows[slot].serial, slot));
 
         let commit = decision == Decision::Commit;
-        for mut job in voting.jobs {
-            self.transactions.reserved_job_keys.remove(&job.id);
-            if commit {
+        if commit {
+            for mut job in voting.jobs {
                 job.trace = job.trace.or_else(|| self.transactions.rows[slot].trace.clone());
                 self.add_job(job);
             }
@@ -380,7 +408,7 @@ impl State {
         let transaction = &mut self.transactions.rows[at.slot];
         let part = &mut transaction.parts[usize::from(at.position)];
         if part.is_owed() {
-            self.shards.discharge(part.shard, transaction.bytes);
+            self.shards.discharge(part.shard, part.share_of(transaction.bytes));
         }
         part.vote = Some(Vote { yes: false, detail: VOTE_WRITTEN_OFF.into() });
         self.decide(at.slot, Decision::Abort(AbortCause::Refused));
@@ -421,7 +449,7 @@ impl State {
         let transaction = &mut self.transactions.rows[at.slot];
         let part = &mut transaction.parts[usize::from(at.position)];
         part.applied = true;
-        self.shards.discharge(part.shard, transaction.bytes);
+        self.shards.discharge(part.shard, part.share_of(transaction.bytes));
         self.shards.remove_part(part.shard, part.prepare);
         self.retire_if_applied(at.slot);
     }

@@ -22,6 +22,8 @@ const LONGEST_MS: u64 = 10 * 366 * 86_400_000;
 /// A transaction's key may be followed by the suffix that names one of its jobs.
 const DERIVED_KEY_BYTES: usize = limits::KEY_BYTES + 16;
 
+const _: () = assert!(limits::DETAIL_BYTES <= Vote::DETAIL_BYTES);
+
 type Result<T> = std::result::Result<T, Problem>;
 
 fn invalid(detail: impl Into<String>) -> Problem {

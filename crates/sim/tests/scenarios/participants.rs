@@ -83,9 +83,9 @@ fn a_lease_runs_out_while_commits_are_slow() {
         world.save(a, "x");
         world.run(ms(100));
         world.inject(PauseParty(WORKER, ms(9000)));
-        for _ in 0..20 {
-            world.all(REPLICAS.map(|replica| StallLog(replica, ms(400))));
-            world.run(ms(401));
+        for _ in 0..16 {
+            world.all(REPLICAS.map(|replica| StallLog(replica, ms(480))));
+            world.run(ms(480));
         }
         assert_eq!(world.count("leases expired"), 1, "a lease must end while entries commit");
     });

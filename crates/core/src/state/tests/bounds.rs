@@ -47,7 +47,7 @@ fn expect_gradual(log: &mut Log, count: impl Fn(&Log) -> usize, trigger: impl Fn
 }
 
 fn queue(log: &Log) -> QueueSummary {
-    log.state.queues().remove("q").unwrap_or_default()
+    log.state.count_queues().by_name().remove("q").unwrap_or_default()
 }
 
 #[test]
@@ -252,9 +252,12 @@ fn vote_details_count_against_the_shard_that_keeps_them_waiting() {
     begin_many(&mut log, |_| across(&["alive", "dead"]));
     let before = log.state.transaction_bytes();
     log.run(votes(alive, 1..=MANY as u64, &[0; 4096]));
-    assert_eq!(log.state.transaction_bytes(), before + MANY * 4096);
+    assert!(log.state.transaction_bytes() == before && before > MANY * 4096, "room was kept for them");
     let charged = ["alive", "dead"].map(|name| log.state.shard(name).unwrap().bytes);
     assert_eq!(charged, [0, log.state.transaction_bytes()]);
+
+    log.wait(VOTE_TIMEOUT);
+    assert_eq!(log.state.transaction_bytes(), MANY * (2 * ROW_BYTES + 4096));
 }
 
 #[test]
@@ -384,7 +387,7 @@ fn every_payload_and_key_counts_as_backlog() {
     let mut log = Log::new();
     log.shard("a");
     log.begin("t", across(&["a", "a"]));
-    assert_eq!(log.state.transaction_bytes(), 2 * (ROW_BYTES + "part".len()));
+    assert_eq!(log.state.transaction_bytes(), 2 * (ROW_BYTES + "part".len() + Vote::DETAIL_BYTES));
     log.enqueue("job", JobSpec { retry_of: Some(Box::new(long_key.as_str().into())), ..job_in("q") });
     assert_eq!(log.state.job_bytes(), ROW_BYTES + "job".len() + 200);
 
@@ -426,7 +429,7 @@ fn a_queue_is_forgotten_with_its_last_job_and_worker() {
     for session in sessions {
         log.direct(Directive::ExpireWorker(session));
     }
-    assert!(log.state.queues().is_empty());
+    assert!(log.state.count_queues().by_name().is_empty());
 }
 
 #[test]

@@ -255,7 +255,7 @@ fn outside_view(state: &State) -> String {
     let totals = (state.transaction_bytes(), state.job_bytes(), state.undelivered_decisions(), state.next_timer());
     let totals = (totals, state.has_due_work(), Vec::from_iter(state.doubts()));
     let shards: Vec<_> = shards.zip(state.shards()).collect();
-    format!("{:?}", (state.image().digest(), state.horizon(), totals, shards, workers, state.queues()))
+    format!("{:?}", (state.image().digest(), state.horizon(), totals, shards, workers, state.count_queues().by_name()))
 }
 
 pub(super) fn seconds(count: u64) -> Duration {

@@ -1,5 +1,6 @@
 //! Stories told to the state machine through one [`Log`], and properties of arbitrary logs.
 
+mod admission;
 mod bounds;
 mod clocks;
 mod deadlines;

@@ -78,3 +78,18 @@ fn there_are_only_so_many_shards_and_one_that_never_had_work_gives_up_its_place(
     log.vote(unused, 1, true);
     assert_eq!(log.owed(newcomer), [(1, 1, prepare())], "the forgotten shard does not speak for it");
 }
+
+#[test]
+fn there_are_only_so_many_queues_and_those_without_workers_leave_room_for_others() {
+    let mut log = Log::new();
+    let check = log.check(&[]);
+    let enqueue = |number| Command::Enqueue(keyed(&format!("job-{number}"), job_in(&format!("q-{number}"))), check);
+    let verdicts = log.entry(Vec::new(), &Vec::from_iter((0..32_769).map(enqueue)));
+    assert_eq!(verdicts.iter().position(|verdict| *verdict != Verdict::Accepted), Some(32_768));
+
+    log.worker("w", &["served"], 1);
+    assert_eq!(
+        ["q-0", "served"].map(|queue| log.enqueue(queue, job_in(queue))),
+        [Verdict::Accepted, Verdict::Accepted]
+    );
+}

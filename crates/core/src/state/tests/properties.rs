@@ -171,7 +171,7 @@ fn command(log: &Log, step: Move) -> Option<Command> {
 }
 
 fn has_job_beside_free_slot(state: &State) -> bool {
-    let queues = state.queues();
+    let queues = state.count_queues().by_name();
     let has_ready_job = |queue| queues.get(queue).is_some_and(|summary: &QueueSummary| summary.ready > 0);
     let workers = state.review_workers();
     workers.iter().any(|worker| worker.running < worker.slots as usize && worker.queues.iter().any(has_ready_job))

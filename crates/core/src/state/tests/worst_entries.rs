@@ -23,6 +23,15 @@ struct Stopwatch {
     entries: usize,
 }
 
+fn without_backlog_limits() -> ClusterSettings {
+    ClusterSettings {
+        backlog_bytes: usize::MAX,
+        shard_backlog: usize::MAX,
+        key_lead: Duration::ZERO,
+        ..Default::default()
+    }
+}
+
 impl Stopwatch {
     fn from(log: Log) -> Self {
         Self { time: log.state.time(), state: log.state, slowest: Duration::ZERO, entries: 0 }
@@ -30,13 +39,13 @@ impl Stopwatch {
 
     fn new() -> Self {
         let mut log = Log::new();
-        log.direct(Directive::Configure(ClusterSettings::default()));
+        log.direct(Directive::Configure(without_backlog_limits()));
         Self::from(log)
     }
 
     fn restored() -> Self {
         let mut log = Log::new();
-        log.direct(Directive::Configure(ClusterSettings::default()));
+        log.direct(Directive::Configure(without_backlog_limits()));
         log.restore(plan(&log));
         Self::from(log)
     }

@@ -202,7 +202,7 @@ impl State {
         let counts = &mut doubt.expect("no verdict is applied while a part awaits its inventory").counts;
         counts.count(part, -1);
         if part.is_owed() {
-            self.shards.discharge(part.shard, transaction.bytes);
+            self.shards.discharge(part.shard, part.share_of(transaction.bytes));
         }
 
         part.awaits_inventory = false;
@@ -233,6 +233,7 @@ impl State {
         let serial = self.next_operation();
         let part = Part {
             shard,
+            parts_on_shard: 1,
             prepare: part,
             payload: None,
             vote: vote(voted_yes),
@@ -333,9 +334,8 @@ impl State {
             unreachable!("a doubt is settled once");
         };
 
-        for job in jobs {
-            self.transactions.reserved_job_keys.remove(&job.id);
-            if commit {
+        if commit {
+            for job in jobs {
                 self.add_lost_job(job);
             }
         }

@@ -1,11 +1,11 @@
 //! Lists of queues, shards, workers, open transactions and epochs.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use gavel_core::{
     Decision, Name, Replica, UnixMillis,
-    state::{OpenTransaction, QueueSummary, Reign, ShardReview, WorkerReview},
+    state::{OpenTransaction, QueueCounts, Reign, ShardReview, WorkerReview},
 };
 use gavel_proto::{self as proto, TransactionState, list_queues_response::Queue, list_shards_response::Shard};
 
@@ -14,7 +14,7 @@ use crate::api::service::{Result, page_size};
 
 #[derive(Default)]
 pub(super) struct Surveys {
-    queues: Survey<BTreeMap<Name, QueueSummary>>,
+    queues: Survey<QueueCounts>,
     shards: Survey<Shards>,
     workers: Survey<Vec<WorkerReview>>,
     transactions: Survey<(Vec<OpenTransaction>, UnixMillis), proto::ListTransactionsRequest>,
@@ -45,8 +45,9 @@ pub(super) fn attachments(heard: &[Heard]) -> HashMap<u64, Name> {
 
 impl Monitor {
     pub(in crate::api) async fn queues(&self) -> Result<Vec<Queue>> {
-        let queues = self.listings.queues.take(&self.service.core, (), |replica| replica.state().queues()).await?;
-        let queues = queues.iter().map(|(name, queue)| Queue {
+        let counts =
+            self.listings.queues.take(&self.service.core, (), |replica| replica.state().count_queues()).await?;
+        let queues = counts.by_name().into_iter().map(|(name, queue)| Queue {
             name: name.to_string(),
             ready: queue.ready as u64,
             delayed: queue.delayed as u64,

@@ -1,0 +1,109 @@
+//! What is stuck takes only its share of memory, and what is full can still drain.
+
+use super::*;
+
+const BACKLOG: usize = 1 << 20;
+const PAYLOAD: usize = 8 << 10;
+
+fn with_small_backlog() -> Log {
+    let mut log = Log::new();
+    log.keeps_restoring = false;
+    log.configure(|settings| settings.backlog_bytes = BACKLOG);
+    log
+}
+
+fn big_job_in(queue: &str) -> JobSpec {
+    JobSpec { payload: vec![0; PAYLOAD].into(), ..job_in(queue) }
+}
+
+/// Submits under new keys until that is refused. Returns how many were accepted.
+fn fill(log: &mut Log, submit: impl Fn(&mut Log, &str) -> Verdict) -> usize {
+    let accepted = (0..1000).position(|_| submit(log, &log.state.operations().to_string()) != Verdict::Accepted);
+    accepted.expect("there must be a limit")
+}
+
+fn fill_queue(log: &mut Log, queue: &str) -> usize {
+    fill(log, |log, key| log.enqueue(key, big_job_in(queue)))
+}
+
+#[test]
+fn unserved_queues_leave_room_for_one_that_has_a_worker() {
+    let mut log = with_small_backlog();
+    log.worker("w", &["healthy"], 1);
+    for number in 0..20 {
+        fill_queue(&mut log, &format!("unserved-{number}"));
+    }
+    assert!(fill_queue(&mut log, "healthy") > 10);
+    assert!(log.state.job_bytes() < BACKLOG);
+}
+
+#[test]
+fn the_jobs_of_undecided_transactions_count_against_their_queue() {
+    let mut log = with_small_backlog();
+    fill_queue(&mut log, "full");
+    log.shard("a");
+    let with_job = |key: &str, queue| TransactionSpec {
+        jobs: vec![keyed(&format!("{key}-job"), big_job_in(queue))],
+        ..across(&["a"])
+    };
+    assert_eq!(refused(log.begin("t", with_job("t", "full"))), Code::Overloaded);
+
+    let before = log.state.queue_bytes("q");
+    log.begin("u", with_job("u", "q"));
+    assert_eq!(log.state.queue_bytes("q"), before + ROW_BYTES + PAYLOAD);
+    log.wait(VOTE_TIMEOUT);
+    assert_eq!((log.state.queue_bytes("q"), log.state.queues.len()), (0, 1));
+}
+
+#[test]
+fn dead_shards_leave_room_for_a_healthy_one() {
+    for times_out in [false, true] {
+        let mut log = with_small_backlog();
+        let names = Vec::from_iter((0..24).map(|number| format!("s-{number}")));
+        names.iter().for_each(|name| _ = log.shard(name));
+        for name in &names[1..] {
+            fill(&mut log, |log, key| log.begin(key, across(&[name])));
+        }
+        if times_out {
+            let open = log.state.open_transactions();
+            log.wait(VOTE_TIMEOUT);
+            assert!(log.state.transaction_bytes() <= open * ROW_BYTES, "an abort frees what it lets go of");
+        }
+        assert_eq!(log.begin("healthy", across(&[&names[0]])), Verdict::Accepted);
+    }
+}
+
+#[test]
+fn the_longest_details_stay_within_the_backlog() {
+    let mut log = with_small_backlog();
+    let alive = log.shard("alive");
+    log.shard("dead");
+    let count = fill(&mut log, |log, key| log.begin(key, across(&[&["alive"; 15][..], &["dead"]].concat())));
+    let vote = Vote { yes: true, detail: [0; Vote::DETAIL_BYTES].as_slice().into() };
+    let votes = (1..=15 * count as u64).map(|part| (Sequence(part), vote.clone())).collect();
+    let report = ShardReport { position: Sequence(0), votes, applied: Few::new() };
+    let admitted = log.state.transaction_bytes();
+    log.run(Command::ShardReport(shard_id(alive), alive.session, report));
+    assert!(postcard::to_stdvec(&log.state.image()).unwrap().len() <= admitted && admitted <= BACKLOG);
+}
+
+#[test]
+fn a_job_on_a_full_queue_can_finish_with_follow_ups_but_cannot_flood_an_unserved_one() {
+    let mut log = with_small_backlog();
+    log.shard("a");
+    fill_queue(&mut log, "work");
+    fill_queue(&mut log, "unserved");
+    let worker = log.worker("w", &["work"], 100);
+    let mut running = log.state.dispatches(worker).1.into_iter();
+    let mut finish_with = |log: &mut Log, follow_ups: &[JobSpec]| {
+        let Dispatch { job, token, .. } = running.next().unwrap();
+        let jobs = (0..).zip(follow_ups).map(|(nth, spec)| keyed(&format!("{job}-{nth}"), spec.clone())).collect();
+        log.begin(&job, TransactionSpec { jobs, completes: completing(&job, token), ..across(&["a"]) })
+    };
+
+    assert_eq!(refused(finish_with(&mut log, &[job_in("unserved")])), Code::Overloaded);
+    let two_more = [big_job_in("work"), big_job_in("work")];
+    let fanned_out = (0..30).position(|_| finish_with(&mut log, &two_more) != Verdict::Accepted);
+    assert!(fanned_out.is_some_and(|count| count > 0), "{fanned_out:?}");
+    assert_eq!(finish_with(&mut log, &[big_job_in("work")]), Verdict::Accepted, "this leaves the queue no larger");
+}

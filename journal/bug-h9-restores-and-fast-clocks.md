@@ -1,0 +1,26 @@
+# H9: a fast clock spoiled a backup, or a restore
+
+## How it showed
+
+A backup taken under a leader 30 days fast was refused. A restore on a machine 30 days fast refused every new UUIDv7, and a second restore with a right clock was fenced out by the shards.
+
+## Cause
+
+The backup's time was one leader's clock. The restore took the later of that and its own for the epoch and for the cut-off for keys, and kept both for good.
+
+## Fix
+
+The backup's time is [the median](bug-h8-one-wrong-clock.md), and `--trust-clock` overrules it if most clocks were fast. The cut-off [no longer depends on the restoring machine](bug-w4-fast-clients-key-runs-again.md), so setting the clock is enough.
+
+A fast clock still gives a high epoch, which does no harm until the next restore. The state records how far its epochs are ahead of its time, and a restore of its backups adds that. An earlier backup cannot know, so `--epoch-above` tells it.
+
+What remains: epochs and tokens must be chosen before anybody else can be asked. If the lost cluster was itself restored, and the clock is so slow that it reads just after the backup's time, the new tokens can be among
+those that the lost cluster went on to issue. `--epoch-above` prevents that too.
+
+## Test
+
+`a_backup_whose_time_is_ahead_makes_a_cluster_that_takes_new_keys` and `epochs_and_tokens_keep_rising_after_a_restore_under_a_fast_clock`, in `crates/core/src/state/tests/clocks.rs`. The simulator now restores a backup whatever its time.
+
+## Cost
+
+Two options.

@@ -1,0 +1,28 @@
+# W4: a timed key from a fast client was applied twice across a restore
+
+## How it showed
+
+A client five minutes fast committed a transaction after the backup, and resent it after the restore. It committed again.
+
+## Cause
+
+A restore refused unknown keys from before its own time, by one machine's clock, and keys from any future were accepted.
+
+## Fix
+
+A new key whose time is over 10 s ahead of [the cluster's](bug-h8-one-wrong-clock.md) is refused, with `conflict`, since waiting does help. So the lost cluster took no key from later than 10 s after its end.
+
+The restored cluster refuses unknown keys up to 12 s after its first replica started, which allows a second for each cluster's time. It takes no work until then, so that callers get `recovering`.
+That moment is worked out from the new cluster's time, less the log time that has passed, and is fixed when the first timed key is accepted. By then every planned replica has joined, so the restoring machine's clock has no say.
+
+**What remains, and why.** A restored group of one has only one clock. Suppose that it is an hour slow, and that the first timed key to arrive is an hour old, and was taken by the lost cluster after the backup.
+The replica's disk, clock and input are then exactly as if the time were an hour earlier and the key new, when it must be accepted. So no rule can refuse it. A group of two cannot tell which of its clocks is wrong.
+Meanwhile every really new key is refused as being ahead, so the fault is plain, and setting the clock closes the gap.
+
+## Test
+
+`no_key_that_a_fast_client_can_use_runs_again_after_a_restore` and `a_restore_goes_by_the_new_replicas_clocks_and_not_by_the_restoring_machines`, in `crates/core/src/state/tests/clocks.rs`.
+
+## Cost
+
+A client whose clock is more than 10 s fast cannot use timed keys until they are that close. A restore takes up to 12 s longer, and timed keys that are made meanwhile get `key_expired`.
