@@ -246,3 +246,83 @@ worker.run()
 """
     with running(source, cluster):
         assert [control.enqueue(name, wait="finished").json() for _ in range(10)] == [1] * 10
+
+
+def worker_that_holds_the_lock(name: str, prelude: str = "") -> str:
+    """Its payload is for how many seconds. It then returns the ids of its children."""
+    return f"""
+import ctypes, gavel, glob, pathlib, sys
+{prelude}
+worker = gavel.Worker()
+
+@worker.handler({name!r})
+def hold(attempt):
+    ctypes.PyDLL(None).sleep(attempt.json())
+    lists = [pathlib.Path(path).read_text() for path in glob.glob("/proc/self/task/*/children")]
+    return [int(child) for child in "".join(lists).split()]
+
+worker.run()
+"""
+
+
+def test_a_handler_that_keeps_the_interpreters_lock_keeps_the_lease(
+    cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    with running(worker_that_holds_the_lock(name), cluster):
+        assert control.enqueue(name, int(2 * LEASE), at_most_once=True, wait="finished").state == "succeeded"
+
+
+def test_a_worker_that_never_gets_the_lock_back_loses_its_lease(
+    cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    with running(worker_that_holds_the_lock(name, "gavel.worker._session_process.HUNG_AFTER = 2"), cluster):
+        assert control.enqueue(name, 600, at_most_once=True, wait="finished").state == "lost"
+
+
+def test_a_killed_worker_loses_its_lease_though_its_forked_child_lives(
+    cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    source = f"""
+import gavel, os, signal, sys
+worker = gavel.Worker()
+
+@worker.handler({name!r})
+def die(attempt):
+    if os.fork():
+        os.kill(os.getpid(), signal.SIGKILL)
+    print(os.getpid(), flush=True)
+    signal.pause()
+
+worker.run()
+"""
+    with running(source, cluster) as worker:
+        assert worker.stdout
+        key = control.enqueue(name, at_most_once=True).key
+        child = int(worker.stdout.readline())
+        try:
+            assert control.get_job(key, wait="finished").state == "lost"
+        finally:
+            os.kill(child, signal.SIGKILL)
+
+
+def test_the_sessions_process_outlasts_sigterm_and_its_death_stops_the_worker(
+    cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    with running(worker_that_holds_the_lock(name), cluster) as worker:
+        (session,) = control.enqueue(name, 0, wait="finished").json()
+        os.kill(session, signal.SIGTERM)
+        assert control.enqueue(name, 0, wait="finished").json() == [session]
+        os.kill(session, signal.SIGKILL)
+        assert "has died" in worker.communicate(timeout=PATIENCE)[0]
+        assert worker.returncode == 1
+
+
+@pytest.mark.parametrize("prelude", ["sys.frozen = True", "sys.executable = '/no/python'", "sys.path.clear()"])
+def test_a_worker_that_can_start_no_process_holds_its_own_session(
+    cluster: Cluster, control: gavel.Client, name: str, prelude: str
+) -> None:
+    with running(worker_that_holds_the_lock(name, prelude), cluster) as worker:
+        assert control.enqueue(name, 0, wait="finished").json() == []
+        worker.terminate()
+        assert "can cost this worker its lease" in worker.communicate(timeout=PATIENCE)[0]
+        assert worker.returncode == 0

@@ -1,6 +1,6 @@
 """The thread on which the SDK does its I/O.
 
-So blocking and asyncio programs share one implementation, and a handler that blocks cannot stop a worker's heartbeat.
+So blocking and asyncio programs share one implementation, and a handler that blocks cannot delay a cancellation.
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """A running worker's conversation with the cluster: its session, its heartbeat and its orderly end.
 
-It all happens on the SDK's own thread.
+`_session_process` runs it.
 """
 
 import asyncio

@@ -14,8 +14,8 @@ from ..client import AsyncClient
 from ..credentials import Credentials
 from . import _signals
 from ._crew import Crew, Handler
-from ._docket import Docket, Ending
-from ._shift import Shift
+from ._docket import Ending
+from ._session import Session
 from .attempt import Attempt
 
 H = TypeVar("H", bound=Handler)
@@ -47,7 +47,7 @@ class Worker:
         self._options = Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints)
         self._name, self._slots = name, slots
         self._handlers: dict[str, Handler] = {}
-        self._shift: Shift | None = None
+        self._session: Session | None = None
         self._is_shut_down = False
 
     def handler(self, queue: str) -> Callable[[H], H]:
@@ -75,16 +75,16 @@ class Worker:
         """Runs jobs until `shutdown`. If it is cancelled, or cannot go on, as after `Replaced`, so are they."""
         if not self._handlers:
             raise ValueError("the worker has no handlers; decorate one with @worker.handler(QUEUE)")
-        if self._shift:
+        if self._session:
             raise RuntimeError("a worker runs once; make another")
 
         def ended(attempt: Attempt, ending: Ending) -> None:
-            _thread.loop().call_soon_threadsafe(shift.finish, attempt, ending)
+            _thread.loop().call_soon_threadsafe(session.finish, attempt, ending)
 
         @functools.cache
         def client() -> AsyncClient:
             """Made when a job is first finished by a transaction, since the gateways may have changed by then."""
-            known = shift.link.onward
+            known = session.onward
             made = AsyncClient(
                 known.endpoints,
                 cluster=known.cluster,
@@ -98,18 +98,18 @@ class Worker:
         options, name = self._options, self._name or f"worker-{secrets.token_hex(8)}"
         async with contextlib.AsyncExitStack() as stack:
             crew = Crew(dict(self._handlers), self._slots, client, ended)
-            shift = self._shift = Shift(options, name, list(self._handlers), self._slots, Docket(crew.start, crew.stop))
+            session = self._session = Session(options, name, list(self._handlers), self._slots, crew)
             try:
                 if not self._is_shut_down:
-                    await _thread.run(shift.run())
+                    await _thread.run(session.run())
             finally:
                 await crew.dismiss()
 
     def shutdown(self) -> None:
         """Makes the worker take no more jobs, finish and report those it has, and return. Any thread may call it."""
         self._is_shut_down = True
-        if self._shift:
-            _thread.loop().call_soon_threadsafe(self._shift.wind_down)
+        if self._session:
+            _thread.loop().call_soon_threadsafe(self._session.wind_down)
 
     async def _serve_until_signalled(self) -> None:
         with _signals.caught(self.shutdown):
