@@ -21,7 +21,7 @@ def lost_jobs(core, slots, jobs):
         def lost():
             return node.read("/v1/jobs?state=lost&limit=1")["jobs"]
 
-        within(60, lambda: lost() or node.status().get("open_jobs") == 0)
+        within(20, lambda: lost() or node.status().get("open_jobs") == 0)
         return bool(lost())
 
 

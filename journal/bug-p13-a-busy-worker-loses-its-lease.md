@@ -1,0 +1,30 @@
+# P13: a busy, healthy worker lost its lease
+
+## How it showed
+
+- `gavel worker`, with 300 slots on two cores and a full queue, lost all of 600 at-most-once jobs.
+- A Python worker lost its jobs when its handlers kept the interpreter's lock: one for a lease, or eight for 0.3 s at a time.
+
+## Cause
+
+- `gavel worker` started processes on the thread that sends its heartbeats, and each start waits until the child has had a core.
+- In Python a heartbeat needs the lock several times, and waited behind the handlers each time. No thread can avoid that.
+
+## Fix
+
+`gavel worker` starts processes on a thread of their own.
+
+A Python worker's session is held by a child process, which passes jobs and results over a socket. That process must not keep a lease for a worker that is gone:
+it exits when the worker dies, stands still while the worker is stopped, and stands still once the worker has run no Python for a minute.
+Without the last rule, a worker that is deadlocked with the lock held would keep its jobs, and take more, for ever. From outside, that cannot be told from one long call.
+Where no process can be started, the same code runs on the SDK's thread, with a warning.
+
+## Test
+
+`busy_gavel_worker_loses_its_lease` and `busy_python_worker_loses_its_lease` in `regressions/cases`, which both fail without the fix.
+`sdk/conformance/test_python.py` has a handler that keeps the lock, one that never gives it back, the death of each process, and a worker that can start none.
+
+## Cost
+
+A Python worker takes 80 MB where it took 43. With 64 slots, 20,000 empty jobs took 3.2 and 3.3 s, against 2.5 and 2.7 s, on three cores shared with the cluster.
+The jobs of a worker that hangs with the lock held move after a minute and a lease, where they moved after a lease.
