@@ -20,14 +20,15 @@ A crash during that recovery does not hide the damage. Whatever is cut, torn or 
 
 The record becomes durable with the next sync. A replica whose disk will be believed without asking the others, because it is the only voter or runs with `--trust-disk`, syncs a second time before it acknowledges.
 
-## What cannot be fixed
+## What is left
 
 Take the disk at two moments: *A*, during the sync of a write, with only some of its sectors in place, and *B*, after that write has been acknowledged. A power cut at *A* is ordinary,
 and the replica must start. Damage after a power cut at *B* can turn the disk into the very bytes of *A*. Recovery sees only the bytes, so it starts then too, without the write.
 
 - With the second sync, that damage has to put the record back to an earlier value, checksum included, as well as harm the write. That is an old copy of the disk, and only another replica can tell.
 - Without it, losing a sector of the last sync before the power cut is enough. The disk is then unconfirmed and waits for the others, so nothing is lost unless an operator runs `trust-disk` for it while
-  the write's other copies are out of reach. The second sync on every replica would close this too, but would double the disk's part in every commit, and we chose not to.
+  the write's other copies are out of reach. The second sync on every replica would close this too, but would double the disk's part in every commit. We chose not to, since it takes a majority of the group
+  to be damaged or away. It is a known issue.
 
 ## Test
 
@@ -36,5 +37,5 @@ and the replica must start. Damage after a power cut at *B* can turn the disk in
 
 ## Cost
 
-The segments' format changed. Each sync writes one more page, and each new segment takes one more sync. A lone replica, or one with `--trust-disk`, syncs twice for each batch.
+The segments' format changed. Each sync writes one more page, and each new segment takes one more sync. A lone replica, or one with `--trust-disk`, syncs twice for each batch. The time that this takes has not been measured.
 Nothing deletes what is kept in `damaged/`: one write for each crash that tears one.

@@ -156,6 +156,14 @@ fn nor_is_damage_to_the_last_sync_once_its_record_is_synced() {
     assert_no_harm_silently_loses(disk.synced(), 20);
 }
 
+/// In a group, the record of a sync is durable only with the next.
+#[test]
+#[should_panic(expected = "went unnoticed")]
+fn known_issue_damage_to_the_last_sync_before_a_power_cut_passes_for_a_tear() {
+    let (disk, _) = log_through(20);
+    assert_no_harm_silently_loses(disk.synced(), 20);
+}
+
 #[test]
 fn a_write_whose_sectors_arrive_in_any_order_is_a_tear() {
     let (disk, mut log) = log_through(20);
