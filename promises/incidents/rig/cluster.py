@@ -60,8 +60,9 @@ class Cluster:
         return self.nodes[name]
 
     async def prepare(self):
-        self.site.disk.mkdir(parents=True)
+        (self.site.data / "disk").mkdir(parents=True)
         await self.network.create()
+        await command("mount", "--mkdir", "--bind", self.site.data / "disk", self.site.disk)
         await command("cc", "-shared", "-fPIC", "-O1", Path(__file__).with_name("shim.c"), "-o", self.shim, "-ldl")
 
     def secure(self):

@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from contextlib import contextmanager
+from pathlib import Path
 
 from ...plan import REPLICAS, number
 from ...record.site import API_PORT, GATEWAY_PORT, PEER_PORT, SHARD_PORT, Site
@@ -39,6 +40,8 @@ class Scene(Site):
     def __init__(self, options):
         super().__init__(options)
         self.stock_shards, self.probe_shards = [f"shard-{n}" for n in range(4)], []
+        # A short name for the nodes' folder, since the path of PostgreSQL's socket is limited to 107 bytes.
+        self.disk = Path("/run/disk")
         self.rng = random.Random(f"{options.seed} {options.name}")
 
     def note_run(self):
