@@ -17,7 +17,7 @@ The refusal is the `Problem` `overloaded`. All three SDKs stop a participant at 
 
 ## Test
 
-The first four tests in `crates/core/src/state/tests/names.rs`, which failed before the fix.
+The first four tests in `crates/core/src/state/tests/names.rs`, which failed before the fix. `a_worker_for_which_there_is_no_room_stops_and_says_why` follows the refusal to `gavel worker`.
 
 ## Cost
 

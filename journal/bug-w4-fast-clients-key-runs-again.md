@@ -22,6 +22,7 @@ Meanwhile every really new key is refused as being ahead, so the fault is plain,
 ## Test
 
 `no_key_that_a_fast_client_can_use_runs_again_after_a_restore` and `a_restore_goes_by_the_new_replicas_clocks_and_not_by_the_restoring_machines`, in `crates/core/src/state/tests/clocks.rs`.
+What remains has a test there that is expected to fail.
 
 ## Cost
 

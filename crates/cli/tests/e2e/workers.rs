@@ -238,3 +238,16 @@ async fn a_job_waits_while_the_worker_has_no_file_to_spare() {
     let (second, ()) = tokio::join!(run_once(&cluster, job("second")), relieve);
     assert_eq!(second.result, "ran\n", "{}", second.error);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_for_which_there_is_no_room_stops_and_says_why() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let connection = cluster.connect();
+    let mut others = tokio::task::JoinSet::new();
+    for number in 0..128 {
+        let worker = gavel_sdk::worker::Worker::new(&connection, (0..1024).map(|queue| format!("{number}-{queue}")));
+        others.spawn(worker.run(|_| std::future::pending()));
+    }
+    cluster.until_status("replica-1", "has every worker", |status| status.workers == 128).await;
+    cluster.cli("worker --echo").await.complains(1, &["131072 queues", "stop some workers"]);
+}

@@ -9,11 +9,12 @@ use super::{
     Dispatch, Effect, Ending, KeyCheck, Open, ROW_BYTES, Saved, State, Verdict,
     budget::Budget,
     key_bytes,
+    key_index::KeyIndex,
     table::{Slot, Table},
 };
 use crate::{
-    ClientKeyedMap, Completion, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Names, Retries,
-    Sequence, SessionId, Status, Token, UnixMillis,
+    Completion, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Names, Retries, Sequence, SessionId,
+    Status, Token, UnixMillis,
 };
 
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
@@ -75,7 +76,7 @@ pub(super) enum Pinning {
 #[derive(Debug, Default)]
 pub(super) struct Jobs {
     pub(super) rows: Table<Job>,
-    pub(super) by_key: ClientKeyedMap<KeyId, Slot>,
+    pub(super) by_key: KeyIndex<Slot>,
     /// The ends of delays, and the deadlines of attempts.
     timers: BTreeSet<(LogTime, u64, Slot)>,
     bytes: usize,

@@ -15,6 +15,7 @@ mod command;
 mod effect;
 mod image;
 mod jobs;
+mod key_index;
 mod keys;
 mod limits;
 mod orders;

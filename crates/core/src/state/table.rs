@@ -11,7 +11,8 @@ use triomphe::Arc;
 
 use super::State;
 
-const PAGE: usize = 64;
+/// During a snapshot, each row that an entry changes may cost a copy of this many. Smaller pages make a clone dearer.
+const PAGE: usize = 8;
 
 thread_local! {
     static ROW_ACCESSES: Cell<u64> = const { Cell::new(0) };
@@ -137,10 +138,9 @@ mod tests {
         assert_eq!((table.len(), table[slots[3]]), (99, -1));
     }
 
-    /// H24. `worst_entries` measures 0.4 µs for each row that is copied, so 200,000 take the failure timeout.
+    /// `worst_entries` measures 0.4 µs for each row that is copied, so 200,000 take the failure timeout.
     #[test]
-    #[should_panic(expected = "one entry must not copy")]
-    fn known_issue_an_entry_during_a_snapshot_can_outlast_the_failure_timeout() {
+    fn an_entry_during_a_snapshot_copies_few_rows() {
         // Its count of references tells how many rows there are.
         let row = std::rc::Rc::new(());
         let mut table = Table::default();

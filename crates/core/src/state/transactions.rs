@@ -15,13 +15,13 @@ use super::{
     budget::Budget,
     jobs::{Pinning, submission_bytes},
     key_bytes,
+    key_index::KeyIndex,
     keys::NotFree,
     table::{Slot, Table},
 };
 use crate::{
-    AbortCause, ClientKeyedMap, ClientKeyedSet, Code, Completion, Decision, Epoch, Few, Fingerprint, JobSpec, Key,
-    KeyId, Keyed, LogTime, Milestone, Names, Refusal, Sequence, Status, Trace, TransactionSpec, TransactionStatus,
-    UnixMillis, Vote,
+    AbortCause, Code, Completion, Decision, Epoch, Few, Fingerprint, JobSpec, Key, KeyId, Keyed, LogTime, Milestone,
+    Names, Refusal, Sequence, Status, Trace, TransactionSpec, TransactionStatus, UnixMillis, Vote,
 };
 
 /// The reason in the no that is recorded for a shard which may have lost its part.
@@ -110,11 +110,11 @@ pub(super) struct PartRef {
 #[derive(Debug, Default)]
 pub(super) struct Transactions {
     pub(super) rows: Table<Transaction>,
-    pub(super) by_key: ClientKeyedMap<KeyId, Slot>,
+    pub(super) by_key: KeyIndex<Slot>,
     /// Those that are voting.
     deadlines: BTreeSet<(LogTime, u64, Slot)>,
     pub(super) doubts: doubts::Doubts,
-    reserved_job_keys: ClientKeyedSet<KeyId>,
+    reserved_job_keys: KeyIndex<()>,
     bytes: usize,
 }
 
@@ -165,7 +165,7 @@ impl Transactions {
     }
 
     pub(super) fn reserves(&self, job: KeyId) -> bool {
-        self.reserved_job_keys.contains(&job)
+        self.reserved_job_keys.get(&job).is_some()
     }
 
     pub(super) fn next_deadline(&self) -> Option<LogTime> {
@@ -300,7 +300,7 @@ impl State {
             doubts.add(transaction, slot);
         }
         for job in transaction.phase.jobs() {
-            reserved_job_keys.insert(job.id);
+            reserved_job_keys.insert(job.id, ());
             self.queues.reserve(job, self.head.counters.token);
         }
         for (position, part) in (0..).zip(&transaction.parts).filter(|(_, part)| !part.applied) {

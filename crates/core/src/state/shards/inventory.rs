@@ -8,6 +8,9 @@ use crate::{
     state::{Dismissal, Effect, Held, Inventory, ShardId, State, transactions::Finding},
 };
 
+/// Adopting a part adds to several large trees, which takes about as long as this many ordinary steps.
+const STEPS_PER_STRAY: usize = 4;
+
 /// A shard's inventory, from the restore until all of it has been taken into the state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Listing {
@@ -142,7 +145,7 @@ impl State {
                     Some(stray) => self.adopt_stray(id, stray),
                     None => self.finish_inventory(id),
                 }
-                Some(1)
+                Some(STEPS_PER_STRAY)
             }
             Stage::Discarding => {
                 if self.shards.change_listing(id, Listing::pop_first)?.is_none() {

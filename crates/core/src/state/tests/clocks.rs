@@ -109,3 +109,18 @@ fn epochs_and_tokens_keep_rising_after_a_restore_under_a_fast_clock() {
         assert!(log.state.epoch() > epoch && next_token(&mut log) > token);
     }
 }
+
+/// W4. Nothing tells this from a key that is new an hour earlier.
+#[test]
+#[should_panic(expected = "the key must not run again")]
+fn known_issue_a_lone_restored_replica_with_a_slow_clock_takes_a_key_again() {
+    let mut log = with_usual_lead();
+    let backup = log.backup();
+    log.wait(seconds(60));
+    assert_eq!(submit(&mut log, START.0 + 60_000), Verdict::Accepted);
+    log.wait(seconds(3600));
+
+    log.restore_from(backup, RestorePlan { now: UnixMillis(START.0 + 40_000), ..plan(&log) });
+    log.wait(seconds(20));
+    assert_ne!(submit(&mut log, START.0 + 60_000), Verdict::Accepted, "the key must not run again");
+}
