@@ -14,7 +14,7 @@ At most 32,768 queues have jobs, and as many again if they have workers. A trans
 
 ## Test
 
-`there_are_only_so_many_queues_and_those_without_workers_leave_room_for_others`, in `crates/core/src/state/tests/names.rs`.
+`there_are_only_so_many_queues_and_those_without_workers_leave_room_for_others`, in `crates/core/src/state/tests/names.rs`. `regressions/cases/many_queues_stall_each_scrape.py` times the scrapes.
 
 ## Cost
 
