@@ -60,7 +60,7 @@ def members(proxy: Proxy) -> Members:
 
 @pytest.fixture
 def voids() -> Iterator[list[str]]:
-    """Addresses that never answer. A search that waited for each in turn would take 3 s, and then twice that."""
+    """Addresses that never answer. A search that tried them all first would take 3 s."""
     listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(12)]
     yield [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
     for listener in listeners:

@@ -1,4 +1,4 @@
-"""What an SDK does when its gateway asks for less traffic, or when no connection attempt is answered."""
+"""What an SDK does when its gateway asks for less traffic."""
 
 import statistics
 import time
@@ -37,6 +37,22 @@ def test_frames_are_spaced_out_only_while_the_gateway_asks_and_by_at_most_a_seco
     for _ in range(5):
         client.call("get_job", key=gavel.new_key())
     assert time.monotonic() - began < 3
+
+
+def test_a_ping_does_not_wait_for_the_spacing(sdk: Sdk, proxy: Proxy) -> None:
+    sdk.keepalive_timeout = None
+    process = sdk.client()
+
+    def time_to_ping(client: int) -> float:
+        stream = stream_that_asks(process, proxy, client, frame_spacing_ms=1000)
+        time.sleep(1)
+        stream.flowing.clear()
+        began = time.monotonic()
+        process.send("get_job", key="k", client=client)
+        return until("it has pinged", lambda: max(stream.pinged_at - began, 0))
+
+    times = [time_to_ping(client) for client in range(3)]
+    assert statistics.median(times) < 0.9, times
 
 
 def test_a_congested_gateway_may_be_silent_for_longer(sdk: Sdk, proxy: Proxy) -> None:
@@ -78,20 +94,6 @@ def test_a_ping_that_is_put_off_does_not_put_off_giving_up(sdk: Sdk, proxy: Prox
     for client, stream in enumerate(old):
         stream.flowing.clear()
         process.send("get_job", key="k", client=client)
-    # The ping goes after 1 s, and has another.
+    # The ping goes after 1 s, and has 0.9 s.
     times = [stream.until_cut() - began for stream in old]
     assert 1.5 < statistics.median(times) < 2.8 and max(times) < 6, times
-
-
-def test_attempts_have_longer_when_none_is_answered_at_any_address(sdk: Sdk, proxy: Proxy) -> None:
-    silent = Proxy([proxy.gateways[0]] * 8)
-    silent.on_request = lambda stream, request: False
-    try:
-        sdk.worker(endpoints=silent.endpoints)
-        until("it has made four attempts", lambda: len(silent.streams) >= 4)
-        fourth = silent.streams[3]
-        assert len({stream.endpoint for stream in silent.streams[:4]}) == 4
-        # They have 0.25, 0.25, 0.5 and 1 s.
-        assert fourth.until_cut() - fourth.opened_at > 0.6
-    finally:
-        silent.close()

@@ -30,8 +30,8 @@ class Outage:
     def assert_calm(self) -> None:
         """It has kept its stream, and has made few probes, which said nothing but hello and have been closed."""
         probes = self.probes()
-        # The limits on the waits are 0.5 s and then 1 s, which makes two probes a second. The rest is for chance.
-        assert len(probes) <= 7 + 3 * (time.monotonic() - self._began)
+        # A round of three takes at least three quarters of 1.5 s.
+        assert len(probes) <= 3 + 3 * ((time.monotonic() - self._began) // 1.125)
         assert all(request.HasField("hello") for probe in probes for request in probe.requests)
         until("the probes are closed", lambda: all(probe.is_cut for probe in probes))
         assert not self.stream.is_cut
@@ -58,27 +58,48 @@ def test_a_worker_probes_slowly_and_then_claims_again_on_the_same_stream(
     assert worker.said("started") == [held]
 
 
-def test_an_idle_client_probes_as_slowly(sdk: Sdk, proxy: Proxy, name: str) -> None:
-    sdk.client().call("enqueue", queue=name, payload=1)
-    outage = Outage(proxy, "job")
-    time.sleep(2)
-    outage.assert_calm()
+def test_idle_clients_probe_as_slowly(sdk: Sdk, proxy: Proxy) -> None:
+    """Each one's waits are left to chance, so a dozen are counted together."""
+    process = sdk.client()
+    keys = [process.call("get_job", key=gavel.new_key(), client=client)["key"] for client in range(12)]
+    streams = [proxy.stream_that_read(key) for key in keys]
+    before, began = len(proxy.streams), time.monotonic()
+    proxy.on_reply = lambda stream, reply: [unavailable(SPREAD_MS) if reply.HasField("welcome") else reply]
+    for stream in streams:
+        stream.inject(unavailable(SPREAD_MS))
+    time.sleep(4)
+    probes = proxy.streams[before:]
+    # The limits on the waits are 0.5 s and then 1 s, which makes two probes a second. Without the doubling it is four.
+    assert 0 < len(probes) <= len(streams) * 2.8 * (time.monotonic() - began)
+    assert all(request.HasField("hello") for probe in probes for request in probe.requests)
+    until("the probes are closed", lambda: all(probe.is_cut for probe in probes))
+    assert not any(stream.is_cut for stream in streams)
 
 
-def test_it_looks_for_no_other_gateway_while_the_outage_is_provisional(sdk: Sdk, proxy: Proxy, name: str) -> None:
+def test_a_provisional_outage_puts_off_the_search_but_not_for_long(sdk: Sdk, proxy: Proxy, name: str) -> None:
     client = sdk.client()
     client.call("enqueue", key=name, queue=name, payload=1)
     old = proxy.until_stream_with("job")
-    streams = len(proxy.streams)
-    old.inject(unavailable(is_provisional=True))
+    streams, began = len(proxy.streams), time.monotonic()
+
+    def has_looked() -> bool:
+        old.inject(unavailable(is_provisional=True))
+        return len(proxy.streams) > streams
+
+    until("it looks elsewhere, however often it is told not to", has_looked)
+    assert 0.7 < proxy.streams[streams].opened_at - began < 3
+    until("it has moved", lambda: old.is_cut)
+    assert client.call("get_job", key=name)["state"] == "waiting"
+
+
+def test_calls_are_held_while_the_outage_is_provisional(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    client = sdk.client()
+    client.call("enqueue", key=name, queue=name, payload=1)
+    proxy.on_reply = lambda stream, reply: [unavailable() if reply.HasField("welcome") else reply]
+    proxy.until_stream_with("job").inject(unavailable(is_provisional=True))
     time.sleep(0.5)
     hasty = client.call("get_job", key=name, deadline_ms=500)
     assert (hasty.get("kind"), hasty.get("code")) == ("refused", "recovering")
-    assert len(proxy.streams) == streams
-
-    old.inject(unavailable())
-    assert client.call("get_job", key=name)["state"] == "waiting"
-    assert proxy.stream_that_read(name) is not old
 
 
 def test_new_calls_are_held_and_those_in_flight_are_still_answered(
@@ -133,6 +154,5 @@ def test_it_moves_to_the_first_gateway_that_recovers(sdk: Sdk, proxy: Proxy, nam
     recovered.append(next(endpoint for endpoint in proxy.endpoints if endpoint != old.endpoint))
     began = time.monotonic()
     assert client.answer(call)["state"] == "waiting"
-    # A round is three waits of at most 0.8 s.
     assert time.monotonic() - began < 5
     until("the old stream is closed", lambda: old.is_cut)

@@ -34,6 +34,7 @@ class Stream:
         self.opened_at = time.monotonic()
         self.requests: list[pb.Request] = []
         self.pings = 0
+        self.pinged_at = 0.0
         self.request_frames = 0
         self.ping_after_ms = 0
         self.frame_spacing_ms = 0
@@ -41,6 +42,7 @@ class Stream:
         self.replies: list[pb.Reply] = []
         self.is_cut = False
         self._cut_at = 0.0
+        self._is_silent = False
         self.flowing = threading.Event()
         """While it is clear, the gateway's frames pile up and the SDK hears nothing of them."""
         self.flowing.set()
@@ -52,7 +54,12 @@ class Stream:
 
     def inject(self, *replies: pb.Reply) -> None:
         frame = pb.Replies(items=replies, ping_after_ms=self.ping_after_ms, frame_spacing_ms=self.frame_spacing_ms)
-        self.frames.put(frame)
+        if not self._is_silent:
+            self.frames.put(frame)
+
+    def go_silent_after(self, *replies: pb.Reply) -> None:
+        self.inject(*replies)
+        self._is_silent = True
 
     def until_cut(self) -> float:
         """Returns when that happened."""
@@ -129,6 +136,8 @@ class Proxy:
             for frame in frames:
                 stream.requests.extend(frame.items)
                 stream.pings += not frame.items
+                if not frame.items:
+                    stream.pinged_at = time.monotonic()
                 stream.request_frames += bool(frame.items)
                 requests = [request for request in frame.items if self.on_request(stream, request)]
                 # A frame that has been emptied would be taken for a ping.

@@ -1,6 +1,6 @@
 //! The task behind a connection: it opens and reads streams, as the [`Planner`] directs.
 
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{future::poll_fn, pin::Pin, sync::Arc, task::Poll, time::Duration};
 
 use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, Request, reply};
 use tokio::{
@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     Options, StreamEvent,
     multiplexer::{Multiplexer, moving},
-    planner::{Action, Need, Planner},
+    planner::{Action, AttemptId, Need, Planner},
     stream::{Greeted, Incoming, connect},
 };
 
@@ -29,7 +29,7 @@ pub(super) struct Driver {
     planner: Planner,
     started: Instant,
     replies: Option<Incoming>,
-    attempt: Option<Attempt>,
+    attempts: Vec<(AttemptId, Attempt)>,
     lingering: Option<AbortOnDropHandle<()>>,
 }
 
@@ -48,7 +48,7 @@ impl Driver {
             planner,
             started: Instant::now(),
             replies: None,
-            attempt: None,
+            attempts: Vec::new(),
             lingering: None,
         })
     }
@@ -65,7 +65,7 @@ impl Driver {
                         Err(status) => self.lose_stream(status.into()),
                     }
                 }
-                Some(outcome) = async { Some(self.attempt.as_mut()?.await) } => self.end_attempt(outcome),
+                (id, outcome) = first_to_end(&mut self.attempts) => self.end_attempt(id, outcome),
                 () = self.multiplexer.changed.notified() => self.planner.note_call(),
                 () = &mut timer => {}
             }
@@ -88,7 +88,7 @@ impl Driver {
 
     fn advance(&mut self) -> Need {
         let need = self.multiplexer.need();
-        self.planner.advance(self.started.elapsed(), need);
+        self.planner.advance(self.started.elapsed(), need, self.multiplexer.has_calls_in_flight());
         need
     }
 
@@ -104,12 +104,12 @@ impl Driver {
         self.multiplexer.route(frame.items);
     }
 
-    fn end_attempt(&mut self, outcome: Result<Greeted, Problem>) {
-        self.attempt = None;
+    fn end_attempt(&mut self, id: AttemptId, outcome: Result<Greeted, Problem>) {
+        self.attempts.retain(|&(other, _)| other != id);
         self.advance();
-        let Ok((requests, replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(why)) else { return };
+        let Ok((requests, replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(id, why)) else { return };
         let was_silent = self.planner.is_silent();
-        if !self.planner.take_greeting(&frame) {
+        if !self.planner.take_greeting(id, &frame) {
             return;
         }
         self.options.report(StreamEvent::Adopted);
@@ -128,15 +128,15 @@ impl Driver {
     fn perform(&mut self, action: Action) {
         match action {
             Action::Ping => self.multiplexer.send(0, None),
-            Action::CancelAttempt => self.attempt = None,
-            Action::Connect(address) => {
+            Action::CancelAttempt(id) => self.attempts.retain(|&(other, _)| other != id),
+            Action::Connect(id, address) => {
                 self.options.report(StreamEvent::Attempted);
                 let hello = Hello {
                     protocol_version: PROTOCOL_VERSION,
                     cluster: self.options.cluster.clone().unwrap_or_default(),
                     leader_only: self.options.leader_only,
                 };
-                self.attempt = Some(Box::pin(connect(self.options.endpoint(&address), hello)));
+                self.attempts.push((id, Box::pin(connect(self.options.endpoint(&address), hello))));
             }
             Action::GiveUp => self.leave(None, true),
         }
@@ -173,4 +173,12 @@ impl Driver {
             self.lingering = Some(AbortOnDropHandle::new(linger));
         }
     }
+}
+
+fn first_to_end(attempts: &mut [(AttemptId, Attempt)]) -> impl Future<Output = (AttemptId, Result<Greeted, Problem>)> {
+    poll_fn(|cx| {
+        let mut polls =
+            attempts.iter_mut().map(|(id, attempt)| attempt.as_mut().poll(cx).map(|outcome| (*id, outcome)));
+        polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+    })
 }

@@ -1,5 +1,7 @@
 //! The gateways that a connection knows of, and the order in which to try them.
 
+use std::collections::VecDeque;
+
 use gavel_proto::{Code, Problem};
 
 #[derive(Default)]
@@ -9,8 +11,8 @@ struct Known {
     is_listed: bool,
     /// It is listed once among others, so it leads to one gateway alone.
     is_exclusive: bool,
-    /// How many attempts in a row have got no greeting.
-    failures: u32,
+    /// Its last attempt got no greeting.
+    has_failed: bool,
     /// Its last word, if that was that it will never serve this connection.
     refusal: Option<Problem>,
 }
@@ -53,37 +55,40 @@ impl Endpoints {
     }
 
     /// Puts those that are not listed after the rest, then those that failed, and the one that is being left last.
-    pub(super) fn start_round(&mut self, leaving: &str, try_first: &str) {
-        self.known.sort_by_key(|known| (known.address == leaving, known.failures > 0, !known.is_listed));
+    pub(super) fn start_search(&mut self, leaving: &str, try_first: &str) {
+        self.known.sort_by_key(|known| (known.address == leaving, known.has_failed, !known.is_listed));
         self.known.sort_by_key(|known| known.address != try_first);
     }
 
-    /// Moves the next address to the end of the round. Returns it, and how often it has failed.
-    /// The current stream's address is passed over if it is listed, since it is then no balancer's.
-    pub(super) fn take_next(&mut self, current: Option<&String>) -> (String, u32) {
-        let is_own = |known: &Known| known.is_listed && Some(&known.address) == current;
-        let place = self.known.iter().position(|known| !is_own(known)).unwrap_or(0);
-        self.known[place..].rotate_left(1);
-        let next = self.known.last().expect("a given address is never dropped");
-        (next.address.clone(), next.failures)
+    /// Each address, and whether it was given. The current stream's is passed over if it is listed, since it is then no
+    /// balancer's, unless there is no other.
+    pub(super) fn worth_trying(&self, current: Option<&str>) -> impl Iterator<Item = (&String, bool)> {
+        let is_own = move |known: &Known| known.is_listed && Some(&*known.address) == current;
+        let has_others = !self.known.iter().all(is_own);
+        let others = self.known.iter().filter(move |known| !(has_others && is_own(known)));
+        others.map(|known| (&known.address, known.is_given))
+    }
+
+    /// Given and learned addresses take turns, since all the given ones may be retired, or all the learned out of reach.
+    pub(super) fn round(&self, current: Option<&str>) -> VecDeque<String> {
+        let mut turns = [0, 0];
+        let mut round = Vec::from_iter(self.worth_trying(current).map(|(address, is_given)| {
+            turns[usize::from(is_given)] += 1;
+            (turns[usize::from(is_given)], address.clone())
+        }));
+        round.sort_by_key(|&(turn, _)| turn);
+        round.into_iter().map(|(_, address)| address).collect()
+    }
+
+    pub(super) fn put_last(&mut self, address: &str) {
+        self.known.sort_by_key(|known| known.address == address);
     }
 
     /// Records how an attempt ended: with a greeting, or else with this problem.
     pub(super) fn note(&mut self, address: &str, failure: Option<&Problem>) {
         let Some(known) = self.known.iter_mut().find(|known| known.address == address) else { return };
-        known.failures = if failure.is_some() { known.failures + 1 } else { 0 };
+        known.has_failed = failure.is_some();
         known.refusal = failure.filter(|problem| !problem.code().is_retryable()).cloned();
-        if failure.is_some() && !known.is_given {
-            // The learned addresses may all be out of reach from here, and must not hold up the given ones.
-            self.known.sort_by_key(|known| !known.is_given);
-        }
-    }
-
-    /// The given addresses may all have been retired, so once one has cost a timeout, the learned ones go first.
-    pub(super) fn note_timeout(&mut self, address: &str) {
-        if self.known.iter().any(|known| known.address == address && known.is_given) {
-            self.known.sort_by_key(|known| known.is_given);
-        }
     }
 
     /// Once a gateway has taken the stream, the others may have changed their minds too, as with a new token.
@@ -94,7 +99,7 @@ impl Endpoints {
     /// Why to stop trying: every gateway has refused for good, or most have refused the token.
     /// A learned address that gives no answer may only be out of reach from here, and is not counted.
     pub(super) fn final_refusal(&self) -> Option<Problem> {
-        let is_counted = |known: &&Known| known.is_given || known.failures == 0 || known.refusal.is_some();
+        let is_counted = |known: &&Known| known.is_given || !known.has_failed || known.refusal.is_some();
         let counted = self.known.iter().filter(is_counted).count();
         let refusals: Vec<_> = self.known.iter().flat_map(|known| &known.refusal).collect();
         let of_token: Vec<_> = refusals.iter().filter(|problem| problem.code() == Code::Unauthenticated).collect();

@@ -128,6 +128,10 @@ impl Multiplexer {
         calls
     }
 
+    pub(super) fn has_calls_in_flight(&self) -> bool {
+        !self.users().calls.is_empty()
+    }
+
     pub(super) fn has_calls(&self, ids: &Range<u64>) -> bool {
         self.users().calls.keys().any(|id| ids.contains(id))
     }

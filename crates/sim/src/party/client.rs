@@ -63,6 +63,10 @@ impl Client {
         self.in_flight.is_empty() && self.unsent.is_empty()
     }
 
+    pub(super) fn has_calls_in_flight(&self) -> bool {
+        !self.in_flight.is_empty()
+    }
+
     pub(super) fn is_done(&self) -> bool {
         self.is_idle() || self.is_one_shot
     }

@@ -177,6 +177,10 @@ impl Party {
         }
     }
 
+    fn has_calls_in_flight(&self) -> bool {
+        matches!(&self.role, Role::Client(client) if client.has_calls_in_flight())
+    }
+
     pub(crate) fn wake(&mut self, env: &mut Env) {
         let mut heard = Vec::new();
         for news in self.read(env) {
@@ -203,9 +207,9 @@ impl Party {
     }
 
     fn read(&mut self, env: &mut Env) -> Vec<News> {
-        let need = self.need();
+        let (need, has_calls_in_flight) = (self.need(), self.has_calls_in_flight());
         if let Transport::Sdk(streams) = &mut self.transport {
-            streams.advance(need, env);
+            streams.advance(need, has_calls_in_flight, env);
         }
         let mut news = Vec::new();
         while let Some((from, frame)) = self.inbox.pop_front() {
@@ -221,12 +225,12 @@ impl Party {
     }
 
     fn tend_connections(&mut self, env: &mut Env) {
-        let need = self.need();
+        let (need, has_calls_in_flight) = (self.need(), self.has_calls_in_flight());
         let mut lost = Vec::new();
         self.wake_at = Duration::MAX;
         match &mut self.transport {
             Transport::Sdk(streams) => {
-                streams.advance(need, env);
+                streams.advance(need, has_calls_in_flight, env);
                 streams.act(&mut lost, env);
                 self.wake_at = streams.wake_at();
             }

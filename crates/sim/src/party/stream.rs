@@ -1,9 +1,9 @@
 //! What the SDK's driver does: it opens, reads and closes streams as the real [`Planner`] directs.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, Request, reply, request};
-use gavel_sdk::planner::{Action, Need, Planner};
+use gavel_sdk::planner::{Action, AttemptId, Need, Planner};
 
 use super::{News, outgoing::Outgoing};
 use crate::{
@@ -33,7 +33,7 @@ pub(crate) struct Streams {
     planner: Planner,
     /// With the node that it leads to.
     current: Option<(Outgoing, usize)>,
-    attempt: Option<ConnectionId>,
+    attempts: BTreeMap<AttemptId, ConnectionId>,
     lingering: Option<Lingering>,
     is_participant: bool,
     /// As the party last said.
@@ -62,7 +62,7 @@ impl Streams {
             endpoints,
             planner,
             current: None,
-            attempt: None,
+            attempts: BTreeMap::new(),
             lingering: None,
             is_participant,
             need: Need::Nothing,
@@ -73,7 +73,8 @@ impl Streams {
 
     /// Closes every stream, and starts afresh.
     pub(super) fn restart(&mut self, env: &mut Env) {
-        for connection in [self.current_connection(), self.attempt, self.lingering_connection()] {
+        let attempts = self.attempts.values().copied().map(Some);
+        for connection in [self.current_connection(), self.lingering_connection()].into_iter().chain(attempts) {
             close(connection, env);
         }
         *self = Self::new(self.party, self.endpoints.clone(), self.is_participant, env);
@@ -121,22 +122,24 @@ impl Streams {
         }
     }
 
-    pub(super) fn advance(&mut self, need: Need, env: &Env) {
+    pub(super) fn advance(&mut self, need: Need, has_calls_in_flight: bool, env: &Env) {
         self.need = need;
-        self.planner.advance(env.now, need);
+        self.planner.advance(env.now, need, has_calls_in_flight);
     }
 
     pub(super) fn take(&mut self, from: ConnectionId, frame: Option<Replies>, news: &mut Vec<News>, env: &mut Env) {
+        if let Some((&id, _)) = self.attempts.iter().find(|&(_, &connection)| connection == from) {
+            self.attempts.remove(&id);
+            return match frame {
+                Some(frame) => self.take_greeting(id, from, frame, news, env),
+                None => self.planner.fail_attempt(id, closed()),
+            };
+        }
         let is_current = self.current_connection() == Some(from);
         let is_lingering = self.lingering_connection() == Some(from);
         match frame {
             Some(frame) if is_current => self.take_frame(frame, news, env),
             None if is_current => self.lose_stream(news, env),
-            Some(frame) if self.attempt == Some(from) => self.take_greeting(from, frame, news, env),
-            None if self.attempt == Some(from) => {
-                self.attempt = None;
-                self.planner.fail_attempt(closed());
-            }
             Some(frame) if is_lingering => self.take_late_frame(frame, news, env),
             None if is_lingering => self.stop_lingering(news, env),
             _ => {}
@@ -169,10 +172,16 @@ impl Streams {
         }
     }
 
-    fn take_greeting(&mut self, from: ConnectionId, frame: Replies, news: &mut Vec<News>, env: &mut Env) {
-        self.attempt = None;
+    fn take_greeting(
+        &mut self,
+        id: AttemptId,
+        from: ConnectionId,
+        frame: Replies,
+        news: &mut Vec<News>,
+        env: &mut Env,
+    ) {
         let was_silent = self.planner.is_silent();
-        if !self.planner.take_greeting(&frame) {
+        if !self.planner.take_greeting(id, &frame) {
             return close(Some(from), env);
         }
         env.referee.count("streams taken up");
@@ -209,7 +218,7 @@ impl Streams {
 
     pub(super) fn lose_stream(&mut self, news: &mut Vec<News>, env: &mut Env) {
         if let Some((stream, _)) = self.current.take() {
-            self.planner.advance(env.now, if self.is_participant { Need::Deliveries } else { Need::Answers });
+            self.planner.advance(env.now, if self.is_participant { Need::Deliveries } else { Need::Answers }, false);
             self.planner.lose_stream(closed());
             close(Some(stream.connection), env);
         }
@@ -221,8 +230,8 @@ impl Streams {
         while let Some(action) = self.planner.poll() {
             match action {
                 Action::Ping => self.current.as_mut().expect("only a stream is pinged").0.ping(env),
-                Action::CancelAttempt => close(self.attempt.take(), env),
-                Action::Connect(address) => self.connect(node_at(&address), env),
+                Action::CancelAttempt(id) => close(self.attempts.remove(&id), env),
+                Action::Connect(id, address) => self.connect(id, node_at(&address), env),
                 Action::GiveUp => self.leave(true, news, env),
             }
         }
@@ -233,10 +242,10 @@ impl Streams {
         self.lingering.iter_mut().for_each(|old| old.stream.flush(env));
     }
 
-    fn connect(&mut self, node: usize, env: &mut Env) {
+    fn connect(&mut self, id: AttemptId, node: usize, env: &mut Env) {
         env.referee.count("connection attempts");
         let connection = env.connect(Caller::Party(self.party), node);
-        close(self.attempt.replace(connection), env);
+        self.attempts.insert(id, connection);
         let hello = request::Body::Hello(Hello { protocol_version: PROTOCOL_VERSION, ..Hello::default() });
         env.send(connection, Direction::FromCaller, Payload::Requests(vec![Request { id: 0, body: Some(hello) }]));
     }

@@ -17,23 +17,34 @@ const finishCallsWithin = time.Second
 type driver struct {
 	*Link
 	planner
-	creds            credentials
-	current, attempt *stream
+	creds     credentials
+	current   *stream
+	dialled   map[*attempt]*stream
+	greetings chan greeting
+}
+
+// A greeting is an attempt's first frame, or nil if its stream has ended without one.
+type greeting struct {
+	attempt *attempt
+	frame   *pb.Replies
 }
 
 func (d *driver) run(ctx context.Context) {
 	defer d.publish(noStream, pb.Problemf(pb.Code_CODE_INVALID, "the client has been closed; make a new one"))
 	started := time.Now()
-	advance := func() { d.advance(time.Since(started), d.currentNeed()) }
+	advance := func() {
+		need, hasCallsInFlight := d.currentNeed()
+		d.advance(time.Since(started), need, hasCallsInFlight)
+	}
 	timer := time.NewTimer(0)
 	for {
 		select {
 		case frame := <-d.current.frames:
 			advance()
 			d.takeFrame(ctx, frame)
-		case frame := <-d.attempt.frames:
+		case greeting := <-d.greetings:
 			advance()
-			d.endAttempt(ctx, frame)
+			d.endAttempt(ctx, greeting.attempt, greeting.frame)
 		case <-d.wanted:
 			d.noteCall()
 		case <-timer.C:
@@ -41,8 +52,8 @@ func (d *driver) run(ctx context.Context) {
 			return
 		}
 		advance()
-		for action := d.poll(); action != doNothing; action = d.poll() {
-			d.perform(ctx, action)
+		for action, a := d.poll(); action != doNothing; action, a = d.poll() {
+			d.perform(ctx, action, a)
 		}
 		problem := d.problem()
 		d.publish(d.current, problem)
@@ -53,43 +64,53 @@ func (d *driver) run(ctx context.Context) {
 	}
 }
 
-func (d *driver) perform(ctx context.Context, action action) {
+func (d *driver) perform(ctx context.Context, action action, a *attempt) {
 	switch action {
 	case doPing:
 		d.current.sendOrClose(nil)
 	case doConnect:
-		if d.events != nil && d.current == noStream && d.search.target.failures == warnAfterFailures {
+		if d.events != nil && d.current == noStream && a.target.failures == warnAfterFailures {
 			d.options.Logger.Warn("gavel: still looking for a gateway", "why", d.lastFailure)
 		}
 		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster}
-		d.attempt = dial(ctx, d.search.target.address, d.creds, hello)
+		d.dialled[a] = dial(ctx, a.target.address, d.creds, hello)
+		go awaitGreeting(a, d.dialled[a], d.greetings)
 	case doCancelAttempt:
-		d.attempt.close()
-		d.attempt = noStream
+		d.dialled[a].close()
+		delete(d.dialled, a)
 	case doGiveUp:
 		d.closeStream()
 	}
 }
 
-// endAttempt takes the attempt's first frame, or nil if it has ended without one.
-func (d *driver) endAttempt(ctx context.Context, frame *pb.Replies) {
-	attempt := d.attempt
-	d.attempt = noStream
+func awaitGreeting(a *attempt, s *stream, greetings chan<- greeting) {
+	select {
+	case greetings <- greeting{a, <-s.frames}:
+	case <-s.ctx.Done():
+	}
+}
+
+func (d *driver) endAttempt(ctx context.Context, a *attempt, frame *pb.Replies) {
+	s, isWanted := d.dialled[a]
+	if !isWanted {
+		return
+	}
+	delete(d.dialled, a)
 	wasSilent := d.isSilent()
 	if frame == nil {
-		d.failAttempt(attempt.ending)
-	} else if d.takeGreeting(frame) {
+		d.failAttempt(a, s.ending)
+	} else if d.takeGreeting(a, frame) {
 		old := d.current
-		d.current = attempt
+		d.current = s
 		d.takeFrame(ctx, frame)
-		if old != noStream && !wasSilent && d.currentNeed() == needsAnswers {
+		if need, _ := d.currentNeed(); old != noStream && !wasSilent && need == needsAnswers {
 			go d.finishCalls(old)
 		} else {
 			old.close()
 		}
 		return
 	}
-	attempt.close()
+	s.close()
 }
 
 // finishCalls reads a stream that was left for a while, so that its calls need not be in doubt.

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -67,33 +68,38 @@ func (e *endpoints) putLast(isMoved func(*endpoint) bool) {
 	e.known = append(slices.DeleteFunc(e.known, isMoved), moved...)
 }
 
-// startRound puts those that are not listed after the rest, then those that failed, and the one that is being left last.
-func (e *endpoints) startRound(leaving, tryFirst string) {
+// startSearch puts those that are not listed after the rest, then those that failed, and the one that is being left last.
+func (e *endpoints) startSearch(leaving, tryFirst string) {
 	e.putLast(func(known *endpoint) bool { return !known.isListed })
 	e.putLast(func(known *endpoint) bool { return known.failures > 0 })
 	e.putLast(func(known *endpoint) bool { return known.address == leaving })
 	e.putLast(func(known *endpoint) bool { return known.address != tryFirst })
 }
 
-// takeNext moves the next endpoint to the end of the round, and returns it.
-// The current stream's address is passed over if it is listed, since it is then no balancer's.
-func (e *endpoints) takeNext(last string, hasStream bool) *endpoint {
-	isOther := func(known *endpoint) bool { return !hasStream || !known.isListed || known.address != last }
-	next := e.known[max(slices.IndexFunc(e.known, isOther), 0)]
-	e.putLast(func(known *endpoint) bool { return known == next })
-	return next
+// round is the order of one round of attempts. The current stream's address is passed over if it is listed, since it
+// is then no balancer's, unless there is no other.
+func (e *endpoints) round(last string, hasStream bool) []*endpoint {
+	round := slices.DeleteFunc(slices.Clone(e.known), func(known *endpoint) bool {
+		return hasStream && known.isListed && known.address == last && len(e.known) > 1
+	})
+	// Given and learned addresses take turns, since all the given ones may be retired, or all the learned out of reach.
+	turns, turnOf := map[bool]int{}, map[*endpoint]int{}
+	for _, known := range round {
+		turns[known.isGiven]++
+		turnOf[known] = turns[known.isGiven]
+	}
+	slices.SortStableFunc(round, func(a, b *endpoint) int { return cmp.Compare(turnOf[a], turnOf[b]) })
+	return round
 }
 
-// noteFailure records why an attempt got no greeting.
-func (e *endpoints) noteFailure(tried *endpoint, failure *pb.Problem) {
+// note records how an attempt ended: with a greeting, or else with this problem.
+func (tried *endpoint) note(failure *pb.Problem) {
 	tried.failures++
 	tried.refusal = nil
-	if !failure.IsRetryable() {
+	if failure == nil {
+		tried.failures = 0
+	} else if !failure.IsRetryable() {
 		tried.refusal = failure
-	}
-	if !tried.isGiven {
-		// The learned addresses may all be out of reach from here, and must not hold up the given ones.
-		e.putLast(func(known *endpoint) bool { return !known.isGiven })
 	}
 }
 

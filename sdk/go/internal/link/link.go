@@ -73,7 +73,7 @@ func open(options Options, events chan *pb.Reply) (*Link, error) {
 	l.onward.Store(&options)
 	known := newEndpoints(options.Endpoints, !options.FixedEndpoints)
 	plan := planner{endpoints: known, options: options, stream: closed, lastFailure: l.trouble.Detail}
-	d := driver{Link: l, planner: plan, creds: creds, current: noStream, attempt: noStream}
+	d := driver{Link: l, planner: plan, creds: creds, current: noStream, dialled: map[*attempt]*stream{}, greetings: make(chan greeting)}
 	l.running.Go(func() { d.run(ctx) })
 	return l, nil
 }
@@ -160,15 +160,15 @@ func (l *Link) answer(from *stream, reply *pb.Reply) {
 	}
 }
 
-func (l *Link) currentNeed() need {
+func (l *Link) currentNeed() (_ need, hasCallsInFlight bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.events != nil {
-		return needsDeliveries
+		return needsDeliveries, false
 	} else if l.held+len(l.calls) > 0 {
-		return needsAnswers
+		return needsAnswers, len(l.calls) > 0
 	}
-	return needsNothing
+	return needsNothing, false
 }
 
 // publish says which stream is current, and why calls cannot be sent, if they cannot.

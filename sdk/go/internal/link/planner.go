@@ -3,8 +3,9 @@ package link
 import (
 	"cmp"
 	"math"
-	"math/rand/v2"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"gavel/internal/pb"
 )
@@ -14,14 +15,15 @@ const (
 	slowestPing = time.Second
 	// The longest that a ping or a connection attempt has for its answer, unless the keepalive timeout is longer.
 	longestTimeout = 2 * time.Second
-	// The range of the limit on the random wait before an attempt (exponential backoff with full jitter).
-	firstBackoff   = 50 * time.Millisecond
-	longestBackoff = time.Second
-	// That limit for a link that nobody is waiting for, so that thousands of idle clients let the others go first.
-	idleBackoff = 2 * time.Second
-	// Its range once that link's attempts time out. Thousands that kept their pace would keep the network full.
-	firstStormBackoff   = 8 * time.Second
-	longestStormBackoff = 32 * time.Second
+	// How long a caller waits for a frame before the stream is closed. Its error is due in 2 s.
+	giveUpAfter = 1900 * time.Millisecond
+	// The longest that a provisional notice puts off a search. The gateway may not live to take it back.
+	provisionalFor = 750 * time.Millisecond
+	// The most time that a ping is given to follow a large frame over a thin link. It is enough for 100 kbit/s.
+	mostPatience = 96 * time.Second
+	// How long that time is still given after it was last needed.
+	patienceLasts   = 10 * time.Second
+	largeFrameBytes = 64 << 10
 	// The most that a congested gateway can add to timeouts and backoffs.
 	mostSlack = time.Second
 	// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
@@ -45,58 +47,58 @@ type action int
 const (
 	doNothing       action = iota
 	doPing                 // send an empty frame on the current stream
-	doConnect              // open a stream to the search's target
-	doCancelAttempt        // close that stream
+	doConnect              // open an attempt's stream, beside any others
+	doCancelAttempt        // close an attempt's stream
 	doGiveUp               // close the current stream, which is silent
 )
 
 // A planner decides when a link pings, when it looks for another gateway, and where, as docs/protocol.md describes.
 // It does no I/O, and its times are since any fixed moment.
 type planner struct {
-	endpoints endpoints
-	options   Options
-	now       time.Duration
-	need      need
-	stream    streamState
+	endpoints        endpoints
+	options          Options
+	now              time.Duration
+	need             need
+	hasCallsInFlight bool
+	stream           streamState
 	// The address of the current stream, or of the last, and when that opened.
 	address      string
 	openedAt     time.Duration
 	search       *search
-	attempts     int           // how many have been made since the backoff was reset
-	timeouts     int           // how many attempts of this search have run out of time
-	slack        time.Duration // added to timeouts and backoffs, because the last frame came from a congested gateway
-	greetingTime time.Duration // how long the last greeting took to come
-	lastFailure  string        // why the latest stream or attempt was of no use
+	attempts     []*attempt // those that are open, oldest first
+	attemptsMade int        // how many since the backoff was reset
+	roundBeganAt time.Duration
+	// The least time that a ping has for its answer, and until when. Only a thin link makes it more than zero.
+	patience, patientUntil time.Duration
+	slack                  time.Duration // added to timeouts and backoffs, because the last frame came from a congested gateway
+	lastFailure            string        // why the latest stream or attempt was of no use
 }
 
 type streamState struct {
-	isOpen       bool
-	gateway      string
-	unavailable  *pb.Problem
-	isToldToStay bool
-	isToldToGo   bool
-	tryFirst     string
+	isOpen      bool
+	gateway     string
+	unavailable *pb.Problem
+	stayUntil   time.Duration // until then, that is provisional
+	// A silence that begins before then may be the large frame that silenced the last stream, sent again.
+	youngUntil time.Duration
+	isToldToGo bool
+	tryFirst   string
 	// When somebody first waited after the last frame. It outlasts the wait, so that short deadlines hide no silence.
 	waitingSince      time.Duration
 	emptyFrames       int           // how many in a row, with no call between them
 	pingAfter         time.Duration // the shortest wait before a ping that the gateway has asked for
 	pingSentAt        time.Duration
+	pingInterval      time.Duration // how long that ping was put off
 	smoothedRoundTrip time.Duration
 }
 
 // closed is the state while there is no stream, in which none of a stream's timers is due.
 var closed = streamState{waitingSince: never, pingSentAt: never}
 
-// A search is making an attempt if it has a target. Otherwise it waits for a fraction of the backoff's limit.
-type search struct {
-	since    time.Duration
-	fraction float64
-	target   *endpoint
-	timeout  time.Duration
-}
+func (s *streamState) isYoung() bool { return s.waitingSince < s.youngUntil }
 
 // advance comes before anything else, each time that the driver wakes.
-func (p *planner) advance(now time.Duration, need need) {
+func (p *planner) advance(now time.Duration, need need, hasCallsInFlight bool) {
 	// A timer that fires late shows that this process was not running, so the answer may be waiting to be read.
 	grace := p.options.KeepaliveTimeout / 8
 	if due := p.silentAt(); p.now < due && now > due+grace {
@@ -104,6 +106,7 @@ func (p *planner) advance(now time.Duration, need need) {
 	}
 	p.now = now
 	p.need = need
+	p.hasCallsInFlight = hasCallsInFlight
 }
 
 func (p *planner) noteCall() { p.stream.emptyFrames = 0 }
@@ -112,7 +115,14 @@ func (p *planner) noteCall() { p.stream.emptyFrames = 0 }
 func (p *planner) hear(frame *pb.Replies) {
 	s := &p.stream
 	if s.pingSentAt != never {
-		s.smoothedRoundTrip = (3*s.smoothedRoundTrip + p.now - s.pingSentAt) / 4
+		took := p.now - s.pingSentAt
+		s.smoothedRoundTrip = (3*s.smoothedRoundTrip + took) / 4
+		if took > p.patience/8 {
+			p.patientUntil = p.now + patienceLasts
+		}
+	}
+	if s.isYoung() && proto.Size(frame) >= largeFrameBytes {
+		s.youngUntil = p.now + stableAfter
 	}
 	s.waitingSince = never
 	s.pingSentAt = never
@@ -131,8 +141,12 @@ func (p *planner) hear(frame *pb.Replies) {
 		case *pb.Reply_Addresses:
 			p.endpoints.learn(body.Addresses.Addresses)
 		case *pb.Reply_Unavailable:
-			s.unavailable = cmp.Or(body.Unavailable.Problem, &pb.Problem{Code: pb.Code_CODE_NO_QUORUM})
-			s.isToldToStay = body.Unavailable.IsProvisional
+			if !body.Unavailable.IsProvisional {
+				s.stayUntil = p.now
+			} else if s.unavailable == nil {
+				s.stayUntil = p.now + provisionalFor
+			}
+			s.unavailable = problemIn(body.Unavailable)
 		case *pb.Reply_GoAway:
 			s.isToldToGo = true
 			s.tryFirst = body.GoAway.TryFirst
@@ -140,170 +154,97 @@ func (p *planner) hear(frame *pb.Replies) {
 	}
 }
 
+func problemIn(notice *pb.Unavailable) *pb.Problem {
+	return cmp.Or(notice.Problem, &pb.Problem{Code: pb.Code_CODE_NO_QUORUM})
+}
+
 func (p *planner) loseStream(why *pb.Problem) {
 	p.stream = closed
 	p.lastFailure = why.Detail
 }
 
-// takeGreeting takes the first frame of the attempt's stream. It reports whether to move to it, and then to hear it.
-func (p *planner) takeGreeting(frame *pb.Replies) bool {
-	var greeting *pb.Reply
-	if len(frame.Items) > 0 {
-		greeting = frame.Items[0]
+// noteSilence is for when the current stream is being left for its silence. No frame arrives in parts, so a large one
+// on a thin link looks the same, and would be sent again for ever. So the timeout backs off, as TCP's does.
+func (p *planner) noteSilence() {
+	if p.stream.isYoung() && p.stream.unavailable == nil {
+		p.patience = min(max(4*p.patience, p.options.KeepaliveTimeout*3/2), mostPatience)
+		p.patientUntil = p.now + patienceLasts
 	}
-	p.greetingTime = p.now - p.search.since
-	if why := greeting.GetProblem(); why != nil {
-		p.failAttempt(why)
-		return false
-	}
-	p.search.target.failures = 0
-	p.search.target.refusal = nil
-	isBetter := false
-	if notice := greeting.GetUnavailable(); notice != nil {
-		// As an outage ends, the backlog makes gateways late, and all of them say that they are recovering.
-		isRecovering := notice.GetProblem().GetCode() == pb.Code_CODE_RECOVERING
-		isBetter = !p.stream.isOpen || (p.isSilent() && !isRecovering)
-	} else if welcome := greeting.GetWelcome(); welcome != nil {
-		isBetter = !p.stream.isOpen || p.isSilent() || welcome.Gateway != p.stream.gateway
-	}
-	if !isBetter {
-		p.backOff()
-		return false
-	}
-	p.address = p.search.target.address
-	p.openedAt = p.now
-	p.stream = streamState{isOpen: true, waitingSince: never, pingSentAt: never}
-	p.search = nil
-	p.endpoints.forgetRefusals()
-	return true
-}
-
-// failAttempt is for an attempt that got no greeting. A problem that is not retryable is that gateway's last word.
-func (p *planner) failAttempt(why *pb.Problem) {
-	p.endpoints.noteFailure(p.search.target, why)
-	p.lastFailure = why.Detail
-	p.backOff()
-}
-
-func (p *planner) backOff() { p.search = &search{since: p.now, fraction: rand.Float64()} }
-
-func (p *planner) backoffLimit() time.Duration {
-	switch s := p.stream; {
-	case p.need == needsNothing && p.timeouts > 0:
-		return doubled(firstStormBackoff, p.timeouts-1, longestStormBackoff)
-	case s.unavailable != nil && !s.isToldToGo:
-		// All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
-		spread := max(time.Duration(s.unavailable.RetryAfterMs)*time.Millisecond, firstBackoff)
-		return doubled(spread, p.attempts, 2*spread)
-	case !s.isOpen && p.need == needsNothing && p.address != "":
-		return idleBackoff
-	case p.attempts < len(p.endpoints.known):
-		return p.slack
-	}
-	return p.slack + doubled(firstBackoff, p.attempts-len(p.endpoints.known), longestBackoff)
 }
 
 func (p *planner) longestTimeout() time.Duration {
 	return max(longestTimeout, p.options.KeepaliveTimeout)
 }
 
-func (p *planner) pingAt() time.Duration {
-	if p.stream.pingSentAt != never {
-		return never
-	}
+func (p *planner) pingInterval() time.Duration {
 	doublings := p.stream.emptyFrames
 	if p.stream.unavailable != nil {
 		// A gateway that cannot serve will say when it can, and its network is best left to the replicas.
 		doublings = math.MaxInt
 	}
-	return p.stream.waitingSince + max(doubled(p.options.KeepaliveTimeout/2, doublings, slowestPing), p.stream.pingAfter)
+	return max(doubled(p.options.KeepaliveTimeout/2, doublings, slowestPing), p.stream.pingAfter)
+}
+
+func (p *planner) pingAt() time.Duration {
+	if p.stream.pingSentAt != never {
+		return never
+	}
+	return p.stream.waitingSince + p.pingInterval()
 }
 
 func (p *planner) silentAt() time.Duration {
 	timeout := p.options.KeepaliveTimeout/2 + p.slack + 2*p.stream.smoothedRoundTrip
-	return p.stream.pingSentAt + min(timeout, p.longestTimeout())
+	return p.stream.pingSentAt + max(min(timeout, p.longestTimeout()), p.patience)
 }
 
 // giveUpAt leaves a ping that was put off that much less time, so that a call's error is no later.
 func (p *planner) giveUpAt() time.Duration {
-	return p.stream.pingSentAt + p.longestTimeout() - p.stream.pingAfter
-}
-
-func (p *planner) nextStepAt() time.Duration {
-	if p.search == nil {
-		return never
-	} else if p.search.target != nil {
-		return p.search.since + p.search.timeout
+	timeout := max(giveUpAfter, p.options.KeepaliveTimeout*3/2)
+	if p.stream.unavailable == nil || p.hasCallsInFlight {
+		timeout -= p.stream.pingInterval
 	}
-	return p.search.since + time.Duration(p.search.fraction*float64(p.backoffLimit()))
+	return p.stream.pingSentAt + max(timeout, p.patience)
 }
 
 // isSilent is false for a stream that is unavailable, which would gain nothing by moving to another like it.
 func (p *planner) isSilent() bool { return p.stream.unavailable == nil && p.now >= p.silentAt() }
 
 func (p *planner) wantsAnotherGateway() bool {
-	mayServeElsewhere := p.stream.unavailable != nil && !p.stream.isToldToStay && p.endpoints.mayLeadElsewhere(p.address)
+	mayServeElsewhere := p.stream.unavailable != nil && p.now >= p.stream.stayUntil && p.endpoints.mayLeadElsewhere(p.address)
 	return !p.stream.isOpen || p.stream.isToldToGo || p.isSilent() || mayServeElsewhere
 }
 
-// poll returns the next thing to do. Call it until there is none.
-func (p *planner) poll() action {
+// poll returns the next thing to do, and the attempt that it concerns, if any. Call it until there is none.
+func (p *planner) poll() (action, *attempt) {
 	if p.stream.isOpen && p.need != needsNothing {
 		p.stream.waitingSince = min(p.stream.waitingSince, p.now)
 	}
 	switch {
 	case p.now >= p.giveUpAt():
+		p.noteSilence()
 		p.loseStream(unreachable(p.address, "it does not answer"))
-		return doGiveUp
+		return doGiveUp, nil
 	case p.now >= p.pingAt():
-		p.stream.pingSentAt = p.now
-		return doPing
+		if p.now > p.patientUntil {
+			p.patience = 0
+		}
+		p.stream.pingSentAt, p.stream.pingInterval = p.now, p.pingInterval()
+		return doPing, nil
 	case p.wantsAnotherGateway():
 		return p.goOnSearching()
-	case p.search != nil:
-		p.search = nil
-		return doCancelAttempt
 	}
-	return doNothing
-}
-
-func (p *planner) goOnSearching() action {
-	if p.search == nil {
-		if p.now >= p.openedAt+stableAfter {
-			p.attempts = 0
-		}
-		p.timeouts = 0
-		p.endpoints.startRound(p.address, p.stream.tryFirst)
-		p.backOff()
-	}
-	if p.now < p.nextStepAt() {
-		return doNothing
-	}
-	if p.search.target != nil {
-		p.timeouts++
-		if p.search.target.isGiven {
-			// The given addresses may all have been retired, and must not hold up the learned ones.
-			p.endpoints.putLast(func(known *endpoint) bool { return known.isGiven })
-		}
-		p.failAttempt(unreachable(p.search.target.address, "it does not answer"))
-		return doCancelAttempt
-	}
-	target := p.endpoints.takeNext(p.address, p.stream.isOpen)
-	shortest := min(max(3*p.greetingTime+2*p.slack, p.options.KeepaliveTimeout), p.longestTimeout())
-	// When attempts time out everywhere, the likely cause is a storm of them, and each that is given up is wasted.
-	timeout := doubled(shortest, max(target.failures, p.timeouts-1), longestTimeout)
-	p.attempts++
-	p.search = &search{since: p.now, target: target, timeout: timeout}
-	return doConnect
+	return p.stopSearching()
 }
 
 // wakeAt is when poll will next have something to do, if nothing happens meanwhile.
 func (p *planner) wakeAt() time.Duration {
-	at := min(p.pingAt(), p.giveUpAt(), p.nextStepAt())
-	if p.now >= p.silentAt() {
-		return at
+	at := min(p.pingAt(), p.giveUpAt(), p.attemptExpiresAt(), p.nextAttemptAt())
+	for _, change := range []time.Duration{p.silentAt(), p.stream.stayUntil} {
+		if change > p.now {
+			at = min(at, change)
+		}
 	}
-	return min(at, p.silentAt())
+	return at
 }
 
 // problem is why calls cannot be sent now, if they cannot. One that is not retryable is final.

@@ -101,10 +101,13 @@ func (s *stream) run(ctx context.Context, address string, security []grpc.DialOp
 func (s *stream) write(ctx context.Context, call grpc.ClientStream) {
 	frame := new(pb.Requests)
 	size := 0
+	var spacing <-chan time.Time // nil unless the next frame must wait. A ping never does.
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-spacing:
+			spacing = nil
 		case request := <-s.requests:
 			if request == nil {
 				_ = call.SendMsg(new(pb.Requests))
@@ -114,11 +117,12 @@ func (s *stream) write(ctx context.Context, call grpc.ClientStream) {
 			}
 		}
 		isFull := size >= frameTargetBytes || len(frame.Items) >= pb.FrameItems
-		if isFull || (len(frame.Items) > 0 && len(s.requests) == 0) {
+		if isFull || (len(frame.Items) > 0 && len(s.requests) == 0 && spacing == nil) {
 			_ = call.SendMsg(frame)
-			frame = new(pb.Requests)
-			size = 0
-			time.Sleep(min(time.Duration(s.frameSpacingMs.Load())*time.Millisecond, longestFrameSpacing))
+			frame, size, spacing = new(pb.Requests), 0, nil
+			if asked := time.Duration(s.frameSpacingMs.Load()) * time.Millisecond; asked > 0 {
+				spacing = time.After(min(asked, longestFrameSpacing))
+			}
 		}
 	}
 }

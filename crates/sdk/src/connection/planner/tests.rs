@@ -1,3 +1,5 @@
+mod worst_cases;
+
 use gavel_proto::{GoAway, Reply, Unavailable, Welcome};
 
 use super::*;
@@ -20,6 +22,10 @@ fn unavailable(retry_after_ms: u32) -> Replies {
     frame(Body::Unavailable(Unavailable { problem: Some(problem), is_provisional: false }))
 }
 
+fn provisional() -> Replies {
+    frame(Body::Unavailable(Unavailable { problem: Some(broken()), is_provisional: true }))
+}
+
 fn congested(frame_spacing_ms: u32) -> Replies {
     Replies { frame_spacing_ms, ..Replies::default() }
 }
@@ -33,12 +39,15 @@ struct Rig {
     planner: Planner,
     now: Duration,
     need: Need,
+    has_calls_in_flight: bool,
+    latest: AttemptId,
 }
 
 impl Rig {
     fn new(given: &[&str], need: Need, seed: u64) -> Self {
         let given = given.iter().map(|&address| address.into()).collect();
-        Self { planner: Planner::new(given, true, ms(250), seed), now: Duration::ZERO, need }
+        let planner = Planner::new(given, true, ms(250), seed);
+        Self { planner, now: Duration::ZERO, need, has_calls_in_flight: false, latest: AttemptId::default() }
     }
 
     /// It has been welcomed long ago, and has heard a frame just now.
@@ -52,12 +61,16 @@ impl Rig {
 
     fn pass(&mut self, time: Duration) {
         self.now += time;
-        self.planner.advance(self.now, self.need);
+        self.planner.advance(self.now, self.need, self.has_calls_in_flight);
     }
 
     fn poll(&mut self) -> Option<Action> {
         self.pass(Duration::ZERO);
-        self.planner.poll()
+        let action = self.planner.poll();
+        if let Some(Action::Connect(id, _)) = action {
+            self.latest = id;
+        }
+        action
     }
 
     /// The next action, and how long it took to come.
@@ -79,8 +92,9 @@ impl Rig {
         let began = self.now;
         loop {
             match self.next().1 {
-                Action::Connect(address) => return (self.now - began, address),
+                Action::Connect(_, address) => return (self.now - began, address),
                 Action::Ping => self.planner.hear(&Replies::default()),
+                Action::CancelAttempt(_) => {}
                 other => panic!("{other:?}"),
             }
             assert!(self.now < began + ms(60_000), "it makes no attempt");
@@ -88,11 +102,15 @@ impl Rig {
     }
 
     fn greet(&mut self, greeting: &Replies) -> bool {
-        let moves = self.planner.take_greeting(greeting);
+        let moves = self.planner.take_greeting(self.latest, greeting);
         if moves {
             self.planner.hear(greeting);
         }
         moves
+    }
+
+    fn fail(&mut self) {
+        self.planner.fail_attempt(self.latest, broken());
     }
 
     fn ping_intervals(&mut self, count: usize) -> Vec<u128> {
@@ -112,7 +130,10 @@ impl Rig {
 
 #[test]
 fn pings_follow_the_need() {
-    let (mut rig, _) = Rig::connected(&["a"], Need::Nothing, 0);
+    // With nowhere else to look, it makes no attempts in the outage.
+    let mut rig = Rig { planner: Planner::new(vec!["a".into()], false, ms(250), 0), ..Rig::new(&[], Need::Nothing, 0) };
+    rig.next_attempt();
+    assert!(rig.greet(&welcome("a", &["a", "b"])));
     assert!(rig.is_idle());
 
     rig.need = Need::Answers;
@@ -168,7 +189,7 @@ fn a_late_answer_ends_the_search_and_lengthens_the_timeout() {
     rig.next_attempt();
     rig.pass(ms(75));
     rig.planner.hear(&Replies::default());
-    assert_eq!(rig.poll(), Some(Action::CancelAttempt));
+    assert_eq!(rig.poll(), Some(Action::CancelAttempt(rig.latest)));
     assert_eq!(rig.next(), (ms(125), Action::Ping));
     assert_eq!(rig.next_attempt().0, ms(125 + 2 * 200 / 4));
 }
@@ -183,49 +204,74 @@ fn its_own_pause_is_not_the_gateways_silence() {
 }
 
 #[test]
-fn a_silent_stream_is_given_up_after_two_seconds() {
-    let (mut rig, _) = Rig::connected(&["a"], Need::Answers, 0);
-    rig.next();
-    let pinged_at = rig.now;
-    while rig.next().1 != Action::GiveUp {
-        assert_eq!(rig.planner.problem(), None);
+fn a_call_in_flight_has_its_error_within_two_seconds_of_the_last_frame_whatever_that_said() {
+    let slowed = |ping_after_ms| Replies { ping_after_ms, ..congested(750) };
+    for last in [Replies::default(), slowed(600), slowed(60_000), unavailable(u32::MAX), provisional()] {
+        for empty_frames in 0..5 {
+            let (mut rig, _) = Rig::connected(&["a"], Need::Answers, 0);
+            rig.has_calls_in_flight = true;
+            rig.ping_intervals(empty_frames);
+            rig.planner.hear(&last);
+            let heard_at = rig.now;
+            while rig.next().1 != Action::GiveUp {}
+            assert_eq!(rig.now, heard_at + ms(1900), "{last:?}");
+            assert_eq!(rig.planner.problem().unwrap().code(), Code::NoQuorum);
+        }
     }
-    assert_eq!(rig.now, pinged_at + ms(2000));
-    assert_eq!(rig.planner.problem().unwrap().code(), Code::NoQuorum);
 }
 
 #[test]
 fn one_round_is_free_and_then_it_backs_off_with_jitter() {
-    let mut waits = vec![Vec::new(); 10];
-    for seed in 0..200 {
-        let (mut rig, lost) = Rig::connected(&["a", "b", "c"], Need::Answers, seed);
-        rig.planner.lose_stream(broken());
-        for (attempt, waits) in waits.iter_mut().enumerate() {
-            let (wait, address) = rig.next_attempt();
-            assert_eq!(address == lost, attempt % 3 == 2);
-            waits.push(wait);
-            rig.planner.fail_attempt(broken());
+    for (need, limits) in [
+        (Need::Answers, [0, 200, 400, 800, 1600, 2000, 2000]),
+        (Need::Deliveries, [0, 200, 400, 800, 1500, 1500, 1500]),
+    ] {
+        let mut waits = vec![Vec::new(); limits.len()];
+        for seed in 0..200 {
+            let (mut rig, lost) = Rig::connected(&["a", "b", "c", "d"], need, seed);
+            rig.planner.lose_stream(broken());
+            for attempt in 0..4 * limits.len() {
+                let (wait, address) = rig.next_attempt();
+                assert_eq!(address == lost, attempt % 4 == 3);
+                assert!(attempt % 4 == 0 || wait.is_zero());
+                waits[attempt / 4].extend((attempt % 4 == 0).then_some(wait));
+                rig.fail();
+            }
         }
-    }
-    for (waits, limit) in waits.iter().zip([0, 0, 0, 50, 100, 200, 400, 800, 1000, 1000].map(ms)) {
-        assert!(*waits.iter().min().unwrap() <= limit / 10);
-        assert!((limit * 9 / 10..=limit).contains(waits.iter().max().unwrap()));
+        for (waits, limit) in waits.iter().zip(limits.map(ms)) {
+            assert!((limit * 3 / 4..=limit * 8 / 10).contains(waits.iter().min().unwrap()));
+            assert!((limit * 9 / 10..=limit).contains(waits.iter().max().unwrap()));
+        }
     }
 }
 
 #[test]
-fn an_address_that_does_not_answer_gets_longer_each_time() {
-    let mut rig = Rig::new(&["a"], Need::Answers, 0);
-    for timeout in [250, 500, 1000, 2000, 2000] {
-        rig.next_attempt();
-        assert_eq!(rig.next(), (ms(timeout), Action::CancelAttempt));
+fn attempts_overlap_and_the_first_welcome_ends_the_others() {
+    for (need, head_start) in [(Need::Answers, 250), (Need::Deliveries, 100)] {
+        let mut rig = Rig::new(&["a", "b", "c"], need, 0);
+        let ids = [0, head_start, head_start].map(|after| {
+            assert_eq!(rig.next_attempt().0, ms(after));
+            rig.latest
+        });
+        assert!(rig.planner.take_greeting(ids[0], &welcome("slow", &[])));
+        assert!(!rig.planner.take_greeting(ids[1], &welcome("slower", &[])));
+        assert_eq!(rig.poll(), Some(Action::CancelAttempt(ids[2])));
+        assert_eq!(rig.poll(), None);
     }
-    rig.next_attempt();
-    rig.pass(ms(400));
-    assert!(rig.greet(&welcome("a", &[])));
-    rig.planner.lose_stream(broken());
-    rig.next_attempt();
-    assert_eq!(rig.next(), (ms(1200), Action::CancelAttempt));
+}
+
+#[test]
+fn attempts_that_are_never_answered_do_not_pile_up() {
+    let mut rig = Rig::new(&["a"], Need::Deliveries, 0);
+    let mut open = std::collections::BTreeMap::new();
+    for _ in 0..200 {
+        match rig.next().1 {
+            Action::Connect(id, _) => _ = open.insert(id, rig.now),
+            Action::CancelAttempt(id) => assert_eq!(open.remove(&id), Some(rig.now - ms(2000))),
+            other => panic!("{other:?}"),
+        }
+        assert!(open.len() <= 10);
+    }
 }
 
 #[test]
@@ -245,7 +291,7 @@ fn an_idle_client_whose_attempts_time_out_makes_few_until_it_has_a_call() {
     let mut total = Duration::ZERO;
     for _ in 0..100 {
         total += rig.next_attempt().0;
-        assert_eq!(rig.next().1, Action::CancelAttempt);
+        assert_eq!(rig.next().1, Action::CancelAttempt(rig.latest));
     }
     assert!(total > 100 * ms(12_000), "{total:?}");
     rig.need = Need::Answers;
@@ -253,29 +299,54 @@ fn an_idle_client_whose_attempts_time_out_makes_few_until_it_has_a_call() {
 }
 
 #[test]
-fn an_outage_moves_nothing_and_is_probed_as_slowly_as_the_gateway_asks() {
-    let (mut rig, first) = Rig::connected(&["a", "b", "c"], Need::Deliveries, 0);
-    rig.planner.hear(&unavailable(1000));
-    let mut total = Duration::ZERO;
-    for attempt in 0..200 {
-        let (wait, _) = rig.next_attempt();
-        assert!(wait <= ms(1000 << attempt.min(1)));
-        assert!(!rig.greet(&unavailable(1000)));
-        total += wait;
-    }
-    assert!(total > 200 * ms(875));
+fn an_outage_moves_nothing_and_is_probed_as_slowly_as_the_gateway_asks_and_the_promises_allow() {
+    for (need, asked, round) in [
+        (Need::Deliveries, 300, 900),
+        (Need::Deliveries, u32::MAX, 1500),
+        (Need::Answers, 500, 1500),
+        (Need::Answers, u32::MAX, 3000),
+    ] {
+        let (mut rig, first) = Rig::connected(&["a", "b", "c"], need, 0);
+        rig.planner.hear(&unavailable(asked));
+        let mut total = Duration::ZERO;
+        for _ in 0..300 {
+            let (wait, _) = rig.next_attempt();
+            assert!(wait <= ms(round));
+            assert!(!rig.greet(&unavailable(asked)));
+            total += wait;
+        }
+        assert!(total > 100 * ms(round) * 8 / 10);
 
-    rig.planner.hear(&welcome(&first, &[]));
-    assert_eq!(rig.planner.problem(), None);
-    rig.ping_intervals(100);
+        rig.planner.hear(&welcome(&first, &[]));
+        assert_eq!(rig.planner.problem(), None);
+        rig.ping_intervals(100);
+    }
+}
+
+#[test]
+fn callers_spread_their_first_round_of_an_outage_as_asked() {
+    let first_wait = |seed| {
+        let (mut rig, _) = Rig::connected(&["a", "b"], Need::Answers, seed);
+        rig.planner.hear(&unavailable(2000));
+        rig.next_attempt().0
+    };
+    assert!((0..200).map(first_wait).min().unwrap() < ms(200));
+    assert!((ms(1800)..=ms(2000)).contains(&(0..200).map(first_wait).max().unwrap()));
 }
 
 #[test]
 fn a_late_answer_in_an_outage_moves_nothing() {
     let (mut rig, _) = Rig::connected(&["a", "b"], Need::Answers, 0);
     rig.planner.hear(&unavailable(u32::MAX));
-    assert_eq!(rig.next(), (ms(1000), Action::Ping));
-    assert_eq!(rig.next(), (ms(2000), Action::GiveUp));
+    let heard_at = rig.now;
+    loop {
+        match rig.next().1 {
+            Action::Connect(..) => assert!(!rig.greet(&unavailable(u32::MAX))),
+            Action::GiveUp => break,
+            _ => {}
+        }
+    }
+    assert_eq!(rig.now, heard_at + ms(2900));
 }
 
 #[test]
@@ -314,20 +385,16 @@ fn gateways_that_keep_no_stream_are_not_called_in_a_tight_loop() {
 }
 
 #[test]
-fn learned_addresses_come_and_go_and_never_hold_up_a_given_one_twice_running() {
+fn learned_addresses_come_and_go_and_only_one_goes_before_the_given_one() {
     for seed in 0..50 {
         let (mut rig, _) = Rig::connected(&["given"], Need::Answers, seed);
         rig.planner.hear(&welcome("given", &["old"]));
         rig.planner.hear(&welcome("given", &["x", "y", "z"]));
         rig.planner.lose_stream(broken());
-        let mut tried = Vec::new();
-        for _ in 0..6 {
-            tried.push(rig.next_attempt().1);
-            rig.planner.fail_attempt(broken());
-        }
-        assert!(tried.chunks(2).all(|pair| pair[1] == "given"), "{tried:?}");
+        let mut tried = [(); 4].map(|()| rig.next_attempt().1);
+        assert_eq!(tried[1], "given");
         tried.sort();
-        assert_eq!(tried, ["given", "given", "given", "x", "y", "z"]);
+        assert_eq!(tried, ["given", "x", "y", "z"]);
     }
 }
 
@@ -336,7 +403,7 @@ fn an_address_that_failed_is_tried_after_the_others() {
     for seed in 0..50 {
         let mut rig = Rig::new(&["a", "b", "c"], Need::Answers, seed);
         let (_, dead) = rig.next_attempt();
-        rig.planner.fail_attempt(broken());
+        rig.fail();
         for _ in 0..4 {
             let (_, address) = rig.next_attempt();
             assert_ne!(address, dead);
@@ -372,7 +439,7 @@ fn its_own_address_is_probed_only_if_it_may_be_a_balancers() {
 fn its_only_address_is_probed_in_an_outage_unless_that_is_listed_once_among_others() {
     for (listed, probes) in [(&["a", "b"][..], false), (&["a", "a", "b"], true), (&["a"], true), (&["b", "c"], true)] {
         let planner = Planner::new(vec!["a".into()], false, ms(250), 0);
-        let mut rig = Rig { planner, now: Duration::ZERO, need: Need::Nothing };
+        let mut rig = Rig { planner, ..Rig::new(&["a"], Need::Nothing, 0) };
         rig.next_attempt();
         assert!(rig.greet(&welcome("a", listed)));
         rig.planner.hear(&unavailable(100));
@@ -419,17 +486,6 @@ fn a_ping_waits_as_long_as_the_gateway_asks_within_a_limit() {
 }
 
 #[test]
-fn a_ping_that_is_put_off_does_not_put_off_giving_up() {
-    for asked in [600, 60_000] {
-        let (mut rig, _) = Rig::connected(&["a"], Need::Deliveries, 0);
-        rig.planner.hear(&Replies { ping_after_ms: asked, ..Replies::default() });
-        let heard_at = rig.now;
-        while rig.next().1 != Action::GiveUp {}
-        assert_eq!(rig.now, heard_at + ms(2000));
-    }
-}
-
-#[test]
 fn a_congested_gateway_may_be_silent_for_longer_until_its_next_frame() {
     for (spacings, slack) in [(&[100][..], 200), (&[60_000], 1000), (&[100, 0], 0)] {
         let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
@@ -450,27 +506,28 @@ fn the_slack_outlasts_its_stream_to_spread_attempts_out_and_give_them_longer() {
         rig.planner.hear(&congested(200));
         rig.planner.lose_stream(broken());
         waits.push(rig.next_attempt().0);
-        assert_eq!(rig.next(), (ms(800), Action::CancelAttempt));
+        assert_eq!(rig.next_attempt().0, ms(250 + 400));
     }
     assert!(*waits.iter().min().unwrap() < ms(40));
     assert!((ms(360)..=ms(400)).contains(waits.iter().max().unwrap()));
 }
 
 #[test]
-fn a_provisional_outage_holds_calls_and_starts_no_search_unless_it_is_told_to_go() {
-    let provisional = frame(Body::Unavailable(Unavailable { problem: Some(broken()), is_provisional: true }));
-    for notice in [unavailable(100), frame(Body::GoAway(GoAway::default()))] {
-        let (mut rig, _) = Rig::connected(&["a", "b"], Need::Nothing, 0);
-        rig.planner.hear(&provisional);
+fn a_provisional_outage_holds_calls_and_puts_off_the_search_but_only_once() {
+    let go_away = frame(Body::GoAway(GoAway::default()));
+    for (notice, wait) in [(unavailable(100), 0), (go_away, 0), (provisional(), 250)] {
+        let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
+        rig.planner.hear(&provisional());
         assert_eq!(rig.planner.problem(), Some(broken()));
-        assert!(rig.is_idle());
+        rig.pass(ms(500));
+        assert_eq!(rig.poll(), None);
         rig.planner.hear(&notice);
-        assert!(rig.next_attempt().0 <= ms(100));
+        assert_eq!(rig.next_attempt().0, ms(wait));
     }
 }
 
 #[test]
-fn the_backoff_in_an_outage_grows_to_twice_what_was_asked() {
+fn an_idle_clients_backoff_in_an_outage_grows_to_twice_what_was_asked() {
     for (asked, limits) in [(500, [500, 1000, 1000, 1000, 1000]), (3000, [3000, 6000, 6000, 6000, 6000])] {
         let mut longest = [Duration::ZERO; 5];
         for seed in 0..200 {
@@ -488,52 +545,64 @@ fn the_backoff_in_an_outage_grows_to_twice_what_was_asked() {
 }
 
 #[test]
-fn timeouts_at_any_address_lengthen_the_later_attempts_of_that_search_alone() {
-    let mut rig = Rig::new(&["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"], Need::Answers, 0);
-    for _ in 0..2 {
-        rig.next_attempt();
-        rig.planner.fail_attempt(broken());
-    }
-    for timeout in [250, 250, 500, 1000, 2000, 2000] {
-        rig.next_attempt();
-        assert_eq!(rig.next(), (ms(timeout), Action::CancelAttempt));
-    }
-    rig.next_attempt();
-    assert!(rig.greet(&welcome("a", &[])));
-    rig.planner.lose_stream(broken());
-    rig.next_attempt();
-    assert_eq!(rig.next(), (ms(250), Action::CancelAttempt));
-}
-
-#[test]
-fn learned_addresses_that_never_answer_cost_one_timeout_before_every_given_one_is_tried() {
+fn given_and_learned_addresses_take_turns() {
     for seed in 0..50 {
         let (mut rig, first) = Rig::connected(&["a", "b", "c"], Need::Answers, seed);
         rig.planner.hear(&welcome(&first, &["x", "y", "z"]));
         rig.planner.lose_stream(broken());
-        assert!(["x", "y", "z"].contains(&&*rig.next_attempt().1));
-        assert_eq!(rig.next(), (ms(250), Action::CancelAttempt));
-        for _ in 0..2 {
-            assert!(["a", "b", "c"].contains(&&*rig.next_attempt().1));
-            rig.planner.fail_attempt(broken());
-        }
-        assert_eq!(rig.next_attempt(), (Duration::ZERO, first));
-    }
-}
-
-#[test]
-fn given_addresses_that_never_answer_cost_one_timeout_before_the_next_learned_one() {
-    for seed in 0..50 {
-        let (mut rig, first) = Rig::connected(&["a", "b", "c"], Need::Answers, seed);
-        rig.planner.hear(&welcome(&first, &["x", "y", "z"]));
-        rig.planner.lose_stream(broken());
-        let mut tried = Vec::new();
-        for _ in 0..6 {
-            tried.push(rig.next_attempt().1);
-            assert_eq!(rig.next().1, Action::CancelAttempt);
-        }
+        let mut tried = [(); 6].map(|()| rig.next_attempt().1);
         assert!(tried.chunks(2).all(|pair| ["x", "y", "z"].contains(&&*pair[0])), "{tried:?}");
+        assert_eq!(tried[5], first);
         tried.sort();
         assert_eq!(tried, ["a", "b", "c", "x", "y", "z"]);
+    }
+}
+
+/// Lets the current stream fall silent, and moves to another. Returns how long its ping had for an answer.
+fn move_for_silence(rig: &mut Rig) -> u128 {
+    assert_eq!(rig.next().1, Action::Ping);
+    let (patience, action) = rig.next();
+    if action == Action::GiveUp {
+        rig.next_attempt();
+    }
+    assert!(rig.greet(&welcome("a", &[])));
+    patience.as_millis()
+}
+
+#[test]
+fn new_streams_that_fall_silent_are_given_longer_and_longer() {
+    let (mut rig, _) = Rig::connected(&["a"], Need::Deliveries, 0);
+    // It takes the attempts' backoff out of the figures.
+    rig.planner.hear(&welcome("a", &["a", "b", "c", "d", "e", "f", "g"]));
+    assert_eq!([(); 6].map(|()| move_for_silence(&mut rig)), [125, 125, 375, 1500, 6000, 24_000]);
+}
+
+#[test]
+fn a_stream_that_began_well_earns_the_next_no_patience_unless_its_frames_were_large() {
+    let large = Replies { items: vec![Reply { id: 7, body: None }; 20_000], ..Replies::default() };
+    for (frame, patience) in [(Replies::default(), 125), (large, 375)] {
+        let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
+        move_for_silence(&mut rig);
+        for _ in 0..30 {
+            assert_eq!(rig.poll(), None);
+            rig.pass(ms(100));
+            rig.planner.hear(&frame);
+        }
+        move_for_silence(&mut rig);
+        assert_eq!(move_for_silence(&mut rig), patience);
+    }
+}
+
+#[test]
+fn patience_lasts_only_while_answers_need_it() {
+    for (took, patience) in [(0, 125), (200, 1500)] {
+        let (mut rig, _) = Rig::connected(&["a", "b", "c", "d"], Need::Deliveries, 0);
+        (0..3).for_each(|_| _ = move_for_silence(&mut rig));
+        for _ in 0..100 {
+            assert_eq!(rig.next().1, Action::Ping);
+            rig.pass(ms(took));
+            rig.planner.hear(&Replies::default());
+        }
+        assert_eq!(move_for_silence(&mut rig), patience);
     }
 }

@@ -1,5 +1,6 @@
 """The gateways that a link knows of, and the order in which to try them."""
 
+import itertools
 import random
 import re
 from collections.abc import Sequence
@@ -51,32 +52,28 @@ class Endpoints:
         """Whether any address could lead to another gateway than the one at `current`."""
         return any(known.address != current or not known.is_exclusive for known in self._known)
 
-    def start_round(self, leaving: str, try_first: str) -> None:
+    def start_search(self, leaving: str, try_first: str) -> None:
         """Puts those that are not listed after the rest, then those that failed, and last the one being left."""
         self._known.sort(key=lambda known: (known.address == leaving, known.failures > 0, not known.is_listed))
         self._known.sort(key=lambda known: known.address != try_first)
 
-    def put_first(self, given: bool) -> None:
-        """Moves all the given addresses, or all the learned ones, to the front of the round."""
-        self._known.sort(key=lambda known: known.is_given != given)
+    def round(self, current: str | None) -> list[Endpoint]:
+        """The order of one round of attempts.
 
-    def take_next(self, current: str | None) -> Endpoint:
-        """Moves the next endpoint to the end of the round, and returns it.
-
-        The current stream's address is passed over if it is listed, since it is then no balancer's.
+        The current stream's address is passed over if it is listed, since it is then no balancer's. Given and learned
+        addresses take turns, since all the given ones may be retired, or all the learned out of reach.
         """
-        endpoint = min(self._known, key=lambda known: known.is_listed and known.address == current)
-        self._known.remove(endpoint)
-        self._known.append(endpoint)
-        return endpoint
+        others = [known for known in self._known if not (known.is_listed and known.address == current)]
+        turns = {True: itertools.count(), False: itertools.count()}
+        return sorted(others or self._known, key=lambda known: next(turns[known.is_given]))
+
+    def put_last(self, tried: Endpoint) -> None:
+        self._known.sort(key=lambda known: known is tried)
 
     def note(self, tried: Endpoint, failure: Error | None) -> None:
         """Records how an attempt ended: with a greeting, or else with this error."""
         tried.failures = tried.failures + 1 if failure else 0
         tried.refusal = failure if failure and not _wire.is_retryable(failure) else None
-        if failure and not tried.is_given:
-            # The learned addresses may all be out of reach from here, and must not hold up the given ones.
-            self.put_first(given=True)
 
     def forget_refusals(self) -> None:
         """Once a gateway has taken the stream, the others may have changed their minds too, as with a new token."""

@@ -12,9 +12,8 @@ from typing import Protocol
 from .. import _wire
 from ..errors import Error, Invalid, OutcomeUnknown, Unavailable
 from ..v1 import exchange_pb2 as pb
-from .endpoints import Endpoint
 from .options import Options
-from .planner import Action, Need, Planner, unreachable
+from .planner import Action, Attempt, Cancel, Need, Planner, unreachable
 from .stream import Stream
 
 _PARTICIPANT_ID = 1
@@ -53,7 +52,7 @@ class Link:
         self._held = 0
         """How many calls have yet to be sent."""
         self._stream: Stream | None = None
-        self._attempt: Stream | None = None
+        self._attempts: dict[Stream, Attempt] = {}
         self._finishing: set[Stream] = set()
         """The streams that it has just left, and still reads for the answers to their calls."""
         self._timer: asyncio.TimerHandle | None = None
@@ -87,7 +86,8 @@ class Link:
         self._is_closed = True
         self._is_settled.set()
         self._cancel_timer()
-        self._cancel_attempt()
+        while self._attempts:
+            self._attempts.popitem()[0].close()
         self._replace_stream(None)
         for stream in list(self._finishing):
             self._stop_reading(stream)
@@ -142,22 +142,26 @@ class Link:
         return reply
 
     def _advance(self) -> None:
-        need = Need.ANSWERS if self._held or (self._stream and self._stream.calls) else Need.NOTHING
-        self._planner.advance(asyncio.get_running_loop().time(), Need.DELIVERIES if self._participant else need)
+        has_calls_in_flight = bool(self._stream and self._stream.calls)
+        need = Need.ANSWERS if self._held or has_calls_in_flight else Need.NOTHING
+        now = asyncio.get_running_loop().time()
+        self._planner.advance(now, Need.DELIVERIES if self._participant else need, has_calls_in_flight)
 
-    def _perform(self, action: Action | Endpoint) -> None:
+    def _perform(self, action: Action | Attempt | Cancel) -> None:
         match action:
             case Action.PING:
                 self._send_or_leave(None)
-            case Action.CANCEL_ATTEMPT:
-                self._cancel_attempt()
             case Action.GIVE_UP:
                 self._replace_stream(None)
-            case Endpoint(address):
-                if self._participant and not self._stream and action.failures == _WARN_AFTER_FAILURES:
+            case Attempt(target):
+                if self._participant and not self._stream and target.failures == _WARN_AFTER_FAILURES:
                     _log.warning("still looking for a gateway: %s", self._planner.problem())
                 hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self.onward.cluster)
-                self._attempt = Stream(address, self.onward.credentials, hello, self._on_news)
+                self._attempts[Stream(target.address, self.onward.credentials, hello, self._on_news)] = action
+            case Cancel(attempt):
+                stream = next(stream for stream, each in self._attempts.items() if each is attempt)
+                del self._attempts[stream]
+                stream.close()
 
     def _on_timer(self) -> None:
         self._timer = None
@@ -166,8 +170,8 @@ class Link:
     def _on_news(self, stream: Stream, news: pb.Replies | Error) -> None:
         """Takes a stream's next frame, or why it has ended."""
         self._advance()
-        if stream is self._attempt:
-            self._end_attempt(stream, news)
+        if attempt := self._attempts.pop(stream, None):
+            self._end_attempt(attempt, stream, news)
         if stream is self._stream:
             if isinstance(news, Error):
                 _log.debug("lost the stream: %s", news)
@@ -182,14 +186,14 @@ class Link:
                 stream.answer(reply)
         self.poll()
 
-    def _end_attempt(self, stream: Stream, news: pb.Replies | Error) -> None:
+    def _end_attempt(self, attempt: Attempt, stream: Stream, news: pb.Replies | Error) -> None:
         was_silent = self._planner.is_silent()
         if isinstance(news, Error):
-            self._planner.fail_attempt(news)
-        elif self._planner.take_greeting(news):
-            self._attempt = None
+            self._planner.fail_attempt(attempt, news)
+        elif self._planner.take_greeting(attempt, news):
             self._replace_stream(stream, lets_calls_finish=not was_silent)
-        self._cancel_attempt()
+            return
+        stream.close()
 
     def _take_frame(self, stream: Stream, frame: pb.Replies) -> None:
         self._planner.hear(frame)
@@ -218,11 +222,6 @@ class Link:
     def _cancel_timer(self) -> None:
         if self._timer:
             self._timer.cancel()
-
-    def _cancel_attempt(self) -> None:
-        if self._attempt:
-            self._attempt.close()
-        self._attempt = None
 
     def _replace_stream(self, stream: Stream | None, lets_calls_finish: bool = False) -> None:
         if self._stream and self._stream.calls and lets_calls_finish:

@@ -3,7 +3,7 @@
 Nothing here does I/O. Times are in seconds, and infinite for what is not due at all.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 from math import inf
 
@@ -17,11 +17,23 @@ _SLOWEST_PING = 1.0
 """The longest time between pings, for a client in a long wait or a gateway that is unavailable."""
 _LONGEST_TIMEOUT = 2.0
 """The longest that a ping or a connection attempt has for its answer, unless the keepalive timeout is longer."""
+_GIVE_UP_AFTER = 1.9
+"""How long a caller waits for a frame before the stream is closed. Its error is due in 2 s."""
+_PROVISIONAL_FOR = 0.75
+"""The longest that a provisional notice puts off a search. The gateway may not live to take it back."""
+_MOST_PATIENCE = 96.0
+"""The most time that a ping is given to follow a large frame over a thin link. It is enough for 100 kbit/s."""
+_PATIENCE_LASTS = 10.0
+"""How long that time is still given after it was last needed."""
+_LARGE_FRAME_BYTES = 64 << 10
 _FIRST_BACKOFF = 0.05
-_LONGEST_BACKOFF = 1.0
-"""The range of the limit on the random wait before an attempt (exponential backoff with full jitter)."""
+_LONGEST_BACKOFF = 0.5
+"""The range of the time between attempts, averaged over a round. It doubles with each round."""
+_PARTICIPANTS_ROUND = 1.5
+_CALLERS_ROUND = 3.0
+"""Every address is tried this often, whatever a gateway asks: for a worker's lease, and for a caller's 5 s."""
 _IDLE_BACKOFF = 2.0
-"""That limit for a link that nobody is waiting for, so that thousands of idle clients let the others go first."""
+"""The longest wait of a link that nobody is waiting for, so that thousands of idle clients let the others go first."""
 _FIRST_STORM_BACKOFF = 8.0
 _LONGEST_STORM_BACKOFF = 32.0
 """Its range once that link's attempts time out. Thousands that kept their pace would keep the network full."""
@@ -42,10 +54,9 @@ class Need(Enum):
 
 
 class Action(Enum):
-    """What the planner asks of the link. It may instead give an `Endpoint` to connect to."""
+    """What the planner asks of the link. It may instead give an `Attempt` to begin, or a `Cancel`."""
 
     PING = auto()
-    CANCEL_ATTEMPT = auto()
     GIVE_UP = auto()
     """Close the current stream, which is silent."""
 
@@ -54,7 +65,10 @@ class Action(Enum):
 class _Stream:
     gateway: str = ""
     unavailable: Error | None = None
-    is_told_to_stay: bool = False
+    stay_until: float = -inf
+    """Until then, that is provisional."""
+    young_until: float = -inf
+    """A silence that begins before then may be the large frame that silenced the last stream, sent again."""
     is_told_to_go: bool = False
     try_first: str = ""
     waiting_since: float = inf
@@ -64,21 +78,39 @@ class _Stream:
     ping_after: float = 0.0
     """The shortest wait before a ping that the gateway has asked for."""
     ping_sent_at: float = inf
+    ping_interval: float = 0.0
+    """How long that ping was put off."""
     smoothed_round_trip: float = 0.0
 
-
-@dataclass
-class _Backoff:
-    since: float
-    fraction: float
-    """How much of the limit it waits for. The limit follows any change in the reason for the search."""
+    def is_young(self) -> bool:
+        return self.waiting_since < self.young_until
 
 
-@dataclass
-class _Attempt:
-    since: float
+@dataclass(eq=False)
+class Attempt:
     target: Endpoint
-    timeout: float
+    since: float
+
+
+@dataclass
+class Cancel:
+    attempt: Attempt
+
+
+@dataclass
+class _Search:
+    """Rounds of overlapping attempts, as in RFC 8305, with one wait before each round."""
+
+    stepped_at: float
+    """When it began, or its latest attempt began or ended."""
+    latest: Attempt | None = None
+    """While that is open, it has a head start over the next."""
+    round: list[Endpoint] = field(default_factory=list)
+    """Those that this round has yet to try."""
+    fraction: float = field(default_factory=RANDOM.random)
+    """A wait lasts for this fraction of its range, which follows any change in the reason for the search."""
+    timeouts: int = 0
+    """How many attempts have run out of time."""
 
 
 def unreachable(address: str, why: str | None = "it does not answer") -> Unavailable:
@@ -93,26 +125,29 @@ def _doubled(first: float, times: int, most: float) -> float:
 class Planner:
     def __init__(self, options: Options) -> None:
         self.endpoints = Endpoints(options.endpoints, learns=not options.fixed_endpoints)
-        self._attempts = 0
-        """How many have been made since the backoff was reset."""
-        self._timeouts = 0
-        """How many attempts of this search have run out of time."""
+        self._attempts: list[Attempt] = []
+        """Those that are open, oldest first."""
+        self._attempts_made = 0
+        """How many since the backoff was reset."""
+        self._round_began_at = 0.0
+        self._patience = 0.0
+        self._patient_until = 0.0
+        """The least time that a ping has for its answer, and until when. Only a thin link makes it more than zero."""
         self._slack = 0.0
         """What is added to timeouts and backoffs, because the last frame came from a congested gateway."""
         self._keepalive_timeout = options.keepalive_timeout
         self._longest_timeout = max(_LONGEST_TIMEOUT, options.keepalive_timeout)
         self._now = 0.0
         self._need = Need.NOTHING
+        self._has_calls_in_flight = False
         self._stream: _Stream | None = None
         self._address = ""
         self._opened_at = 0.0
         """The address of the current stream, or of the last, and when that opened."""
-        self._search: _Backoff | _Attempt | None = None
-        self._greeting_time = 0.0
-        """How long the last greeting took to come."""
+        self._search: _Search | None = None
         self._last_failure = "no gateway has answered yet; check the endpoints"
 
-    def advance(self, now: float, need: Need) -> None:
+    def advance(self, now: float, need: Need, has_calls_in_flight: bool) -> None:
         """Comes before anything else, each time that the link wakes."""
         # A timer that fires late shows that this process was not running, so the answer may be waiting to be read.
         grace = self._keepalive_timeout / 8
@@ -121,6 +156,7 @@ class Planner:
             self._stream.ping_sent_at += now - due + grace
         self._now = now
         self._need = need
+        self._has_calls_in_flight = has_calls_in_flight
 
     def is_relaxed(self) -> bool:
         """Whether a new call would bring the next ping forward, so that `note_call` is wanted."""
@@ -135,7 +171,12 @@ class Planner:
         stream = self._stream
         assert stream
         if stream.ping_sent_at < inf:
-            stream.smoothed_round_trip = (3 * stream.smoothed_round_trip + self._now - stream.ping_sent_at) / 4
+            took = self._now - stream.ping_sent_at
+            stream.smoothed_round_trip = (3 * stream.smoothed_round_trip + took) / 4
+            if took > self._patience / 8:
+                self._patient_until = self._now + _PATIENCE_LASTS
+        if stream.is_young() and frame.ByteSize() >= _LARGE_FRAME_BYTES:
+            stream.young_until = self._now + _STABLE_AFTER
         stream.waiting_since = inf
         stream.ping_sent_at = inf
         stream.ping_after = min(frame.ping_after_ms / 1000, _SLOWEST_PING)
@@ -152,8 +193,11 @@ class Planner:
                 case "addresses":
                     self.endpoints.learn(notice.addresses.addresses)
                 case "unavailable":
+                    if not notice.unavailable.is_provisional:
+                        stream.stay_until = self._now
+                    elif stream.unavailable is None:
+                        stream.stay_until = self._now + _PROVISIONAL_FOR
                     stream.unavailable = _wire.error(notice.unavailable.problem)
-                    stream.is_told_to_stay = notice.unavailable.is_provisional
                 case "go_away":
                     stream.is_told_to_go = True
                     stream.try_first = notice.go_away.try_first
@@ -162,65 +206,62 @@ class Planner:
         self._stream = None
         self._last_failure = why.detail
 
-    def take_greeting(self, frame: pb.Replies) -> bool:
-        """Takes the first frame of the attempt's stream. Returns whether to move to it, and then to `hear` it."""
-        assert isinstance(self._search, _Attempt)
-        self._greeting_time = self._now - self._search.since
+    def take_greeting(self, attempt: Attempt, frame: pb.Replies) -> bool:
+        """Takes the first frame of an attempt's stream. Returns whether to move to it, and then to `hear` it."""
         greeting = frame.items[0] if frame.items else pb.Reply()
         if greeting.HasField("problem"):
-            self.fail_attempt(_wire.error(greeting.problem))
+            self.fail_attempt(attempt, _wire.error(greeting.problem))
             return False
-        self.endpoints.note(self._search.target, None)
+        self._end_attempt(attempt, None)
+        unavailable = _wire.error(greeting.unavailable.problem) if greeting.HasField("unavailable") else None
         if self._stream and not self.is_silent():
             is_better = greeting.HasField("welcome") and greeting.welcome.gateway != self._stream.gateway
-        elif self._stream and greeting.HasField("unavailable"):
+        elif self._stream and unavailable:
             # As an outage ends, the backlog makes gateways late, and all of them say that they are recovering.
-            is_better = _wire.error(greeting.unavailable.problem).code != "recovering"
+            is_better = unavailable.code != "recovering"
         else:
             is_better = greeting.WhichOneof("body") in ("welcome", "unavailable")
-        if not is_better:
-            self._back_off()
+        if not is_better or not self._wants_another_gateway():
             return False
-        self._address = self._search.target.address
+        if self.is_silent():
+            self._note_silence()
+        # A gateway that cannot serve is only somewhere to wait, so the round goes on.
+        if unavailable is None:
+            self._search = None
+        self._address = attempt.target.address
         self._opened_at = self._now
-        self._stream = _Stream()
-        self._search = None
+        self._stream = _Stream(unavailable=unavailable, young_until=self._now + _STABLE_AFTER)
         self.endpoints.forget_refusals()
         return True
 
-    def fail_attempt(self, why: Error) -> None:
-        """The attempt got no greeting. An error that is not retryable is that gateway's last word."""
-        assert isinstance(self._search, _Attempt)
-        self.endpoints.note(self._search.target, why)
+    def fail_attempt(self, attempt: Attempt, why: Error) -> None:
+        """An attempt got no greeting. An error that is not retryable is that gateway's last word."""
+        self._end_attempt(attempt, why)
         self._last_failure = why.detail
-        self._back_off()
 
-    def poll(self) -> Action | Endpoint | None:
+    def poll(self) -> Action | Attempt | Cancel | None:
         """The next thing to do. Call it until there is none."""
         if self._stream and self._need is not Need.NOTHING:
             self._stream.waiting_since = min(self._stream.waiting_since, self._now)
         if self._now >= self._give_up_at():
+            self._note_silence()
             self.lose_stream(unreachable(self._address))
             return Action.GIVE_UP
         if self._stream and self._now >= self._ping_at():
+            if self._now > self._patient_until:
+                self._patience = 0.0
             self._stream.ping_sent_at = self._now
+            self._stream.ping_interval = self._ping_interval(self._stream)
             return Action.PING
-        if not self._wants_another_gateway():
-            had_attempt = isinstance(self._search, _Attempt)
-            self._search = None
-            return Action.CANCEL_ATTEMPT if had_attempt else None
-        if self._search is None:
-            if self._now >= self._opened_at + _STABLE_AFTER:
-                self._attempts = 0
-            self._timeouts = 0
-            self.endpoints.start_round(self._address, self._stream.try_first if self._stream else "")
-            self._back_off()
-        return self._take_step() if self._now >= self._next_step_at() else None
+        if self._wants_another_gateway():
+            return self._go_on_searching()
+        self._search = None
+        return Cancel(self._attempts.pop()) if self._attempts else None
 
     def wake_at(self) -> float:
         """When `poll` will next have something to do, if nothing happens meanwhile."""
-        silent_at = inf if self._now >= self._silent_at() else self._silent_at()
-        return min(self._ping_at(), silent_at, self._give_up_at(), self._next_step_at())
+        changes = [at for at in (self._silent_at(), self._stream.stay_until) if at > self._now] if self._stream else []
+        return min(self._ping_at(), self._give_up_at(), self._attempt_expires_at(), self._next_attempt_at(), *changes)
 
     def problem(self) -> Error | None:
         """Why calls cannot be sent now, if they cannot. An error that is not retryable is final."""
@@ -232,60 +273,113 @@ class Planner:
         stream = self._stream
         if stream is None:
             return True
-        may_leave = stream.unavailable is not None and not stream.is_told_to_stay
+        may_leave = stream.unavailable is not None and self._now >= stream.stay_until
         may_serve_elsewhere = may_leave and self.endpoints.may_lead_elsewhere(self._address)
         return stream.is_told_to_go or self.is_silent() or may_serve_elsewhere
 
-    def _take_step(self) -> Action | Endpoint:
-        if isinstance(self._search, _Attempt):
-            self._timeouts += 1
-            if self._search.target.is_given:
-                # The given addresses may all have been retired, and must not hold up the learned ones.
-                self.endpoints.put_first(given=False)
-            self.fail_attempt(unreachable(self._search.target.address))
-            return Action.CANCEL_ATTEMPT
-        target = self.endpoints.take_next(self._address if self._stream else None)
-        shortest = min(max(3 * self._greeting_time + 2 * self._slack, self._keepalive_timeout), self._longest_timeout)
-        # When attempts time out everywhere, the likely cause is a storm of them, and each that is given up is wasted.
-        doublings = max(target.failures, self._timeouts - 1)
-        self._attempts += 1
-        self._search = _Attempt(self._now, target, _doubled(shortest, doublings, _LONGEST_TIMEOUT))
-        return target
+    def _go_on_searching(self) -> Attempt | Cancel | None:
+        if self._search is None:
+            if self._now >= self._opened_at + _STABLE_AFTER:
+                self._attempts_made = 0
+            self.endpoints.start_search(self._address, self._stream.try_first if self._stream else "")
+            self._search = _Search(self._now)
+        if self._now >= self._attempt_expires_at():
+            oldest = self._attempts[0]
+            self.fail_attempt(oldest, unreachable(oldest.target.address))
+            self._search.timeouts += 1
+            return Cancel(oldest)
+        return self._begin_attempt(self._search) if self._now >= self._next_attempt_at() else None
 
-    def _back_off(self) -> None:
-        self._search = _Backoff(self._now, RANDOM.random())
+    def _begin_attempt(self, search: _Search) -> Attempt:
+        if not search.round:
+            search.round, self._round_began_at = self._round(), self._now
+        attempt = Attempt(search.round.pop(0), self._now)
+        search.stepped_at, search.latest, search.fraction = self._now, attempt, RANDOM.random()
+        self.endpoints.put_last(attempt.target)
+        self._attempts_made += 1
+        self._attempts.append(attempt)
+        return attempt
 
-    def _backoff_limit(self) -> float:
-        if self._need is Need.NOTHING and self._timeouts:
-            return _doubled(_FIRST_STORM_BACKOFF, self._timeouts - 1, _LONGEST_STORM_BACKOFF)
-        stream = self._stream
-        if stream and stream.unavailable and not stream.is_told_to_go:
-            # All of this gateway's streams are looking, and it knows how widely they must spread their attempts.
-            spread = max(stream.unavailable.retry_after, _FIRST_BACKOFF)
-            return _doubled(spread, self._attempts, 2 * spread)
-        if stream is None and self._need is Need.NOTHING and self._address:
+    def _end_attempt(self, attempt: Attempt, failure: Error | None) -> None:
+        self._attempts.remove(attempt)
+        self.endpoints.note(attempt.target, failure)
+        if self._search and self._search.latest is attempt:
+            self._search.stepped_at, self._search.latest = self._now, None
+
+    def _round(self) -> list[Endpoint]:
+        return self.endpoints.round(self._address if self._stream else None)
+
+    def _attempt_expires_at(self) -> float:
+        return self._attempts[0].since + self._longest_timeout if self._attempts else inf
+
+    def _next_attempt_at(self) -> float:
+        if (search := self._search) is None:
+            return inf
+        if self._need is Need.NOTHING:
+            return inf if self._attempts else search.stepped_at + search.fraction * self._idle_backoff(search.timeouts)
+        head_start, longest_round = self._keepalive_timeout + self._slack, _CALLERS_ROUND
+        if self._need is Need.DELIVERIES:
+            head_start, longest_round = self._keepalive_timeout * 2 / 5, _PARTICIPANTS_ROUND
+        earliest = search.stepped_at + (head_start if search.latest else 0)
+        if search.round:
+            return earliest
+        addresses = len(self._round())
+        if backoff := self._backoff():
+            period = min(backoff * addresses, longest_round)
+            return max(earliest, self._round_began_at + period * (1 - search.fraction / 4))
+        if self._need is Need.DELIVERIES:
+            return earliest
+        # The spread must leave time to reach the last address, if all the others are dark.
+        room = longest_round - self._keepalive_timeout * (addresses - 1)
+        return max(earliest, search.stepped_at + search.fraction * min(self._outage_spread() or self._slack, room))
+
+    def _outage_spread(self) -> float | None:
+        """All the streams of an unavailable gateway are looking, and it knows how widely they must spread out."""
+        if self._stream and self._stream.unavailable and not self._stream.is_told_to_go:
+            return max(self._stream.unavailable.retry_after, _FIRST_BACKOFF)
+        return None
+
+    def _backoff(self) -> float:
+        """The mean time between attempts, or zero until there have been enough for one round."""
+        if not (rounds := self._attempts_made // len(self._round())):
+            return 0
+        return self._outage_spread() or self._slack + _doubled(_FIRST_BACKOFF, rounds - 1, _LONGEST_BACKOFF)
+
+    def _idle_backoff(self, timeouts: int) -> float:
+        """The longest wait before each attempt, when nobody is waiting."""
+        if timeouts:
+            return _doubled(_FIRST_STORM_BACKOFF, timeouts - 1, _LONGEST_STORM_BACKOFF)
+        if spread := self._outage_spread():
+            return _doubled(spread, self._attempts_made, 2 * spread)
+        if self._stream is None and self._address:
             return _IDLE_BACKOFF
-        after_one_round = self._attempts - len(self.endpoints.addresses())
-        return self._slack + (0 if after_one_round < 0 else _doubled(_FIRST_BACKOFF, after_one_round, _LONGEST_BACKOFF))
+        return 2 * self._backoff() or self._slack
 
-    def _next_step_at(self) -> float:
-        if isinstance(self._search, _Attempt):
-            return self._search.since + self._search.timeout
-        return self._search.since + self._search.fraction * self._backoff_limit() if self._search else inf
+    def _note_silence(self) -> None:
+        """The current stream is being left for its silence.
+
+        No frame arrives in parts, so a large one on a thin link looks the same, and would be sent again for ever.
+        So the timeout backs off, as TCP's does.
+        """
+        if self._stream and self._stream.is_young() and self._stream.unavailable is None:
+            self._patience = min(max(4 * self._patience, self._keepalive_timeout * 3 / 2), _MOST_PATIENCE)
+            self._patient_until = self._now + _PATIENCE_LASTS
+
+    def _ping_interval(self, stream: _Stream) -> float:
+        # A gateway that cannot serve will say when it can, and its network is best left to the replicas.
+        doublings = _MOST_DOUBLINGS if stream.unavailable else stream.empty_frames
+        return max(_doubled(self._keepalive_timeout / 2, doublings, _SLOWEST_PING), stream.ping_after)
 
     def _ping_at(self) -> float:
         if self._stream is None or self._stream.ping_sent_at < inf:
             return inf
-        # A gateway that cannot serve will say when it can, and its network is best left to the replicas.
-        doublings = _MOST_DOUBLINGS if self._stream.unavailable else self._stream.empty_frames
-        interval = _doubled(self._keepalive_timeout / 2, doublings, _SLOWEST_PING)
-        return self._stream.waiting_since + max(interval, self._stream.ping_after)
+        return self._stream.waiting_since + self._ping_interval(self._stream)
 
     def _silent_at(self) -> float:
         if self._stream is None:
             return inf
         timeout = self._keepalive_timeout / 2 + self._slack + 2 * self._stream.smoothed_round_trip
-        return self._stream.ping_sent_at + min(timeout, self._longest_timeout)
+        return self._stream.ping_sent_at + max(min(timeout, self._longest_timeout), self._patience)
 
     def is_silent(self) -> bool:
         """Never for a stream that is unavailable, which would gain nothing by moving to another like it."""
@@ -293,4 +387,9 @@ class Planner:
 
     def _give_up_at(self) -> float:
         """A ping that was put off has that much less time, so that a call's error is no later."""
-        return self._stream.ping_sent_at + self._longest_timeout - self._stream.ping_after if self._stream else inf
+        if self._stream is None:
+            return inf
+        timeout = max(_GIVE_UP_AFTER, self._keepalive_timeout * 3 / 2)
+        if self._stream.unavailable is None or self._has_calls_in_flight:
+            timeout -= self._stream.ping_interval
+        return self._stream.ping_sent_at + max(timeout, self._patience)

@@ -1,6 +1,7 @@
 """One Exchange call, on a connection of its own to one gateway."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
 
 import grpc
@@ -51,7 +52,11 @@ class Stream:
         self._on_news = on_news
         self._frame_spacing = 0.0
         """How long a congested gateway wants between two frames of requests."""
-        self._unsent: asyncio.Queue[pb.Request | None] = asyncio.Queue(_MAX_UNSENT)
+        self._unsent: deque[pb.Request] = deque()
+        self._unsent_bytes = 0
+        self._owes_ping = False
+        self._has_news = asyncio.Event()
+        """Wakes the writer."""
         ca, token = credentials._read_files()
         self._channel = _connect(address, ca)
         exchange = self._channel.stream_stream(
@@ -65,9 +70,14 @@ class Stream:
 
     def send(self, request: pb.Request | None) -> bool:
         """Returns whether there was room for the request. None stands for a ping."""
-        if self._unsent.full():
+        if len(self._unsent) >= _MAX_UNSENT:
             return False
-        self._unsent.put_nowait(request)
+        if request is None:
+            self._owes_ping = True
+        else:
+            self._unsent.append(request)
+            self._unsent_bytes += request.ByteSize()
+        self._has_news.set()
         return True
 
     def close(self) -> None:
@@ -102,22 +112,40 @@ class Stream:
         self._on_news(self, ending)
 
     async def _write(self) -> None:
-        """Sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it."""
-        items: list[pb.Request] = []
-        size = 0
+        """Sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it.
+
+        Neither a ping nor a full frame waits for the spacing.
+        """
+        loop = asyncio.get_running_loop()
+        spacing: asyncio.TimerHandle | None = None
+
+        def end_spacing() -> None:
+            nonlocal spacing
+            spacing = None
+            self._has_news.set()
+
         try:
             while True:
-                request = await self._unsent.get()
-                if request is None:
+                is_full = self._unsent_bytes >= _FRAME_TARGET_BYTES or len(self._unsent) >= _wire.FRAME_ITEMS
+                if self._owes_ping:
+                    self._owes_ping = False
                     await self._call.write(pb.Requests())
+                elif is_full or (self._unsent and not spacing):
+                    await self._call.write(self._take_frame())
+                    if spacing:
+                        spacing.cancel()
+                    spacing = loop.call_later(self._frame_spacing, end_spacing) if self._frame_spacing else None
                 else:
-                    items.append(request)
-                    size += request.ByteSize()
-                if items and (self._unsent.empty() or size >= _FRAME_TARGET_BYTES or len(items) >= _wire.FRAME_ITEMS):
-                    await self._call.write(pb.Requests(items=items))
-                    items = []
-                    size = 0
-                    if self._frame_spacing:
-                        await asyncio.sleep(self._frame_spacing)
+                    self._has_news.clear()
+                    await self._has_news.wait()
         except (grpc.aio.BaseError, asyncio.InvalidStateError):
             return  # The call has ended, which the reader sees.
+
+    def _take_frame(self) -> pb.Requests:
+        items: list[pb.Request] = []
+        size = 0
+        while self._unsent and size < _FRAME_TARGET_BYTES and len(items) < _wire.FRAME_ITEMS:
+            items.append(self._unsent.popleft())
+            size += items[-1].ByteSize()
+        self._unsent_bytes -= size
+        return pb.Requests(items=items)

@@ -1,0 +1,198 @@
+//! The search for another gateway: rounds of overlapping attempts, as in RFC 8305, with one wait before each round.
+
+use std::{collections::VecDeque, time::Duration};
+
+use gavel_proto::{Code, Problem, Replies, reply::Body};
+
+use super::{Action, Need, Planner, STABLE_AFTER, Stream, doubled, no_answer};
+
+/// The range of the time between attempts, averaged over a round. It doubles with each round.
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
+/// Every address is tried this often, whatever a gateway asks: for a worker's lease, and for a caller's 5 s.
+const PARTICIPANTS_ROUND: Duration = Duration::from_millis(1500);
+const CALLERS_ROUND: Duration = Duration::from_secs(3);
+/// The longest wait of a connection that nobody is waiting for, so that thousands of idle clients let the others go first.
+const IDLE_BACKOFF: Duration = Duration::from_secs(2);
+/// Its range once that connection's attempts time out. Thousands that kept their pace would keep the network full.
+const FIRST_STORM_BACKOFF: Duration = Duration::from_secs(8);
+const LONGEST_STORM_BACKOFF: Duration = Duration::from_secs(32);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AttemptId(u64);
+
+pub(super) struct Attempt {
+    id: AttemptId,
+    address: String,
+    since: Duration,
+}
+
+pub(super) struct Search {
+    /// The addresses that this round has yet to try.
+    round: VecDeque<String>,
+    /// When the search began, or its latest attempt began or ended.
+    stepped_at: Duration,
+    /// That step began an attempt, which has a head start over the next.
+    has_head_start: bool,
+    /// A wait lasts for this fraction of its range, which follows any change in the reason for the search.
+    fraction: f64,
+    /// How many attempts have run out of time.
+    timeouts: u32,
+}
+
+impl Planner {
+    /// Takes the first frame of an attempt's stream. Returns whether to move to it, and then to [`Planner::hear`] it.
+    pub fn take_greeting(&mut self, id: AttemptId, frame: &Replies) -> bool {
+        let greeting = frame.items.first().and_then(|reply| reply.body.as_ref());
+        if let Some(Body::Problem(why)) = greeting {
+            self.fail_attempt(id, why.clone());
+            return false;
+        }
+        let Some(address) = self.end_attempt(id, None) else { return false };
+        let current = self.stream.as_ref().filter(|_| !self.is_silent());
+        let (is_better, unavailable) = match greeting {
+            Some(Body::Welcome(welcome)) => (current.is_none_or(|stream| stream.gateway != welcome.gateway), None),
+            Some(Body::Unavailable(notice)) => {
+                let why = notice.problem.clone().unwrap_or_default();
+                // As an outage ends, the backlog makes gateways late, and all of them say that they are recovering.
+                (self.stream.is_none() || (self.is_silent() && why.code() != Code::Recovering), Some(why))
+            }
+            _ => (false, None),
+        };
+        if !is_better || !self.wants_another_gateway() {
+            return false;
+        }
+        if self.is_silent() {
+            self.note_silence();
+        }
+        // A gateway that cannot serve is only somewhere to wait, so the round goes on.
+        if unavailable.is_none() {
+            self.search = None;
+        }
+        self.address = address;
+        self.opened_at = self.now;
+        self.stream = Some(Stream { unavailable, young_until: self.now + STABLE_AFTER, ..Stream::default() });
+        self.endpoints.forget_refusals();
+        true
+    }
+
+    /// An attempt got no greeting. A problem that is not retryable is that gateway's last word.
+    pub fn fail_attempt(&mut self, id: AttemptId, why: Problem) {
+        if self.end_attempt(id, Some(&why)).is_some() {
+            self.last_failure = why.detail;
+        }
+    }
+
+    /// Returns its address, unless it had been cancelled.
+    fn end_attempt(&mut self, id: AttemptId, failure: Option<&Problem>) -> Option<String> {
+        let place = self.attempts.iter().position(|attempt| attempt.id == id)?;
+        let Attempt { address, .. } = self.attempts.remove(place);
+        self.endpoints.note(&address, failure);
+        if let Some(search) = self.search.as_mut().filter(|_| id == self.last_attempt) {
+            (search.stepped_at, search.has_head_start) = (self.now, false);
+        }
+        Some(address)
+    }
+
+    pub(super) fn stop_searching(&mut self) -> Option<Action> {
+        self.search = None;
+        self.attempts.pop().map(|attempt| Action::CancelAttempt(attempt.id))
+    }
+
+    pub(super) fn go_on_searching(&mut self) -> Option<Action> {
+        if self.search.is_none() {
+            if self.now >= self.opened_at + STABLE_AFTER {
+                self.attempts_made = 0;
+            }
+            self.endpoints.start_search(&self.address, self.stream.as_ref().map_or("", |stream| &stream.try_first));
+            let (round, fraction) = (VecDeque::new(), self.random.f64());
+            self.search = Some(Search { round, stepped_at: self.now, has_head_start: false, fraction, timeouts: 0 });
+        }
+        if self.is_due(self.attempt_expires_at()) {
+            let Attempt { id, ref address, .. } = self.attempts[0];
+            self.fail_attempt(id, no_answer(address));
+            self.search.as_mut()?.timeouts += 1;
+            return Some(Action::CancelAttempt(id));
+        }
+        if self.is_due(self.next_attempt_at()) { self.begin_attempt() } else { None }
+    }
+
+    fn begin_attempt(&mut self) -> Option<Action> {
+        if self.search.as_ref()?.round.is_empty() {
+            self.search.as_mut()?.round = self.endpoints.round(self.current_address());
+            self.round_began_at = self.now;
+        }
+        let search = self.search.as_mut()?;
+        let address = search.round.pop_front()?;
+        (search.stepped_at, search.has_head_start, search.fraction) = (self.now, true, self.random.f64());
+        self.endpoints.put_last(&address);
+        self.attempts_made = self.attempts_made.saturating_add(1);
+        self.last_attempt.0 += 1;
+        self.attempts.push(Attempt { id: self.last_attempt, address: address.clone(), since: self.now });
+        Some(Action::Connect(self.last_attempt, address))
+    }
+
+    fn current_address(&self) -> Option<&str> {
+        self.stream.as_ref().map(|_| &*self.address)
+    }
+
+    pub(super) fn attempt_expires_at(&self) -> Option<Duration> {
+        Some(self.attempts.first()?.since + self.longest_timeout())
+    }
+
+    pub(super) fn next_attempt_at(&self) -> Option<Duration> {
+        let search = self.search.as_ref()?;
+        if self.need == Need::Nothing {
+            let wait = self.idle_backoff(search.timeouts).mul_f64(search.fraction);
+            return self.attempts.is_empty().then_some(search.stepped_at + wait);
+        }
+        let (head_start, longest_round) = match self.need {
+            Need::Deliveries => (self.keepalive_timeout * 2 / 5, PARTICIPANTS_ROUND),
+            _ => (self.keepalive_timeout + self.slack, CALLERS_ROUND),
+        };
+        let earliest = search.stepped_at + if search.has_head_start { head_start } else { Duration::ZERO };
+        if !search.round.is_empty() {
+            return Some(earliest);
+        }
+        let addresses = self.round_length();
+        let round_at = if let Some(backoff) = self.backoff() {
+            self.round_began_at + (backoff * addresses).min(longest_round).mul_f64(1.0 - search.fraction / 4.0)
+        } else if self.need == Need::Deliveries {
+            search.stepped_at
+        } else {
+            // The spread must leave time to reach the last address, if all the others are dark.
+            let room = longest_round.saturating_sub(self.keepalive_timeout * (addresses - 1));
+            search.stepped_at + self.outage_spread().unwrap_or(self.slack).min(room).mul_f64(search.fraction)
+        };
+        Some(round_at.max(earliest))
+    }
+
+    fn round_length(&self) -> u32 {
+        self.endpoints.worth_trying(self.current_address()).count() as u32
+    }
+
+    /// All the streams of an unavailable gateway are looking, and it knows how widely they must spread their attempts.
+    fn outage_spread(&self) -> Option<Duration> {
+        let problem = self.stream.as_ref().filter(|stream| !stream.is_told_to_go)?.unavailable.as_ref()?;
+        Some(Duration::from_millis(problem.retry_after_ms.into()).max(FIRST_BACKOFF))
+    }
+
+    /// The mean time between attempts, once there have been enough for one round.
+    fn backoff(&self) -> Option<Duration> {
+        let doublings = (self.attempts_made / self.round_length()).checked_sub(1)?;
+        Some(self.outage_spread().unwrap_or(self.slack + doubled(FIRST_BACKOFF, doublings, LONGEST_BACKOFF)))
+    }
+
+    /// The longest wait before each attempt, when nobody is waiting.
+    fn idle_backoff(&self, timeouts: u32) -> Duration {
+        if timeouts > 0 {
+            doubled(FIRST_STORM_BACKOFF, timeouts - 1, LONGEST_STORM_BACKOFF)
+        } else if let Some(spread) = self.outage_spread() {
+            doubled(spread, self.attempts_made, 2 * spread)
+        } else if self.stream.is_none() && !self.address.is_empty() {
+            IDLE_BACKOFF
+        } else {
+            self.backoff().map_or(self.slack, |backoff| 2 * backoff)
+        }
+    }
+}

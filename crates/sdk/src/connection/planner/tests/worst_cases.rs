@@ -1,0 +1,92 @@
+//! The table of worst cases in docs/protocol.md: ten addresses, of which one serves.
+
+use super::*;
+
+const ADDRESSES: [&str; 10] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"];
+
+struct Scene {
+    rig: Rig,
+    own: String,
+    /// The one that serves, once it does.
+    good: &'static str,
+    /// These say that they are unavailable. The rest are dark.
+    cut_off: Vec<&'static str>,
+}
+
+impl Scene {
+    fn new(need: Need, seed: u64) -> Self {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (mut rig, own) = Rig::connected(&ADDRESSES[..random.usize(1..=10)], need, seed);
+        rig.planner.hear(&welcome(&own, &ADDRESSES));
+        let mut others = Vec::from_iter(ADDRESSES.into_iter().filter(|&address| address != own));
+        random.shuffle(&mut others);
+        let cut_off = others[1..=[0, 0, 4, 8][random.usize(..4)]].to_vec();
+        Self { rig, own, good: others[0], cut_off }
+    }
+
+    /// How long the search goes on after the good gateway has begun to serve.
+    fn search(&mut self, serves_in: Duration, own_answers: bool) -> Duration {
+        let serves_at = self.rig.now + serves_in;
+        let mut answers = own_answers;
+        loop {
+            match self.rig.next().1 {
+                Action::Connect(_, address) if address == self.good && self.rig.now >= serves_at => {
+                    assert!(self.rig.greet(&welcome(self.good, &[])));
+                    return self.rig.now - serves_at;
+                }
+                Action::Connect(_, address) if self.cut_off.contains(&&*address) => {
+                    let problem = Some(Problem { retry_after_ms: u32::MAX, ..broken() });
+                    answers |= self.rig.greet(&frame(Body::Unavailable(Unavailable { problem, is_provisional: true })));
+                }
+                Action::Ping if answers => self.rig.planner.hear(&Replies::default()),
+                _ => {}
+            }
+            assert!(self.rig.now < serves_at + ms(60_000), "{} found nothing", self.own);
+        }
+    }
+}
+
+fn worst(need: Need, story: impl Fn(Scene, u64) -> Duration) -> u128 {
+    (0..2000).map(|seed| story(Scene::new(need, seed), seed)).max().unwrap().as_millis()
+}
+
+#[test]
+fn after_a_silence() {
+    let story = |mut scene: Scene, _| {
+        scene.rig.planner.hear(&Replies { ping_after_ms: u32::MAX, ..congested(0) });
+        scene.search(Duration::ZERO, false)
+    };
+    assert_eq!(worst(Need::Deliveries, story), 1125 + 800);
+    assert_eq!(worst(Need::Answers, story), 1125 + 2000);
+}
+
+#[test]
+fn after_a_closed_connection() {
+    let story = |mut scene: Scene, _| {
+        scene.rig.planner.lose_stream(broken());
+        scene.search(Duration::ZERO, false)
+    };
+    assert_eq!(worst(Need::Deliveries, story), 900);
+    assert_eq!(worst(Need::Answers, story), 2250);
+}
+
+#[test]
+fn after_a_provisional_notice_whether_or_not_the_gateway_then_freezes() {
+    let story = |mut scene: Scene, seed| {
+        let problem = Some(Problem { retry_after_ms: u32::MAX, ..broken() });
+        scene.rig.planner.hear(&frame(Body::Unavailable(Unavailable { problem, is_provisional: true })));
+        scene.search(Duration::ZERO, seed % 2 == 0)
+    };
+    assert_eq!(worst(Need::Deliveries, story), 750 + 800);
+    assert!((3500..=750 + 3000).contains(&worst(Need::Answers, story)));
+}
+
+#[test]
+fn after_a_long_outage() {
+    let story = |mut scene: Scene, seed| {
+        scene.rig.planner.hear(&unavailable(u32::MAX));
+        scene.search(ms(20_000 + 7 * seed), seed % 2 == 0)
+    };
+    let (participant, caller) = (worst(Need::Deliveries, story), worst(Need::Answers, story));
+    assert!(participant <= 1500 && caller <= 3000, "{participant} and {caller} ms");
+}

@@ -1,0 +1,130 @@
+"""How soon an SDK finds the one gateway of ten that serves, and what it does when a link is merely thin."""
+
+import contextlib
+import socket
+import statistics
+import threading
+import time
+from collections.abc import Iterator
+
+import pytest
+
+import gavel
+from gavel.v1 import exchange_pb2 as pb
+from rig import Cluster, Proxy, Sdk, Stream, unavailable, until
+
+
+@pytest.fixture
+def proxy(cluster: Cluster) -> Iterator[Proxy]:
+    proxy = Proxy([cluster.endpoints[0]] * 10)
+    yield proxy
+    proxy.close()
+
+
+def time_a_round(proxy: Proxy, after: int) -> float:
+    """Returns when nine different addresses had been tried."""
+
+    def ninth() -> float | None:
+        first_tries = {stream.endpoint: stream.opened_at for stream in reversed(proxy.streams[after:])}
+        return sorted(first_tries.values())[8] if len(first_tries) >= 9 else None
+
+    return until("it has gone round", ninth)
+
+
+@pytest.mark.parametrize(("role", "on_paper"), [("worker", 0.8), ("client", 2.0)])
+def test_dark_addresses_do_not_hold_up_a_round(sdk: Sdk, proxy: Proxy, role: str, on_paper: float) -> None:
+    sdk.keepalive_timeout = None
+    proxy.on_request = lambda stream, request: False
+    if role == "worker":
+        sdk.worker()
+    else:
+        sdk.client().send("get_job", key="k")
+    until("it has begun", lambda: proxy.streams)
+    assert on_paper / 2 < time_a_round(proxy, 0) - proxy.streams[0].opened_at < on_paper + 1.5
+
+
+@pytest.mark.parametrize(("role", "on_paper"), [("worker", 1.5), ("client", 3.0)])
+def test_every_address_is_tried_often_whatever_a_gateway_asks(
+    sdk: Sdk, proxy: Proxy, role: str, on_paper: float
+) -> None:
+    proxy.on_reply = lambda stream, reply: [unavailable(60_000) if reply.HasField("welcome") else reply]
+    if role == "worker":
+        sdk.worker()
+    else:
+        sdk.client().send("get_job", key="k")
+    time_a_round(proxy, 0)
+    began, streams = time.monotonic(), len(proxy.streams)
+    assert time_a_round(proxy, streams) - began < on_paper + 1.5
+    # Nor does it make more attempts than that takes. One address may be tried again, while it has no stream.
+    assert len(proxy.streams) <= 11 + 10 * (time.monotonic() - proxy.streams[0].opened_at) // (0.75 * on_paper) + 10
+
+
+def test_a_slow_greeting_is_taken_and_the_other_attempts_are_closed(sdk: Sdk, proxy: Proxy) -> None:
+    sdk.keepalive_timeout = None
+
+    def greet_only_the_first_and_late(stream: Stream, request: pb.Request) -> bool:
+        if stream is proxy.streams[0] and request.HasField("hello"):
+            until("it has begun two more", lambda: len(proxy.streams) >= 3)
+        return stream is proxy.streams[0]
+
+    proxy.on_request = greet_only_the_first_and_late
+    sdk.worker()
+    until("it claims", lambda: proxy.sent("open_worker"))
+    proxy.streams[1].until_cut()
+
+
+def test_a_call_in_flight_is_given_up_in_time_though_pings_have_slowed(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    sdk.keepalive_timeout = None
+    process = sdk.client()
+    keys = [process.call("enqueue", queue=name, payload=1, client=client)["key"] for client in range(3)]
+    for client, key in enumerate(keys):
+        process.send("get_job", key=key, wait="finished", client=client)
+    until("the calls are in flight", lambda: {get.key for get in proxy.sent("get_job")} == set(keys))
+    streams = [proxy.stream_that_read(key) for key in keys]
+    proxy.on_request = lambda stream, request: False
+    proxy.on_reply = lambda stream, reply: []
+    began = time.monotonic()
+    for stream in streams:
+        stream.go_silent_after(unavailable())
+    # The ping goes after 1 s, and has 0.9 s.
+    times = [stream.until_cut() - began for stream in streams]
+    assert statistics.median(times) < 2.8, times
+
+
+@contextlib.contextmanager
+def thin_link(endpoint: str, bytes_per_second: int) -> Iterator[str]:
+    """An address that leads to the endpoint, at this rate in each direction of each connection."""
+
+    def pump(source: socket.socket, sink: socket.socket) -> None:
+        with source, contextlib.suppress(OSError):
+            while data := source.recv(bytes_per_second // 50):
+                time.sleep(len(data) / bytes_per_second)
+                sink.sendall(data)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def accept() -> None:
+        host, port = endpoint.split(":")
+        with contextlib.suppress(OSError):
+            while True:
+                near, far = listener.accept()[0], socket.create_connection((host, int(port)))
+                for ends in (near, far), (far, near):
+                    ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=accept, daemon=True).start()
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+        listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_payload_that_takes_longer_than_any_timeout_gets_through(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    sdk.learns = False
+    payload = {"text": "", "padding": "x" * 900_000}
+    with thin_link(cluster.endpoints[0], 300_000) as endpoint:
+        worker, client = sdk.worker(endpoints=[endpoint]), sdk.client([endpoint])
+        upwards = client.send("enqueue", queue=f"{name}-unserved", payload=payload)
+        worker.until_said("started", control.enqueue(name, payload).key)
+        assert client.answer(upwards).get("state") == "waiting"

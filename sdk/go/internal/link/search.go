@@ -1,0 +1,208 @@
+package link
+
+// The search for another gateway: rounds of overlapping attempts, as in RFC 8305, with one wait before each round.
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"gavel/internal/pb"
+)
+
+const (
+	// The range of the time between attempts, averaged over a round. It doubles with each round.
+	firstBackoff   = 50 * time.Millisecond
+	longestBackoff = 500 * time.Millisecond
+	// Every address is tried this often, whatever a gateway asks: for a worker's lease, and for a caller's 5 s.
+	participantsRound = 1500 * time.Millisecond
+	callersRound      = 3 * time.Second
+	// The longest wait of a link that nobody is waiting for, so that thousands of idle clients let the others go first.
+	idleBackoff = 2 * time.Second
+	// Its range once that link's attempts time out. Thousands that kept their pace would keep the network full.
+	firstStormBackoff   = 8 * time.Second
+	longestStormBackoff = 32 * time.Second
+)
+
+type attempt struct {
+	target *endpoint
+	since  time.Duration
+}
+
+type search struct {
+	round     []*endpoint   // those that this round has yet to try
+	steppedAt time.Duration // when the search began, or its latest attempt began or ended
+	latest    *attempt      // while that is open, it has a head start over the next
+	// A wait lasts for this fraction of its range, which follows any change in the reason for the search.
+	fraction float64
+	timeouts int // how many attempts have run out of time
+}
+
+// takeGreeting takes the first frame of an attempt's stream. It reports whether to move to it, and then to hear it.
+func (p *planner) takeGreeting(a *attempt, frame *pb.Replies) bool {
+	var greeting *pb.Reply
+	if len(frame.Items) > 0 {
+		greeting = frame.Items[0]
+	}
+	if why := greeting.GetProblem(); why != nil {
+		p.failAttempt(a, why)
+		return false
+	}
+	p.forgetAttempt(a)
+	a.target.note(nil)
+	isBetter := false
+	var unavailable *pb.Problem
+	if notice := greeting.GetUnavailable(); notice != nil {
+		unavailable = problemIn(notice)
+		// As an outage ends, the backlog makes gateways late, and all of them say that they are recovering.
+		isBetter = !p.stream.isOpen || (p.isSilent() && unavailable.Code != pb.Code_CODE_RECOVERING)
+	} else if welcome := greeting.GetWelcome(); welcome != nil {
+		isBetter = !p.stream.isOpen || p.isSilent() || welcome.Gateway != p.stream.gateway
+	}
+	if !isBetter || !p.wantsAnotherGateway() {
+		return false
+	}
+	if p.isSilent() {
+		p.noteSilence()
+	}
+	// A gateway that cannot serve is only somewhere to wait, so the round goes on.
+	if unavailable == nil {
+		p.search = nil
+	}
+	p.address = a.target.address
+	p.openedAt = p.now
+	p.stream = closed
+	p.stream.isOpen, p.stream.unavailable, p.stream.youngUntil = true, unavailable, p.now+stableAfter
+	p.endpoints.forgetRefusals()
+	return true
+}
+
+// failAttempt is for an attempt that got no greeting. A problem that is not retryable is that gateway's last word.
+func (p *planner) failAttempt(a *attempt, why *pb.Problem) {
+	p.forgetAttempt(a)
+	a.target.note(why)
+	p.lastFailure = why.Detail
+}
+
+func (p *planner) forgetAttempt(a *attempt) {
+	p.attempts = slices.DeleteFunc(p.attempts, func(open *attempt) bool { return open == a })
+	if p.search != nil && p.search.latest == a {
+		p.search.steppedAt, p.search.latest = p.now, nil
+	}
+}
+
+func (p *planner) stopSearching() (action, *attempt) {
+	p.search = nil
+	if len(p.attempts) == 0 {
+		return doNothing, nil
+	}
+	oldest := p.attempts[0]
+	p.forgetAttempt(oldest)
+	return doCancelAttempt, oldest
+}
+
+func (p *planner) goOnSearching() (action, *attempt) {
+	if p.search == nil {
+		if p.now >= p.openedAt+stableAfter {
+			p.attemptsMade = 0
+		}
+		p.endpoints.startSearch(p.address, p.stream.tryFirst)
+		p.search = &search{steppedAt: p.now, fraction: rand.Float64()}
+	}
+	if p.now >= p.attemptExpiresAt() {
+		oldest := p.attempts[0]
+		p.failAttempt(oldest, unreachable(oldest.target.address, "it does not answer"))
+		p.search.timeouts++
+		return doCancelAttempt, oldest
+	} else if p.now >= p.nextAttemptAt() {
+		return doConnect, p.beginAttempt()
+	}
+	return doNothing, nil
+}
+
+func (p *planner) beginAttempt() *attempt {
+	s := p.search
+	if len(s.round) == 0 {
+		s.round, p.roundBeganAt = p.round(), p.now
+	}
+	a := &attempt{target: s.round[0], since: p.now}
+	s.round, s.steppedAt, s.latest, s.fraction = s.round[1:], p.now, a, rand.Float64()
+	p.endpoints.putLast(func(known *endpoint) bool { return known == a.target })
+	p.attemptsMade++
+	p.attempts = append(p.attempts, a)
+	return a
+}
+
+func (p *planner) round() []*endpoint { return p.endpoints.round(p.address, p.stream.isOpen) }
+
+func (p *planner) attemptExpiresAt() time.Duration {
+	if len(p.attempts) == 0 {
+		return never
+	}
+	return p.attempts[0].since + p.longestTimeout()
+}
+
+func (p *planner) nextAttemptAt() time.Duration {
+	s := p.search
+	if s == nil || (p.need == needsNothing && len(p.attempts) > 0) {
+		return never
+	} else if p.need == needsNothing {
+		return s.steppedAt + scaled(p.idleBackoff(), s.fraction)
+	}
+	headStart, longestRound := p.options.KeepaliveTimeout+p.slack, callersRound
+	if p.need == needsDeliveries {
+		headStart, longestRound = p.options.KeepaliveTimeout*2/5, participantsRound
+	}
+	earliest := s.steppedAt
+	if s.latest != nil {
+		earliest += headStart
+	}
+	if len(s.round) > 0 {
+		return earliest
+	}
+	addresses := time.Duration(len(p.round()))
+	if backoff := p.backoff(); backoff > 0 {
+		return max(earliest, p.roundBeganAt+scaled(min(backoff*addresses, longestRound), 1-s.fraction/4))
+	} else if p.need == needsDeliveries {
+		return earliest
+	}
+	// The spread must leave time to reach the last address, if all the others are dark.
+	room := longestRound - p.options.KeepaliveTimeout*(addresses-1)
+	return max(earliest, s.steppedAt+scaled(min(cmp.Or(p.outageSpread(), p.slack), room), s.fraction))
+}
+
+// outageSpread is zero unless the gateway is unavailable. All its streams are then looking, and it knows how widely
+// they must spread their attempts.
+func (p *planner) outageSpread() time.Duration {
+	if p.stream.unavailable == nil || p.stream.isToldToGo {
+		return 0
+	}
+	return max(time.Duration(p.stream.unavailable.RetryAfterMs)*time.Millisecond, firstBackoff)
+}
+
+// backoff is the mean time between attempts, or zero until there have been enough for one round.
+func (p *planner) backoff() time.Duration {
+	rounds := p.attemptsMade / len(p.round())
+	if rounds == 0 {
+		return 0
+	}
+	return cmp.Or(p.outageSpread(), p.slack+doubled(firstBackoff, rounds-1, longestBackoff))
+}
+
+// idleBackoff is the longest wait before each attempt, when nobody is waiting.
+func (p *planner) idleBackoff() time.Duration {
+	switch spread := p.outageSpread(); {
+	case p.search.timeouts > 0:
+		return doubled(firstStormBackoff, p.search.timeouts-1, longestStormBackoff)
+	case spread > 0:
+		return doubled(spread, p.attemptsMade, 2*spread)
+	case !p.stream.isOpen && p.address != "":
+		return idleBackoff
+	}
+	return cmp.Or(2*p.backoff(), p.slack)
+}
+
+func scaled(limit time.Duration, fraction float64) time.Duration {
+	return time.Duration(float64(limit) * fraction)
+}
