@@ -104,6 +104,23 @@ def test_with_nowhere_to_go_it_gives_up_a_silent_stream_after_two_seconds(sdk: S
     assert client.answer(call)["state"] == "waiting"
 
 
+def test_with_nowhere_to_go_a_worker_goes_on_sending_heartbeats_on_a_silent_stream(
+    sdk: Sdk, proxy: Proxy, control: gavel.Client, name: str
+) -> None:
+    """So it looks to a worker whose handlers leave it no time to read."""
+    sdk.keepalive_timeout = None
+    sdk.worker()
+    control.enqueue(name, {"text": ""}, wait="finished")
+    proxy.on_request = lambda stream, request: not request.HasField("hello")
+    time.sleep(0.5)
+    old = proxy.until_stream_with("session_opened")
+    old.flowing.clear()
+    time.sleep(3)
+    reports = len(old.sent("worker_report"))
+    until("it sends another", lambda: old.is_cut or len(old.sent("worker_report")) > reports)
+    assert not old.is_cut
+
+
 def test_a_long_wait_pings_less_and_less(sdk: Sdk, proxy: Proxy, name: str) -> None:
     sdk.keepalive_timeout = 0.5
     client, _ = connect(sdk, proxy, name)

@@ -18,6 +18,8 @@ const SLOWEST_PING: Duration = Duration::from_secs(1);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a caller waits for a frame before the stream is closed. Its error is due in 2 s.
 const GIVE_UP_AFTER: Duration = Duration::from_millis(1900);
+/// The same for a participant, which may only be too busy to read. Its heartbeats may still be getting through.
+const PARTICIPANTS_GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 /// The longest that a provisional notice puts off a search. The gateway may not live to take it back.
 const PROVISIONAL_FOR: Duration = Duration::from_millis(750);
 /// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
@@ -235,7 +237,7 @@ impl Planner {
     }
 
     /// A ping that was put off has that much less time, so that a call's error is no later.
-    fn give_up_at(&self) -> Option<Duration> {
+    fn overdue_at(&self) -> Option<Duration> {
         let stream = self.stream.as_ref()?;
         let is_owed_nothing = stream.unavailable.is_some() && !self.has_calls_in_flight;
         let put_off = if is_owed_nothing { Duration::ZERO } else { stream.ping_interval };
@@ -243,13 +245,20 @@ impl Planner {
         Some(stream.ping_sent_at? + timeout.max(self.patience))
     }
 
+    fn give_up_at(&self) -> Option<Duration> {
+        let owes_no_error = self.need == Need::Deliveries && !self.has_calls_in_flight;
+        let least = if owes_no_error { PARTICIPANTS_GIVE_UP_AFTER } else { Duration::ZERO };
+        Some(self.overdue_at()?.max(self.stream.as_ref()?.ping_sent_at? + least))
+    }
+
     fn is_due(&self, at: Option<Duration>) -> bool {
         at.is_some_and(|at| self.now >= at)
     }
 
-    /// A stream that is unavailable is already looking elsewhere, and would gain nothing by moving to another like it.
+    /// A stream that is unavailable has longer, since it would gain nothing by moving to another like it.
     pub fn is_silent(&self) -> bool {
-        self.is_due(self.silent_at()) && self.stream.as_ref().is_some_and(|stream| stream.unavailable.is_none())
+        let is_serving = self.stream.as_ref().is_some_and(|stream| stream.unavailable.is_none());
+        (is_serving && self.is_due(self.silent_at())) || self.is_due(self.overdue_at())
     }
 
     fn wants_another_gateway(&self) -> bool {
@@ -284,7 +293,8 @@ impl Planner {
     /// When [`Planner::poll`] will next have something to do, if nothing happens meanwhile.
     pub fn wake_at(&self) -> Option<Duration> {
         let stay_until = self.stream.as_ref().map(|stream| stream.stay_until);
-        let changes = [self.silent_at(), stay_until].into_iter().flatten().filter(|&at| at > self.now);
+        let changes =
+            [self.silent_at(), self.overdue_at(), stay_until].into_iter().flatten().filter(|&at| at > self.now);
         let steps = [self.ping_at(), self.give_up_at(), self.attempt_expires_at(), self.next_attempt_at()];
         steps.into_iter().flatten().chain(changes).min()
     }

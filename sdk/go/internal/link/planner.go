@@ -17,6 +17,8 @@ const (
 	longestTimeout = 2 * time.Second
 	// How long a caller waits for a frame before the stream is closed. Its error is due in 2 s.
 	giveUpAfter = 1900 * time.Millisecond
+	// The same for a participant, which may only be too busy to read. Its heartbeats may still be getting through.
+	participantsGiveUpAfter = 30 * time.Second
 	// The longest that a provisional notice puts off a search. The gateway may not live to take it back.
 	provisionalFor = 750 * time.Millisecond
 	// The most time that a ping is given to follow a large frame over a thin link. It is enough for 100 kbit/s.
@@ -197,8 +199,8 @@ func (p *planner) silentAt() time.Duration {
 	return p.stream.pingSentAt + max(min(timeout, p.longestTimeout()), p.patience)
 }
 
-// giveUpAt leaves a ping that was put off that much less time, so that a call's error is no later.
-func (p *planner) giveUpAt() time.Duration {
+// overdueAt leaves a ping that was put off that much less time, so that a call's error is no later.
+func (p *planner) overdueAt() time.Duration {
 	timeout := max(giveUpAfter, p.options.KeepaliveTimeout*3/2)
 	if p.stream.unavailable == nil || p.hasCallsInFlight {
 		timeout -= p.stream.pingInterval
@@ -206,8 +208,17 @@ func (p *planner) giveUpAt() time.Duration {
 	return p.stream.pingSentAt + max(timeout, p.patience)
 }
 
-// isSilent is false for a stream that is unavailable, which would gain nothing by moving to another like it.
-func (p *planner) isSilent() bool { return p.stream.unavailable == nil && p.now >= p.silentAt() }
+func (p *planner) giveUpAt() time.Duration {
+	if p.need == needsDeliveries {
+		return max(p.overdueAt(), p.stream.pingSentAt+participantsGiveUpAfter)
+	}
+	return p.overdueAt()
+}
+
+// isSilent comes later for a stream that is unavailable, which would gain nothing by moving to another like it.
+func (p *planner) isSilent() bool {
+	return (p.stream.unavailable == nil && p.now >= p.silentAt()) || p.now >= p.overdueAt()
+}
 
 func (p *planner) wantsAnotherGateway() bool {
 	mayServeElsewhere := p.stream.unavailable != nil && p.now >= p.stream.stayUntil && p.endpoints.mayLeadElsewhere(p.address)
@@ -239,7 +250,7 @@ func (p *planner) poll() (action, *attempt) {
 // wakeAt is when poll will next have something to do, if nothing happens meanwhile.
 func (p *planner) wakeAt() time.Duration {
 	at := min(p.pingAt(), p.giveUpAt(), p.attemptExpiresAt(), p.nextAttemptAt())
-	for _, change := range []time.Duration{p.silentAt(), p.stream.stayUntil} {
+	for _, change := range []time.Duration{p.silentAt(), p.overdueAt(), p.stream.stayUntil} {
 		if change > p.now {
 			at = min(at, change)
 		}

@@ -221,6 +221,25 @@ fn a_call_in_flight_has_its_error_within_two_seconds_of_the_last_frame_whatever_
 }
 
 #[test]
+fn a_participant_keeps_a_silent_stream_while_it_looks_unless_a_call_is_owed_its_error() {
+    for (has_calls_in_flight, kept_for) in [(false, 1000 + 30_000), (true, 1900)] {
+        // It has nowhere to look until its own gateway is silent.
+        let planner = Planner::new(vec!["a".into()], false, ms(250), 0);
+        let mut rig = Rig { planner, has_calls_in_flight, ..Rig::new(&[], Need::Deliveries, 0) };
+        rig.next_attempt();
+        assert!(rig.greet(&welcome("a", &["a", "b"])));
+        rig.planner.hear(&unavailable(100));
+        let mut has_looked = false;
+        while let (_, action) = rig.next()
+            && action != Action::GiveUp
+        {
+            has_looked |= matches!(action, Action::Connect(..)) && rig.now <= ms(2900);
+        }
+        assert_eq!((rig.now, has_looked), (ms(kept_for), !has_calls_in_flight));
+    }
+}
+
+#[test]
 fn one_round_is_free_and_then_it_backs_off_with_jitter() {
     for (need, limits) in [
         (Need::Answers, [0, 200, 400, 800, 1600, 2000, 2000]),
@@ -562,9 +581,7 @@ fn given_and_learned_addresses_take_turns() {
 fn move_for_silence(rig: &mut Rig) -> u128 {
     assert_eq!(rig.next().1, Action::Ping);
     let (patience, action) = rig.next();
-    if action == Action::GiveUp {
-        rig.next_attempt();
-    }
+    assert!(matches!(action, Action::Connect(..)));
     assert!(rig.greet(&welcome("a", &[])));
     patience.as_millis()
 }

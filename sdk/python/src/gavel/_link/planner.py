@@ -19,6 +19,8 @@ _LONGEST_TIMEOUT = 2.0
 """The longest that a ping or a connection attempt has for its answer, unless the keepalive timeout is longer."""
 _GIVE_UP_AFTER = 1.9
 """How long a caller waits for a frame before the stream is closed. Its error is due in 2 s."""
+_PARTICIPANTS_GIVE_UP_AFTER = 30.0
+"""The same for a worker, which may only be too busy to read. Its heartbeats may still be getting through."""
 _PROVISIONAL_FOR = 0.75
 """The longest that a provisional notice puts off a search. The gateway may not live to take it back."""
 _MOST_PATIENCE = 96.0
@@ -260,8 +262,9 @@ class Planner:
 
     def wake_at(self) -> float:
         """When `poll` will next have something to do, if nothing happens meanwhile."""
-        changes = [at for at in (self._silent_at(), self._stream.stay_until) if at > self._now] if self._stream else []
-        return min(self._ping_at(), self._give_up_at(), self._attempt_expires_at(), self._next_attempt_at(), *changes)
+        changes = (self._silent_at(), self._overdue_at(), self._stream.stay_until if self._stream else inf)
+        steps = (self._ping_at(), self._give_up_at(), self._attempt_expires_at(), self._next_attempt_at())
+        return min(*steps, *(at for at in changes if at > self._now))
 
     def problem(self) -> Error | None:
         """Why calls cannot be sent now, if they cannot. An error that is not retryable is final."""
@@ -382,10 +385,16 @@ class Planner:
         return self._stream.ping_sent_at + max(min(timeout, self._longest_timeout), self._patience)
 
     def is_silent(self) -> bool:
-        """Never for a stream that is unavailable, which would gain nothing by moving to another like it."""
-        return self._stream is not None and self._stream.unavailable is None and self._now >= self._silent_at()
+        """A stream that is unavailable has longer, since it would gain nothing by moving to another like it."""
+        is_serving = self._stream is not None and self._stream.unavailable is None
+        return (is_serving and self._now >= self._silent_at()) or self._now >= self._overdue_at()
 
     def _give_up_at(self) -> float:
+        if self._stream and self._need is Need.DELIVERIES:
+            return max(self._overdue_at(), self._stream.ping_sent_at + _PARTICIPANTS_GIVE_UP_AFTER)
+        return self._overdue_at()
+
+    def _overdue_at(self) -> float:
         """A ping that was put off has that much less time, so that a call's error is no later."""
         if self._stream is None:
             return inf
