@@ -7,7 +7,7 @@ use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until, timeout},
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::WaitForCancellationFutureOwned, task::AbortOnDropHandle};
 
 use super::{
     Options, StreamEvent,
@@ -29,6 +29,7 @@ pub(super) struct Driver {
     planner: Planner,
     started: Instant,
     replies: Option<Incoming>,
+    retirement: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     attempts: Vec<(AttemptId, Attempt)>,
     lingering: Option<AbortOnDropHandle<()>>,
 }
@@ -48,6 +49,7 @@ impl Driver {
             planner,
             started: Instant::now(),
             replies: None,
+            retirement: None,
             attempts: Vec::new(),
             lingering: None,
         })
@@ -58,6 +60,10 @@ impl Driver {
         loop {
             tokio::select! {
                 biased;
+                Some(()) = async { self.retirement.as_mut()?.await; Some(()) } => {
+                    self.retirement = None;
+                    self.planner.retire_stream();
+                }
                 Some(frame) = async { Some(self.replies.as_mut()?.next().await) } => {
                     self.advance();
                     match frame {
@@ -114,6 +120,7 @@ impl Driver {
         }
         self.options.report(StreamEvent::Adopted);
         self.leave(Some(requests), was_silent);
+        self.retirement = Some(Box::pin(replies.retired.clone().cancelled_owned()));
         self.replies = Some(replies);
         self.take_frame(frame);
     }

@@ -8,6 +8,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
 };
+use tokio_util::sync::CancellationToken;
 use tonic::{
     service::interceptor::InterceptedService,
     transport::{self, Channel, Uri},
@@ -64,8 +65,9 @@ impl Endpoint {
         self.transport.uri().authority().map_or("", |authority| authority.as_str())
     }
 
-    pub(super) async fn connect(&self) -> Result<Grpc, transport::Error> {
-        let channel = self.transport.connect_with_connector(self.connector()).await?;
+    /// `retired` is cancelled if a CA leaves its file, and the connection is then about to end.
+    pub(super) async fn connect(&self, retired: CancellationToken) -> Result<Grpc, transport::Error> {
+        let channel = self.transport.connect_with_connector(self.connector(Some(retired))).await?;
         Ok(GavelClient::with_interceptor(channel, self.credentials.clone()))
     }
 
@@ -75,11 +77,15 @@ impl Endpoint {
     }
 
     pub(crate) fn channel(&self, timeout: Duration) -> Channel {
-        self.transport.clone().connect_timeout(timeout).timeout(timeout).connect_with_connector_lazy(self.connector())
+        self.transport
+            .clone()
+            .connect_timeout(timeout)
+            .timeout(timeout)
+            .connect_with_connector_lazy(self.connector(None))
     }
 
     /// Tonic's own would build the TLS settings anew for each endpoint, and never read the CA file again.
-    fn connector(&self) -> Connector {
+    fn connector(&self, retired: Option<CancellationToken>) -> Connector {
         let Self { local_address, configure_socket, credentials, .. } = self.clone();
         let mut tcp = HttpConnector::new();
         tcp.set_nodelay(true);
@@ -89,12 +95,12 @@ impl Endpoint {
         tcp.set_keepalive_retries(Some(PROBES));
         BoxService::new(service_fn(move |uri| {
             let connecting = tcp.clone().oneshot(uri);
-            let trust = credentials.trust();
+            let (trust, retired) = (credentials.trust(), retired.clone());
             async move {
                 let socket = connecting.await?.into_inner();
                 configure_socket(&socket);
                 let io: Box<dyn Io> = match trust {
-                    Some(trust) => Box::new(Tls::connect(socket, trust).await?),
+                    Some(trust) => Box::new(Tls::connect(socket, trust, retired).await?),
                     None => Box::new(socket),
                 };
                 Ok(TokioIo::new(io))

@@ -24,8 +24,11 @@ const PARTICIPANTS_GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 const PROVISIONAL_FOR: Duration = Duration::from_millis(750);
 /// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
 const STABLE_AFTER: Duration = Duration::from_secs(1);
-/// The most time that a ping is given to follow a large frame over a thin link. It is enough for 100 kbit/s.
+/// The most time that a ping is given to follow a large frame over a thin link.
 const MOST_PATIENCE: Duration = Duration::from_secs(96);
+/// Beyond this, the gateway must show that it is alive by greeting new streams, which are opened this often.
+const BLIND_PATIENCE: Duration = Duration::from_millis(1750);
+const PROBE_EVERY: Duration = Duration::from_millis(500);
 /// How long that time is still given after it was last needed.
 const PATIENCE_LASTS: Duration = Duration::from_secs(10);
 const LARGE_FRAME_BYTES: usize = 64 << 10;
@@ -72,6 +75,11 @@ struct Stream {
     /// How long that ping was put off.
     ping_interval: Duration,
     smoothed_round_trip: Duration,
+    /// When its own address was last probed, and when that last answered.
+    probed_at: Duration,
+    alive_at: Duration,
+    /// If what answered has been restarted, only another ping makes it reset this stream.
+    owes_ping: bool,
 }
 
 impl Stream {
@@ -200,6 +208,14 @@ impl Planner {
         }
     }
 
+    /// The current stream is about to be closed. Any other that serves is better, even one to the same gateway.
+    pub fn retire_stream(&mut self) {
+        if let Some(stream) = &mut self.stream {
+            stream.is_told_to_go = true;
+            stream.gateway.clear();
+        }
+    }
+
     /// The current stream has ended, or has been closed.
     pub fn lose_stream(&mut self, why: Problem) {
         self.stream = None;
@@ -233,7 +249,20 @@ impl Planner {
     fn silent_at(&self) -> Option<Duration> {
         let stream = self.stream.as_ref()?;
         let timeout = self.keepalive_timeout / 2 + self.slack + 2 * stream.smoothed_round_trip;
-        Some(stream.ping_sent_at? + timeout.min(self.longest_timeout()).max(self.patience))
+        self.ping_due_at(timeout.min(self.longest_timeout()))
+    }
+
+    /// When the ping has had `timeout` for its answer, and any patience.
+    fn ping_due_at(&self, timeout: Duration) -> Option<Duration> {
+        let stream = self.stream.as_ref()?;
+        let sent_at = stream.ping_sent_at?;
+        let patient_until = (sent_at + self.patience).min(sent_at.max(stream.alive_at) + BLIND_PATIENCE);
+        Some(patient_until.max(sent_at + timeout))
+    }
+
+    fn probe_at(&self) -> Option<Duration> {
+        let stream = self.stream.as_ref().filter(|_| self.patience > BLIND_PATIENCE && self.search.is_none())?;
+        Some((stream.ping_sent_at? + PROBE_EVERY / 2).max(stream.probed_at + PROBE_EVERY))
     }
 
     /// A ping that was put off has that much less time, so that a call's error is no later.
@@ -241,8 +270,7 @@ impl Planner {
         let stream = self.stream.as_ref()?;
         let is_owed_nothing = stream.unavailable.is_some() && !self.has_calls_in_flight;
         let put_off = if is_owed_nothing { Duration::ZERO } else { stream.ping_interval };
-        let timeout = GIVE_UP_AFTER.max(self.keepalive_timeout * 3 / 2) - put_off;
-        Some(stream.ping_sent_at? + timeout.max(self.patience))
+        self.ping_due_at(GIVE_UP_AFTER.max(self.keepalive_timeout * 3 / 2) - put_off)
     }
 
     fn give_up_at(&self) -> Option<Duration> {
@@ -287,7 +315,10 @@ impl Planner {
             (stream.ping_sent_at, stream.ping_interval) = (Some(self.now), interval);
             return Some(Action::Ping);
         }
-        if self.wants_another_gateway() { self.go_on_searching() } else { self.stop_searching() }
+        if self.stream.as_mut().is_some_and(|stream| std::mem::take(&mut stream.owes_ping)) {
+            return Some(Action::Ping);
+        }
+        self.tend_attempts()
     }
 
     /// When [`Planner::poll`] will next have something to do, if nothing happens meanwhile.
@@ -295,7 +326,8 @@ impl Planner {
         let stay_until = self.stream.as_ref().map(|stream| stream.stay_until);
         let changes =
             [self.silent_at(), self.overdue_at(), stay_until].into_iter().flatten().filter(|&at| at > self.now);
-        let steps = [self.ping_at(), self.give_up_at(), self.attempt_expires_at(), self.next_attempt_at()];
+        let steps =
+            [self.ping_at(), self.give_up_at(), self.probe_at(), self.attempt_expires_at(), self.next_attempt_at()];
         steps.into_iter().flatten().chain(changes).min()
     }
 

@@ -17,6 +17,7 @@ use tokio::{
     sync::mpsc,
     time::{Sleep, sleep},
 };
+use tokio_util::sync::CancellationToken;
 use tonic::{Status, Streaming};
 
 use super::{Endpoint, multiplexer::MAX_CALLS};
@@ -30,6 +31,8 @@ pub(super) type Greeted = (mpsc::Sender<Request>, Incoming, Replies);
 pub(super) struct Incoming {
     replies: Streaming<Replies>,
     sending: Arc<Sending>,
+    /// Its connection is about to end, because a CA has been retired.
+    pub(super) retired: CancellationToken,
 }
 
 /// What a stream's reader tells its writer.
@@ -72,7 +75,8 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
         _ => unreachable(&status),
     };
 
-    let client = endpoint.connect().await.map_err(|error| unreachable(&error))?;
+    let retired = CancellationToken::new();
+    let client = endpoint.connect(retired.clone()).await.map_err(|error| unreachable(&error))?;
     let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
     requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
     let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
@@ -80,7 +84,7 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     let frames =
         Frames { queued, items: Vec::new(), bytes: 0, owes_ping: false, sending: sending.clone(), pause: None };
     let replies = client.exchange(frames).await.map_err(refused)?.into_inner();
-    let mut incoming = Incoming { replies, sending };
+    let mut incoming = Incoming { replies, sending, retired };
     let first = incoming.next().await.map_err(refused)?;
     Ok((requests, incoming, first))
 }

@@ -14,32 +14,49 @@ use tokio::{
     time::{Interval, MissedTickBehavior, interval},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_util::sync::CancellationToken;
 
 use crate::credentials::Trust;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// How long a connection that has been warned is left, to be replaced without putting its calls in doubt.
+const NOTICE: Duration = Duration::from_millis(500);
 
 pub(super) struct Tls {
     stream: TlsStream<TcpStream>,
     trust: Trust,
     checks: Interval,
+    warning: Option<CancellationToken>,
     is_withdrawn: bool,
 }
 
 impl Tls {
-    pub(super) async fn connect(socket: TcpStream, trust: Trust) -> io::Result<Self> {
+    /// Any `warning` is cancelled a moment before the connection ends for a CA.
+    pub(super) async fn connect(
+        socket: TcpStream,
+        trust: Trust,
+        warning: Option<CancellationToken>,
+    ) -> io::Result<Self> {
         let name = TLS_NAME.try_into().expect("it is a DNS name");
         let stream = TlsConnector::from(trust.config()).connect(name, socket).await?;
-        // The first check is due at once, since the other end chooses how long the handshake takes.
+        // The other end chooses how long the handshake takes.
+        let is_withdrawn = trust.is_withdrawn();
         let mut checks = interval(CHECK_EVERY);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Ok(Self { stream, trust, checks, is_withdrawn: false })
+        Ok(Self { stream, trust, checks, warning, is_withdrawn })
     }
 
     /// HTTP/2 always has a read pending, so this also wakes an idle connection.
     fn trusted(&mut self, cx: &mut Context<'_>) -> io::Result<Pin<&mut TlsStream<TcpStream>>> {
         while self.checks.poll_tick(cx).is_ready() {
-            self.is_withdrawn |= self.trust.is_withdrawn();
+            if !self.trust.is_withdrawn() {
+                continue;
+            }
+            match self.warning.take() {
+                Some(warning) => warning.cancel(),
+                None => self.is_withdrawn = true,
+            }
+            self.checks.reset_after(NOTICE);
         }
         if self.is_withdrawn {
             return Err(io::Error::other("a CA has left the CA file since this connection was made"));

@@ -21,8 +21,11 @@ const (
 	participantsGiveUpAfter = 30 * time.Second
 	// The longest that a provisional notice puts off a search. The gateway may not live to take it back.
 	provisionalFor = 750 * time.Millisecond
-	// The most time that a ping is given to follow a large frame over a thin link. It is enough for 100 kbit/s.
+	// The most time that a ping is given to follow a large frame over a thin link.
 	mostPatience = 96 * time.Second
+	// Beyond this, the gateway must show that it is alive by greeting new streams, which are opened this often.
+	blindPatience = 1750 * time.Millisecond
+	probeEvery    = 500 * time.Millisecond
 	// How long that time is still given after it was last needed.
 	patienceLasts   = 10 * time.Second
 	largeFrameBytes = 64 << 10
@@ -92,6 +95,9 @@ type streamState struct {
 	pingSentAt        time.Duration
 	pingInterval      time.Duration // how long that ping was put off
 	smoothedRoundTrip time.Duration
+	own               *endpoint
+	probedAt, aliveAt time.Duration // when its own address was last probed, and when that last answered
+	owesPing          bool          // if what answered has been restarted, only another ping makes it reset this stream
 }
 
 // closed is the state while there is no stream, in which none of a stream's timers is due.
@@ -196,7 +202,20 @@ func (p *planner) pingAt() time.Duration {
 
 func (p *planner) silentAt() time.Duration {
 	timeout := p.options.KeepaliveTimeout/2 + p.slack + 2*p.stream.smoothedRoundTrip
-	return p.stream.pingSentAt + max(min(timeout, p.longestTimeout()), p.patience)
+	return p.pingDueAt(min(timeout, p.longestTimeout()))
+}
+
+// pingDueAt is when the ping has had this timeout for its answer, and any patience.
+func (p *planner) pingDueAt(timeout time.Duration) time.Duration {
+	sentAt := p.stream.pingSentAt
+	return max(sentAt+timeout, min(sentAt+p.patience, max(sentAt, p.stream.aliveAt)+blindPatience))
+}
+
+func (p *planner) probeAt() time.Duration {
+	if p.patience <= blindPatience || p.search != nil || p.stream.pingSentAt == never {
+		return never
+	}
+	return max(p.stream.pingSentAt+probeEvery/2, p.stream.probedAt+probeEvery)
 }
 
 // overdueAt leaves a ping that was put off that much less time, so that a call's error is no later.
@@ -205,7 +224,7 @@ func (p *planner) overdueAt() time.Duration {
 	if p.stream.unavailable == nil || p.hasCallsInFlight {
 		timeout -= p.stream.pingInterval
 	}
-	return p.stream.pingSentAt + max(timeout, p.patience)
+	return p.pingDueAt(timeout)
 }
 
 func (p *planner) giveUpAt() time.Duration {
@@ -241,15 +260,16 @@ func (p *planner) poll() (action, *attempt) {
 		}
 		p.stream.pingSentAt, p.stream.pingInterval = p.now, p.pingInterval()
 		return doPing, nil
-	case p.wantsAnotherGateway():
-		return p.goOnSearching()
+	case p.stream.owesPing:
+		p.stream.owesPing = false
+		return doPing, nil
 	}
-	return p.stopSearching()
+	return p.tendAttempts()
 }
 
 // wakeAt is when poll will next have something to do, if nothing happens meanwhile.
 func (p *planner) wakeAt() time.Duration {
-	at := min(p.pingAt(), p.giveUpAt(), p.attemptExpiresAt(), p.nextAttemptAt())
+	at := min(p.pingAt(), p.giveUpAt(), p.probeAt(), p.attemptExpiresAt(), p.nextAttemptAt())
 	for _, change := range []time.Duration{p.silentAt(), p.overdueAt(), p.stream.stayUntil} {
 		if change > p.now {
 			at = min(at, change)

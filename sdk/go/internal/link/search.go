@@ -60,7 +60,12 @@ func (p *planner) takeGreeting(a *attempt, frame *pb.Replies) bool {
 	} else if welcome := greeting.GetWelcome(); welcome != nil {
 		isBetter = !p.stream.isOpen || p.isSilent() || welcome.Gateway != p.stream.gateway
 	}
-	if !isBetter || !p.wantsAnotherGateway() {
+	if !p.wantsAnotherGateway() {
+		if a.target.address == p.address {
+			p.stream.aliveAt, p.stream.owesPing = p.now, true
+		}
+		return false
+	} else if !isBetter {
 		return false
 	}
 	if p.isSilent() {
@@ -73,6 +78,7 @@ func (p *planner) takeGreeting(a *attempt, frame *pb.Replies) bool {
 	p.address = a.target.address
 	p.openedAt = p.now
 	p.stream = closed
+	p.stream.own = a.target
 	p.stream.isOpen, p.stream.unavailable, p.stream.youngUntil = true, unavailable, p.now+stableAfter
 	p.endpoints.forgetRefusals()
 	return true
@@ -92,14 +98,33 @@ func (p *planner) forgetAttempt(a *attempt) {
 	}
 }
 
-func (p *planner) stopSearching() (action, *attempt) {
-	p.search = nil
-	if len(p.attempts) == 0 {
-		return doNothing, nil
+func (p *planner) tendAttempts() (action, *attempt) {
+	if p.now >= p.attemptExpiresAt() {
+		oldest := p.attempts[0]
+		p.failAttempt(oldest, unreachable(oldest.target.address, "it does not answer"))
+		if p.search != nil {
+			p.search.timeouts++
+		}
+		return doCancelAttempt, oldest
+	} else if p.wantsAnotherGateway() {
+		return p.goOnSearching()
 	}
-	oldest := p.attempts[0]
-	p.forgetAttempt(oldest)
-	return doCancelAttempt, oldest
+	p.search = nil
+	if p.now >= p.probeAt() {
+		p.stream.probedAt = p.now
+		return doConnect, p.connect(p.stream.own)
+	} else if p.probeAt() == never && len(p.attempts) > 0 {
+		oldest := p.attempts[0]
+		p.forgetAttempt(oldest)
+		return doCancelAttempt, oldest
+	}
+	return doNothing, nil
+}
+
+func (p *planner) connect(target *endpoint) *attempt {
+	a := &attempt{target: target, since: p.now}
+	p.attempts = append(p.attempts, a)
+	return a
 }
 
 func (p *planner) goOnSearching() (action, *attempt) {
@@ -110,12 +135,7 @@ func (p *planner) goOnSearching() (action, *attempt) {
 		p.endpoints.startSearch(p.address, p.stream.tryFirst)
 		p.search = &search{steppedAt: p.now, fraction: rand.Float64()}
 	}
-	if p.now >= p.attemptExpiresAt() {
-		oldest := p.attempts[0]
-		p.failAttempt(oldest, unreachable(oldest.target.address, "it does not answer"))
-		p.search.timeouts++
-		return doCancelAttempt, oldest
-	} else if p.now >= p.nextAttemptAt() {
+	if p.now >= p.nextAttemptAt() {
 		return doConnect, p.beginAttempt()
 	}
 	return doNothing, nil
@@ -126,11 +146,10 @@ func (p *planner) beginAttempt() *attempt {
 	if len(s.round) == 0 {
 		s.round, p.roundBeganAt = p.round(), p.now
 	}
-	a := &attempt{target: s.round[0], since: p.now}
+	a := p.connect(s.round[0])
 	s.round, s.steppedAt, s.latest, s.fraction = s.round[1:], p.now, a, rand.Float64()
 	p.endpoints.putLast(func(known *endpoint) bool { return known == a.target })
 	p.attemptsMade++
-	p.attempts = append(p.attempts, a)
 	return a
 }
 

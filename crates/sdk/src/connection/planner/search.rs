@@ -59,7 +59,13 @@ impl Planner {
             }
             _ => (false, None),
         };
-        if !is_better || !self.wants_another_gateway() {
+        if !self.wants_another_gateway() {
+            if let Some(stream) = self.stream.as_mut().filter(|_| address == self.address) {
+                (stream.alive_at, stream.owes_ping) = (self.now, true);
+            }
+            return false;
+        }
+        if !is_better {
             return false;
         }
         if self.is_silent() {
@@ -94,12 +100,28 @@ impl Planner {
         Some(address)
     }
 
-    pub(super) fn stop_searching(&mut self) -> Option<Action> {
+    pub(super) fn tend_attempts(&mut self) -> Option<Action> {
+        if self.is_due(self.attempt_expires_at()) {
+            let Attempt { id, ref address, .. } = self.attempts[0];
+            self.fail_attempt(id, no_answer(address));
+            self.search.iter_mut().for_each(|search| search.timeouts += 1);
+            return Some(Action::CancelAttempt(id));
+        }
+        if self.wants_another_gateway() {
+            return self.go_on_searching();
+        }
         self.search = None;
-        self.attempts.pop().map(|attempt| Action::CancelAttempt(attempt.id))
+        match self.probe_at() {
+            None => self.attempts.pop().map(|attempt| Action::CancelAttempt(attempt.id)),
+            Some(at) if at > self.now => None,
+            Some(_) => {
+                self.stream.as_mut()?.probed_at = self.now;
+                Some(self.connect(self.address.clone()))
+            }
+        }
     }
 
-    pub(super) fn go_on_searching(&mut self) -> Option<Action> {
+    fn go_on_searching(&mut self) -> Option<Action> {
         if self.search.is_none() {
             if self.now >= self.opened_at + STABLE_AFTER {
                 self.attempts_made = 0;
@@ -107,12 +129,6 @@ impl Planner {
             self.endpoints.start_search(&self.address, self.stream.as_ref().map_or("", |stream| &stream.try_first));
             let (round, fraction) = (VecDeque::new(), self.random.f64());
             self.search = Some(Search { round, stepped_at: self.now, has_head_start: false, fraction, timeouts: 0 });
-        }
-        if self.is_due(self.attempt_expires_at()) {
-            let Attempt { id, ref address, .. } = self.attempts[0];
-            self.fail_attempt(id, no_answer(address));
-            self.search.as_mut()?.timeouts += 1;
-            return Some(Action::CancelAttempt(id));
         }
         if self.is_due(self.next_attempt_at()) { self.begin_attempt() } else { None }
     }
@@ -127,9 +143,13 @@ impl Planner {
         (search.stepped_at, search.has_head_start, search.fraction) = (self.now, true, self.random.f64());
         self.endpoints.put_last(&address);
         self.attempts_made = self.attempts_made.saturating_add(1);
+        Some(self.connect(address))
+    }
+
+    fn connect(&mut self, address: String) -> Action {
         self.last_attempt.0 += 1;
         self.attempts.push(Attempt { id: self.last_attempt, address: address.clone(), since: self.now });
-        Some(Action::Connect(self.last_attempt, address))
+        Action::Connect(self.last_attempt, address)
     }
 
     fn current_address(&self) -> Option<&str> {

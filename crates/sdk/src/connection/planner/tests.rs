@@ -577,20 +577,36 @@ fn given_and_learned_addresses_take_turns() {
     }
 }
 
-/// Lets the current stream fall silent, and moves to another. Returns how long its ping had for an answer.
+/// Lets the current stream fall silent, though every new one is greeted. Returns how long its ping had for an answer.
 fn move_for_silence(rig: &mut Rig) -> u128 {
     assert_eq!(rig.next().1, Action::Ping);
-    let (patience, action) = rig.next();
-    assert!(matches!(action, Action::Connect(..)));
+    let pinged_at = rig.now;
+    while !(matches!(rig.next().1, Action::Connect(..)) && rig.greet(&welcome("a", &[]))) {}
+    (rig.now - pinged_at).as_millis()
+}
+
+#[test]
+fn no_patience_is_spent_on_a_gateway_that_greets_nobody() {
+    let (mut rig, _) = Rig::connected(&["a", "b", "c", "d", "e", "f", "g"], Need::Deliveries, 0);
+    (0..6).for_each(|_| _ = move_for_silence(&mut rig));
+    assert_eq!(rig.next().1, Action::Ping);
+    let pinged_at = rig.now;
+    let (_, own) = rig.next_attempt();
+    while rig.next_attempt().1 == own {}
+    assert_eq!(rig.now, pinged_at + ms(1750));
+}
+
+#[test]
+fn a_retired_stream_is_left_even_for_the_same_gateway() {
+    let (mut rig, _) = Rig::connected(&["a"], Need::Nothing, 0);
+    rig.planner.retire_stream();
+    assert_eq!(rig.next_attempt().0, Duration::ZERO);
     assert!(rig.greet(&welcome("a", &[])));
-    patience.as_millis()
 }
 
 #[test]
 fn new_streams_that_fall_silent_are_given_longer_and_longer() {
-    let (mut rig, _) = Rig::connected(&["a"], Need::Deliveries, 0);
-    // It takes the attempts' backoff out of the figures.
-    rig.planner.hear(&welcome("a", &["a", "b", "c", "d", "e", "f", "g"]));
+    let (mut rig, _) = Rig::connected(&["a", "b", "c", "d", "e", "f", "g"], Need::Deliveries, 0);
     assert_eq!([(); 6].map(|()| move_for_silence(&mut rig)), [125, 125, 375, 1500, 6000, 24_000]);
 }
 

@@ -24,7 +24,10 @@ _PARTICIPANTS_GIVE_UP_AFTER = 30.0
 _PROVISIONAL_FOR = 0.75
 """The longest that a provisional notice puts off a search. The gateway may not live to take it back."""
 _MOST_PATIENCE = 96.0
-"""The most time that a ping is given to follow a large frame over a thin link. It is enough for 100 kbit/s."""
+"""The most time that a ping is given to follow a large frame over a thin link."""
+_BLIND_PATIENCE = 1.75
+_PROBE_EVERY = 0.5
+"""Beyond that, the gateway must show that it is alive by greeting new streams, which are opened this often."""
 _PATIENCE_LASTS = 10.0
 """How long that time is still given after it was last needed."""
 _LARGE_FRAME_BYTES = 64 << 10
@@ -65,6 +68,7 @@ class Action(Enum):
 
 @dataclass
 class _Stream:
+    own: Endpoint
     gateway: str = ""
     unavailable: Error | None = None
     stay_until: float = -inf
@@ -83,6 +87,11 @@ class _Stream:
     ping_interval: float = 0.0
     """How long that ping was put off."""
     smoothed_round_trip: float = 0.0
+    probed_at: float = -inf
+    alive_at: float = -inf
+    """When its own address was last probed, and when that last answered."""
+    owes_ping: bool = False
+    """If what answered has been restarted, only another ping makes it reset this stream."""
 
     def is_young(self) -> bool:
         return self.waiting_since < self.young_until
@@ -223,7 +232,11 @@ class Planner:
             is_better = unavailable.code != "recovering"
         else:
             is_better = greeting.WhichOneof("body") in ("welcome", "unavailable")
-        if not is_better or not self._wants_another_gateway():
+        if self._stream and not self._wants_another_gateway():
+            if attempt.target.address == self._address:
+                self._stream.alive_at, self._stream.owes_ping = self._now, True
+            return False
+        if not is_better:
             return False
         if self.is_silent():
             self._note_silence()
@@ -232,7 +245,7 @@ class Planner:
             self._search = None
         self._address = attempt.target.address
         self._opened_at = self._now
-        self._stream = _Stream(unavailable=unavailable, young_until=self._now + _STABLE_AFTER)
+        self._stream = _Stream(attempt.target, unavailable=unavailable, young_until=self._now + _STABLE_AFTER)
         self.endpoints.forget_refusals()
         return True
 
@@ -255,15 +268,21 @@ class Planner:
             self._stream.ping_sent_at = self._now
             self._stream.ping_interval = self._ping_interval(self._stream)
             return Action.PING
-        if self._wants_another_gateway():
-            return self._go_on_searching()
-        self._search = None
-        return Cancel(self._attempts.pop()) if self._attempts else None
+        if self._stream and self._stream.owes_ping:
+            self._stream.owes_ping = False
+            return Action.PING
+        return self._tend_attempts()
 
     def wake_at(self) -> float:
         """When `poll` will next have something to do, if nothing happens meanwhile."""
         changes = (self._silent_at(), self._overdue_at(), self._stream.stay_until if self._stream else inf)
-        steps = (self._ping_at(), self._give_up_at(), self._attempt_expires_at(), self._next_attempt_at())
+        steps = (
+            self._ping_at(),
+            self._give_up_at(),
+            self._probe_at(),
+            self._attempt_expires_at(),
+            self._next_attempt_at(),
+        )
         return min(*steps, *(at for at in changes if at > self._now))
 
     def problem(self) -> Error | None:
@@ -280,27 +299,40 @@ class Planner:
         may_serve_elsewhere = may_leave and self.endpoints.may_lead_elsewhere(self._address)
         return stream.is_told_to_go or self.is_silent() or may_serve_elsewhere
 
-    def _go_on_searching(self) -> Attempt | Cancel | None:
+    def _tend_attempts(self) -> Attempt | Cancel | None:
+        if self._now >= self._attempt_expires_at():
+            oldest = self._attempts[0]
+            self.fail_attempt(oldest, unreachable(oldest.target.address))
+            if self._search:
+                self._search.timeouts += 1
+            return Cancel(oldest)
+        if self._wants_another_gateway():
+            return self._go_on_searching()
+        self._search = None
+        if self._stream and self._now >= self._probe_at():
+            self._stream.probed_at = self._now
+            return self._connect(self._stream.own)
+        return Cancel(self._attempts.pop()) if self._attempts and self._probe_at() == inf else None
+
+    def _connect(self, target: Endpoint) -> Attempt:
+        self._attempts.append(Attempt(target, self._now))
+        return self._attempts[-1]
+
+    def _go_on_searching(self) -> Attempt | None:
         if self._search is None:
             if self._now >= self._opened_at + _STABLE_AFTER:
                 self._attempts_made = 0
             self.endpoints.start_search(self._address, self._stream.try_first if self._stream else "")
             self._search = _Search(self._now)
-        if self._now >= self._attempt_expires_at():
-            oldest = self._attempts[0]
-            self.fail_attempt(oldest, unreachable(oldest.target.address))
-            self._search.timeouts += 1
-            return Cancel(oldest)
         return self._begin_attempt(self._search) if self._now >= self._next_attempt_at() else None
 
     def _begin_attempt(self, search: _Search) -> Attempt:
         if not search.round:
             search.round, self._round_began_at = self._round(), self._now
-        attempt = Attempt(search.round.pop(0), self._now)
+        attempt = self._connect(search.round.pop(0))
         search.stepped_at, search.latest, search.fraction = self._now, attempt, RANDOM.random()
         self.endpoints.put_last(attempt.target)
         self._attempts_made += 1
-        self._attempts.append(attempt)
         return attempt
 
     def _end_attempt(self, attempt: Attempt, failure: Error | None) -> None:
@@ -382,7 +414,17 @@ class Planner:
         if self._stream is None:
             return inf
         timeout = self._keepalive_timeout / 2 + self._slack + 2 * self._stream.smoothed_round_trip
-        return self._stream.ping_sent_at + max(min(timeout, self._longest_timeout), self._patience)
+        return self._ping_due_at(self._stream, min(timeout, self._longest_timeout))
+
+    def _ping_due_at(self, stream: _Stream, timeout: float) -> float:
+        """When the ping has had this timeout for its answer, and any patience."""
+        sent_at = stream.ping_sent_at
+        return max(sent_at + timeout, min(sent_at + self._patience, max(sent_at, stream.alive_at) + _BLIND_PATIENCE))
+
+    def _probe_at(self) -> float:
+        if self._stream is None or self._search or self._patience <= _BLIND_PATIENCE:
+            return inf
+        return max(self._stream.ping_sent_at + _PROBE_EVERY / 2, self._stream.probed_at + _PROBE_EVERY)
 
     def is_silent(self) -> bool:
         """A stream that is unavailable has longer, since it would gain nothing by moving to another like it."""
@@ -401,4 +443,4 @@ class Planner:
         timeout = max(_GIVE_UP_AFTER, self._keepalive_timeout * 3 / 2)
         if self._stream.unavailable is None or self._has_calls_in_flight:
             timeout -= self._stream.ping_interval
-        return self._stream.ping_sent_at + max(timeout, self._patience)
+        return self._ping_due_at(self._stream, timeout)
