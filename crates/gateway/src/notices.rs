@@ -52,6 +52,8 @@ impl Gateway {
             self.reject(from, id, why.clone());
             return self.streams.end(from, why);
         }
+        // What the newcomer is told must have been announced, or its end would not be.
+        self.announce_state(false);
         let Some(stream) = self.streams.live(from) else { return };
         stream.greeting = Some(Greeting { leader_only: hello.leader_only, told: Told::Unavailable });
         let is_new = self.streams.greeted.insert(from);
