@@ -12,13 +12,14 @@ Only the port between replicas judged a connection again. The SDKs, and the gate
 
 Each connection remembers the CAs that it was made under, looks at the file every second, and ends if one has gone. Adding a CA ends nothing.
 In Rust this is in the TLS transport (`crates/sdk/src/connection/tls.rs`), so it covers streams that were left and are still read, admin clients, and a gateway's links and proxy connections. In Go and Python each stream does it.
+The first version failed the test that replaces the CA under load, whose client makes no retries. So a Rust stream now has half a second's notice, in which it moves and lets its calls finish. Go's and Python's calls always retry.
 
 The other end's certificate is not simply verified again, because Python's gRPC does not show it. Little would be saved: a long-lived connection holds the certificate from before the renewal.
 
 ## Test
 
-`test_a_connection_ends_when_its_ca_leaves_the_file` in `sdk/conformance/test_security.py`, for a client and a worker of each SDK.
+`test_a_connection_ends_when_its_ca_leaves_the_file` in `sdk/conformance/test_security.py`, for a client and a worker of each SDK, and `crates/cli/tests/e2e/security/stolen_keys.rs`, which also covers a gateway, and a CA that is only added. All failed before.
 
 ## Cost
 
-Retiring a CA makes every program connect again once, as it gets the new file, and calls in flight are retried. A gateway loses all its links at that moment, until it has dialled again. Each TLS connection wakes once a second.
+Retiring a CA makes every program connect again once, as it gets the new file, and calls that are still in flight are retried. A gateway loses all its links at that moment, until it has dialled again. Each TLS connection wakes once a second.

@@ -39,5 +39,5 @@ It guesses the next id and sends a refusal, while the call commits through anoth
 
 ## Since the review
 
-Bugs 1, 3, 4, 5, 6 and 7 were fixed as their descriptions suggest. Only the first has a test of its own. Bug 2 and the smaller points stand.
+Bugs 1, 3, 4, 5, 6 and 7 were fixed as their descriptions suggest. Only the first has a test of its own. Bug 2 was fixed [later](bug-p4-provisional-notice.md), as were [the first two of the smaller points](bug-w15-streams-that-were-left.md).
 A second reading found that two of those fixes had added bugs, which were mended. It also found two costs that stand: a follower with a steady queue of 100 ms passes for distant after 100 s, and a stopping gateway no longer asks its streams for slack.

@@ -1,0 +1,29 @@
+# P3: the search for another gateway outlasted the lease and the 5 s
+
+## How it showed
+
+When most gateways went dark or were cut off, or an outage ended for only some replicas, healthy workers lost their jobs, and clients waited for 6 to 12 s while a majority served within their reach.
+
+## Cause
+
+Attempts went one at a time. Each had a timeout that doubled up to 2 s, and a wait before it of up to twice what the gateway asked. A dead given address was tried again after every learned one. So a search took the sum of all that, and nothing bounded it.
+
+## Fix
+
+A search is rounds of overlapping attempts (RFC 8305), with one wait before each round, in all three SDKs. Each address is tried once in a round, and a round comes at least every 1.5 s for a participant, and every 3 s for a caller that is waiting.
+Taking a stream that is unavailable does not end the round. Idle connections keep their old pace. The adaptive timeouts have gone, since a slow attempt no longer holds up the next.
+[protocol.md](../docs/protocol.md#looking-for-another-gateway) has the rules, and the worst cases for ten addresses: 3.825 s of the 4 s lease, and 4.75 s of the 5.
+
+## Test
+
+`planner/tests/worst_cases.rs` checks the SDK's part of each worst case over 2,000 seeds. In `sdk/conformance/test_search.py`, the first three tests failed for each SDK before.
+
+The conformance suite's count of probes in an outage had been eased until an SDK that never backed off would pass. For those that wait, it is now exact. Idle clients, whose waits are random, are counted a dozen together.
+Tests of the old timeouts' doubling were removed with it.
+
+## Cost
+
+More dials in an outage. To find the one of *n* that serves within the promise, all must be tried in that time. A waiting caller in a crowd made one dial in 3 s on average, and now makes *n* - 1 in about 2.6 s.
+A participant made one in 0.75 s, and now makes *n* - 1 in about 1.3 s. These figures are calculated. A congested gateway's slack still slows callers, and not participants.
+
+With more than ten addresses, or a longer keepalive timeout, the worst cases grow by one head start for each.
