@@ -4,13 +4,17 @@
 
 - `gavel worker`, with 300 slots on two cores and a full queue, lost all of 600 at-most-once jobs.
 - A Python worker lost its jobs when its handlers kept the interpreter's lock: one for a lease, or eight for 0.3 s at a time.
+- A Go worker lost them with 100 computing handlers on two cores.
 
 ## Cause
 
 - `gavel worker` started processes on the thread that sends its heartbeats, and each start waits until the child has had a core.
 - In Python a heartbeat needs the lock several times, and waited behind the handlers each time. No thread can avoid that.
+- In Go the connection's goroutines queued behind the handlers. A ping took over 2 s, and the SDK closed a stream that worked.
 
 ## Fix
+
+In all three SDKs a participant keeps a silent stream for 30 s, and goes on sending on it, unless another is greeted first.
 
 `gavel worker` starts processes on a thread of their own.
 
@@ -23,6 +27,7 @@ Where no process can be started, the same code runs on the SDK's thread, with a 
 
 `busy_gavel_worker_loses_its_lease` and `busy_python_worker_loses_its_lease` in `regressions/cases`, which both fail without the fix.
 `sdk/conformance/test_python.py` has a handler that keeps the lock, one that never gives it back, the death of each process, and a worker that can start none.
+For the silent stream, `test_with_nowhere_to_go_a_worker_goes_on_sending_heartbeats_on_a_silent_stream` in `test_connection.py`.
 
 ## Cost
 
