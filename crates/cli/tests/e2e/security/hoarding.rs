@@ -95,3 +95,33 @@ async fn handshakes_are_not_done_on_the_threads_that_serve_streams() {
     // A key exchange and a signature take longer than this on any machine.
     assert!(run_time("handshakes") - before > 100 * 20_000);
 }
+
+#[tokio::test]
+async fn a_connection_whose_streams_have_grown_large_buffers_is_closed() {
+    let cluster = Cluster::start(ALONE).await;
+    let (mut connection, token) = (cluster.http2().await, cluster.token(Role::Viewer, "eve"));
+    // A ping of 4 MB: a frame with no items, and one field that is not known.
+    let mut ping = vec![0, 0, 0, 0, 0, 15 << 3 | 2];
+    prost::encode_length_delimiter(4_000_000, &mut ping).unwrap();
+    ping.resize(ping.len() + 4_000_000, 1);
+    let length = ping.len() as u32 - 5;
+    ping[1..5].copy_from_slice(&length.to_be_bytes());
+
+    let (ping, mut idle) = (Bytes::from(ping), Vec::new());
+    let mut open_another = async || {
+        let exchange = request("POST", "/gavel.v1.Gavel/Exchange", Some(&token));
+        let (answer, mut frames) = connection.send_request(exchange, false).ok()?;
+        frames.send_data(ping.clone(), false).ok()?;
+        let mut answers = answer.await.ok()?.into_body();
+        answers.data().await?.ok()?;
+        idle.push((frames, answers));
+        Some(idle.len())
+    };
+    let mut opened = 0;
+    while let Some(count) = open_another().await {
+        opened = count;
+        assert!(opened < 300, "it has {opened} streams, and the replica has used {} KiB", cluster.usage("VmHWM"));
+    }
+    assert!(opened > 200, "it was closed after {opened} streams");
+    cluster.client().enqueue(job("afterwards")).await.unwrap();
+}

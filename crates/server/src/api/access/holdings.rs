@@ -1,13 +1,14 @@
-//! Bounds what connections hold in open calls, and in answers that have been encoded and not yet sent.
+//! Bounds what connections hold in open calls, their buffers, and answers that have been encoded and not yet sent.
 //!
 //! When they hold too much between them, the one that holds most is closed. Refusing newcomers instead would let one
 //! caller that reads nothing keep everybody else from an answer.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     sync::{
         Arc, Mutex, MutexGuard, Weak,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -18,9 +19,12 @@ use http_body::Body as _;
 use http_body_util::{BodyExt, Full};
 use tokio::sync::Notify;
 
-const ALL_BYTES: usize = 512 << 20;
-/// A connection that holds this much is refused single answers, as soon as it could read the refusal.
+const ALL_BYTES: usize = 1 << 30;
+/// A connection that holds this much is refused single answers that are large.
 const CONNECTION_BYTES: usize = 64 << 20;
+const LARGE_BYTES: usize = 4 << 10;
+/// A gateway's link holds up to this for all its callers, and must not be closed before those that hold more for one.
+const LINK_BYTES: usize = 16 << 20;
 /// What an open call is taken to cost, and a piece of an answer besides its own bytes.
 const CALL_BYTES: usize = 4 << 10;
 const PIECE_BYTES: usize = 1 << 10;
@@ -38,6 +42,7 @@ pub(super) struct Account {
     holdings: Arc<Holdings>,
     number: u64,
     bytes: AtomicUsize,
+    pub(super) is_gateways: AtomicBool,
     must_close: Arc<Notify>,
 }
 
@@ -59,7 +64,13 @@ impl Holdings {
 
     pub(super) fn open(self: &Arc<Self>, must_close: Arc<Notify>) -> Arc<Account> {
         let number = self.last_number.fetch_add(1, Relaxed);
-        let account = Arc::new(Account { holdings: self.clone(), number, bytes: AtomicUsize::new(0), must_close });
+        let account = Arc::new(Account {
+            holdings: self.clone(),
+            number,
+            bytes: AtomicUsize::new(0),
+            is_gateways: false.into(),
+            must_close,
+        });
         self.accounts().insert(number, Arc::downgrade(&account));
         account
     }
@@ -71,7 +82,8 @@ impl Holdings {
         let mut open = Vec::from_iter(accounts.values().filter_map(Weak::upgrade).map(with_bytes));
         let mut held: usize = open.iter().map(|(bytes, _)| bytes).sum();
         if held > ALL_BYTES {
-            open.sort_unstable_by_key(|&(bytes, _)| std::cmp::Reverse(bytes));
+            let excused = |account: &Account| if account.is_gateways.load(Relaxed) { LINK_BYTES } else { 0 };
+            open.sort_by_cached_key(|(bytes, account)| Reverse((bytes.saturating_sub(excused(account)), *bytes)));
             for (bytes, account) in &open {
                 tracing::warn!(bytes, "closing a connection that has too many calls open, or answers unread");
                 accounts.remove(&account.number);
@@ -89,11 +101,14 @@ impl Holdings {
 
 impl Account {
     fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
-        self.bytes.fetch_add(bytes, Relaxed);
-        if self.holdings.bytes.fetch_add(bytes, Relaxed) > ALL_BYTES {
-            self.holdings.close_fullest();
-        }
-        Charge { account: self.clone(), bytes }
+        let mut charge = Charge { account: self.clone(), bytes: 0 };
+        charge.raise_to(bytes);
+        charge
+    }
+
+    /// For the buffer that a request is read into.
+    pub(super) fn open_buffer(self: &Arc<Self>) -> Charge {
+        self.charge(0)
     }
 
     pub(super) fn open_call(self: &Arc<Self>) -> Charge {
@@ -102,14 +117,29 @@ impl Account {
 }
 
 impl Charge {
+    /// It never falls, as a stream's buffers never shrink.
+    pub(super) fn raise_to(&mut self, bytes: usize) {
+        if let more @ 1.. = bytes.saturating_sub(self.bytes) {
+            self.bytes = bytes;
+            self.account.bytes.fetch_add(more, Relaxed);
+            if self.account.holdings.bytes.fetch_add(more, Relaxed) + more > ALL_BYTES {
+                self.account.holdings.close_fullest();
+            }
+        }
+    }
+
     /// The HTTP layer keeps what this returns until it has been written to the socket.
     fn hold(&self, data: Bytes) -> Bytes {
         Bytes::from_owner(Piece { _charge: self.account.charge(data.len() + PIECE_BYTES), data })
     }
 
-    /// Counts a call for as long as it is open, and each of its answers.
-    pub(super) fn answer_often(self, response: Response) -> Response {
-        response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(|data| self.hold(data)))))
+    /// Counts a call and the buffer that it encodes in for as long as it is open, and each of its answers until sent.
+    pub(super) fn answer_often(mut self, response: Response) -> Response {
+        let mut hold = move |data: Bytes| {
+            self.raise_to(CALL_BYTES + data.len());
+            self.hold(data)
+        };
+        response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&mut hold))))
     }
 
     /// Counts a call's one answer at once, since the HTTP layer may not ask for it until there is room to send it.
@@ -118,14 +148,15 @@ impl Charge {
             return Ok(response);
         }
         let unknown = |why| Problem::new(Code::OutcomeUnknown, format!("{why}; try again with the same key"));
-        if self.account.bytes.load(Relaxed) > CONNECTION_BYTES {
-            return Err(unknown("this connection has left too many answers unread"));
-        }
         let (head, body) = response.into_parts();
         let collected = body.collect().await.map_err(|_| unknown("the answer could not be encoded"))?;
         let trailers = collected.trailers().cloned();
+        let data = collected.to_bytes();
+        if data.len() > LARGE_BYTES && self.account.bytes.load(Relaxed) > CONNECTION_BYTES {
+            return Err(unknown("this connection has left too many answers unread"));
+        }
         // A copy, since the buffer that it was encoded in may be far larger.
-        let data = Full::new(self.hold(Bytes::copy_from_slice(&collected.to_bytes())));
+        let data = Full::new(self.hold(Bytes::copy_from_slice(&data)));
         let body = match trailers {
             Some(trailers) => Body::new(data.with_trailers(std::future::ready(Some(Ok(trailers))))),
             None => Body::new(data),
@@ -162,12 +193,14 @@ mod tests {
 
     use super::*;
 
+    fn must_close(account: &Account) -> bool {
+        pin!(account.must_close.notified()).poll(&mut Context::from_waker(Waker::noop())).is_ready()
+    }
+
     #[test]
     fn the_connection_that_holds_most_is_closed_and_no_other() {
         let holdings = Arc::<Holdings>::default();
         let [hoarder, modest] = [(); 2].map(|()| holdings.open(Arc::default()));
-        let must_close =
-            |it: &Account| pin!(it.must_close.notified()).poll(&mut Context::from_waker(Waker::noop())).is_ready();
         let mut charges = vec![hoarder.charge(ALL_BYTES - CALL_BYTES), modest.open_call()];
         assert!(!must_close(&hoarder));
 
@@ -176,5 +209,15 @@ mod tests {
         assert!(must_close(&hoarder) && !must_close(&modest));
         drop((charges, hoarder, modest));
         assert_eq!((holdings.bytes.load(Relaxed), holdings.accounts().len()), (0, 0));
+    }
+
+    #[test]
+    fn many_that_each_hold_less_than_a_gateways_link_are_closed_before_it() {
+        let holdings = Arc::<Holdings>::default();
+        let link = holdings.open(Arc::default());
+        link.is_gateways.store(true, Relaxed);
+        let _held = link.charge(8 << 20);
+        let crowd = Vec::from_iter((0..1024).map(|_| holdings.open(Arc::default()).charge(1 << 20)));
+        assert!(!must_close(&link) && crowd.iter().any(|charge| must_close(&charge.account)));
     }
 }

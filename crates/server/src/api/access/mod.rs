@@ -20,6 +20,7 @@ use gavel_core::handler;
 use gavel_proto::{Code, Problem, limits, request};
 use gavel_trust::token::Role;
 
+use holdings::Charge;
 pub(super) use passes::Passes;
 use passes::{Pass, unauthenticated};
 use rules::Need;
@@ -101,8 +102,8 @@ impl Caller {
         self.allow(Need::Participate)
     }
 
-    fn is_admin(&self) -> bool {
-        self.0.as_ref().is_some_and(|pass| pass.claims.role == Role::Admin)
+    fn has_role(&self, role: Role) -> bool {
+        self.0.as_ref().is_some_and(|pass| pass.claims.role == role)
     }
 
     fn allow(&self, need: Need) -> Result<(), Problem> {
@@ -143,11 +144,11 @@ pub(super) async fn guard(State(policy): State<Policy>, request: Request, next: 
     }
     // Strangers' calls are few, and counting them would let strangers have others' connections closed.
     if visit.0.latest.borrow().is_none() {
-        return serve(caller, request, next).await;
+        return serve(caller, request, None, next).await;
     }
-    let call = visit.0.account.open_call();
+    let (call, buffer) = (visit.0.account.open_call(), visit.0.account.open_buffer());
     let (has_many_answers, is_grpc) = (rules::has_many_answers(request.uri().path()), is_grpc(request.headers()));
-    let response = serve(caller, request, next).await;
+    let response = serve(caller, request, Some(buffer), next).await;
     if has_many_answers {
         call.answer_often(response)
     } else {
@@ -155,7 +156,7 @@ pub(super) async fn guard(State(policy): State<Policy>, request: Request, next: 
     }
 }
 
-async fn serve(caller: Result<Caller, Problem>, mut request: Request, next: Next) -> Response {
+async fn serve(caller: Result<Caller, Problem>, mut request: Request, buffer: Option<Charge>, next: Next) -> Response {
     let path = request.uri().path();
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
     let is_grpc = is_grpc(request.headers());
@@ -167,7 +168,7 @@ async fn serve(caller: Result<Caller, Problem>, mut request: Request, next: Next
         };
     };
     let is_stream = rules::is_streaming(path);
-    request = request.map(|body| prompt::require(body, is_stream));
+    request = request.map(|body| prompt::require(body, is_stream, buffer));
     let problem = match caller.and_then(|caller| caller.allow(need).map(|()| caller)) {
         Ok(caller) => {
             request.extensions_mut().insert(caller.clone());

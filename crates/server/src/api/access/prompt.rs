@@ -1,4 +1,4 @@
-//! Keeps a request's body, or a frame on a stream, from trickling.
+//! Keeps a request's body, or a frame on a stream, from trickling, and counts the room that it takes.
 
 use std::{
     pin::Pin,
@@ -8,14 +8,17 @@ use std::{
 
 use axum::body::Body;
 use bytes::Bytes;
+use gavel_proto::limits;
 use http_body::{Frame, SizeHint};
 use tokio::time::{Sleep, sleep};
+
+use super::holdings::Charge;
 
 const SEND_WITHIN: Duration = Duration::from_secs(10);
 
 /// A stream may be idle between its messages.
-pub(super) fn require(body: Body, is_stream: bool) -> Body {
-    Body::new(Prompt { body, framing: is_stream.then(Framing::default), deadline: None })
+pub(super) fn require(body: Body, is_stream: bool, buffer: Option<Charge>) -> Body {
+    Body::new(Prompt { body, framing: is_stream.then(Framing::default), deadline: None, arrived: 0, buffer })
 }
 
 struct Prompt {
@@ -23,6 +26,9 @@ struct Prompt {
     framing: Option<Framing>,
     /// Runs from when the sender first keeps the reader waiting, so a busy replica does not count against it.
     deadline: Option<Pin<Box<Sleep>>>,
+    /// Of the body, or of the stream's present message.
+    arrived: usize,
+    buffer: Option<Charge>,
 }
 
 /// How far a stream has got with a gRPC message, which starts with a flag and four bytes of length.
@@ -57,12 +63,17 @@ impl http_body::Body for Prompt {
     type Error = axum::Error;
 
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let Self { body, framing, deadline } = &mut *self;
+        let Self { body, framing, deadline, arrived, buffer } = &mut *self;
         let polled = Pin::new(body).poll_frame(cx);
-        if let (Poll::Ready(Some(Ok(frame))), Some(framing)) = (&polled, framing.as_mut())
-            && frame.data_ref().is_some_and(|bytes| framing.pass(bytes))
+        if let Poll::Ready(Some(Ok(frame))) = &polled
+            && let Some(bytes) = frame.data_ref()
         {
-            *deadline = None;
+            // What is longer is thrown away as it comes.
+            *arrived = (*arrived + bytes.len()).min(limits::LINK_FRAME_BYTES);
+            buffer.iter_mut().for_each(|buffer| buffer.raise_to(*arrived));
+            if framing.as_mut().is_some_and(|framing| framing.pass(bytes)) {
+                (*deadline, *arrived) = (None, 0);
+            }
         }
         let is_waiting = polled.is_pending() && framing.as_ref().is_none_or(|framing| framing.header_bytes > 0);
         if is_waiting && deadline.get_or_insert_with(|| Box::pin(sleep(SEND_WITHIN))).as_mut().poll(cx).is_ready() {

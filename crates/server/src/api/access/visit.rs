@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use gavel_proto::{Code, Problem};
+use gavel_trust::token::Role;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use super::{
@@ -93,19 +94,20 @@ impl Visit {
 
     /// Fails if there is no place for the connection, which then stays a stranger.
     pub(super) fn introduce(&self, caller: &Caller) -> Result<(), Problem> {
-        let Visitor { room, standing, latest, .. } = &*self.0;
+        let Visitor { room, standing, latest, account, .. } = &*self.0;
         let mut standing = standing.lock().expect("nothing panics under this lock");
         if !matches!(*standing, Standing::Known { .. }) {
             let place = room.callers.clone().try_acquire_owned().ok();
             if place.is_some() {
                 room.was_full.store(false, Relaxed);
-            } else if !caller.is_admin() {
+            } else if !caller.has_role(Role::Admin) {
                 room.note_turned_away();
                 let problem =
                     Problem::new(Code::Overloaded, "there are too many connections here; try another gateway");
                 return Err(Problem { retry_after_ms: TURNED_AWAY_RETRY_AFTER_MS, ..problem });
             }
             *standing = Standing::Known { _place: place };
+            account.is_gateways.store(caller.has_role(Role::Gateway), Relaxed);
         }
         // Only the first is worth waking the connection for.
         latest.send_if_modified(|latest| latest.replace(caller.clone()).is_none());
