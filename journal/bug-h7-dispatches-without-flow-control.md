@@ -11,14 +11,14 @@ All of a worker's dispatches were sent at once, and again after each claim. They
 ## Fix
 
 - Dispatches are read from the state a page at a time, as deliveries are (`crates/core/src/handler/line.rs`). A page now counts all that was sent since the gateway last asked for more, so work that trickles in is paged too.
-- A dispatch can now end before it is sent. The worker would see a gap, so its session is announced again first.
+- A dispatch can now end before it is sent. The worker then sees a gap and claims again, as it always had to. We first announced the session again instead, but the outside check rightly objected to a grant that nobody had asked for.
 - A page for each of hundreds of workers would still delay the link. So a link is sent 512 KiB of work, and one item more, between two of its pings, and its participants take turns.
 - A claim says through which number the worker has its dispatches, and those are not sent again.
 - A gateway never stops reading a stream that has a participant.
 
 ## Test
 
-The tests of pages, pings, resuming and gaps in `crates/core/src/handler/tests.rs`; `a_participants_stream_is_read_however_much_is_waiting_for_it` in `crates/gateway/src/streams.rs`; and `test_a_move_brings_only_the_payloads_that_the_worker_lacks` in the conformance suite.
+The tests of pages, pings and resuming in `crates/core/src/handler/tests.rs`; `a_participants_stream_is_read_however_much_is_waiting_for_it` in `crates/gateway/src/streams.rs`; and `test_a_move_brings_only_the_payloads_that_the_worker_lacks` in the conformance suite.
 Each was seen to fail with its part of the fix taken out. The three original cases hold: 300 jobs of 300 start, none of 80 is lost, and the gateway changes its home once with no write failing.
 
 ## Cost

@@ -34,8 +34,6 @@ pub(super) struct Line {
 
     /// A worker has been told which of its dispatches up to this one stood.
     announced: Sequence,
-    /// A later one has ended before it could be sent, and a worker takes none after a missing number.
-    has_gap: bool,
     /// Never worth a packet of their own, until many have waited.
     settled: Vec<Sequence>,
     revoked: Vec<Sequence>,
@@ -89,7 +87,6 @@ impl Line {
             was_passed_over: false,
             floors,
             announced: Sequence(0),
-            has_gap: false,
             settled: Vec::new(),
             revoked: Vec::new(),
         }
@@ -102,7 +99,7 @@ impl Line {
             Participant::Shard(shard) => (state.shard_position(shard), Vec::new(), state.wants_inventory(shard)),
             Participant::Worker => {
                 let (issued, standing) = state.standing_dispatches(session, Sequence(0));
-                (self.announced, self.has_gap) = (issued, false);
+                self.announced = issued;
                 (issued, standing.collect(), false)
             }
         };
@@ -134,38 +131,29 @@ impl Line {
     }
 
     pub(super) fn settle(&mut self, dispatch: Sequence) {
-        if self.note_end(dispatch) {
+        if self.knows_of(dispatch) {
             self.settled.push(dispatch);
         }
     }
 
     pub(super) fn revoke(&mut self, dispatch: Sequence) {
-        if self.note_end(dispatch) {
+        if self.knows_of(dispatch) {
             self.revoked.push(dispatch);
         }
     }
 
-    /// Returns whether the worker has been told of the dispatch.
-    fn note_end(&mut self, dispatch: Sequence) -> bool {
-        let is_known = dispatch < self.next || dispatch <= self.announced;
-        self.has_gap |= !is_known;
-        is_known
+    /// Any other dispatch that ends is never sent. The worker then sees a gap in the numbers, and claims again.
+    fn knows_of(&self, dispatch: Sequence) -> bool {
+        dispatch < self.next || dispatch <= self.announced
     }
 
-    pub(super) fn send_work(&mut self, state: &State, mut send: impl FnMut(Reply)) -> Load {
+    pub(super) fn read_work(&mut self, state: &State) -> (Reply, Load) {
         let mut load = Load::default();
-        match self.grant.participant {
-            Participant::Shard(shard) => send(self.read_deliveries(shard, state, &mut load)),
-            Participant::Worker => {
-                if self.has_gap {
-                    // First, or it would stop the handlers of those that were settled.
-                    send(Reply::Assignments(self.take_endings(state)));
-                    send(self.announce(state));
-                }
-                send(Reply::Assignments(self.read_dispatches(state, &mut load)));
-            }
-        }
-        load
+        let message = match self.grant.participant {
+            Participant::Shard(shard) => self.read_deliveries(shard, state, &mut load),
+            Participant::Worker => Reply::Assignments(self.read_dispatches(state, &mut load)),
+        };
+        (message, load)
     }
 
     fn read_deliveries(&mut self, shard: ShardId, state: &State, load: &mut Load) -> Reply {
@@ -190,23 +178,19 @@ impl Line {
         Reply::Deliveries { epoch: state.epoch(), floor, items, has_more: self.awaits_more() }
     }
 
-    fn take_endings(&mut self, state: &State) -> Assignments {
-        let (settled, revoked) = (mem::take(&mut self.settled), mem::take(&mut self.revoked));
-        Assignments { epoch: state.epoch(), session: self.grant.session, settled, revoked, ..Assignments::default() }
-    }
-
     fn read_dispatches(&mut self, state: &State, load: &mut Load) -> Assignments {
-        let mut message = self.take_endings(state);
-        for number in state.standing_dispatches(message.session, self.next).1 {
+        let (session, mut dispatches) = (self.grant.session, Vec::new());
+        for number in state.standing_dispatches(session, self.next).1 {
             self.next = number.next();
-            let dispatch = state.dispatch(message.session, number);
+            let dispatch = state.dispatch(session, number);
             load.add(dispatch.payload.len());
-            message.dispatches.push(dispatch);
+            dispatches.push(dispatch);
             if self.page_bytes + load.bytes() >= PAGE_BYTES {
                 break;
             }
         }
         self.page_bytes += load.bytes();
-        Assignments { has_more: self.awaits_more(), ..message }
+        let (settled, revoked) = (mem::take(&mut self.settled), mem::take(&mut self.revoked));
+        Assignments { epoch: state.epoch(), session, dispatches, settled, revoked, has_more: self.awaits_more() }
     }
 }

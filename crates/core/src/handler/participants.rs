@@ -299,9 +299,9 @@ impl Handler {
             line.is_due = false;
             line.was_passed_over = false;
             if !line.awaits_more() {
-                let address = line.address;
-                let load = line.send_work(state, |message| self.links.send(address, message));
-                self.links.note_work(address.stream, load.wire_bytes());
+                let (message, load) = line.read_work(state);
+                self.links.send(line.address, message);
+                self.links.note_work(line.address.stream, load.wire_bytes());
                 bytes += load.bytes();
             }
             participants.messages_since_sweep += 1;

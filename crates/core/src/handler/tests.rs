@@ -226,7 +226,7 @@ fn a_worker_that_resumes_is_sent_only_what_it_lacks_and_a_new_session_everything
 }
 
 #[test]
-fn a_dispatch_that_ends_before_it_is_sent_leaves_no_gap_unexplained() {
+fn a_dispatch_that_ends_before_it_is_sent_is_never_sent_and_the_next_claim_explains_the_gap() {
     let mut fixture = Fixture::new(Settings::default());
     fixture.claim_worker();
     fixture.settle();
@@ -240,10 +240,12 @@ fn a_dispatch_that_ends_before_it_is_sent_leaves_no_gap_unexplained() {
 
     fixture.send(WORKER, Request::More);
     fixture.ping();
-    let [(_, Reply::Assignments(ended)), (_, Reply::Opened { position, running, .. }), _] = &fixture.replies[..] else {
-        panic!("its session was not announced again");
-    };
-    assert_eq!((&ended.revoked[..], *position, &running[..]), (&[Sequence(1)][..], Sequence(3), &[Sequence(3)][..]));
+    assert!(matches!(&fixture.replies[..], [(_, Reply::Assignments(work))] if work.revoked == [Sequence(1)]));
+    assert_eq!(fixture.dispatched(), [3]);
+
+    fixture.claim(WORKER, Intent::Resume(SessionId(1)), 100, 1);
+    fixture.ping();
+    assert!(matches!(&fixture.replies[0].1, Reply::Opened { running, .. } if *running == [Sequence(3)]));
     assert_eq!(fixture.dispatched(), [3]);
 }
 

@@ -1197,7 +1197,6 @@ func (x *OpenWorker) GetReceived() uint64 {
 	return 0
 }
 
-// Grants a claim. A worker is sent it again if a dispatch has ended before it could be sent.
 type SessionOpened struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1787,7 +1786,7 @@ func (x *Assignments) GetRevoked() []uint64 {
 
 type Dispatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1, 2, 3, ... for each session, in log order.
+	// 1, 2, 3, ... for each session, in log order. One that ends before it can be sent is left out.
 	Number  uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	JobKey  string `protobuf:"bytes,2,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
 	Queue   string `protobuf:"bytes,3,opt,name=queue,proto3" json:"queue,omitempty"`

@@ -1,0 +1,21 @@
+# S12: a stranger's handshakes stopped service on open streams
+
+## How it showed
+
+One ClientHello, replayed 3,000 times a second, got open streams a false `no_quorum`, and gaps of 4 to 9 s.
+
+## Cause
+
+Up to 8,192 handshakes queued on the threads that also run the gateway's tick and its links.
+
+## Fix
+
+Handshakes have threads of their own, half as many as there are cores and at most four, at ordinary priority. A connection's place goes with its socket, so a backlog there cannot use up the files.
+
+## Test
+
+`handshakes_are_not_done_on_the_threads_that_serve_streams` in `crates/cli/tests/e2e/security/hoarding.rs` failed on the binary from before the fix. In the original case, run once on three cores, no write was refused or late.
+
+## Cost
+
+Handshakes give way to other work, so a crowd connects more slowly to a busy machine; not measured. Requests with bad tokens are still judged on the serving threads.
