@@ -22,6 +22,7 @@ where one old disk would be enough. The refusal names it. Starting it on an empt
 ## Test
 
 The scenario `a_newcomer_that_never_came_does_not_hold_up_the_start_after_a_blackout`. `a_roll_call_names_the_newcomer_that_never_came` has the lone voter, and the way out.
+`known_issue_a_newcomer_that_died_while_joining...` is expected to fail.
 
 ## Cost
 

@@ -7,6 +7,7 @@ Earlier reviews left these under "found and not fixed", most of them from readin
 - **Prepares out of order after a write-off.** They are no longer renumbered: see [W2](bug-w2-commit-on-a-lost-vote.md).
 - **Entries that outlasted the failure timeout.** See [its own page](bug-h24-long-entries.md).
 - **Buffers of keys that were bounded in number, and not in size.** See `bug-h24-a-slow-transfer-pinned-buffers.md`.
+- **A removed replica that returned at another address ran on, refusing,** since its peers answered at the address that they knew. One that has been removed is now answered at the address in its greeting. Test: `removed_replica_is_never_told`.
 
 ## Open, with a test that is expected to fail
 
@@ -14,10 +15,9 @@ Earlier reviews left these under "found and not fixed", most of them from readin
 | --- | --- | --- | --- |
 | A new worker's only address is a replica that is cut off. It does not find the majority. | Only a gateway that serves lists the others' addresses. | to list them in `Unavailable` too, and learn them in all three SDKs | `only_address_is_cut_off` |
 | A follower whose packets are 20 ms late sends new streams away at first. After 100 s it keeps them. | The least round trip rises by 1 ms a second, since a route can get longer for good. From outside, a steady queue and a longer route look alike. | to be told which replicas are distant | `known_issue_a_follower_whose_link…` |
-| A removed replica that returns at another address runs on, refusing. | Its peers answer at the address that they know. | to answer on the connection that it opened | `removed_replica_is_never_told` |
 
 ## With no test
 
-- **A replica that died within the failure timeout can be given its vote.** No leader can rule that out, since a replica can as well die just after it has got the vote. It then counts as any dead voter does.
+- **A replica that died within the failure timeout can be given its vote.** No leader can rule that out, since a replica can as well die just after it has got the vote. It then counts as any dead voter does. The new roster's majority must now [have stored the last entry](bug-h1-a-hung-disk-counted-as-present.md), so the step still commits.
 - **A shard on an embedded gateway waits for a replica that is slow** but not slow enough to be found so. A stopping gateway does not ask its streams for slack. Both are from reading.
 - **A restarted laggard once served nothing for 24 s** ([lab-findings.md](lab-findings.md)). Its logs were not kept, and the cause is unknown. `retry_storm` fails if it happens again.

@@ -23,6 +23,11 @@ pub struct Now {
 #[derive(Debug)]
 pub enum Input {
     Peer(Envelope),
+    /// More of a long message from a peer has arrived.
+    PeerSending {
+        peer: ReplicaId,
+        message_bytes: usize,
+    },
     /// A peer's connection was closed from its side, which usually means that its process has died.
     PeerLost(ReplicaId),
     /// Each with the id that its replies will carry.

@@ -11,7 +11,7 @@ use crate::{
 /// How long a replica that is leaving has to pass on its streams and answer its calls.
 const NOTICE: Duration = Duration::from_secs(2);
 
-/// A step that would leave no majority among the replicas that are up is put off until it would not.
+/// A step that would leave no majority among the replicas that are keeping up is put off until it would not.
 pub(crate) fn next_roster(consensus: &Consensus, state: &State) -> Option<Roster> {
     let Some(roster) = consensus.logged_roster() else { return Some(consensus.roster().clone()) };
     if state.roster() != Some(roster) {
@@ -31,5 +31,5 @@ pub(crate) fn next_roster(consensus: &Consensus, state: &State) -> Option<Roster
             (has_had_notice && consensus.leader() != Some(id)).then(|| roster.without(id))
         }
     };
-    state.wishes().iter().filter_map(step).find(|next| next.has_majority(|voter| consensus.is_present(voter)))
+    state.wishes().iter().filter_map(step).find(|next| next.has_majority(|voter| consensus.is_keeping_up(voter)))
 }

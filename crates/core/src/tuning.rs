@@ -30,11 +30,22 @@ pub(crate) const SLOW_MARGIN: Duration = Duration::from_millis(10);
 /// How long most followers must find their leader slow before it hands over. Metric: `gavel_epoch`.
 pub(crate) const SLOW_LEADER_FOR: Duration = Duration::from_secs(1);
 
-/// The same for a leader that has been slow from the start of its term, which keeps the leadership from going round
+/// The same, counting the time in which the leader's process did not run. Metric: `gavel_epoch`.
+pub(crate) const STARVED_LEADER_FOR: Duration = Duration::from_secs(3);
+
+/// The same for a leader that relieved a slow one and has been slow ever since, which keeps the leadership from going round
 /// when leading is what makes a replica slow. Metric: `gavel_epoch`.
 pub(crate) const SLOW_LEADER_RETRY: Duration = Duration::from_secs(30);
 
-/// How long requests are held while nothing commits, as during an election, before they get errors.
+/// A replica that has finished none of its writes for this long is counted out of the majority. Metric: `gavel_serving`.
+pub(crate) const DISK_HUNG: Duration = Duration::from_secs(3);
+
+/// A leader that commits nothing for this long, beyond two of a majority's usual syncs, steps down. It doubles each time
+/// that this does not help. Metric: `gavel_epoch`.
+pub(crate) const COMMIT_STALL: Duration = Duration::from_millis(2500);
+
+/// How long requests are held while nothing commits, as during an election, before they get errors. While there is a
+/// majority, its usual sync is added.
 /// Metric: `gavel_serving`.
 pub(crate) const HOLD: Duration = Duration::from_millis(1200);
 

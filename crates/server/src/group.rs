@@ -49,6 +49,7 @@ pub(crate) struct Group {
 struct Learned {
     lineage: Option<Lineage>,
     members: Vec<Member>,
+    removed: Vec<ReplicaId>,
     /// Those that have dialled this replica, or that it has been told of. A laggard's leader may be in no roster that it has.
     strangers: BTreeMap<ReplicaId, Member>,
 }
@@ -68,7 +69,7 @@ impl Group {
 
     pub(crate) fn adopt(&self, roster: Roster) {
         let mut learned = self.write();
-        (learned.lineage, learned.members) = (Some(roster.lineage), roster.members);
+        (learned.lineage, learned.members, learned.removed) = (Some(roster.lineage), roster.members, roster.removed);
     }
 
     pub(crate) fn has_one_voter(&self) -> bool {
@@ -94,8 +95,16 @@ impl Group {
     }
 
     pub(crate) fn member(&self, id: ReplicaId) -> Option<Member> {
-        let Learned { members, strangers, .. } = &*self.read();
-        self.listed.members.iter().chain(members).chain(strangers.get(&id)).find(|member| member.id == id).cloned()
+        let Learned { members, removed, strangers, .. } = &*self.read();
+        // One that has been removed is sent nothing but that news, so it can be believed about where it is.
+        let returned = strangers.get(&id).filter(|_| removed.contains(&id));
+        returned
+            .into_iter()
+            .chain(&self.listed.members)
+            .chain(members)
+            .chain(strangers.get(&id))
+            .find(|member| member.id == id)
+            .cloned()
     }
 
     pub(crate) fn name(&self, id: ReplicaId) -> Name {

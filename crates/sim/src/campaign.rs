@@ -15,7 +15,7 @@ use std::{
 
 use crate::{
     clock::ms,
-    fault::Fault,
+    fault::{Fault, Kind},
     group::{self, Change},
     machine::Machine,
     party::Role,
@@ -199,7 +199,7 @@ impl World {
         // While the group is changing, this may not stay a majority.
         if chosen.len() > voters.len() / 2 && self.is_settled() {
             self.env.referee.count("bare majorities healed");
-            self.inject(Fault::Partition(chosen));
+            self.lose_all_but(chosen);
         }
         let healed_at = self.env.now;
         let undone_before = self.count(SINGLE_STEP_ENTRIES);
@@ -218,6 +218,25 @@ impl World {
         self.run_until(FINISH_WITHIN, |world| have_finished(world) || is_late(world));
         assert!(have_finished(self), "with a majority, open transactions must finish within 5 s: {}", self.describe());
         resumption
+    }
+
+    /// The rest are cut off; or else one keeps its links with a hung disk, and the leader reaches too few without it.
+    fn lose_all_but(&mut self, chosen: Vec<usize>) {
+        let rest = Vec::from_iter(self.voters().into_iter().filter(|machine| !chosen.contains(machine)));
+        let leader = self.leader().filter(|leader| rest.contains(leader));
+        let hung = rest.iter().copied().find(|&machine| Some(machine) != leader);
+        let Some(hung) = hung.filter(|_| self.env.profile.faults.contains(&Kind::SickDisks)) else {
+            return self.inject(Fault::Partition(chosen));
+        };
+        self.env.referee.count("bare majorities beside hung disks");
+        self.inject(Fault::Partition(chosen.iter().copied().chain(leader).chain([hung]).collect()));
+        self.inject(Fault::StallLog(hung, FINISH_WITHIN));
+        if let Some(leader) = leader {
+            for &machine in &chosen[1..] {
+                self.inject(Fault::Cut(leader, machine));
+                self.inject(Fault::Cut(machine, leader));
+            }
+        }
     }
 
     /// Heals everything, waits until all work has finished, and has the referee check the result.

@@ -102,5 +102,5 @@ macro_rules! kinds {
 
 kinds! {
     Kill PowerLoss Blackout Amnesia AmnesiaAcrossPartition Stop Pause DiskOperation StallLog StallKeys JumpClock
-    SlowClock Partition OneWay Strand Participant SilentWorker Repeat ShardDisk SlowNode MoveAndReturn FirstDisk
+    SlowClock Partition OneWay Strand Participant SilentWorker Repeat ShardDisk SlowNode MoveAndReturn FirstDisk SickDisks
 }

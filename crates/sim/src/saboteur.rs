@@ -71,6 +71,15 @@ impl World {
                     [Fault::Crash(machine, Loss::SinceBirth), Fault::Partition(vec![machine]), Fault::Start(machine)];
                 reboot.into_iter().chain(back).map(|fault| (NOW, fault)).chain([(a_while, Fault::Heal)]).collect()
             }
+            Kind::SickDisks => {
+                let sick = if env.random.bool() { target..target + 1 } else { 0..replicas };
+                let (is_hung, span, delay) = (env.random.bool(), ms(500) + env.up_to(ms(5000)), env.up_to(ms(1000)));
+                let strike = |machine| match is_hung {
+                    true => [(NOW, Fault::StallLog(machine, span)), (NOW, Fault::StallKeys(machine, span))],
+                    false => [(NOW, Fault::SlowDown(machine, Slowness::Disk(delay))), (span, Fault::SpeedUp(machine))],
+                };
+                sick.flat_map(strike).collect()
+            }
             Kind::Stop => vec![(NOW, Fault::Stop(target))],
             Kind::Pause => vec![(NOW, Fault::Pause(target, a_while))],
             Kind::DiskOperation => {

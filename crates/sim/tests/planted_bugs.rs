@@ -180,6 +180,13 @@ const BUGS: &[Bug] = &[
         caught_by: Tests { filter: "restoring_a_backup", ..SEEDS },
     },
     Bug {
+        name: "a leader that is not judged by its commits",
+        file: "core/src/consensus/election.rs",
+        sound: "if waited <= HOLD {",
+        broken: "if PLANTED || waited <= HOLD {",
+        caught_by: Tests { filter: "needs_a_sick_disk", ..SCENARIOS },
+    },
+    Bug {
         name: "a roll call without a minimum",
         file: REJOIN,
         sound: "answers.iter().map(|answer| answer.last)",
@@ -238,8 +245,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "a change that loses the majority",
         file: "core/src/steward.rs",
-        sound: "consensus.is_present(voter)",
-        broken: "PLANTED || consensus.is_present(voter)",
+        sound: "consensus.is_keeping_up(voter)",
+        broken: "PLANTED || consensus.is_keeping_up(voter)",
         caught_by: SCENARIOS,
     },
     Bug {

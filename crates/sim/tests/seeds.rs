@@ -9,6 +9,7 @@ fn random_faults_break_no_promise() {
     for what in [
         "answers over HTTP",
         "bare majorities healed",
+        "bare majorities beside hung disks",
         "bursts",
         "calls finished on streams that were left",
         "calls left in doubt by gateways",

@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
+use raft::StateRole;
+
 use super::{Consensus, Standing};
 use crate::{
-    BootId, ReplicaId,
-    tuning::{ELECTION_TIMEOUT, HEARTBEAT_EVERY},
+    BootId, Index, Position, ReplicaId,
+    tuning::{COMMIT_STALL, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD},
 };
 
 /// After a leader is lost, the others campaign one by one, this far apart.
 const STAGGER: Duration = ELECTION_TIMEOUT.checked_div(12).expect("twelve is not zero");
 /// On a full network, an election takes two round trips of half a second.
 const MOST_DOUBLINGS: u32 = 4;
-/// A leader whose own disk is this late makes way.
+/// A leader whose own disk is this much later than a majority's makes way.
 const DISK_STALL: Duration = Duration::from_secs(1);
 
 pub(super) struct Timers {
@@ -22,6 +24,10 @@ pub(super) struct Timers {
     campaign_at: Duration,
     /// Since a leader was last known. Each makes the next wait longer, so that slow disks can finish an election.
     campaigns: u32,
+    /// The commit index, and since when this replica has led with entries waiting beyond it.
+    commit: (Index, Duration),
+    /// Terms that it has given up since that index moved. Each makes it more patient, as a successor did no better.
+    fruitless_terms: u32,
     handover_until: Duration,
     /// It hands over whenever it leads.
     making_way: bool,
@@ -40,6 +46,8 @@ impl Timers {
             random,
             pulse_at: Duration::ZERO,
             campaigns: 0,
+            commit: Default::default(),
+            fruitless_terms: 0,
             handover_until: Duration::ZERO,
             making_way: false,
             retiring: false,
@@ -64,10 +72,14 @@ impl Consensus {
 
     /// Acts on whatever is due. Returns whether every peer should now be sent a pulse.
     pub(crate) fn tick(&mut self) -> bool {
+        self.watch_commits();
         match self.leader() {
             Some(_) if self.is_leader() => self.check_fitness(),
             Some(leader) if self.has_failed(leader) => self.forget_leader(),
             _ => {}
+        }
+        if self.leader().is_none() {
+            self.wait_for_disks();
         }
         if self.leader().is_none() && self.now >= self.timers.campaign_at {
             self.campaign();
@@ -76,11 +88,33 @@ impl Consensus {
         if pulse_due {
             self.timers.pulse_at = self.now + HEARTBEAT_EVERY;
             self.measure_delays();
+            self.note_level_followers();
             self.node.ping();
             self.free_read_back();
             self.tend_strangers();
         }
         pulse_due
+    }
+
+    /// Keeps this replica's turn a wait away while disks hold an election up. A quick disk's turn then comes first,
+    /// since a slow one would only have to hand over.
+    fn wait_for_disks(&mut self) {
+        let from = self.now + self.disk_of(self.id).sync_time.min(2 * ELECTION_TIMEOUT);
+        if self.timers.campaign_at < from + ELECTION_TIMEOUT / 2 && self.is_election_waiting_for_disks() {
+            self.timers.wait_for_election(from);
+        }
+    }
+
+    /// Another has asked for a pre-vote. If a slow disk held back its answers to two, both would stand at once.
+    pub(super) fn give_way_to_campaign(&mut self, rival: ReplicaId, last: Position) {
+        let is_asking = self.node.raft.state == StateRole::PreCandidate;
+        let has_precedence = if is_asking { (last, rival) > (self.last(), self.id) } else { last >= self.last() };
+        if self.leader().is_none() && has_precedence {
+            if is_asking {
+                self.node.raft.become_follower(self.term().0, raft::INVALID_ID);
+            }
+            self.timers.campaign_at = self.timers.campaign_at.max(self.now + ELECTION_TIMEOUT / 2);
+        }
     }
 
     fn campaign(&mut self) {
@@ -116,18 +150,51 @@ impl Consensus {
         self.timers.pulse_now();
     }
 
-    /// Applying waits only for the key store.
+    /// Applying waits only for the key store. Where most disks are as slow, a successor would be no better.
     fn is_disk_stalled(&self) -> bool {
-        let waiting_since = self.unwritten.front().map_or(self.applied_at, |write| write.since.min(self.applied_at));
-        self.now > waiting_since + DISK_STALL
+        let stuck_for = self.disk_of(self.id).stuck_for.max(self.now - self.applied_at);
+        stuck_for > DISK_STALL && stuck_for > DISK_STALL + self.majority_disk_delay().unwrap_or_default()
+    }
+
+    fn watch_commits(&mut self) {
+        let (commit, has_moved) = (self.commit(), self.commit() > self.timers.commit.0);
+        if has_moved {
+            self.timers.fruitless_terms = 0;
+        }
+        if has_moved || !self.is_leader() || commit == self.last().index {
+            self.timers.commit = (commit, self.now);
+        }
+    }
+
+    /// Whatever the cause. The followers would hear its heartbeats for ever, and never replace it.
+    fn is_failing_to_commit(&self) -> bool {
+        let waited = self.now - self.timers.commit.1;
+        if waited <= HOLD {
+            return false;
+        }
+        let elsewhere = self.followers().filter(|&id| self.is_present(id));
+        let best = elsewhere.filter_map(|id| self.pulse_of(id)?.majority_disk_delay).min();
+        let could_do_better = best.is_some_and(|best| Some(best + DISK_STALL) < self.majority_disk_delay());
+        let patience = COMMIT_STALL * (1 << self.timers.fruitless_terms.min(MOST_DOUBLINGS));
+        could_do_better || waited > patience + 2 * self.majority_sync_time()
+    }
+
+    fn reason_to_step_down(&self) -> Option<&'static str> {
+        if !self.roster().has_majority(|voter| self.is_present(voter) && !self.has_failed(voter)) {
+            Some("it cannot reach a majority")
+        } else if self.is_alone() {
+            None
+        } else if self.is_disk_stalled() {
+            Some("its disk has stalled")
+        } else {
+            self.is_failing_to_commit().then_some("its entries are not being committed")
+        }
     }
 
     fn check_fitness(&mut self) {
-        let disk_stalled = self.is_disk_stalled();
-        let has_quorum = self.roster().has_majority(|voter| self.is_present(voter) && !self.has_failed(voter));
-        if !has_quorum || (disk_stalled && !self.is_alone()) {
-            let why = if disk_stalled { "its disk has stalled" } else { "it cannot reach a majority" };
+        if let Some(why) = self.reason_to_step_down() {
             tracing::warn!(epoch = self.term().0, why, "stepping down");
+            self.timers.fruitless_terms += u32::from(self.is_failing_to_commit());
             self.forget_leader();
             self.timers.wait_for_election(self.now);
         } else if self.now >= self.timers.handover_until {
@@ -149,7 +216,7 @@ impl Consensus {
 
     fn successor(&mut self) -> Option<ReplicaId> {
         let is_willing = |id| self.timers.retiring || !self.timers.leavers.contains(&id);
-        let fit = |&id: &ReplicaId| self.is_in_touch(id) && self.is_confirmed(id) && is_willing(id);
+        let fit = |&id: &ReplicaId| self.is_present(id) && self.is_confirmed(id) && is_willing(id);
         let mut candidates: Vec<_> = self.roster().voters().filter(fit).collect();
         // Among equals, a different one each time, in case the last choice is retiring too.
         self.timers.random.shuffle(&mut candidates);

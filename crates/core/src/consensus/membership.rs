@@ -10,6 +10,8 @@
 //!
 //! A leader never removes itself, and never sends a replica its own removal. So none has to campaign outside its roster.
 
+use std::time::Duration;
+
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
 use super::{Consensus, Member, RaftBody, RaftMessage, Roster};
@@ -17,6 +19,8 @@ use crate::{Index, Position, ReplicaId};
 
 /// A newcomer that is within this many entries of the leader holds nobody up.
 const NEARLY_LEVEL: u64 = 64;
+/// A follower that acknowledges nothing for this long, beyond its usual syncs, is not relied on in a change.
+const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(500);
 
 /// The rosters that the log holds, from the last that is known to be committed.
 pub(super) struct Rosters {
@@ -149,6 +153,29 @@ impl Consensus {
 
     /// On the leader: whether `id` could vote, or lead, without keeping the others waiting.
     pub(crate) fn is_ready(&self, id: ReplicaId) -> bool {
-        self.is_in_touch(id) && self.is_confirmed(id) && self.matched(id).0 + NEARLY_LEVEL >= self.commit().0
+        self.is_in_touch(id) && self.is_confirmed(id) && self.is_nearly_level(id) && !self.has_hung_disk(id)
+    }
+
+    fn is_nearly_level(&self, id: ReplicaId) -> bool {
+        self.matched(id).0 + NEARLY_LEVEL >= self.commit().0
+    }
+
+    pub(super) fn note_level_followers(&mut self) {
+        for id in Vec::from_iter(self.followers().filter(|&id| self.matched(id) == self.last().index)) {
+            self.peers.entry(id).and_modify(|peer| peer.kept_up_at = self.now);
+        }
+    }
+
+    /// On the leader: whether `id` is storing entries as they come.
+    pub(crate) fn is_keeping_up(&self, id: ReplicaId) -> bool {
+        let due_at = || self.peers[&id].kept_up_at + ACKNOWLEDGE_WITHIN + 2 * self.disk_of(id).sync_time;
+        let is_level = self.matched(id) == self.last().index;
+        self.is_present(id) && (id == self.id || is_level || (self.is_nearly_level(id) && self.now < due_at()))
+    }
+
+    /// On the leader: whether a majority of `roster` has stored the latest entry. A roster binds once it is appended,
+    /// so one whose majority cannot store it stops the group.
+    pub(crate) fn has_level_majority(&self, roster: &Roster) -> bool {
+        roster.has_majority(|id| self.is_present(id) && self.matched(id) == self.last().index)
     }
 }

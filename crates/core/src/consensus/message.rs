@@ -9,7 +9,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::{Generation, Generations, Member};
+use super::{DiskReport, Generation, Generations, Member};
 use crate::{BootId, Epoch, Index, Position, ReplicaId};
 
 /// Who a message is from and for, down to the run of each process.
@@ -52,6 +52,9 @@ pub struct Pulse {
     pub echo: Option<Duration>,
     /// How long the sender's writes to its log take, on average.
     pub write_delay: Duration,
+    pub disk: DiskReport,
+    /// The disks' delay in the quickest majority that the sender can reach.
+    pub majority_disk_delay: Option<Duration>,
     /// The receiver is much slower than the sender's other peers.
     pub finds_you_slow: bool,
 }

@@ -7,12 +7,14 @@
 //! - `generation` does the same for a disk that the replica has left for another;
 //! - `membership` changes the group, by rosters in the log;
 //! - `peers` knows who is alive, and which run of each process it is talking to;
+//! - `disks` knows whose disk is slow or has hung;
 //! - `slow_leader` moves the leadership away from a replica that is alive but slow;
 //! - `log` serves entries from memory, or has them read back from the disk;
 //! - `ready` turns the library's output into [`Action`]s.
 //!
 //! The caller performs each in order. It makes writes durable in order, and reports them by [`Consensus::written`].
 
+mod disks;
 mod durable;
 mod election;
 mod generation;
@@ -35,6 +37,7 @@ use std::{
 use bytes::Bytes;
 use raft::{RaftState, RawNode, StateRole, eraftpb};
 
+pub use disks::DiskReport;
 pub use durable::{Entry, HardState, RecoveredLog, Standing, Write};
 pub use generation::{Generation, Generations};
 pub use message::{Ballot, Header, Pulse, RaftBody, RaftMessage};
@@ -113,8 +116,11 @@ pub(crate) struct Consensus {
     has_forked: bool,
     timers: election::Timers,
     reputation: slow_leader::Reputation,
+    /// The last term that it sought because a slow leader asked it to.
+    relieving_in: Option<Epoch>,
     write_delay: slow_leader::AverageDelay,
     last_write_took: Duration,
+    syncs: disks::Syncs,
     now: Duration,
     cache_bytes: usize,
 
@@ -184,9 +190,11 @@ impl Consensus {
             minimum: None,
             has_forked: false,
             timers: election::Timers::new(settings.failure_timeout, identity.boot),
-            reputation: slow_leader::Reputation::Unproven { since: Duration::ZERO, quick_since: Duration::ZERO },
+            reputation: slow_leader::Reputation::Quick,
+            relieving_in: None,
             write_delay: Default::default(),
             last_write_took: Duration::ZERO,
+            syncs: Default::default(),
             now: Duration::ZERO,
             cache_bytes: settings.log_cache_bytes,
             actions: Vec::new(),
@@ -226,11 +234,16 @@ impl Consensus {
                 }
                 return;
             }
+            RaftBody::AskVote { ballot: Ballot::Pre, last } if message.term > self.term() => {
+                self.give_way_to_campaign(header.from, last)
+            }
+            RaftBody::TakeOver if message.term == self.term() => self.note_request_to_take_over(header.from),
             RaftBody::Append { .. } if self.is_backlogged() => return,
             _ if self.unwritten.back().is_some_and(|write| write.held.len() > HELD_REPLIES) => return,
             _ => {}
         }
         let before = (self.term(), self.node.raft.vote, self.leader());
+        let matched = self.matched(header.from);
         let (settled, offered) = (self.commit(), membership::rosters_in(&message));
         match self.node.step(message.into_library(header.from, self.id)) {
             Ok(()) => self.track_rosters(settled, offered),
@@ -239,6 +252,9 @@ impl Consensus {
         }
         if before != (self.term(), self.node.raft.vote, self.leader()) {
             self.note_election_progress();
+        }
+        if self.matched(header.from) > matched {
+            self.peers.entry(header.from).and_modify(|peer| peer.kept_up_at = self.now);
         }
         // This version of the library can be talked, by a late rejection, into probing what is known to match.
         if let Some(progress) = self.node.raft.mut_prs().get_mut(header.from.0) {

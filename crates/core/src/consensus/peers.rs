@@ -10,6 +10,9 @@ use crate::{
 };
 
 const FORGET_STRANGER_AFTER: Duration = Duration::from_secs(5);
+/// Only one large payload makes a message this long. Any leader would have to send it whole, so the heartbeats that it
+/// delays are not held against this one.
+const OVERSIZED_BYTES: usize = 512 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct Peer {
@@ -19,6 +22,8 @@ pub(super) struct Peer {
     pub(super) generation: Generation,
     pub(super) revision: u64,
     heard_at: Option<Duration>,
+    /// When part of a long message last arrived. Its heartbeats wait behind that.
+    bytes_heard_at: Option<Duration>,
     /// Its connection has closed since then, so its silence is no queue.
     has_hung_up: bool,
     /// When, by its own clock, it wrote the newest message that has arrived.
@@ -34,6 +39,8 @@ pub(super) struct Peer {
     /// The shortest of those, which is its distance.
     pub(super) least_round_trip: Option<Duration>,
     pub(super) delay: AverageDelay,
+    /// On the leader, when it last acknowledged more, or had nothing to acknowledge.
+    pub(super) kept_up_at: Duration,
     /// The commit index that it was last sent.
     pub(super) told_commit: Index,
 }
@@ -67,6 +74,15 @@ impl Consensus {
             (peer.newest, peer.has_hung_up) = (Some(header.written_at), false);
         }
         header.to_boot == Some(self.boot) && !self.has_forked
+    }
+
+    pub(crate) fn hear_bytes(&mut self, id: ReplicaId, message_bytes: usize) {
+        if let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.has_hung_up) {
+            peer.bytes_heard_at = Some(self.now);
+            if message_bytes > OVERSIZED_BYTES {
+                (peer.pulse_heard_at, peer.round_trip) = (self.now, peer.least_round_trip.unwrap_or_default());
+            }
+        }
     }
 
     /// A restarted peer may have lost anything, so all that was known of its log, or said on that basis, is dropped.
@@ -158,6 +174,8 @@ impl Consensus {
             hears_you: self.hears(to),
             echo: self.peers.get(&to).and_then(|peer| Some(peer.newest? + (self.now - peer.heard_at?))),
             write_delay: self.write_delay.0,
+            disk: self.disk_of(self.id),
+            majority_disk_delay: self.majority_disk_delay(),
             finds_you_slow: self.finds_slow(to),
         }
     }
@@ -174,11 +192,19 @@ impl Consensus {
     }
 
     fn has_heard_within(&self, id: ReplicaId, span: Duration) -> bool {
-        self.peers.get(&id).and_then(|peer| peer.heard_at).is_some_and(|at| self.now < at + span)
+        self.peers
+            .get(&id)
+            .and_then(|peer| peer.heard_at.max(peer.bytes_heard_at))
+            .is_some_and(|at| self.now < at + span)
     }
 
     pub(super) fn has_failed(&self, id: ReplicaId) -> bool {
         id != self.id && !self.has_heard_within(id, self.failure_timeout_of(id))
+    }
+
+    /// It is known sooner than that the peer is out of touch.
+    pub(super) fn is_lost(&self, id: ReplicaId) -> bool {
+        self.has_failed(id) || self.peers.get(&id).is_some_and(|peer| peer.has_hung_up)
     }
 
     pub(super) fn hears(&self, id: ReplicaId) -> bool {
@@ -208,7 +234,7 @@ impl Consensus {
         if id == self.id {
             self.counts()
         } else {
-            self.is_in_touch(id) && self.peers[&id].counts && self.is_current(id)
+            self.is_in_touch(id) && self.peers[&id].counts && self.is_current(id) && !self.has_hung_disk(id)
         }
     }
 

@@ -22,6 +22,9 @@ pub(super) struct Unwritten {
 impl Consensus {
     /// Every write up to `number` is durable and witnessed.
     pub(crate) fn written(&mut self, number: WriteNumber) {
+        if let Some(first) = self.unwritten.front().filter(|write| write.number <= number) {
+            self.syncs.note(first.since, self.now);
+        }
         while let Some(write) = self.unwritten.pop_front_if(|write| write.number <= number) {
             self.node.on_persist_ready(write.ready);
             self.last_write_took = self.now - write.since;

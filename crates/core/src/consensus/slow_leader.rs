@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::Consensus;
 use crate::{
     ReplicaId,
-    tuning::{HEARTBEAT_EVERY, SLOW_LEADER_FOR, SLOW_LEADER_RETRY, SLOW_MARGIN},
+    tuning::{HEARTBEAT_EVERY, SLOW_LEADER_FOR, SLOW_LEADER_RETRY, SLOW_MARGIN, STARVED_LEADER_FOR},
 };
 
 /// An exponentially weighted moving average of one sample for each heartbeat, over about a third of a second.
@@ -26,7 +26,7 @@ impl AverageDelay {
 /// What a leader has heard of its own speed, in its current term.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Reputation {
-    /// It has not yet been found quick for long. If it is slow, leading may itself be the cause, and then a successor
+    /// It has relieved a slow leader, and has not yet been found quick for long. If it is slow too, leading may itself be the cause, and then a successor
     /// would be no better.
     Unproven {
         since: Duration,
@@ -35,6 +35,8 @@ pub(super) enum Reputation {
     Quick,
     Slow {
         since: Duration,
+        /// How long the process has not run since then.
+        paused: Duration,
     },
 }
 
@@ -89,27 +91,43 @@ impl Consensus {
         2 * self.other_voters_in_touch().filter(complains).count() > self.other_voters_in_touch().count()
     }
 
+    pub(super) fn note_request_to_take_over(&mut self, leader: ReplicaId) {
+        if self.is_slow(leader) {
+            self.relieving_in = Some(self.term().next());
+            self.reputation = Reputation::Unproven { since: self.now, quick_since: self.now };
+        }
+    }
+
+    /// The process has not run for this long, which its timers leave out. Its followers have waited all the same.
+    pub(crate) fn note_pause(&mut self, pause: Duration) {
+        if let Reputation::Slow { paused, .. } = &mut self.reputation {
+            *paused += pause;
+        }
+    }
+
     fn review_reputation(&mut self) {
         if !self.is_leader() {
-            self.reputation = Reputation::Unproven { since: self.now, quick_since: self.now };
+            let unproven = Reputation::Unproven { since: self.now, quick_since: self.now };
+            self.reputation = if self.relieving_in == Some(self.term()) { unproven } else { Reputation::Quick };
             return;
         }
         self.reputation = match (self.reputation, self.is_found_slow()) {
             (Reputation::Unproven { since, .. }, true) if self.now > since + SLOW_LEADER_RETRY => {
-                Reputation::Slow { since }
+                Reputation::Slow { since, paused: Duration::ZERO }
             }
             (Reputation::Unproven { since, .. }, true) => Reputation::Unproven { since, quick_since: self.now },
             (unproven @ Reputation::Unproven { quick_since, .. }, false) => {
                 if self.now > quick_since + 2 * SLOW_LEADER_FOR { Reputation::Quick } else { unproven }
             }
-            (Reputation::Quick, true) => Reputation::Slow { since: self.now },
+            (Reputation::Quick, true) => Reputation::Slow { since: self.now, paused: Duration::ZERO },
             (slow @ Reputation::Slow { .. }, true) => slow,
             (Reputation::Quick | Reputation::Slow { .. }, false) => Reputation::Quick,
         };
     }
 
     pub(super) fn is_too_slow_to_lead(&self) -> bool {
-        matches!(self.reputation, Reputation::Slow { since } if self.now > since + SLOW_LEADER_FOR)
+        let Reputation::Slow { since, paused } = self.reputation else { return false };
+        self.now > since + SLOW_LEADER_FOR || self.now + paused > since + STARVED_LEADER_FOR
     }
 
     /// How much longer than its distance even the quickest peer takes to answer, which is this machine's own doing.

@@ -117,7 +117,9 @@ impl Replica {
         self.health.cut_off_since = self.consensus.is_cut_off_from_leader().then_some(since);
         // In an ordinary failover the others give up on the leader a moment after we do, and apply nothing meanwhile.
         let moment = ELECTION_TIMEOUT;
-        self.health.cut_off_since.is_some() && self.uptime >= since + moment && self.trails_by(moment)
+        // One that the leader cannot hear still gets its entries for a while, and so does not trail.
+        let is_unheard = self.uptime >= since + HOLD;
+        self.health.cut_off_since.is_some() && self.uptime >= since + moment && (self.trails_by(moment) || is_unheard)
     }
 
     fn trouble(&mut self) -> Option<Trouble> {
@@ -133,14 +135,15 @@ impl Replica {
         if is_left_behind {
             return Some(Trouble::CutOffFromLeader);
         }
+        let hold = HOLD + self.consensus.majority_sync_time();
         // After a pause it still seems fresh, because its own timers stood still.
-        if self.trails_by(CATCHING_UP_LAG + HOLD) {
+        if self.trails_by(CATCHING_UP_LAG + hold) {
             return Some(Trouble::Behind);
         }
-        if self.health.fresh_at.is_none_or(|at| self.uptime >= at + HOLD) {
+        if self.health.fresh_at.is_none_or(|at| self.uptime >= at + hold) {
             return Some(if self.is_behind() { Trouble::Behind } else { Trouble::NoLeader });
         }
-        if self.handler.look_up_delay() > HOLD {
+        if self.handler.look_up_delay() > hold {
             return Some(Trouble::SlowDisk);
         }
         self.handler.is_overloaded().then_some(Trouble::Overloaded)

@@ -119,7 +119,9 @@ impl Replica {
     }
 
     pub fn advance(&mut self, now: Now) {
-        self.uptime += now.monotonic.saturating_sub(self.now.monotonic).min(LONGEST_STEP);
+        let step = now.monotonic.saturating_sub(self.now.monotonic);
+        self.uptime += step.min(LONGEST_STEP);
+        self.consensus.note_pause(step.saturating_sub(LONGEST_STEP));
         self.now = now;
         self.consensus.set_time(self.uptime);
         self.handler.set_time(self.uptime);
@@ -128,6 +130,7 @@ impl Replica {
     pub fn handle(&mut self, input: Input) {
         match input {
             Input::Peer(envelope) => self.take_envelope(envelope),
+            Input::PeerSending { peer, message_bytes } => self.consensus.hear_bytes(peer, message_bytes),
             Input::PeerLost(peer) => {
                 self.story.hung_up = Some(peer);
                 self.consensus.lose(peer);

@@ -8,7 +8,7 @@ use std::{
     io::{self, Read},
     net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs},
     ops::RangeInclusive,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use gavel_core::{Lineage, ReplicaId};
@@ -25,6 +25,9 @@ use crate::{
 /// The versions of the replicas' protocol that this build speaks.
 const VERSIONS: RangeInclusive<u32> = 9..=9;
 const FRAME_BYTES: usize = 32 << 20;
+/// A frame is read in parts, so that a long one on a thin link is not taken for silence.
+const PART_BYTES: usize = 4 << 10;
+const PROGRESS_EVERY: Duration = Duration::from_millis(5);
 /// A full network can take most of this over a round trip, and that is no time to be without a link.
 const CONNECT_WITHIN: Duration = Duration::from_millis(900);
 /// TCP's own retries back off for minutes. A fresh connection notices a healed network much sooner.
@@ -126,17 +129,31 @@ impl Link {
     }
 
     pub(super) fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        self.receive_if_known()?.ok_or_else(garbled)
+        self.receive_if_known(drop)?.ok_or_else(garbled)
     }
 
     /// Returns `None` for a frame that is intact, but holds something that this release does not know.
-    pub(super) fn receive_if_known<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+    ///
+    /// While a frame is slow to arrive, `on_progress` is given its length now and then, if more of it has.
+    pub(super) fn receive_if_known<T: DeserializeOwned>(
+        &mut self,
+        mut on_progress: impl FnMut(usize),
+    ) -> io::Result<Option<T>> {
         let mut header = [0; frame::HEADER_BYTES];
         self.pipe.read_exact(&mut header)?;
         let length = frame::length(&header).filter(|&length| length <= FRAME_BYTES).ok_or_else(garbled)?;
         self.incoming.clear();
         self.incoming.extend(header);
-        self.pipe.by_ref().take((length - header.len()) as u64).read_to_end(&mut self.incoming)?;
+        let mut reported_at = Instant::now();
+        while self.incoming.len() < length {
+            let part = (length - self.incoming.len()).min(PART_BYTES);
+            if self.pipe.by_ref().take(part as u64).read_to_end(&mut self.incoming)? < part {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            } else if self.incoming.len() < length && reported_at.elapsed() >= PROGRESS_EVERY {
+                reported_at = Instant::now();
+                on_progress(length);
+            }
+        }
         decode(&self.incoming)
     }
 }

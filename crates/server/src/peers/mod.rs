@@ -166,7 +166,9 @@ impl Shared {
             let _ = earlier.shutdown(Shutdown::Both);
         }
         let error = loop {
-            match link.receive_if_known::<Envelope>() {
+            match link.receive_if_known::<Envelope>(|message_bytes| {
+                self.core.send(Input::PeerSending { peer, message_bytes })
+            }) {
                 Ok(None) => {}
                 Ok(Some(envelope)) if envelope.header.from == peer => self.core.send(Input::Peer(envelope)),
                 Ok(Some(_)) => break io::Error::other("a message is not from the replica that connected"),

@@ -1,7 +1,7 @@
 //! Leaders that stall, go deaf or are cut off.
 
 use gavel_proto::{Code, JobState, TransactionState, reply::Body};
-use gavel_sim::{Fault::*, Order, World, ms};
+use gavel_sim::{Fault::*, Loss, Order, Slowness, World, ms};
 
 use crate::{SHARD, Script, WORKER, code, progress, story};
 
@@ -161,5 +161,38 @@ fn a_majority_that_has_been_slow_is_still_missed_within_two_seconds() {
         teach_patience(world, &[c, d, e]);
         world.inject(Partition(vec![a, b]));
         world.expect_no_service(&[a, b]);
+    });
+}
+
+#[test]
+fn a_follower_that_the_leader_cannot_hear_stops_serving_although_it_gets_the_entries() {
+    story(|world, [a, b, ..]| {
+        world.inject(Cut(b, a));
+        assert!(world.run_until(ms(2000), |world| !world.is_serving(b)), "it must send its callers elsewhere");
+    });
+}
+
+#[test]
+fn a_leader_that_is_slow_from_its_election_hands_over_within_seconds() {
+    story(|world, [a, ..]| {
+        world.inject(Crash(a, Loss::Nothing));
+        assert!(world.run_until(ms(1000), |world| world.leader().is_some()));
+        let heir = world.leader().unwrap();
+        world.inject(SlowDown(heir, Slowness::Link(ms(20))));
+        assert!(world.run_until(ms(5000), |world| world.leader() != Some(heir)), "it must hand over");
+    });
+}
+
+#[test]
+fn a_leader_that_hardly_runs_hands_over_within_seconds() {
+    story(|world, [a, ..]| {
+        world.run(ms(3000));
+        let (began, mut pause) = (world.now(), ms(40));
+        while world.leader() == Some(a) {
+            assert!(world.now() < began + ms(10_000), "it must hand over");
+            world.inject(Pause(a, pause));
+            world.run(pause + ms(5));
+            pause = pause.mul_f64(1.4).min(ms(900));
+        }
     });
 }

@@ -8,6 +8,7 @@ mod membership;
 mod overload;
 mod participants;
 mod relaying;
+mod sick_disks;
 mod slowness;
 mod truncation;
 mod with_random_faults;

@@ -217,3 +217,16 @@ fn a_newcomer_that_never_came_does_not_hold_up_the_start_after_a_blackout() {
         assert!(world.run_until(ms(2000), |world| world.voters().contains(&5)), "it must join when it does come");
     });
 }
+
+#[test]
+#[should_panic(expected = "service must resume within 5 s")]
+fn known_issue_a_newcomer_that_died_while_joining_holds_up_the_start_after_a_blackout() {
+    story(3, |world, founders| {
+        world.all([Start(5), Order(founders[0], Add(5))]);
+        assert!(world.run_until(ms(1000), |world| world.replica(founders[0]).unwrap().roster().members.len() == 4));
+        world.inject(Crash(5, Loss::Nothing));
+        world.run(ms(1000));
+        world.all(founders.iter().flat_map(|&machine| [Crash(machine, Loss::Power), Start(machine)]));
+        world.await_service(founders[0]);
+    });
+}

@@ -206,3 +206,30 @@ fn two_retiring_replicas_do_not_pass_the_leadership_back_and_forth_for_ever() {
     cluster[E].retire();
     cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader < D));
 }
+
+/// Its heartbeats arrive, and every disk is well.
+#[test]
+fn a_leader_whose_entries_do_not_arrive_steps_down_and_is_more_patient_if_it_is_elected_again() {
+    let mut cluster = Cluster::new(3);
+    cluster.drop_if(|packet| packet.header.from == A && matches!(packet.raft(), Some(RaftBody::Append { .. })));
+    cluster.candidates = Some(vec![A]);
+    cluster[A].propose("x".into());
+    for patience in [2500, 5000] {
+        cluster.run(patience - 10);
+        assert!(cluster[A].is_leader());
+        cluster.run(30);
+        assert!(!cluster[A].is_leader());
+        cluster.elect(A);
+    }
+}
+
+#[test]
+fn a_leader_whose_long_message_is_still_arriving_is_not_replaced() {
+    let mut cluster = Cluster::new(3);
+    cluster.delay_if(|packet| packet.header.from == A);
+    for _ in 0..100 {
+        cluster.run(20);
+        [B, C].into_iter().for_each(|id| cluster[id].hear_bytes(A, 1 << 20));
+    }
+    assert!([A, B, C].map(|id| cluster[id].leader()) == [Some(A); 3] && !cluster[A].is_found_slow());
+}

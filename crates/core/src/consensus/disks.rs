@@ -1,0 +1,100 @@
+//! How each replica's disk is doing. Heartbeats need no disk, so they alone do not show that a replica can take part.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Consensus;
+use crate::{
+    ReplicaId,
+    tuning::{DISK_HUNG, HEARTBEAT_EVERY},
+};
+
+/// What a replica says of its log's disk in each pulse.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// The age of its oldest unfinished write.
+    pub oldest_write: Option<Duration>,
+    /// How long it has had writes to do, and has finished none.
+    pub stuck_for: Duration,
+    /// How long its syncs have lately taken. One stall does not show here.
+    pub sync_time: Duration,
+}
+
+impl DiskReport {
+    /// At least how long its next answer will take.
+    fn delay(self) -> Duration {
+        self.sync_time.max(self.stuck_for)
+    }
+
+    fn is_busy(self) -> bool {
+        self.oldest_write > Some(HEARTBEAT_EVERY)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Syncs {
+    latest: [Duration; 4],
+    finished_at: Duration,
+}
+
+impl Syncs {
+    pub(super) fn note(&mut self, asked_at: Duration, now: Duration) {
+        self.latest.rotate_right(1);
+        self.latest[0] = now - asked_at.max(self.finished_at);
+        self.finished_at = now;
+    }
+
+    fn second_longest(&self) -> Duration {
+        let mut sorted = self.latest;
+        sorted.sort_unstable();
+        sorted[sorted.len() - 2]
+    }
+}
+
+impl Consensus {
+    pub(super) fn disk_of(&self, id: ReplicaId) -> DiskReport {
+        if id != self.id {
+            return self.pulse_of(id).map(|pulse| pulse.disk).unwrap_or_default();
+        }
+        let since = self.unwritten.front().map(|write| write.since);
+        DiskReport {
+            oldest_write: since.map(|since| self.now - since),
+            stuck_for: since.map_or(Duration::ZERO, |since| self.now - since.max(self.syncs.finished_at)),
+            sync_time: self.syncs.second_longest().min(DISK_HUNG),
+        }
+    }
+
+    pub(super) fn has_hung_disk(&self, id: ReplicaId) -> bool {
+        self.disk_of(id).stuck_for >= DISK_HUNG
+    }
+
+    /// The worst figure in the best majority that this replica can reach, if there is one.
+    fn of_best_majority<T: Ord>(&self, figure: impl Fn(DiskReport) -> T) -> Option<T> {
+        let usable = self.roster().voters().filter(|&id| self.is_present(id) && !self.is_lost(id));
+        let mut figures: Vec<_> = usable.map(|id| figure(self.disk_of(id))).collect();
+        figures.sort_unstable();
+        figures.into_iter().nth(self.roster().voters().count() / 2)
+    }
+
+    /// How long a commit usually waits for disks.
+    pub(crate) fn majority_sync_time(&self) -> Duration {
+        self.of_best_majority(|disk| disk.sync_time).unwrap_or_default()
+    }
+
+    /// At least how long the next will.
+    pub(super) fn majority_disk_delay(&self) -> Option<Duration> {
+        self.of_best_majority(DiskReport::delay)
+    }
+
+    /// Whether a request for votes, or the votes, are waiting for a disk. Another campaign could only spoil that one.
+    pub(super) fn is_election_waiting_for_disks(&self) -> bool {
+        let is_saving_its_candidacy = |id| {
+            let pulse = self.pulse_of(id).filter(|_| self.is_present(id) && !self.is_lost(id));
+            pulse.is_some_and(|pulse| pulse.term > self.term() && pulse.disk.oldest_write.is_some())
+        };
+        self.disk_of(self.id).is_busy()
+            || self.of_best_majority(DiskReport::is_busy) == Some(true)
+            || self.roster().voters().any(is_saving_its_candidacy)
+    }
+}

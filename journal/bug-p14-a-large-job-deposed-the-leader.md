@@ -1,0 +1,21 @@
+# P14: one job of 1 MB deposed the leader on thin links
+
+## How it showed
+
+Where replicas could send 100 Mbit/s, one such job cost two elections, and at 20 Mbit/s thirteen.
+
+## Cause
+
+Heartbeats wait behind an append on the same connection, and only whole messages were signs of life.
+
+## Fix
+
+Each part of a long message is a sign of life. That alone was not enough: after a few jobs the followers found the leader slow, and it handed over. So the delay behind a message of over 512 KiB, which any leader would have to send, is not held against it.
+
+## Test
+
+`large_job_deposes_the_leader`, in `regressions/`, and `a_leader_whose_long_message_is_still_arriving_is_not_replaced`.
+
+## Cost
+
+A leader on a thin link is not found slow while it sends nothing but such payloads. It still steps down if one takes over 2.5 s to commit, so at under about 15 Mbit/s a job of 1 MB can cost an election. Other writes wait behind the job.
