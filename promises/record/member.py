@@ -1,18 +1,22 @@
-"""One process of the crowd, and its stream: "The stream" in docs/protocol.md. It does not learn addresses."""
+"""One process of the crowd, and its stream: "The stream" in docs/protocol.md.
+
+It does not learn addresses. Its frames are small, so it opens no second stream to prolong its patience.
+"""
 
 import asyncio
-import contextlib
-import itertools
 import math
 import random
 import time
-from collections import Counter
+from collections import defaultdict
 
 from ..wire.exchange import GREETING, Exchange
 
 HEARTBEAT_S, LINGER_S, LAST_ANSWERS_S = 0.8, 30, 1
-PING_S, LONGEST_PING_S, KEEPALIVE_S, GIVE_UP_S = 0.125, 1, 0.25, 2
-LONGEST_ATTEMPT_S, FIRST_BACKOFF_S, LONGEST_BACKOFF_S, IDLE_BACKOFF_S = 2, 0.05, 1, 2
+PING_S, LONGEST_PING_S, KEEPALIVE_S, GIVE_UP_S = 0.125, 1, 0.25, 1.9
+PROVISIONAL_S, LATE_PING_S = 0.75, 2
+FIRST_PATIENCE_S, LONGEST_PATIENCE_S, PATIENCE_LASTS_S = 1.5 * KEEPALIVE_S, 1.75, 10
+ATTEMPT_S, FIRST_BACKOFF_S, LONGEST_BACKOFF_S, PARTICIPANTS_ROUND_S, LONGEST_ROUND_S = 2, 0.05, 0.5, 1.5, 3
+IDLE_BACKOFF_S, TIMED_OUT_BACKOFF_S, LONGEST_IDLE_BACKOFF_S = 2, 8, 32
 
 
 class Member:
@@ -22,10 +26,12 @@ class Member:
         self.endpoint = self.stream = self.search = self.timer = None
         self.serving, self.wanted = asyncio.Event(), asyncio.Event()
         self.held_calls, self.running = 0, False
-        self.hello, self.failures, self.answer_s = {}, Counter(), 0
+        self.hello, self.has_failed = {}, defaultdict(bool)
         self.attempts, self.opened_at, self.listed = 0, 0, []
         self.ping_s, self.round_trip_s = PING_S, 0
-        self.slack_s = self.timeouts = 0
+        self.slack_s = self.timeouts = self.round_began_at = 0
+        self.patience_s = self.patient_until = 0
+        self.stays_until = None
         self.waiting_since = self.unavailable_since = self.unserved_since = None
         self.pinged_at, self.silent_at = None, math.inf
         self.due = self.heartbeat_at = math.inf
@@ -47,8 +53,8 @@ class Member:
         """Holds a call until there has been a Welcome."""
         self.held_calls += 1
         try:
+            self.wanted.set()
             if not self.serving.is_set():
-                self.wanted.set()
                 self._step()
             while not self.serving.is_set():
                 await self.serving.wait()
@@ -62,7 +68,25 @@ class Member:
 
     @property
     def _give_up_at(self):
-        return (self.pinged_at or math.inf) + GIVE_UP_S - self.stream.ping_after_s
+        if self.pinged_at is None:
+            return math.inf
+        since = self.pinged_at if self.stream.unavailable and not self.stream.has_calls else self.waiting_since
+        return max(since + GIVE_UP_S, self.pinged_at + self._patience_s)
+
+    @property
+    def _close_at(self):
+        """A participant may only have been too busy to read."""
+        if self.worker and not self.stream.has_calls and self.pinged_at is not None:
+            return self.pinged_at + LINGER_S
+        return self._give_up_at
+
+    @property
+    def _is_silent(self):
+        return time.time() >= min(self.silent_at, self._give_up_at)
+
+    @property
+    def _patience_s(self):
+        return self.patience_s if time.time() < self.patient_until else 0
 
     def _on_timer(self):
         now = time.time()
@@ -84,12 +108,15 @@ class Member:
         is_idle = self.stream.last_frame_was_empty and not self.worker
         self.ping_s = min(2 * self.ping_s, LONGEST_PING_S) if is_idle else PING_S
         if self.pinged_at is not None:
-            self.round_trip_s += (time.time() - self.pinged_at - self.round_trip_s) / 8
+            took_s = time.time() - self.pinged_at
+            self.round_trip_s += (took_s - self.round_trip_s) / 8
+            if took_s > self._patience_s / 8 > 0:
+                self.patient_until = time.time() + PATIENCE_LASTS_S
             self._end_ping()
 
     def _end_ping(self, cut_short=False):
         """A ping that the stream itself cut short says nothing, unless it was late already."""
-        late = time.time() >= self._give_up_at
+        late = time.time() >= self.pinged_at + LATE_PING_S - self.stream.ping_after_s
         if self.unavailable_since and (late or not cut_short):
             self.crowd.count(self.endpoint, "late_pings_in_waits" if late else "prompt_pings_in_waits")
         self.pinged_at, self.silent_at = None, math.inf
@@ -104,7 +131,12 @@ class Member:
         if "welcome" in reply:
             self.hello.setdefault("cluster", reply["welcome"]["cluster"])
             self._end_wait("welcomed")
+            self.stays_until = None
         elif "unavailable" in reply:
+            if not reply["unavailable"]["is_provisional"]:
+                self.stays_until = 0
+            elif self.stays_until is None:
+                self.stays_until = time.time() + PROVISIONAL_S
             self.unavailable_since = self.unavailable_since or time.time()
             self.site.note("unavailable", endpoint=self.endpoint, problem=reply["unavailable"].get("problem"))
         if listing := reply.get("welcome") or reply.get("addresses"):
@@ -121,12 +153,13 @@ class Member:
         if not self.running:
             return
         now = time.time()
-        if self.stream and (self.stream.ended or now >= self._give_up_at):
+        if self.stream and (self.stream.ended or now >= self._close_at):
             self._leave("broken" if self.stream.ended else "silent")
         self._set_serving(now)
         due = self._keep_alive(now) if self.stream else math.inf
-        must_stay = self.stream and self.stream.unavailable and self.stream.unavailable["is_provisional"]
-        must_look = not (self.serving.is_set() or must_stay) or self.stream.go_away_at or now >= self.silent_at
+        must_stay = self.stream and self.stream.unavailable and now < (self.stays_until or 0)
+        due = min(due, self.stays_until) if must_stay else due
+        must_look = not (self.serving.is_set() or must_stay) or self.stream.go_away_at or self._is_silent
         if must_look and not self.search:
             self.search = asyncio.create_task(self._look())
         elif self.search and not must_look:
@@ -163,78 +196,112 @@ class Member:
                 return min(ping_at, self.heartbeat_at)
             self.stream.ping()
             self.crowd.count(self.endpoint, "pings")
-            self.pinged_at, self.silent_at = now, now + KEEPALIVE_S / 2 + self.slack_s + 2 * self.round_trip_s
+            self.pinged_at = now
+            self.silent_at = now + max(KEEPALIVE_S / 2 + self.slack_s + 2 * self.round_trip_s, self._patience_s)
             if self.stream.unavailable:
                 self.silent_at = math.inf
-        return min(self.silent_at if now < self.silent_at else math.inf, self._give_up_at, self.heartbeat_at)
+        coming = (at for at in (self.silent_at, self._give_up_at) if now < at)
+        return min(self._close_at, self.heartbeat_at, *coming)
 
     def _is_listed(self, endpoint):
         return self.site.listen(endpoint) in self.listed
 
-    def _backoff_limit_s(self):
+    def _spread_s(self):
         stream = self.stream
         if stream and stream.unavailable and not stream.go_away_at:
-            retry_after_s = stream.unavailable.get("problem", {}).get("retry_after_ms", 0) / 1000
-            spread_s = max(retry_after_s, FIRST_BACKOFF_S)
-            return min(spread_s * 2 ** min(self.attempts, 8), 2 * spread_s)
-        if self.attempts < len(self.round):
-            return self.slack_s
-        return self.slack_s + min(FIRST_BACKOFF_S * 2 ** min(self.attempts - len(self.round), 8), LONGEST_BACKOFF_S)
+            return max(stream.unavailable.get("problem", {}).get("retry_after_ms", 0) / 1000, FIRST_BACKOFF_S)
+        return 0
 
-    async def _back_off(self):
-        if self.endpoint and not self.stream and not self._is_waiting:
-            self.wanted.clear()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(random.uniform(0, IDLE_BACKOFF_S)):
-                    await self.wanted.wait()
-        else:
-            await asyncio.sleep(random.uniform(0, self._backoff_limit_s()))
+    def _backoff_s(self):
+        doublings = min(max(self.attempts // len(self.round) - 1, 0), 8)
+        return self._spread_s() or self.slack_s + min(FIRST_BACKOFF_S * 2**doublings, LONGEST_BACKOFF_S)
+
+    def _wait_before_round_s(self):
+        count, longest_s = len(self.round), PARTICIPANTS_ROUND_S if self.worker else LONGEST_ROUND_S
+        if self.attempts >= count:
+            period_s = min(self._backoff_s() * count, longest_s) * random.uniform(0.75, 1)
+            return self.round_began_at + period_s - time.time()
+        limit_s = min(self._spread_s() or self.slack_s, longest_s - KEEPALIVE_S * (count - 1))
+        return 0 if self.worker else random.uniform(0, limit_s)
+
+    def _idle_limit_s(self):
+        if self.timeouts:
+            return min(TIMED_OUT_BACKOFF_S * 2 ** min(self.timeouts - 1, 8), LONGEST_IDLE_BACKOFF_S)
+        if spread_s := self._spread_s():
+            return spread_s * (2 if self.attempts else 1)
+        if self.endpoint and not self.stream:
+            return IDLE_BACKOFF_S
+        return self.slack_s if self.attempts < len(self.round) else 2 * self._backoff_s()
+
+    async def _until_wanted(self, *attempts, timeout=None):
+        """Waits that long, or for that attempt, unless a call comes first."""
+        self.wanted.clear()
+        wanted = asyncio.create_task(self.wanted.wait())
+        try:
+            await asyncio.wait([wanted, *attempts], timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            wanted.cancel()
+
+    def _order(self, try_first):
+        def rank(endpoint):
+            is_first = self.site.listen(endpoint) == try_first
+            return not is_first, endpoint == self.endpoint, self.has_failed[endpoint], not self._is_listed(endpoint)
+
+        return sorted(self.round, key=rank)
 
     async def _look(self):
+        """Goes on until `_step` cancels it, which closes the attempts that are open."""
         if time.time() - self.opened_at >= 1:
             self.attempts = 0
-        self.timeouts = 0
-        order = sorted(self.round, key=lambda e: (e == self.endpoint, self.failures[e] > 0, not self._is_listed(e)))
-        if self.stream:
-            order.sort(key=lambda e: self.site.listen(e) != self.stream.try_first)
-        for endpoint in itertools.cycle(order):
-            if endpoint == self.endpoint and self.stream and self._is_listed(endpoint):
-                continue
-            await self._back_off()
-            self.attempts += 1
-            if found := await self._connect(endpoint):
-                if self._is_better(found):
-                    self.search = None
-                    return self._move(endpoint, found)
-                found.close()
+        self.timeouts, try_first = 0, self.stream and self.stream.try_first
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await asyncio.sleep(self._wait_before_round_s() if self._is_waiting else 0)
+                self.round_began_at = time.time()
+                for endpoint in self._order(try_first):
+                    if not (endpoint == self.endpoint and self.stream and self._is_listed(endpoint)):
+                        await self._take_turn(group, endpoint)
+                # An address that was passed over counts too, or the next round would be a first one again.
+                self.attempts, try_first = max(self.attempts, len(self.round)), None
 
-    async def _connect(self, endpoint):
+    async def _take_turn(self, group, endpoint):
+        if not self._is_waiting:
+            await self._until_wanted(timeout=random.uniform(0, self._idle_limit_s()))
+        self.attempts += 1
+        self.round.remove(endpoint)
+        self.round.append(endpoint)
+        head_start_ends = time.time() + (0.4 * KEEPALIVE_S if self.worker else KEEPALIVE_S + self.slack_s)
+        attempt = group.create_task(self._attempt(endpoint))
+        if not self._is_waiting:
+            await self._until_wanted(attempt)
+        await asyncio.wait([attempt], timeout=max(0, head_start_ends - time.time()))
+
+    async def _attempt(self, endpoint):
         self.crowd.count(endpoint, "dials")
-        shortest = max(KEEPALIVE_S, 3 * self.answer_s + 2 * self.slack_s)
-        timeout = min(shortest * 2 ** min(max(self.failures[endpoint], self.timeouts - 1), 3), LONGEST_ATTEMPT_S)
         began, token = time.time(), self.site.token("worker" if self.worker else "client")
-        address = self.site.address(endpoint)
-        found = await Exchange.open(address, self.crowd.client.tls, token, timeout, **self.hello)
-        if found:
-            self.answer_s = time.time() - began
-        elif time.time() - began >= timeout:
-            self.timeouts += 1
-        self.failures[endpoint] = 0 if found else self.failures[endpoint] + 1
-        return found
+        found = await Exchange.open(self.site.address(endpoint), self.crowd.client.tls, token, ATTEMPT_S, **self.hello)
+        self.has_failed[endpoint] = not found
+        if not found:
+            self.timeouts += time.time() - began >= ATTEMPT_S
+        elif self.running and self.search and self._is_better(found):
+            self._move(endpoint, found)
+        else:
+            found.close()
 
     def _is_better(self, found):
         if not self.stream:
             return True
-        if time.time() >= self.silent_at:
+        if self._is_silent:
             return found.welcome or found.unavailable.get("problem", {}).get("code") != "recovering"
         return found.welcome and found.welcome["gateway"] != self.stream.gateway
 
     def _move(self, endpoint, found):
         if self.stream:
-            self._leave("silent" if time.time() >= self.silent_at else "moved")
+            self._leave("silent" if self._is_silent else "moved")
         self.endpoint, self.stream = endpoint, found
         self.opened_at, self.waiting_since = time.time(), None
-        self.slack_s = found.slack_s
+        # A provisional notice as a greeting puts nothing off.
+        self.slack_s, self.stays_until = found.slack_s, 0
         found.spaces_frames = True
         found.listener, found.on_change = self._hear, self._on_change
         self._note_greeting({"welcome": found.welcome} if found.welcome else {"unavailable": found.unavailable})
@@ -245,6 +312,9 @@ class Member:
 
     def _leave(self, why):
         self.crowd.count(self.endpoint, why)
+        if why == "silent" and self.stream.heard_at < self.opened_at + 1:
+            self.patience_s = min(4 * self._patience_s or FIRST_PATIENCE_S, LONGEST_PATIENCE_S)
+            self.patient_until = time.time() + PATIENCE_LASTS_S
         if self.pinged_at is not None:
             self._end_ping(cut_short=True)
         self._end_wait(why)
