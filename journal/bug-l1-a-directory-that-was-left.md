@@ -26,6 +26,9 @@ one than it knows of, and claims again if it hears of a higher still. Heartbeats
 Nothing here needs the old process to be dead. Claims start from the wall clock only so that one which died unheard cannot later unseat a sound replica; a wrong clock costs an admission at most.
 A lone voter has no others to tell: see [L2](bug-l2-a-disk-from-a-smaller-group.md).
 
+The first version had a hole, which the simulator found. A copy that was trusted, and killed before its first write, was confirmed by its witness and had no generation. When it returned, it claimed the newest.
+Such a disk is now merely unvouched.
+
 **What cannot be fixed.** `trust-disk` makes a disk count *without* a majority of the others, which is its purpose. Let `d` and `e` be away while a copy of `c` is trusted, and commits with `a` and `b`.
 Then start the old `c`, with its witness, beside `d` and `e`. Those three have the same bytes, and get the same messages, as if `c` had only been killed, when they must serve.
 The gap closes as soon as a majority of the others has heard one heartbeat from the copy. Likewise, `--trust-disk` on an old directory that has *lost* its witness is a false statement, and is believed.

@@ -56,9 +56,9 @@ pub fn recover<D: Disk, W: Witness>(
         snapshot.map(|snapshot| (snapshot.term, snapshot.image.position())).unwrap_or_default();
     let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
         Some(mut replay) => {
-            let standing = judge(replay.hard().standing, replay.testimony, replay.last(), trust_disk);
-            let generation =
-                replay.hard().generation.filter(|_| replay.testimony == Testimony::Reached(Standing::Confirmed));
+            let standing = judge(replay.hard(), replay.testimony, replay.last(), trust_disk);
+            let is_witnessed = standing == Standing::Confirmed && replay.testimony == Testimony::Reached(standing);
+            let generation = replay.hard().generation.filter(|_| is_witnessed);
             let (hard, entries) = (HardState { standing, generation, ..replay.hard() }, replay.entries.take());
             replay.trim(&disk, limits)?;
             (replay.resume(disk, witness, limits)?, hard, entries)
@@ -76,10 +76,16 @@ pub fn recover<D: Disk, W: Witness>(
 
 /// A run that was not confirmed may have started on an old or empty disk, and written again a frame from long ago.
 /// Every copy taken since then passes through that mark, so only a confirmed run's mark vouches for a disk.
-fn judge(recorded: Standing, testimony: Testimony, last: Position, trust_disk: bool) -> Standing {
+///
+/// Nor does trust outlast a run that saved no generation. This may be a directory that the replica has since left,
+/// and it would claim the newest.
+fn judge(hard: HardState, testimony: Testimony, last: Position, trust_disk: bool) -> Standing {
+    let recorded = hard.standing;
     match (recorded, testimony) {
         (Standing::Stale, _) | (_, Testimony::Missed) => Standing::Stale,
-        (Standing::Confirmed, Testimony::Reached(Standing::Confirmed)) => Standing::Confirmed,
+        (Standing::Confirmed, Testimony::Reached(Standing::Confirmed)) if hard.generation.is_some() => {
+            Standing::Confirmed
+        }
         // A disk that has never held an entry is merely new, whatever the operator believes of it.
         _ if last.index == Index(0) => Standing::Unvouched,
         (_, Testimony::Reached(Standing::Stale)) => Standing::Stale,

@@ -32,7 +32,7 @@ pub fn write(indexes: RangeInclusive<u64>) -> Write {
         vote: Some(ReplicaId(2)),
         commit: Index(0),
         standing: Standing::Confirmed,
-        generation: None,
+        generation: Some(Default::default()),
     };
     Write { hard, restart_after: None, entries: entries(indexes) }
 }

@@ -264,3 +264,14 @@ fn a_fetched_snapshot_raises_the_term_but_confirms_nothing() {
     let hard = machine.start().hard;
     assert_eq!((hard.term, hard.vote, hard.standing), (EPOCH, None, Stale));
 }
+
+#[test]
+fn trust_is_not_witnessed_until_the_run_has_saved_a_generation() {
+    let mut machine = Machine::used();
+    fs::remove_file(machine.witness()).unwrap();
+    machine.trust_disk = true;
+    let hard = machine.start().hard;
+    assert_eq!((hard.standing, hard.generation), (Confirmed, None));
+    machine.trust_disk = false;
+    assert_eq!(machine.standing(), Unvouched);
+}
