@@ -15,7 +15,7 @@ Either way the command exits with 7, and the last backup is untouched.
 
 ## Test
 
-`backups::a_backup_that_stops_halfway_ends_at_its_timeout_and_leaves_the_last_one`, among the end-to-end tests. The 40 s of silence has no test in CI.
+`backups::a_backup_that_stops_halfway_ends_at_its_timeout_and_leaves_the_last_one`, among the end-to-end tests. The 40 s of silence has no test in CI; by hand, with the replica paused, it exited with 7 after 40 s.
 
 ## Cost
 

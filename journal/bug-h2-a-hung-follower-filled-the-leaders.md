@@ -21,6 +21,7 @@ A disk that is full of keys, or of somebody else's files, still needs a person.
 ## Test
 
 `crates/storage/tests/storage/fuzz/full_disk.rs` has a test for each of the three, the last with the disk running out at 200 different bytes.
+By hand, three replicas whose real file systems were filled to the last byte came back twice, with logs of 33, then 11, then 3 MiB, and lost nothing. The third time there was no log left to give.
 
 ## Cost
 

@@ -26,6 +26,13 @@ A look-up treats a record as gone once the horizon of a saved snapshot has passe
 `crates/storage/src/keys/steady_load.rs` runs ten retention periods at a thousandth of the size, with small and with large records, with a restart in each period, and then looks for every live key.
 `a_sweep_keeps_the_live_keys_of_a_table_and_of_those_within_it` covers the dropping by range.
 
+Two runs were made once, above 1 GiB. The figures are the most that the store took in each retention period, in MiB.
+
+| | | |
+| --- | --- | --- |
+| The store alone, with 132 million small records, 11 million to a period. It is the test that is ignored | 959, 1,038, 1,045, 1,065, 1,074, 1,091, 1,061, 1,059, 1,085, 1,101, 1,073, 1,068 | Every live key was found. One in 500 is kept for good |
+| One real replica, with 12 GiB of results of 240 kB, 1,097 MiB to a period of 40 s. This includes merges in progress | 1,025, 1,599, 1,662, 1,659, 1,620, 1,692, 1,544, 1,653, 1,525, 1,740, 1,605 | No write was refused. The 2,944 newest keys were found, and 1,923 old ones got `key_expired` |
+
 ## Cost
 
 A table that is less than half expired stays, so expired keys can take as much room as the long-lived ones among them. Up to 64 MiB at each level waits for its last key to expire.
