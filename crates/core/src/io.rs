@@ -152,6 +152,10 @@ pub struct PeerReport {
     /// A replica that has applied fewer operations than this would catch up sooner by copying the sender's snapshot.
     pub shortcut_below: u64,
     pub is_serving: bool,
+    /// A gateway that is linked to it is short of packets.
+    pub is_congested: bool,
+    /// How many streams its embedded gateway has, if that could take more.
+    pub embedded_streams: Option<u32>,
 }
 
 /// In each, `oldest` is the number of the oldest parcel that the handler still cares about.

@@ -18,6 +18,8 @@ pub(crate) struct Call {
     pub(crate) is_read: bool,
     pub(crate) bytes: usize,
     arrived_at: Duration,
+    /// When it arrived, or was last known to be with a replica.
+    pub(crate) undelivered_since: Duration,
     /// A copy has reached a replica, and was not definitely refused. This never clears: the copy may yet commit.
     is_in_doubt: bool,
     /// The latest state reported by a replica that could not see the wait through.
@@ -34,6 +36,7 @@ impl Call {
             bytes: bytes.len() + OVERHEAD_BYTES,
             is_read: kind == RequestKind::Read,
             arrived_at: now,
+            undelivered_since: now,
             is_in_doubt: false,
             state_so_far: None,
         }

@@ -38,7 +38,9 @@ impl Congestion {
         self.spacing = self.spacing.min(SPACING_PER_STREAM * streams as u32);
         let Some(standing_delay) = self.least_delay.take() else { return };
         self.spacing = if standing_delay > CONGESTION_TARGET {
-            (2 * self.spacing)
+            // A queue this long is about to lose packets, and each stream that loses one dials.
+            let is_overflowing = standing_delay > FAILOVER_DELAY && self.spacing >= CONGESTION_TARGET;
+            (if is_overflowing { 4 } else { 2 } * self.spacing)
                 .clamp(CONGESTION_TARGET / 2, LONGEST_FRAME_SPACING)
                 .min(SPACING_PER_STREAM * streams as u32)
         } else {
@@ -54,6 +56,11 @@ impl Congestion {
     /// The same for shards, whom every transaction waits for, and for the pings on links. They are few.
     pub(crate) fn urgent_frame_spacing(self) -> Duration {
         self.frame_spacing().min(FAILOVER_DELAY)
+    }
+
+    /// The same for a link. Its frames would otherwise shrink to one call each whenever the queue has gone.
+    pub(crate) fn link_frame_spacing(self) -> Duration {
+        (self.frame_spacing() / 8).min(CONGESTION_TARGET / 2)
     }
 
     /// How much later than usual an answer may be without anything having failed.

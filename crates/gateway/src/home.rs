@@ -2,17 +2,18 @@
 //!
 //! Consensus does not wait for its slowest replica, and neither should anybody else. So the home is a replica that is
 //! about as quick as the quickest, and among those the one with the fewest gateways. A home that fails is left at once;
-//! one that is merely worse is left when that has lasted.
+//! one that is merely worse is left when that has lasted. A replica that is slow only under load looks quick once it has
+//! been left, so it is remembered.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use crate::{
-    LinkId,
+    LinkId, REPLICAS_REMEMBERED,
     link::Link,
-    tuning::{FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER, SLOW_MARGIN},
+    tuning::{AVOID_FOR, FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER, SLOW_MARGIN},
 };
 
 /// Which replicas a gateway would rather have as its home.
@@ -42,7 +43,15 @@ struct Drawbacks {
     is_leaving: bool,
     is_against_policy: bool,
     is_slow: bool,
+    was_slow: bool,
     other_gateways: u32,
+}
+
+/// A replica that was left for being slow or late.
+struct Avoided {
+    replica: String,
+    since: Duration,
+    span: Duration,
 }
 
 pub(crate) struct Home {
@@ -53,6 +62,8 @@ pub(crate) struct Home {
     /// When it last left a home for being late, and how late the next must be until that is long ago.
     backoff: Option<(Duration, Duration)>,
     slow: BTreeSet<LinkId>,
+    /// Newest first.
+    avoided: VecDeque<Avoided>,
     random: fastrand::Rng,
 }
 
@@ -64,6 +75,7 @@ impl Home {
             move_at: None,
             backoff: None,
             slow: BTreeSet::new(),
+            avoided: VecDeque::new(),
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -81,7 +93,12 @@ impl Home {
 
         let cause = match current.zip(best) {
             Some((current, best)) => {
-                self.cause_to_leave(current, best, links[&self.link?].delay(now).saturating_sub(slack), now)?
+                let home = &links[&self.link?];
+                let cause = self.cause_to_leave(current, best, home.delay(now).saturating_sub(slack), now)?;
+                if current.is_failing || current.is_slow {
+                    self.avoid(&home.directory.replica, now);
+                }
+                cause
             }
             None => Cause::Failed,
         };
@@ -103,6 +120,22 @@ impl Home {
         }
         let move_at = *self.move_at.get_or_insert_with(|| now + MOVE_AFTER.mul_f64(1.0 + self.random.f64()));
         (now >= move_at).then_some(if current.is_slow { Cause::Slow } else { Cause::Balance })
+    }
+
+    fn avoid(&mut self, replica: &str, now: Duration) {
+        let place = self.avoided.iter().position(|avoided| avoided.replica == replica);
+        let earlier = place.and_then(|place| self.avoided.remove(place));
+        let span = match earlier {
+            Some(Avoided { since, span, .. }) if now < since + span => span,
+            Some(Avoided { since, span, .. }) if now < since + 2 * span => (2 * span).min(16 * AVOID_FOR),
+            _ => AVOID_FOR,
+        };
+        self.avoided.truncate(REPLICAS_REMEMBERED - 1);
+        self.avoided.push_front(Avoided { replica: replica.into(), since: now, span });
+    }
+
+    fn is_avoided(&self, link: &Link, now: Duration) -> bool {
+        self.avoided.iter().any(|it| it.replica == link.directory.replica && now < it.since + it.span)
     }
 
     /// It doubles with each failover that follows soon after another. A new home has every session to open and every
@@ -137,6 +170,7 @@ impl Home {
                 is_leaving: status.is_leaving,
                 is_against_policy: self.is_against_policy(link),
                 is_slow: self.slow.contains(&id),
+                was_slow: self.link != Some(id) && self.is_avoided(link, now),
                 other_gateways: status.other_gateways,
             }
         };

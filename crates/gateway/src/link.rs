@@ -40,6 +40,8 @@ struct Ping {
 pub(crate) struct Link {
     /// The latest, once there has been one.
     pub(crate) status: Option<LinkStatus>,
+    /// When the last frame that it acknowledges was sent. It is no older than that.
+    pub(crate) status_since: Duration,
     pub(crate) directory: Directory,
     /// Participants' messages and releases, which go ahead of calls and need no room in the window.
     urgent: VecDeque<Outgoing>,
@@ -54,6 +56,7 @@ pub(crate) struct Link {
     unacknowledged: VecDeque<(u64, Duration)>,
     unmet: VecDeque<Ping>,
     pub(crate) next_ping_at: Duration,
+    pub(crate) next_frame_at: Duration,
     /// How long the oldest of the pings that were met last took, and the shortest that any has.
     last_delay: Duration,
     pub(crate) least_delay: Option<Duration>,
@@ -122,7 +125,9 @@ impl Link {
     }
 
     pub(crate) fn take_status(&mut self, status: LinkStatus, newest_index: u64, now: Duration) {
-        while self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping).is_some() {}
+        while let Some((_, sent_at)) = self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping) {
+            self.status_since = sent_at;
+        }
 
         // An index that no replica reports any more may have been false, and must not hold up the later pings for ever.
         let is_applied = |ping: &Ping| ping.needs_index <= status.applied_index || ping.needs_index > newest_index;
@@ -164,7 +169,7 @@ impl Link {
     /// Whether a frame should be sent now, given whether any call is waiting for this link.
     pub(crate) fn wants_frame(&self, has_calls: bool, now: Duration) -> bool {
         let has_news = !self.urgent.is_empty() || (has_calls && self.has_window()) || now >= self.next_ping_at;
-        has_news && self.unacknowledged.len() < FRAMES_IN_FLIGHT
+        has_news && now >= self.next_frame_at && self.unacknowledged.len() < FRAMES_IN_FLIGHT
     }
 
     /// Starts a frame with what is urgent.

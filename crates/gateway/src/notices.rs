@@ -189,12 +189,16 @@ impl Gateway {
     fn reason_to_drain(&mut self) -> Option<&'static str> {
         let home = self.home_status();
         let is_replica_leaving = self.settings.is_embedded && home.is_some_and(|status| status.is_leaving);
-        let is_outlier = home.is_some_and(|status| status.is_outlier);
-        self.outlier_since = is_outlier.then(|| self.outlier_since.unwrap_or(self.now));
+        // What a stalled home said last is from before the stall.
+        let latest = self.links.values().max_by_key(|link| link.status_since);
+        let judge = if self.stall.length().is_some() { latest } else { self.home_link() };
+        let marked = judge.filter(|link| link.status.as_ref().is_some_and(|status| status.is_outlier));
+        let marked_at = marked.map(|link| link.status_since);
+        self.outlier_since = marked_at.map(|at| self.outlier_since.unwrap_or(at));
 
         if self.life != Life::Running || is_replica_leaving {
             Some("it is stopping")
-        } else if self.outlier_since.is_some_and(|since| self.now > since + MOVE_AFTER) {
+        } else if self.outlier_since.zip(marked_at).is_some_and(|(since, latest)| latest > since + MOVE_AFTER) {
             Some("it is much slower than the others")
         } else {
             None
@@ -212,7 +216,9 @@ impl Gateway {
             let destinations = underused.filter(|&address| *address != self.settings.address).cloned().collect();
             let streams = self.streams.greeted.len() as u32;
             tracing::info!(streams, reason, "asking streams to move to other gateways");
-            let spacing = MOVE_SPACING.min(DRAIN_WITHIN / 2 / streams.max(1));
+            // With no other gateway to go to, most streams would only dial this one again and again.
+            let is_alone = self.addresses.len() <= 1;
+            let spacing = if is_alone { SEARCH_SPACING } else { MOVE_SPACING.min(DRAIN_WITHIN / 2 / streams.max(1)) };
             Drain { reason, untold: self.streams.by_urgency().into(), destinations, spacing, next_at: self.now }
         });
         while drain.next_at <= self.now
@@ -233,7 +239,7 @@ mod tests {
     use gavel_proto::{LinkReplies, LinkStatus};
 
     use super::*;
-    use crate::{LinkId, Settings};
+    use crate::{LinkId, Settings, tuning::FAILOVER_DELAY};
 
     /// A gateway with a link to one replica.
     struct Fixture {
@@ -324,6 +330,21 @@ mod tests {
         let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(visitor) else { panic!("it was not greeted") };
         let Some(Body::Unavailable(notice)) = &frame.items[0].body else { panic!("it was welcomed") };
         assert_eq!(notice.problem.as_ref().unwrap().code(), Code::Recovering);
+    }
+
+    #[test]
+    fn a_stream_that_is_told_of_a_silence_between_two_ticks_is_welcomed_when_that_ends() {
+        let mut fixture = Fixture::serving();
+        fixture.gateway.poll_link(fixture.link).unwrap();
+        fixture.wait(FAILOVER_DELAY);
+        fixture.gateway.set_time(fixture.clock + TICK / 2);
+        let visitor = fixture.connect();
+        assert_eq!(fixture.news(visitor), ["unavailable"]);
+
+        let status = Some(LinkStatus { ping: u64::MAX, ..LinkStatus::default() });
+        fixture.gateway.take_frame(fixture.link, LinkReplies { status, ..LinkReplies::default() });
+        fixture.wait(TICK);
+        assert_eq!(fixture.news(visitor), ["welcome"]);
     }
 
     #[test]

@@ -20,6 +20,7 @@ use crate::{
     call::Call,
     link::{Frame, Outgoing},
     retry_later,
+    tuning::RESEND_WITHIN,
 };
 
 /// The most memory that calls may hold, whether they are queued or forwarded.
@@ -175,6 +176,7 @@ impl Gateway {
     }
 
     fn take_answer(&mut self, from: LinkId, mut call: Call, mut answer: reply::Body, is_interrupted: bool) {
+        call.undelivered_since = self.now;
         call.qualify_duplicate(&mut answer);
         let reply::Body::Problem(why) = answer else {
             if is_interrupted {
@@ -200,8 +202,8 @@ impl Gateway {
         }
     }
 
-    /// Gives up waiting for a link's answers, and sends its calls elsewhere.
-    pub(crate) fn recall_calls(&mut self, link: LinkId) {
+    /// Gives up waiting for a link's answers, and sends its calls elsewhere. The replica had those up to `acknowledged`.
+    pub(crate) fn recall_calls(&mut self, link: LinkId, acknowledged: u64) {
         let on_link = self.forwarded.iter().filter(|(_, forwarded)| forwarded.link == link);
         let mut ids: Vec<_> = on_link.map(|(&id, _)| id).collect();
         ids.sort_unstable();
@@ -209,7 +211,14 @@ impl Gateway {
             let mut call = self.take_forwarded(link, id).expect("it was just listed");
             call.doubt();
             self.release(link, id);
-            self.enqueue(call);
+            if id <= acknowledged {
+                call.undelivered_since = self.now;
+            }
+            if self.now > call.undelivered_since + RESEND_WITHIN {
+                self.refuse(call, self.unavailable().unwrap_or_else(crate::unreachable));
+            } else {
+                self.enqueue(call);
+            }
         }
     }
 

@@ -32,6 +32,14 @@ pub const MOVE_AFTER: Duration = Duration::from_millis(750);
 /// Metric: `gavel_gateway_serving`.
 pub const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A call that has reached no replica in this long is not sent again. It may be the very call that stalls each link.
+/// Metric: `gavel_refusals_total`.
+pub const RESEND_WITHIN: Duration = Duration::from_millis(750);
+
+/// How long a gateway stays away from a replica that it left for being slow, unless the others are worse. It doubles
+/// each time that the replica is tried again in vain. Metric: `gavel_gateway_home_changes_total{why="balance"}`.
+pub const AVOID_FOR: Duration = Duration::from_secs(30);
+
 /// How long an embedded gateway refuses calls before it tells its streams to look elsewhere. Replicas notice the loss of
 /// a majority a heartbeat or two apart, and streams would move to those that are later. Metric: `gavel_gateway_streams`.
 pub const EMBEDDED_OUTAGE_NOTICE: Duration = Duration::from_millis(50);
@@ -50,6 +58,9 @@ pub const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The time that each stream is given to make one connection attempt, when all of them may want to move. Streams are
 /// sent away this far apart, and asked to spread their attempts as widely. Metric: `gavel_gateway_streams`.
 pub const MOVE_SPACING: Duration = Duration::from_micros(500);
+
+/// How far apart a congested gateway sends clients to an emptier one. Metric: `gavel_gateway_streams`.
+pub const REBALANCE_SPACING: Duration = Duration::from_millis(20);
 
 /// The time that each stream adds to the interval between pings that a gateway asks of its clients: 13,000 pings a second
 /// at most. An idle stream's pings otherwise cost more than a busy one's calls. Metric: `gavel_gateway_streams`.
@@ -77,6 +88,7 @@ pub const DRAIN_WITHIN: Duration = Duration::from_secs(2);
 
 /// A call may wait in the queue, and then on a link that has gone silent, and must still get its error in 2 s.
 const _: () = assert!(QUEUE_INTERVAL.as_millis() + LINK_TIMEOUT.as_millis() < 2000);
+const _: () = assert!(RESEND_WITHIN.as_millis() + LINK_TIMEOUT.as_millis() < 2000);
 /// Leaving a slow replica takes a few time constants and a wait, and must be over within 5 s.
 const _: () = assert!(4 * DELAY_SMOOTHING.as_millis() + 2 * MOVE_AFTER.as_millis() < 5000);
 const _: () = assert!(PING_EVERY.as_millis() * 4 <= FAILOVER_DELAY.as_millis());

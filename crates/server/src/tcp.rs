@@ -1,8 +1,8 @@
 //! What every socket of a replica needs.
 
-use std::os::fd::AsRawFd;
+use std::{io, os::fd::AsRawFd, time::Duration};
 
-use socket2::SockRef;
+use socket2::{SockRef, Socket, Type};
 
 /// Has the kernel send a burst at once, and slow down only when packets are lost.
 ///
@@ -13,15 +13,59 @@ pub(crate) fn send_bursts_at_once(socket: SockRef) {
     let _ = socket.set_tcp_congestion(b"reno");
 }
 
+/// Has the connections that a listener accepts wait for an answer to carry their acknowledgements.
+///
+/// A new connection would acknowledge each of its first packets at once, which doubles what a dial costs.
+pub(crate) fn acknowledge_with_answers(listener: SockRef) {
+    let _ = listener.set_tcp_quickack(false);
+}
+
 /// Has the kernel send a lost packet again well within the failure timeout, rather than after its usual 200 ms.
-#[allow(unsafe_code)]
 pub(crate) fn resend_early(socket: SockRef) {
     /// Linux has had it since 6.15. Earlier kernels refuse it, which does no harm.
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    let microseconds: libc::c_int = 50_000;
-    let (value, length) = ((&raw const microseconds).cast(), size_of_val(&microseconds) as libc::socklen_t);
-    // SAFETY: the socket is open, and the value is an integer of that length which outlives the call.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
+    let _ = set_option(&socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, 50_000);
     // Nor does it wait twice as long each time, while a full queue goes on dropping them.
     let _ = socket.set_tcp_thin_linear_timeouts(true);
+}
+
+/// For a connection that has just been accepted, this is how long its handshake took.
+#[allow(unsafe_code)]
+pub(crate) fn round_trip(socket: SockRef) -> Option<Duration> {
+    // SAFETY: it is made of integers alone.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the socket is open, and the kernel writes no more than that length. A failure leaves the zeros.
+    unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length)
+    };
+    (info.tcpi_rtt > 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
+}
+
+/// Another listener on the same address, which takes an equal share of the dials and answers none.
+///
+/// It asks for a time to live that no packet has (RFC 5082), which needs no privilege. Handshakes that have begun are
+/// not affected.
+pub(crate) fn deaf_twin(listener: SockRef) -> io::Result<Socket> {
+    let address = listener.local_addr()?;
+    let twin = Socket::new(address.domain(), Type::STREAM, None)?;
+    set_option(&twin, libc::IPPROTO_IP, libc::IP_MINTTL, u8::MAX.into())?;
+    if address.is_ipv6() {
+        set_option(&twin, libc::IPPROTO_IPV6, libc::IPV6_MINHOPCOUNT, u8::MAX.into())?;
+    }
+    // The listener was bound without this, as the next process will be, so that one still finds the port taken.
+    listener.set_reuse_port(true)?;
+    twin.set_reuse_port(true)?;
+    twin.set_reuse_address(true)?;
+    twin.bind(&address)?;
+    twin.listen(0)?;
+    Ok(twin)
+}
+
+#[allow(unsafe_code)]
+fn set_option(socket: &Socket, level: libc::c_int, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the socket is open, and the value is an integer of that length which outlives the call.
+    let outcome = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) };
+    if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

@@ -52,6 +52,7 @@ pub(crate) struct Env {
     scheduled: u64,
     /// The paths between nodes that lose everything, as (from, to).
     pub(crate) cut: BTreeSet<(usize, usize)>,
+    pub(crate) loses_large_frames: Option<usize>,
     /// A replica whose messages keep turning up again long afterwards.
     pub(crate) echoing: Option<usize>,
     /// For each node, until when the connections that were opened to it are held back.
@@ -79,6 +80,7 @@ impl Env {
             agenda: BTreeMap::new(),
             scheduled: 0,
             cut: BTreeSet::new(),
+            loses_large_frames: None,
             echoing: None,
             held_until: vec![Duration::ZERO; profile.nodes()],
             runs: vec![0; profile.nodes()],

@@ -67,6 +67,8 @@ pub enum Fault {
     Partition(Vec<usize>),
     /// Messages from the first to the second are lost.
     Cut(usize, usize),
+    /// Until the next heal, frames that fill a packet are lost on this gateway's links, as behind a wrong MTU.
+    LoseLargeFrames(usize),
     /// Until the next partition, each message that it sends to a replica is repeated ten times a second for 8 s.
     Echo(usize),
     Heal,

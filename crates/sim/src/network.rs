@@ -5,6 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gavel_proto::{LinkReplies, LinkRequests, Replies, Request};
+use prost::Message;
 
 use crate::{
     clock::ms,
@@ -13,6 +14,7 @@ use crate::{
 
 /// How long TCP waits, at least, before it sends a lost packet again.
 const RETRANSMIT_AFTER: Duration = ms(200);
+const PACKET_BYTES: usize = 1400;
 /// How many packets may wait for a node's network interface. Any more are dropped.
 const QUEUED_PACKETS: u32 = 256;
 /// How much a party's socket takes in while the party is not reading.
@@ -42,6 +44,16 @@ pub(crate) enum Payload {
     LinkRequests(LinkRequests),
     LinkReplies(Box<LinkReplies>),
     Close,
+}
+
+impl Payload {
+    fn fills_a_packet(&self) -> bool {
+        match self {
+            Self::LinkRequests(frame) => frame.encoded_len() > PACKET_BYTES,
+            Self::LinkReplies(frame) => frame.encoded_len() > PACKET_BYTES,
+            Self::Requests(_) | Self::Replies(_) | Self::Close => false,
+        }
+    }
 }
 
 pub(crate) struct Packet {
@@ -180,7 +192,8 @@ impl Env {
             Direction::FromCaller => self.cut.contains(&(gateway, node)),
             Direction::ToCaller => self.cut.contains(&(node, gateway)),
         });
-        let delay = if is_cut { None } else { self.pass_interfaces(gateway.into_iter().chain([node])) };
+        let is_too_large = gateway.is_some() && gateway == self.loses_large_frames && packet.payload.fills_a_packet();
+        let delay = if is_cut || is_too_large { None } else { self.pass_interfaces(gateway.into_iter().chain([node])) };
         let Some(delay) = delay else {
             return self.schedule(self.now + RETRANSMIT_AFTER, Event::Retransmit(packet));
         };

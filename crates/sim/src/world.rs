@@ -339,7 +339,8 @@ impl World {
             }
             Fault::Echo(machine) => env.echoing = Some(machine),
             Fault::Cut(from, to) => _ = env.cut.insert((from, to)),
-            Fault::Heal => env.cut.clear(),
+            Fault::LoseLargeFrames(gateway) => env.loses_large_frames = Some(gateway),
+            Fault::Heal => (env.cut, env.loses_large_frames) = Default::default(),
             Fault::Strand(machine, span) => env.held_until[machine] = now + span,
             Fault::SlowDown(node, slowness) => self.slow_down(node, slowness),
             Fault::SpeedUp(node) => self.speed_up(node),

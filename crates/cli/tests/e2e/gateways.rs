@@ -206,6 +206,36 @@ async fn without_a_majority_errors_come_in_time_on_the_open_connection_and_the_s
     until("the same client is served again", async || client.enqueue(job("after")).await.is_ok()).await;
 }
 
+/// A replica that has just started lists only itself.
+#[tokio::test]
+async fn a_gateway_remembers_the_replicas_that_a_lone_one_does_not_list() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let (id, listen) = (cluster.until_serving("replica-1").await.cluster, cluster.site.address(51));
+    let only = cluster.site.address(0);
+    let command = gavel(["gateway", "--name", "g", "--cluster", &id, "--listen", &listen, "--replicas", &only]);
+    let _gateway = Process::start(command, cluster.site.path("gateway.log"));
+    until("it listens", async || TcpStream::connect(&listen).await.is_ok()).await;
+    let http = Http(format!("http://{listen}"));
+    let links = async || http.get("/metrics").await.text.matches("\ngavel_gateway_link_serving{").count();
+    until("it has a link to each", async || links().await == 3).await;
+
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+    }
+    until("it has no link", async || links().await == 0).await;
+    cluster.restart("replica-1");
+    until("it has a link to the first", async || links().await == 1).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.kill("replica-1").await;
+
+    cluster.restart("replica-2");
+    cluster.restart("replica-3");
+    cluster.until_serving("replica-2").await;
+    let since = Instant::now();
+    until("it serves", async || http.get("/readyz").await.status == 200).await;
+    assert!(since.elapsed() < RESUMES_WITHIN, "{:?}", since.elapsed());
+}
+
 #[tokio::test]
 async fn stopping_each_gateway_in_turn_reaches_no_sdk_caller() {
     let mut cluster = Cluster::start("--replicas 1 --gateways 2 --shards 2 --workers 1").await;

@@ -70,6 +70,7 @@ pub struct LinkStatus {
     pub follows: bool,
     pub other_gateways: usize,
     pub is_outlier: bool,
+    pub rebalance_to: Option<Name>,
     /// How long packets queue in this replica's own network, if it hears any other replica.
     pub network_delay: Option<Duration>,
 }

@@ -9,9 +9,9 @@ use std::{
     time::Duration,
 };
 
-use super::{Address, Directory, Frame, GatewayId, GatewayReport, LARGE_ANSWER_BYTES, LinkStatus, Reply};
+use super::{Address, Directory, Frame, GatewayId, GatewayReport, LARGE_ANSWER_BYTES, LinkStatus, Reply, balance};
 use crate::{
-    Index, Output, Refusal, StreamId, Ticket,
+    Index, Name, Output, Refusal, StreamId, Ticket,
     tuning::{FRAME_SPACING, HOLD, LONGEST_FRAME_SPACING, SLOW_MARGIN, WORK_BYTES_PER_PING},
 };
 
@@ -30,6 +30,13 @@ pub struct LinkedGateway {
     pub is_silent: bool,
 }
 
+impl LinkedGateway {
+    /// How many streams it has, if it could take more.
+    pub(crate) fn streams_if_welcoming(&self) -> Option<usize> {
+        (!self.is_silent && !self.is_outlier && !self.report.is_draining).then_some(self.report.streams)
+    }
+}
+
 struct Gateway {
     linked: LinkedGateway,
     /// The id of its latest ping, and when that came.
@@ -37,6 +44,7 @@ struct Gateway {
     heard_at: Duration,
     next_frame_at: Duration,
     has_directory: bool,
+    rebalance_to: Option<Name>,
     /// Why the replica stopped serving since the last frame. The gateway must hear that even if it is over.
     interruption: Option<Refusal>,
 }
@@ -114,8 +122,15 @@ impl Links {
             earlier.heard_at = now.saturating_sub(HOLD);
         }
         let linked = LinkedGateway { id, report: GatewayReport::default(), is_outlier: false, is_silent: false };
-        let gateway =
-            Gateway { linked, ping: 0, heard_at: now, next_frame_at: now, has_directory: false, interruption: None };
+        let gateway = Gateway {
+            linked,
+            ping: 0,
+            heard_at: now,
+            next_frame_at: now,
+            has_directory: false,
+            rebalance_to: None,
+            interruption: None,
+        };
         self.open.entry(stream).or_default().gateway.get_or_insert(gateway);
     }
 
@@ -255,6 +270,29 @@ impl Links {
         }
     }
 
+    /// Streams move between gateways of one kind. `embedded` are the other replicas', each with its streams.
+    pub(super) fn rebalance(&mut self, embedded: &[(&Name, usize)]) {
+        let standalone = self.gateways().filter(|gateway| !gateway.id.is_embedded);
+        let standalone =
+            standalone.filter_map(|gateway| Some((gateway.id.address.clone(), gateway.streams_if_welcoming()?)));
+        let standalone = Vec::from_iter(standalone);
+        for gateway in self.open.values_mut().filter_map(|link| link.gateway.as_mut()) {
+            let LinkedGateway { id, report, .. } = &gateway.linked;
+            // Moving costs a stream more than a crowd does, until the packets run short.
+            gateway.rebalance_to = if !report.is_congested || !report.is_home {
+                None
+            } else if id.is_embedded {
+                balance::rebalance_to(report.streams, embedded)
+            } else {
+                let others = standalone.iter().filter(|(address, _)| *address != id.address);
+                balance::rebalance_to(
+                    report.streams,
+                    &Vec::from_iter(others.map(|(address, streams)| (address, *streams))),
+                )
+            };
+        }
+    }
+
     /// Whether a frame is waiting for its time.
     pub(super) fn holds_frames(&self) -> bool {
         !self.due.is_empty()
@@ -309,6 +347,7 @@ impl Links {
                 follows,
                 other_gateways: busy_gateways - usize::from(gateway.is_busy_here()),
                 is_outlier: gateway.linked.is_outlier,
+                rebalance_to: gateway.rebalance_to.clone(),
                 network_delay: self.network_delay,
             };
             let directory = (!mem::replace(&mut gateway.has_directory, true)).then(|| self.directory.clone());

@@ -4,6 +4,7 @@
 //! ever says comes from committed state. It keeps its calls and participants through an election.
 
 mod api;
+mod balance;
 mod calls;
 mod line;
 mod links;
@@ -212,6 +213,10 @@ impl Handler {
             let revoked = state.revoked().iter().cloned().collect();
             self.links.set_directory(Directory { replicas, gateways, underused, revoked });
         }
+    }
+
+    pub(crate) fn rebalance(&mut self, embedded: &[(&Name, usize)]) {
+        self.links.rebalance(embedded);
     }
 
     pub(crate) fn set_network_delay(&mut self, delay: Option<Duration>) {

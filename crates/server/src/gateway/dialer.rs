@@ -21,6 +21,10 @@ use crate::tcp;
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 /// The same for one that has refused the link, or that another link reaches under another address.
 const AFTER_REFUSAL: Duration = Duration::from_secs(2);
+/// The same for one that the latest list leaves out, and that may have been removed.
+const WHEN_UNLISTED: Duration = Duration::from_secs(1);
+/// Room for the largest group and all of its replacements.
+const ADDRESSES_REMEMBERED: usize = 32;
 /// The longest that a live replica may take over a proxied request.
 const PROXIED_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -34,12 +38,23 @@ pub(crate) struct Dialer {
 
 #[derive(Default)]
 struct Addresses {
-    /// What a replica listed last.
+    /// What a replica listed last. It lists only those that it has heard from since it started.
     listed: Vec<String>,
+    /// What any replica has listed, newest first.
+    remembered: Vec<String>,
     /// Those that have a task.
     dialed: BTreeSet<String>,
     /// The link that is up to each replica, by the replica's name.
     linked: BTreeMap<String, Linked>,
+}
+
+impl Addresses {
+    fn take_list(&mut self, list: &[String]) {
+        self.listed = list.to_vec();
+        self.remembered.retain(|address| !list.contains(address));
+        self.remembered.splice(..0, list.iter().cloned());
+        self.remembered.truncate(ADDRESSES_REMEMBERED);
+    }
 }
 
 /// A replica that a link reaches.
@@ -105,7 +120,13 @@ impl Dialer {
             if last_complaint.replace(problem.code()) != Some(problem.code()) && problem.code() != Code::Conflict {
                 tracing::warn!(address, why = problem.detail, "no link to a replica");
             }
-            let pause = if is_refusal || problem.code() == Code::Conflict { AFTER_REFUSAL } else { RECONNECT_AFTER };
+            let pause = if is_refusal || problem.code() == Code::Conflict {
+                AFTER_REFUSAL
+            } else if self.options.endpoints.contains(&address) || self.addresses().listed.contains(&address) {
+                RECONNECT_AFTER
+            } else {
+                WHEN_UNLISTED
+            };
             sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
         }
     }
@@ -114,7 +135,7 @@ impl Dialer {
     fn forget(&self, link: LinkId, address: &String) -> bool {
         let mut addresses = self.addresses();
         addresses.linked.retain(|_, linked| linked.link != link);
-        let is_wanted = self.options.endpoints.contains(address) || addresses.listed.contains(address);
+        let is_wanted = self.options.endpoints.contains(address) || addresses.remembered.contains(address);
         !is_wanted && addresses.dialed.remove(address)
     }
 
@@ -146,7 +167,7 @@ impl Dialer {
             if first.link != link {
                 return Err(Problem::new(Code::Conflict, "another address leads to the same replica"));
             }
-            addresses.listed.clone_from(&directory.replicas);
+            addresses.take_list(&directory.replicas);
         }
         self.dial_new(&directory.replicas);
         self.revoked.send_if_modified(|revoked| {

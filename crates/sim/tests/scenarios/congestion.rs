@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use gavel_core::Kind;
 use gavel_gateway::HomePolicy;
-use gavel_proto::Code;
+use gavel_proto::{Code, JobState, TransactionState};
 use gavel_sim::{Fault::*, Loss, Order, Slowness, World, ms};
 
-use crate::{GATEWAY, OTHER_GATEWAY, SHARD, Script, code, gateway_story};
+use crate::{GATEWAY, OTHER_GATEWAY, REPLICAS, SHARD, Script, WORKER, code, gateway_story, progress};
 
 const GATEWAYS: [usize; 3] = [GATEWAY, OTHER_GATEWAY, OTHER_GATEWAY + 1];
 const CLIENTS_PER_GATEWAY: usize = 200;
@@ -71,4 +71,66 @@ fn telling_a_crowd_of_new_addresses_does_not_fill_the_network() {
         assert!(world.count("lists of addresses heard") >= 1500, "every stream must be told");
         assert_eq!(world.count("packets dropped by full queues"), 0, "the news must be spread out");
     });
+}
+
+/// The worker's silence stands for heartbeats that a full network has lost.
+#[test]
+fn a_lease_is_stretched_while_a_gateway_is_congested_and_only_then() {
+    for gateways in [0, 3] {
+        let mut world = World::calm_with_gateways(5, gateways, HomePolicy::Follower, 0);
+        let leader = world.leader().expect("the world is calm");
+        let crowded = if gateways == 0 { vec![1, 2, 3, 4] } else { GATEWAYS.to_vec() };
+        let crowded = Vec::from_iter(crowded.iter().map(|&node| if node < 5 { (leader + node) % 5 } else { node }));
+        let clients = crowded.iter().flat_map(|&node| [node; CLIENTS_PER_GATEWAY]);
+        let clients = Vec::from_iter(clients.map(|node| world.add_client(node)));
+        world.set_job_length(WORKER, ms(60_000));
+        world.all(crowded.iter().map(|&node| SlowDown(node, Slowness::Packets(4000))));
+        read_for(&mut world, &clients, "at-first", ms(8000));
+        world.save(leader, "x");
+        read_for(&mut world, &clients, "starting", ms(1000));
+
+        world.inject(PauseParty(WORKER, ms(40_000)));
+        read_for(&mut world, &clients, "meanwhile", ms(7000));
+        assert_eq!(progress(world.job(leader, "x")), (JobState::Running, 1));
+        read_for(&mut world, &clients, "later", ms(10_000));
+        assert_eq!(progress(world.job(leader, "x")), (JobState::Waiting, 1), "four leases are the most");
+        world.set_job_length(WORKER, ms(1));
+    }
+}
+
+/// Each stream that is sent away dials the only gateway that it knows, over and over.
+#[test]
+fn the_only_gateway_restarts_under_a_crowd_without_filling_its_network() {
+    let mut world = World::calm_with_gateways(3, 1, HomePolicy::Follower, 0);
+    let gateway = 3;
+    (0..1500).for_each(|_| _ = world.add_client(gateway));
+    world.run(ms(1000));
+    world.all([SlowDown(gateway, Slowness::Packets(4000)), Stop(gateway)]);
+    world.run(ms(1900));
+    assert_eq!(world.count("packets dropped by full queues"), 0);
+    world.run(ms(5000));
+    assert_eq!(world.commit(gateway, "x"), TransactionState::Committed);
+}
+
+#[test]
+fn congested_gateways_share_their_streams_with_an_empty_one() {
+    for (gateways, nodes) in [(3, &GATEWAYS[..]), (0, &REPLICAS[..])] {
+        let mut world = World::calm_with_gateways(5, gateways, HomePolicy::Follower, 0);
+        let (&empty, crowded) = nodes.split_last().expect("there are several");
+        let clients = crowded.iter().flat_map(|&node| [node; 300]);
+        let clients = Vec::from_iter(clients.map(|node| world.add_client(node)));
+        read_for(&mut world, &clients, "before", ms(2000));
+        assert!(world.gateway_stats(empty).streams <= 3, "with packets to spare, no stream moves");
+
+        // Gradually, so that no stream leaves for a silence.
+        for packets in (4..=16).rev() {
+            world.all(nodes.iter().map(|&node| SlowDown(node, Slowness::Packets(packets * 1000))));
+            read_for(&mut world, &clients, "meanwhile", ms(500));
+        }
+        read_for(&mut world, &clients, "later", ms(6000));
+        let streams_at = |&node| clients.iter().filter(|&&client| world.gateway_of(client) == Some(node)).count();
+        let streams = Vec::from_iter(nodes.iter().map(streams_at));
+        let mean = clients.len() / nodes.len();
+        assert!(streams.iter().all(|&streams| streams.abs_diff(mean) < mean / 4), "{streams:?}");
+    }
 }

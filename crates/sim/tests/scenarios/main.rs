@@ -3,6 +3,7 @@
 mod cancellation;
 mod congestion;
 mod disks;
+mod large_frames;
 mod leadership;
 mod membership;
 mod overload;

@@ -225,3 +225,25 @@ fn distance_does_not_lengthen_a_lease() {
         world.set_job_length(WORKER, ms(1));
     });
 }
+
+/// Left alone, such a replica has little to do and no gateways, and so looks like the best home of all.
+#[test]
+fn gateways_do_not_keep_returning_to_a_follower_that_is_slow_only_as_a_home() {
+    for seed in 0..3 {
+        let mut world = World::calm_with_gateways(5, 8, HomePolicy::Follower, seed);
+        let slow = world.home_of(GATEWAY).expect("it serves");
+        let (mut tenants, mut returns) = (Vec::new(), Vec::new());
+        for _ in 0..2000 {
+            let before = std::mem::take(&mut tenants);
+            tenants.extend((5..13).filter(|&gateway| world.home_of(gateway) == Some(slow)));
+            returns.extend(tenants.iter().copied().filter(|gateway| !before.contains(gateway)));
+            world.inject(if tenants.is_empty() { SpeedUp(slow) } else { SlowDown(slow, Slowness::Link(ms(20))) });
+            world.run(ms(10));
+        }
+        assert!(tenants.is_empty(), "it must have been left");
+        let has_come_twice = |&gateway: &usize| returns.iter().filter(|&&other| other == gateway).count() > 1;
+        assert!(!returns.iter().any(has_come_twice), "no gateway must go back to it: {returns:?}");
+        world.inject(SpeedUp(slow));
+        world.finish();
+    }
+}
