@@ -1,0 +1,1 @@
+# P1: a crowd collapsed gateways that were short of packets
