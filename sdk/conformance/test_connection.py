@@ -184,7 +184,11 @@ def test_a_call_may_finish_on_a_stream_that_was_left(
         return until("it has moved", lambda: None if (now := serving()) is stream else now)
 
     def serving() -> Stream:
-        return proxy.stream_that_read(client.call("get_job", key=gavel.new_key())["key"])
+        """It waits for no answer, since a slow disk could use up the second in which calls may finish."""
+        probe = gavel.new_key()
+        client.send("get_job", key=probe)
+        until("it is sent", lambda: any(get.key == probe for get in proxy.sent("get_job")))
+        return proxy.stream_that_read(probe)
 
     time.sleep(1)  # A stream must last so long to reset the backoff.
     stream = old
