@@ -21,4 +21,4 @@ A vote timeout starts afresh once. An overdue attempt gets until 2 s after the e
 
 ## Cost
 
-A transaction that meets two long outages can time out just after the second. An attempt whose worker takes over 2 s to come back after an outage, and that is overdue, times out although it may have finished.
+The guarantees used to promise a fresh vote timeout after *every* failover. That cannot be had together with an end, so it is now weaker: a transaction that meets two long outages can time out just after the second. An attempt whose worker takes over 2 s to come back after an outage, and that is overdue, times out although it may have finished.

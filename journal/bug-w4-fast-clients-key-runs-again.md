@@ -12,7 +12,7 @@ A restore refused unknown keys from before its own time, by one machine's clock,
 
 A new key whose time is over 10 s ahead of [the cluster's](bug-h8-one-wrong-clock.md) is refused, with `conflict`, since waiting does help. So the lost cluster took no key from later than 10 s after its end.
 
-The restored cluster refuses unknown keys up to 12 s after its first replica started, which allows a second for each cluster's time. It takes no work until then, so that callers get `recovering`.
+`gavel cluster restore` waits until 12 s have passed on its monotonic clock, which allows a second for each cluster's time. The restored cluster refuses unknown keys up to the start of its first replica.
 That moment is worked out from the new cluster's time, less the log time that has passed, and is fixed when the first timed key is accepted. By then every planned replica has joined, so the restoring machine's clock has no say.
 
 **What remains, and why.** A restored group of one has only one clock. Suppose that it is an hour slow, and that the first timed key to arrive is an hour old, and was taken by the lost cluster after the backup.
@@ -21,9 +21,10 @@ Meanwhile every really new key is refused as being ahead, so the fault is plain,
 
 ## Test
 
-`no_key_that_a_fast_client_can_use_runs_again_after_a_restore` and `a_restore_goes_by_the_new_replicas_clocks_and_not_by_the_restoring_machines`, in `crates/core/src/state/tests/clocks.rs`.
+`no_key_that_a_fast_client_can_use_runs_again_after_a_restore` and `a_restore_goes_by_the_new_replicas_clocks_and_not_by_the_restoring_machines`, in `crates/core/src/state/tests/clocks.rs`. `a_key_from_a_fast_clock_does_not_run_again_however_soon_the_restore_comes` runs the real command.
 What remains has a test there that is expected to fail.
 
 ## Cost
 
-A client whose clock is more than 10 s fast cannot use timed keys until they are that close. A restore takes up to 12 s longer, and timed keys that are made meanwhile get `key_expired`.
+A client whose clock is more than 10 s fast cannot use timed keys until they are that close. A restore takes up to 12 s longer, and timed keys that are made before its first replica starts get `key_expired`.
+The wait was first spent in the new cluster, which then saved nothing for 12 s with every replica up. The outside check rightly objected.

@@ -19,7 +19,7 @@ pub struct Settings {
     pub worker_lease: Duration,
     /// How long a key that carries its time is remembered.
     pub key_retention: Duration,
-    /// How far a new key's time may be ahead of the cluster's. A restored cluster waits this out before it takes work.
+    /// How far a new key's time may be ahead of the cluster's. A restore waits this out.
     pub key_lead: Duration,
     /// How many of the latest finished keys stay in memory, at least, to cover the time between a look-up and its entry.
     pub recent_keys: usize,

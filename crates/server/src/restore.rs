@@ -4,6 +4,8 @@ use std::{
     fs::{self, File},
     io::{self, BufReader},
     path::{Path, PathBuf},
+    thread,
+    time::Instant,
 };
 
 use anyhow::{Context, ensure};
@@ -104,6 +106,7 @@ pub fn verify_backup(path: &Path) -> anyhow::Result<Contents> {
 
 impl Restore {
     pub fn run(self) -> anyhow::Result<Contents> {
+        let began = Instant::now();
         let (first, listed) = listed_group(&self.name, &self.peers)?;
         ensure!(listed.members.len() <= 7, "--peers lists {} replicas; list 7 at most", listed.members.len());
         let verified = verify_backup(&self.backup)?;
@@ -125,9 +128,13 @@ impl Restore {
         let Backup { label, snapshot: Snapshot { image, .. }, keys: count } =
             backup::read(open(&self.backup)?, |records| keys.store(records))?;
 
+        // The lost cluster had ended when this began. Until the directory is formatted, no replica can start on it.
+        thread::sleep(image.wait_before_restore().saturating_sub(began.elapsed()));
+
         let others = listed.members.into_iter().filter(|member| member.id != first.id).collect();
         let (rerun_jobs, epoch_above) = (self.rerun_jobs, self.epoch_above.map(Epoch));
-        let plan = RestorePlan { now, first, others, horizon: label.horizon, rerun_jobs, epoch_above };
+        let plan =
+            RestorePlan { now: machine::wall_clock(), first, others, horizon: label.horizon, rerun_jobs, epoch_above };
         let (snapshot, lost) = image.restore_from_backup(plan);
         keys.store(&lost)?;
         if witness.exists() {

@@ -81,7 +81,7 @@ fn draw_settings(random: &mut fastrand::Rng) -> Settings {
         // A worker that is told the longest sends its heartbeats too seldom for the shortest.
         worker_lease: pick(random, &[ms(1000), ms(1000), ms(4000), ms(6000)]),
         key_retention: pick(random, &KEY_RETENTIONS),
-        // Short, so that a restored cluster has time to do some work.
+        // Short, so that a restore leaves time for some work.
         key_lead: ms(500),
         recent_keys: pick(random, &[0, 4, 64, 4096]),
         // With a small budget, work is carried over to later entries all the time.

@@ -20,6 +20,7 @@ const BACKUP_WITHIN: Duration = ms(2000);
 
 struct Backup {
     encoded_snapshot: Vec<u8>,
+    wait_before_restore: Duration,
     /// The finished keys on the replica's disk.
     records: Vec<(KeyId, Record)>,
     /// The keys that the referee knows to have finished by the snapshot's entry.
@@ -39,7 +40,7 @@ impl World {
             let Some(backup) = &latest else { return };
             self.run_up_to_a_moment();
             self.lose_cluster();
-            let outage = ms(50) + self.env.up_to(ms(500));
+            let outage = backup.wait_before_restore + self.env.up_to(ms(500));
             self.run(outage);
             self.restore(backup);
         }
@@ -82,6 +83,7 @@ impl World {
         let mut expected = self.env.referee.log.finished.clone();
         expected.retain(|_, record| record.finished_at <= state.applied());
         Some(Backup {
+            wait_before_restore: state.image().wait_before_restore(),
             encoded_snapshot: snapshot::encode(&Snapshot { term: state.epoch(), image: state.image() }),
             records: self.machines[machine].storage.finished_between(Index(0), state.applied()),
             expected,

@@ -81,7 +81,7 @@ fn congested_gateways_break_none() {
 #[test]
 fn restoring_a_backup_breaks_none() {
     let tally =
-        run_seeds(RESTORING_SEEDS..RESTORING_SEEDS + 900, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+        run_seeds(RESTORING_SEEDS..RESTORING_SEEDS + 1200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
     for what in [
         "acts for lost clusters",
         "bare majorities healed",

@@ -41,7 +41,8 @@ pub enum Command {
     },
     /// Start a new group from a backup, when a majority is gone for good. Whatever came after the backup is lost
     ///
-    /// Stop every replica of the old group first, and never start one again.
+    /// Stop every replica of the old group first, and never start one again. It takes at least 12 s, so that no key
+    /// that the old group took from a client with a fast clock can pass for a new one.
     Restore {
         #[command(flatten)]
         restore: Restore,
@@ -123,8 +124,7 @@ fn describe_restore(contents: &Contents) -> String {
     format!(
         "restored cluster {cluster}, with {keys} finished keys\n{}\n\
          - {transactions_in_doubt} transactions that were open are in doubt, and shards may hold others.\n\
-         Start this replica, then the others on empty directories, then the shards; then run `gavel cluster doubts`.\n\
-         New work is refused until all replicas have joined, and for the first few seconds.",
+         Start this replica, then the others on empty directories, then the shards; then run `gavel cluster doubts`.",
         what_is_lost(contents.time_ms, contents.lost_jobs)
     )
 }

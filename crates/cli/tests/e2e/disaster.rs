@@ -265,3 +265,21 @@ async fn a_followers_backup_survives_being_restored_backed_up_in_doubt_and_resto
         assert!(matches!(counts(&cluster, &key).await, [0, 0] | [1, 1]), "{key} is on one shard only, or twice");
     }
 }
+
+#[tokio::test]
+async fn a_key_from_a_fast_clock_does_not_run_again_however_soon_the_restore_comes() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let backup = cluster.site.arg("backup");
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    let made = (std::time::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(9)).as_millis();
+    let key = format!("{:08x}-{:04x}-7000-8000-000000000000", made >> 16, made & 0xffff);
+    let job = JobSpec::new("default", "x").key(key);
+    cluster.client().enqueue(job.clone()).await.unwrap();
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+    }
+
+    restore(&mut cluster, &backup).await;
+    assert_eq!(cluster.client().enqueue(job).await.unwrap_err().code(), Code::KeyExpired);
+    cluster.client().enqueue(JobSpec::new("default", "x")).await.unwrap();
+}

@@ -28,15 +28,8 @@ impl State {
     }
 
     fn check_restored(&self) -> Result<(), Refusal> {
-        let detail = if self.is_regrowing() {
-            "the cluster has been restored, and waits for its other replicas; start them on empty directories"
-        } else if self.is_waiting_out_lost_keys() {
-            "the cluster has just been restored, and waits until no new key can be mistaken for one that the lost \
-             cluster took; try again in a few seconds"
-        } else {
-            return Ok(());
-        };
-        Err(Refusal::new(Code::Recovering, detail))
+        let detail = "the cluster has been restored, and waits for its other replicas; start them on empty directories";
+        if self.is_regrowing() { Err(Refusal::new(Code::Recovering, detail)) } else { Ok(()) }
     }
 
     /// The last quarter is guaranteed.

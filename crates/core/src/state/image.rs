@@ -15,7 +15,7 @@ use super::{
     workers::Worker,
 };
 use crate::{
-    Name, Position, Token, UnixMillis,
+    ClusterSettings, Name, Position, Token, UnixMillis,
     consensus::{Outline, Roster},
 };
 
@@ -50,6 +50,10 @@ impl Image {
             roster: self.roster(),
             admitted: &self.head.admitted,
         }
+    }
+
+    pub(super) fn settings(&self) -> ClusterSettings {
+        self.head.settings
     }
 
     pub fn horizon(&self) -> UnixMillis {

@@ -7,7 +7,7 @@
 //! The restoring machine cannot tell whether its clock is right. So which keys the lost cluster may have taken is
 //! decided later, by the time on which the new replicas agree.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
@@ -49,8 +49,6 @@ pub struct Restoration {
     newcomers: Vec<ReplicaId>,
     /// The log's time at the restore.
     resumed: LogTime,
-    /// No work is taken before this, by when the time in every key that the lost cluster can have taken has passed.
-    opens: LogTime,
     /// The cluster's time at `resumed`, once a client's clock has agreed with the cluster's.
     resumed_wall: Option<UnixMillis>,
     first_epoch: Epoch,
@@ -66,6 +64,12 @@ impl Restoration {
 }
 
 impl Image {
+    /// How long must pass between the lost cluster's end and the new one's start. By then the time in every key that
+    /// the lost cluster can have taken is past, although the time of each cluster may be off by the tolerance.
+    pub fn wait_before_restore(&self) -> Duration {
+        self.settings().key_lead + 2 * self.settings().clock_tolerance()
+    }
+
     /// Returns the new cluster's first snapshot, and the records to be stored with it.
     pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {
         let mut state = State::restore(self);
@@ -95,15 +99,12 @@ impl Image {
 
         let records = std::mem::take(&mut state.out.finished);
         let verdicts = state.restoration().map(|earlier| earlier.verdicts.clone()).unwrap_or_default();
-        // The time of each cluster, the lost and the new, may be off by the tolerance.
-        let wait = state.settings().key_lead + 2 * state.settings().clock_tolerance();
         let restoration = Restoration {
             backup_time,
             time: plan.now,
             lost_jobs: records.len() as u64,
             newcomers,
             resumed: state.time(),
-            opens: state.time() + wait,
             resumed_wall: None,
             first_epoch: term,
             verdicts,
@@ -128,11 +129,6 @@ impl State {
         self.restoration().is_some_and(|restoration| restoration.newcomers.iter().any(is_awaited))
     }
 
-    /// Whether a key made now could still be one that the lost cluster took from a client whose clock was fast.
-    pub fn is_waiting_out_lost_keys(&self) -> bool {
-        self.restoration().is_some_and(|restoration| self.time() < restoration.opens)
-    }
-
     /// The log's time never runs faster than real time, so this is no earlier than the truth.
     fn resumed_wall(&self, restoration: &Restoration) -> UnixMillis {
         let elapsed = self.time().since(restoration.resumed).as_millis() as u64;
@@ -141,9 +137,7 @@ impl State {
 
     /// The lost cluster may have taken any key from before this.
     pub fn restore_cut_off(&self) -> Option<UnixMillis> {
-        let restoration = self.restoration()?;
-        let wait = restoration.opens.since(restoration.resumed).as_millis() as u64;
-        Some(UnixMillis(self.resumed_wall(restoration).0 + wait))
+        self.restoration().map(|restoration| self.resumed_wall(restoration))
     }
 
     /// Whether the cut-off still moves with the cluster's time.
@@ -153,7 +147,7 @@ impl State {
 
     pub(super) fn fix_restore_cut_off(&mut self) {
         if self.is_restore_cut_off_provisional() {
-            let resumed_wall = self.restoration().map(|restoration| self.resumed_wall(restoration));
+            let resumed_wall = self.restore_cut_off();
             Arc::make_mut(self.head.restoration.as_mut().expect("it has a cut-off")).resumed_wall = resumed_wall;
         }
     }

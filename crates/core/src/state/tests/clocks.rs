@@ -22,11 +22,8 @@ fn no_key_that_a_fast_client_can_use_runs_again_after_a_restore() {
     assert_eq!(refused(submit(&mut log, START.0 + 10_001)), Code::Conflict);
     assert_eq!(submit(&mut log, START.0 + 10_000), Verdict::Accepted);
 
-    log.restore_from(backup, RestorePlan { now: START, ..plan(&log) });
-    log.wait(LEAD);
-    assert!(log.state.is_waiting_out_lost_keys());
-    log.wait(seconds(2));
-    assert!(!log.state.is_waiting_out_lost_keys());
+    log.stall(log.state.image().wait_before_restore());
+    log.restore_from(backup, RestorePlan { now: log.wall, ..plan(&log) });
     assert_eq!(refused(submit(&mut log, START.0 + 10_000)), Code::KeyExpired);
     assert_eq!(submit(&mut log, START.0 + 12_000), Verdict::Accepted);
 }
@@ -42,8 +39,7 @@ fn a_restore_goes_by_the_new_replicas_clocks_and_not_by_the_restoring_machines()
         log.restore_from(backup, RestorePlan { now: UnixMillis(restoring_clock), ..plan(&log) });
         // The first replica leads alone by that clock, until the others outvote it.
         log.wait(seconds(1));
-        log.wall = UnixMillis(START.0 + MONTH + 1000);
-        log.wait(seconds(11));
+        log.wall = UnixMillis(START.0 + MONTH + 13_000);
         assert_eq!(refused(submit(&mut log, START.0 + MONTH)), Code::KeyExpired);
         assert_eq!(submit(&mut log, START.0 + MONTH + 12_000), Verdict::Accepted);
 
