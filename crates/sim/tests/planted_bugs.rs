@@ -163,7 +163,7 @@ const BUGS: &[Bug] = &[
         file: REJOIN,
         sound: "_ if !self.knows_as_much_as(header)",
         broken: "_ if !PLANTED && !self.knows_as_much_as(header)",
-        caught_by: Tests { filter: "consensus::tests::generation", verdict: "assertion failed", ..SCHEDULES },
+        caught_by: Tests { filter: "consensus::tests::generation", ..SCHEDULES },
     },
     Bug {
         name: "a roll call that leaves out the listed replicas",

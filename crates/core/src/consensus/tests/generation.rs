@@ -97,7 +97,7 @@ fn a_candidate_does_not_count_a_vote_before_it_knows_what_the_voter_knew() {
     cluster[D].node.raft.campaign(raft::CAMPAIGN_ELECTION);
     cluster.run(50);
     assert!(cluster.sent_between(E, D).any(|body| *body == RaftBody::Vote { pre: false, granted: true }));
-    assert!(!cluster[D].is_leader());
+    assert_eq!(cluster[D].last().epoch, Epoch(1), "it must not have opened an epoch");
 }
 
 #[test]
@@ -111,7 +111,7 @@ fn a_candidate_drops_the_vote_of_a_generation_that_turns_out_to_be_old() {
     assert_eq!(cluster[D].node.raft.prs().votes().get(&C.0), Some(&true));
     cluster.delay_if(|_| false);
     cluster.run(1);
-    assert!(!cluster[D].is_leader());
+    assert_eq!(cluster[D].last().epoch, Epoch(1), "it must not have opened an epoch");
 }
 
 #[test]
