@@ -116,17 +116,20 @@ async def postgres_fails_over(cluster, load):
 
 async def worker_dies_in_an_outage(cluster, load):
     """Its gateway sees the connection close. Later jobs must all go to the worker that stays."""
-    a, _, c, d, _ = names = await cluster.found()
+    names = await cluster.found()
     await load.start()
     gone, stays = [await load.worker(sdk, "shared", given=[cluster.door], fixed=True) for sdk in ("rust", "go")]
     while not (gone.started and stays.started):
         await asyncio.gather(*(load.call("submit", load.job("shared"), "finished") for _ in range(20)))
+    # A standalone gateway's home is among the three, so the replica that knew the worker is gone too.
+    home = await cluster.home_of(cluster.door)
+    down = sorted((name for name in names if name != cluster.door), key=lambda name: name != home)[:3]
     with cluster.site.outage():
-        await cluster.kill(a, c, d)
+        await cluster.kill(*down)
         await asyncio.sleep(1.5)
         await gone.kill()
         await asyncio.sleep(0.5)
-        await cluster.start(a, c, d)
+        await cluster.start(*down)
     await cluster.await_ready(*names)
     await asyncio.sleep(1)
     await asyncio.gather(*(load.call("submit", load.job("shared", at_most_once=True)) for _ in range(40)))
