@@ -90,7 +90,9 @@ fn a_replica_that_is_admitted_by_a_snapshot_does_not_help_a_deposed_leader_commi
 fn an_acknowledgement_from_just_before_the_admission_does_not_count() {
     let (mut cluster, append) = deposed_leader_and_old_disk();
     let header = cluster[A].header(E);
+    let pulse = cluster[A].pulse(E);
     cluster[E].hear(header);
+    cluster[E].take_pulse(header, pulse);
     cluster[E].step(header, append);
     assert!(cluster.install(D, E) && cluster[E].counts());
     cluster.node(A).is_paused = false;
