@@ -20,6 +20,7 @@ All of a worker's dispatches were sent at once, and again after each claim. They
 
 The tests of pages, pings and resuming in `crates/core/src/handler/tests.rs`; `a_participants_stream_is_read_however_much_is_waiting_for_it` in `crates/gateway/src/streams.rs`; and `test_a_move_brings_only_the_payloads_that_the_worker_lacks` in the conformance suite.
 Each was seen to fail with its part of the fix taken out. The three original cases hold: 300 jobs of 300 start, none of 80 is lost, and the gateway changes its home once with no write failing.
+That last case was run seven times, and failed once, on a machine with a load near 80: no write failed and no job was lost, but there was one gap of 1.1 s about 7 s after the kill, and a second change of home. Its logs were not kept, and the cause is not known.
 
 ## Cost
 
