@@ -26,3 +26,8 @@ So patience now lasts over 1.75 s only while the same address greets new streams
 - After two new streams in a row have fallen silent, a further failure within 10 s is noticed up to 1.5 s later.
 - A connection that loses its packets, to a gateway that greets new ones, is borne for as long as the patience has grown.
 - A link that takes over 96 s for a frame, or about 1.5 s for a greeting beside it, still cannot carry it.
+
+## What is left
+
+The promise check's `largest_payload_on_a_thin_link` (3 Mbit/s, with a queue of 40 packets) failed in one run, and passed when that was repeated. In the failure, a Go client had no answer in 12 s, and a Python worker lost its lease while it downloaded.
+The cause was not found. A guess: streams that were left still drain through the same full queue, which then drops probes and acknowledgements.
