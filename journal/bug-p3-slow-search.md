@@ -30,6 +30,6 @@ With more than ten addresses, or a longer keepalive timeout, the worst cases gro
 
 ## What is left
 
-Those dials need processor time. With 990 Go clients and five replicas on three cores, as an outage ended for three replicas, the longest wait was 3.6 to 3.9 s in five runs, where it had been 7.7 s.
+Those dials need processor time. With 990 Go clients and five replicas on three cores, as an outage ended for three replicas, the longest wait was 3.6 to 3.9 s in four runs. The report of the bug had 7.7 s.
 With other work on the same cores, three runs of five missed the 5 s, and in two of them some clients were not served in 15 s. The old search was not measured under that load, so this may be worse than before.
 Not tried: lengthening a caller's head start to twice what its last greeting took, so that attempts stop overlapping when gateways are slow and not dark.
