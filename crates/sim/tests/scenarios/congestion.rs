@@ -40,13 +40,18 @@ fn gateways_that_are_short_of_packets_carry_their_load_within_five_seconds() {
         read_for(&mut world, &clients, "before", ms(1000));
 
         world.all(GATEWAYS.map(|gateway| SlowDown(gateway, Slowness::Packets(2000))));
+        let streams_before = world.count("streams taken up");
         read_for(&mut world, &clients, "at-first", ms(5000));
+        let early_moves = world.count("streams taken up") - streams_before;
         read_for(&mut world, &clients, "later", ms(5000));
         read_for(&mut world, &clients, "meanwhile", ms(2000));
+        let late_moves = world.count("streams taken up") - streams_before - early_moves;
         let took = latencies(&world, &clients, "later");
         let slowest = took.iter().max().copied().unwrap_or_default();
         assert_eq!(took.len(), clients.len() * 5000 / READ_EVERY_MS, "every read must be served");
         assert!(slowest < ms(2000), "each must be answered in 2 s, and one took {slowest:?}");
+        assert!(early_moves <= 2 * clients.len() as u64, "the streams must settle, and moved {early_moves} times");
+        assert_eq!(late_moves, 0, "no stream must move after 5 s");
 
         world.all(GATEWAYS.map(SpeedUp));
         world.run(ms(20_000));
