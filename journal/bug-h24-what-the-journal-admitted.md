@@ -1,12 +1,12 @@
 # H24: what the journal admitted
 
-Earlier reviews left these under "found and not fixed", most of them from reading alone. Three are now fixed. The rest are open, and no fix was tried for them.
+Earlier reviews left these under "found and not fixed", most of them from reading alone. Four are now fixed. The rest are open, and no fix was tried for them.
 
 ## Fixed
 
 - **Prepares out of order after a write-off.** They are no longer renumbered: see [W2](bug-w2-commit-on-a-lost-vote.md).
 - **Entries that outlasted the failure timeout.** See [its own page](bug-h24-long-entries.md).
-- **Buffers of keys that were bounded in number, and not in size.** See `bug-h24-a-slow-transfer-pinned-buffers.md`.
+- **Buffers of keys that were bounded in number, and not in size.** See [that fix](bug-h24-a-slow-transfer-pinned-buffers.md).
 - **A removed replica that returned at another address ran on, refusing,** since its peers answered at the address that they knew. One that has been removed is now answered at the address in its greeting. Test: `removed_replica_is_never_told`.
 
 ## Open, with a test that is expected to fail

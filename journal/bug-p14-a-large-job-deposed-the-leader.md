@@ -12,6 +12,12 @@ Heartbeats wait behind an append on the same connection, and only whole messages
 
 Each part of a long message is a sign of life. That alone was not enough: after a few jobs the followers found the leader slow, and it handed over. So the delay behind a message of over 512 KiB, which any leader would have to send, is not held against it.
 
+## What is left
+
+At 5 Mbit/s a job of 1 MB cost an election in 18 runs of 18, and `large_job_on_very_thin_links` is expected to fail. At 20 Mbit/s, 4 of 52 runs of ten jobs had one, all four beside busy loops.
+In the one whose logs were read, every follower lost the leader at once; why was not found. The case that must pass therefore has the 100 Mbit/s at which the bug was first seen.
+There it failed 3 runs of 3 before the fix, and passed 24 of 24 after it, beside busy loops.
+
 ## Test
 
 `large_job_deposes_the_leader`, in `regressions/`, and `a_leader_whose_long_message_is_still_arriving_is_not_replaced`.

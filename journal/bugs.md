@@ -1,3 +1,126 @@
 # Bugs
 
-Each bug has a file here whose name begins with `bug-`. Those that are open are in the README's [known issues](../README.md#known-issues).
+Every bug that was known at e58a434, by class. Each page says how it showed, its cause, the fix, the test and the cost.
+Whatever is still open in Gavel itself is in the README's [known issues](../README.md#known-issues), with a test that is [expected to fail](../regressions/README.md#expected-failures).
+
+## L. Saved work is lost
+
+| | what happened | state |
+| --- | --- | --- |
+| L1 | [a moved replica voted on the directory that it had left](bug-l1-a-directory-that-was-left.md) | fixed, but for a known issue |
+| L2 | [a disk from a smaller group served alone](bug-l2-a-disk-from-a-smaller-group.md) | fixed, but for a known issue |
+| L3 | [damage in the log was taken for a torn end](bug-l3-damage-taken-for-a-torn-end.md) | fixed, but for a known issue |
+| L4 | [two backups to one file replaced the last good one with a broken one](bug-l4-two-backups-to-one-file.md) | fixed |
+| L5 | [the PostgreSQL shard lost applied work after a reload](bug-l5-synchronous-commit-reloaded.md) | fixed |
+| L6 | [the PostgreSQL shard answered for work that its standby lacked](bug-l6-cancelled-wait-for-the-standby.md) | fixed |
+| L7 | [a `lost` job was deleted before anybody had settled it](bug-l7-lost-job-is-deleted.md) | fixed |
+| L8 | [the last replica set aside the only copy](bug-l8-the-only-copy-set-aside.md) | fixed |
+
+## W. A wrong answer, or a second effect
+
+| | what happened | state |
+| --- | --- | --- |
+| W1 | [a cancellation that was answered `not_found` ended a later job](bug-w1-late-cancellation.md) | fixed |
+| W2 | [a transaction committed on a vote that was known to be lost](bug-w2-commit-on-a-lost-vote.md) | fixed |
+| W3 | [an `at_most_once` job ran twice across a restore](bug-w3-delayed-job-runs-again-after-a-restore.md) | fixed |
+| W4 | [a timed key from a fast client was applied twice across a restore](bug-w4-fast-clients-key-runs-again.md) | fixed, but for a known issue |
+| W5 | [a newcomer that was formatted by mistake served as the same cluster](bug-w5-a-newcomer-formatted-by-mistake.md) | fixed |
+| W6 | [two timed keys shared a digest](bug-w6-two-keys-with-one-digest.md) | fixed |
+| W7 | [the PostgreSQL shard called a new function with the old one's types](bug-w7-old-argument-types.md) | fixed |
+| W8 | [`gavel worker` recorded success without the output](bug-w8-output-in-a-filter.md) | fixed |
+| W9 | [a program under `timeout` outlived its attempt](bug-w9-a-program-that-leaves-its-group.md) | fixed |
+| W10 | [`gavel worker` failed jobs unrun when it was short of open files](bug-w10-short-of-open-files.md) | fixed |
+| W11 | [jobs went to a worker whose connection had closed](bug-w11-jobs-for-a-closed-worker.md) | fixed |
+| W12 | [the example oversold after an order for a negative quantity](bug-w12-negative-quantity.md) | fixed |
+| W13 | [`null` was not a result over HTTP, and an unused backoff was not compared](bug-w13-the-same-request.md) | fixed |
+| W14 | [a shard on an old disk answered its own reads](bug-w14-reads-from-an-old-shard-disk.md) | fixed |
+| W15 | [a stream that was left went on sending, and ended the wrong calls](bug-w15-streams-that-were-left.md) | fixed |
+| W16 | [two safety alarms in collapsed crowd runs](bug-w16-alarms-amid-the-final-reads.md) | explained |
+
+## S. Security
+
+| | what happened | state |
+| --- | --- | --- |
+| S1 | [workers' claims exhausted every replica's memory](bug-s1-workers-claims-exhaust-memory.md) | fixed |
+| S2 | [small reads built gigabytes of answers](bug-s2-answers-multiply.md) | fixed |
+| S3 | [the remedy for a stolen certificate left the thief connected](bug-s3-thief-outlasts-the-remedy.md) | fixed |
+| S4 | [a gateway voted as a shard whose token was revoked](bug-s4-a-revoked-shard-votes.md) | fixed |
+| S5 | [any token could keep itself from being revoked](bug-s5-a-token-that-cannot-be-revoked.md) | fixed |
+| S6 | [one gateway's token cut off the others, and exhausted a replica](bug-s6-one-gateway-cuts-off-the-rest.md) | fixed |
+| S7 | [a viewer kept every shard and worker from attaching](bug-s7-a-viewer-locks-out-participants.md) | fixed |
+| S8 | [unread answers piled up](bug-s8-unread-answers.md) | fixed |
+| S9 | [calls that only waited got all other work refused](bug-s9-waits-refuse-all-work.md) | fixed |
+| S10 | [with very many queues, each read of `/metrics` cost an election](bug-s10-many-queues-stall-a-scrape.md) | fixed |
+| S11 | [shards' names were unbounded, and kept for good](bug-s11-shards-for-ever.md) | fixed, but for a limit that its page gives |
+| S12 | [a stranger's handshakes stopped service on open streams](bug-s12-a-strangers-handshakes.md) | fixed |
+
+## H. A crash, a hang, or work that is stuck
+
+| | what happened | state |
+| --- | --- | --- |
+| H1 | [a follower with a hung disk counted as present](bug-h1-a-hung-disk-counted-as-present.md) | fixed |
+| H2 | [one follower's hung disk filled the disk of each leader in turn](bug-h2-a-hung-follower-filled-the-leaders.md) | fixed |
+| H3 | [expired keys stayed on the disk once the store passed 256 MiB](bug-h3-expired-keys-stayed-on-disk.md) | fixed |
+| H4 | [no replica could be rebuilt while the leader stepped over expired keys](bug-h4-expired-keys-blocked-a-rebuild.md) | fixed |
+| H5 | [slow commits or recurring elections stopped every deadline](bug-h5-deadlines-never-end.md) | fixed |
+| H6 | [with slow disks all round, leaders stepped down for ever](bug-h6-slow-disks-all-round.md) | fixed |
+| H7 | [dispatches had no flow control](bug-h7-dispatches-without-flow-control.md) | fixed |
+| H8 | [one wrong clock spoiled a new cluster](bug-h8-one-wrong-clock.md) | fixed, but for a limit that its page gives |
+| H9 | [a fast clock spoiled a backup, or a restore](bug-h9-restores-and-fast-clocks.md) | fixed, but for a limit that its page gives |
+| H10 | [a gateway that lost its large packets held calls for good](bug-h10-a-gateway-that-loses-large-packets.md) | fixed |
+| H11 | [a gateway forgot the majority's addresses](bug-h11-forgotten-replicas.md) | fixed |
+| H12 | [a paused gateway made its home refuse everybody's large answers](bug-h12-a-paused-gateway-takes-all-large-answers.md) | fixed |
+| H13 | [a large payload on a thin link was sent again for ever](bug-h13-large-frames-on-thin-links.md) | fixed, but for a known issue |
+| H14 | [a full queue never drained if its jobs finished by enqueueing another](bug-h14-full-queue-never-drains.md) | fixed |
+| H15 | [a reboot waited for a newcomer that never came](bug-h15-a-newcomer-that-never-came.md) | fixed, but for a known issue |
+| H16 | [a rotten table of keys that a compaction met stopped the replica at every start](bug-h16-a-rotten-table-stopped-every-start.md) | fixed |
+| H17 | [rot in log that the leader no longer needed made it discard its whole disk](bug-h17-rot-in-spare-log.md) | fixed |
+| H18 | [listing failed jobs in a loop rewrote the whole key store](bug-h18-listing-rewrote-the-store.md) | fixed |
+| H19 | [a backup ignored `--timeout`](bug-h19-backup-ignored-its-timeout.md) | fixed |
+| H20 | [stuck confirms, or a slow deferred trigger, stopped the PostgreSQL shard](bug-h20-stuck-confirms.md) | fixed |
+| H21 | [the Python worker took jobs and never ran them](bug-h21-python-handlers-threads.md) | fixed |
+| H22 | [Python's `transact` deadlocked on a generator](bug-h22-python-transact-deadlocks.md) | fixed |
+| H23 | [a fork in a Python handler stopped the worker, or aborted the child](bug-h23-forks-in-a-python-handler.md) | fixed |
+| H24 | [a slow transfer's buffers were bounded in number, and not in size](bug-h24-a-slow-transfer-pinned-buffers.md); [one entry could outlast the failure timeout](bug-h24-long-entries.md); [what the journal admitted](bug-h24-what-the-journal-admitted.md) | partly fixed |
+
+## P. Another promise is broken
+
+| | what happened | state |
+| --- | --- | --- |
+| P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | open |
+| P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | fixed |
+| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for a known issue |
+| P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
+| P5 | `retry-storm` fails at full size | open |
+| P6 | [a follower that could not send to the leader said that it was ready](bug-p6-a-follower-that-the-leader-cannot-hear.md) | fixed |
+| P7 | [an election that needed one slow disk took 20 s and more](bug-p7-an-election-beside-a-slow-disk.md) | fixed, but for a known issue |
+| P8 | [a leader that was starved, or slow from its election, stayed for 30 s](bug-p8-a-slow-leader-that-stayed.md) | fixed, but for a limit that its page gives |
+| P9 | [gateways kept returning to a slow follower](bug-p9-returning-to-a-slow-follower.md) | fixed |
+| P10 | [a stream never got its `Welcome`](bug-p10-lost-welcome.md) | fixed |
+| P11 | [unserved queues, or dead shards, got healthy ones' work refused](bug-p11-stuck-work-refuses-all-work.md) | fixed |
+| P12 | [votes' details took memory past `--backlog-mib`](bug-p12-vote-details-pass-the-backlog.md) | fixed |
+| P13 | [a busy, healthy worker lost its lease](bug-p13-a-busy-worker-loses-its-lease.md) | fixed |
+| P14 | [one job of 1 MB deposed the leader on thin links](bug-p14-a-large-job-deposed-the-leader.md) | fixed, but for a known issue |
+| P15 | [a majority that needs a laggard saves nothing until that has caught up](bug-p15-a-laggard-in-the-majority.md) | open |
+| P16 | [a majority on intact disks does not serve after a reboot, while a replica is missing](bug-p16-a-rebooted-majority.md) | open |
+| P17 | [a call on a silent stream could wait over 2 s for its error](bug-p17-late-errors.md) | fixed |
+
+## X. Limits that are beyond repair
+
+| | what happened | state |
+| --- | --- | --- |
+| X1 | [a witness that is restored together with its disk](bug-x1-a-witness-restored-with-its-disk.md) | open |
+| X2 | [what a restore cannot know](bug-x2-what-a-restore-cannot-know.md) | open |
+| X3 | [after a restore, a delayed job starts late by the backup's age](bug-x3-a-delayed-job-is-late-after-a-restore.md) | open |
+| X4 | [a dead shard delays transactions that need rows which its own have locked](bug-x4-a-dead-shard-holds-up-others.md) | open |
+
+## T. Tests that were eased, fail now and then, or are missing
+
+| | what happened | state |
+| --- | --- | --- |
+| T1 | [the promise check excused broken promises](bug-t1-a-verdict-that-excused-a-gap.md) | fixed |
+| T2 | [fault tests that had been eased](bug-t2-eased-tests.md) | partly restored |
+| T3 | [the promise check could start a node twice](bug-t3-the-check-starts-a-node-twice.md) | one cause fixed |
+| T4 | fixes with no test, and modules that were never mutated | open |
+| T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
+| T6 | dependencies were not checked against advisories; a late command and two lost leases were never explained | open |

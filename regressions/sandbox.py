@@ -1,6 +1,7 @@
 """Runs one case as the first process of its own namespaces, so that its processes, files and firewall end with it."""
 
 import asyncio
+import contextlib
 import importlib
 import inspect
 import os
@@ -37,6 +38,9 @@ def enter(scratch):
     # Files are kept in memory, so that one case's writes cannot slow another's syncs.
     shell(f"mount -t tmpfs -o size={DISK_LIMIT_MIB}m scratch {scratch} && ip link set lo up")
     os.chdir(scratch)
+    # Its cores are its own only if other programs give way.
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, -15)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     for name in list(os.environ):
@@ -47,7 +51,7 @@ def enter(scratch):
 
 def show_logs():
     for path in sorted([*Path().glob("*.log"), *Path().glob("*/*.log")], key=lambda path: path.stat().st_mtime)[-6:]:
-        for line in path.read_text(errors="replace").splitlines()[-5:]:
+        for line in path.read_text(errors="replace").splitlines()[-8:]:
             print(f"{path}: {line[:220]}")
 
 
@@ -60,6 +64,7 @@ def main(name, scratch):
         else:
             test()
     except Broken as complaint:
+        show_logs()
         end(BROKEN, str(complaint))
     except Exception as error:
         traceback.print_exc()

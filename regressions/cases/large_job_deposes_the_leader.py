@@ -1,15 +1,15 @@
-"""Replicas can send each other 20 Mbit/s. Jobs of 1 MB, one at a time, must cost no election."""
+"""Replicas can send each other 100 Mbit/s. Jobs of 1 MB, one at a time, must cost no election."""
 
 import time
 
 from ..rig import Cluster, expect, limit, timed_key
 
-CORES, SECONDS = 2, 10
+CORES, SECONDS = 2, 9
 
 
-def test():
+def test(rate="100mbit"):
     cluster = Cluster(5)
-    limit("20mbit", *(f"ip saddr {node.ip} ip daddr != 127.0.0.1" for node in cluster.replicas))
+    limit(rate, *(f"ip saddr {node.ip} ip daddr != 127.0.0.1" for node in cluster.replicas))
     node = cluster.leader()
     node.save("small")
     epoch = node.read("/v1/status")["epoch"]

@@ -1,0 +1,20 @@
+# T2: fault tests that had been eased
+
+| test | what had been eased | now |
+| --- | --- | --- |
+| `orphan-suffix` | Its window is sixteen times the default. | `orphan_suffix_that_fills_the_default_window` is added. It kills a leader at its limit, and demands 2,500 orphans. There are about 3,000, and no longer 7,000, since one gateway gets only half of the window. |
+| the simulator's `gateways_that_are_short_of_packets…` | "Nobody moves after 5 s" was dropped when it failed. | It is back, and holds. In the first 5 s the 600 clients may move 1,200 times, and move about 800. |
+| the simulator's congested seeds | The seeds that once failed tell other stories. | [Their cause](bug-p2-congested-seeds.md) has a scenario. |
+| the simulator's restores | It took another backup if the leader's clock was ahead. | See [H9](bug-h9-restores-and-fast-clocks.md). |
+| the promise check's milder faults | They failed no check. | [They do](bug-t1-a-verdict-that-excused-a-gap.md). |
+
+## Not restored
+
+**Slow reads of the log, in the simulator's random runs.** With reads eight times as slow throughout, seeds 269 and 3000000415 missed the 5 s. With healing ending that, the suite's seeds passed, but seed 5548 missed it.
+In 269 and 5548, segments had 512 bytes and took 64 ms to read, and the healed majority needed a replica that had fallen far behind. That is [P15](bug-p15-a-laggard-in-the-majority.md), which is open. The third was not traced.
+Every change to the core redraws the seeds, so the suite would fail now and then until P15 is fixed. To try it, set `chore` to seven times `disk` in `Profile::draw`.
+
+**2,000 clients and 2,600 participants' connections, in `leader-stall` and `orphan-suffix`.** These runs were on e58a434, and none was at full size.
+At a tenth, on the leader's own gateway, `leader-stall` met every expectation; `orphan-suffix` was cut off after 70 s on a busy machine.
+At a twentieth, through three gateways whose home was the leader, neither broke a promise, but neither situation arose: there were 7 undelivered decisions, and no orphan that stayed absent.
+Presumably the gateways leave the leader, and send their calls again. So these scenarios need the embedded gateway.
