@@ -28,3 +28,8 @@ Three tests in `crates/core/src/handler/tests.rs`, `a_worker_that_hangs_up_*` an
 ## Cost
 
 One command in the log for each worker of a replica that stops serving. A new field in the protocol.
+
+## What is left
+
+If the worker dies while its standalone gateway's home is down too, the gateway tells no later home. The worker is given jobs until its lease ends.
+The gateway would have to keep a closed worker's last claim, and pass that on. `worker_dies_with_its_gateways_home`, in `regressions/`, is expected to fail.
