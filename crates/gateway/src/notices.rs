@@ -62,7 +62,7 @@ impl Gateway {
         let silence = self.is_home_silent().then(crate::unreachable);
         let recovery =
             self.is_settling().then(|| retry_later(Code::Recovering, "this gateway has only just come back"));
-        self.tell_state(from, id, self.unavailable_to(hello.leader_only).or(recovery).or(silence));
+        self.tell_state(from, id, self.unavailable_to(hello.leader_only).or(recovery).or(silence), Duration::ZERO);
         if let Some(drain) = self.drain.as_mut().filter(|_| is_new) {
             drain.untold.push_back(from);
         }
@@ -112,7 +112,7 @@ impl Gateway {
         }
     }
 
-    fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
+    fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>, within: Duration) {
         let told = self.what_to_tell(unavailable.is_some());
         let Some(stream) = self.streams.live(to) else { return };
         let Some(greeting) = stream.greeting.as_mut() else { return };
@@ -138,6 +138,7 @@ impl Gateway {
                 })
             }
         };
+        self.streams.send_next_frame_in(to, within);
         self.streams.send(to, id, notice);
     }
 
@@ -150,9 +151,13 @@ impl Gateway {
         if std::mem::replace(&mut self.announced, state) == state && !has_new_home {
             return;
         }
-        for id in self.streams.greeted.clone() {
+        let ids = self.streams.greeted.clone();
+        // All at once, a crowd's welcomes and the calls that they bring would overflow a network that was already full.
+        let stagger = self.congestion.frame_spacing() / ids.len().max(1) as u32;
+        for (place, id) in ids.into_iter().enumerate() {
             let Some(stream) = self.streams.live(id) else { continue };
-            let must_claim = has_new_home && stream.has_participants;
+            let has_participants = stream.has_participants;
+            let must_claim = has_new_home && has_participants;
             let &Greeting { leader_only, told } = stream.greeting.as_ref().expect("it has said hello");
             let unavailable = self.unavailable_to(leader_only);
             let is_news = match unavailable {
@@ -161,7 +166,8 @@ impl Gateway {
                 Some(_) => told != Told::Unavailable && told != self.what_to_tell(true),
             };
             if is_news {
-                self.tell_state(id, 0, unavailable);
+                let can_wait = unavailable.is_none() && !has_participants;
+                self.tell_state(id, 0, unavailable, if can_wait { stagger * place as u32 } else { Duration::ZERO });
             }
         }
     }

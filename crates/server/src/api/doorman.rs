@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use gavel_gateway::tuning::CONGESTION_TARGET;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::tcp;
@@ -18,14 +19,15 @@ use crate::tcp;
 const TURN: Duration = Duration::from_millis(50);
 /// Well short of the 200 ms after which callers send everything again, and each repeat has to be acknowledged.
 const LONG_QUEUE: Duration = Duration::from_millis(100);
-/// Fewer in a turn are not what fills a network.
+/// Once dials have filled the network, they must leave room for the rush that comes with service. It is a queue that
+/// spaces frames out, so that the streams which are in make room for those which are not.
+const SHORT_QUEUE: Duration = CONGESTION_TARGET.saturating_add(Duration::from_millis(10));
+/// So many in an average turn are not what fills a network, and are always let in.
 const FEW_DIALS: f64 = 3.0;
 /// The share that is let in shrinks by the first at each turn while the queue is long, and otherwise grows by the second.
-const CUT: f64 = 0.7;
-const RISE: f64 = 0.04;
-const LEAST_SHARE: f64 = 0.05;
-/// With few let in, a turn without a dial does not show that the queue has gone.
-const QUIET_TURNS: u32 = 6;
+const CUT: f64 = 0.6;
+const RISE: f64 = 0.01;
+const LEAST_SHARE: f64 = 0.02;
 const NETWORKS_REMEMBERED: usize = 1024;
 
 #[derive(Default)]
@@ -70,12 +72,12 @@ struct Door {
     /// The least that a handshake of this turn took beyond its distance. Our own queue delays them all.
     queue: Option<Duration>,
     dials: u32,
-    quiet_turns: u32,
+    average_dials: f64,
 }
 
 impl Default for Door {
     fn default() -> Self {
-        Self { share: 1.0, distances: HashMap::new(), queue: None, dials: 0, quiet_turns: 0 }
+        Self { share: 1.0, distances: HashMap::new(), queue: None, dials: 0, average_dials: 0.0 }
     }
 }
 
@@ -99,12 +101,11 @@ impl Door {
 
     /// Returns the share of the next turn's dials that are to be answered.
     fn end_turn(&mut self) -> f64 {
-        let is_crowd = f64::from(std::mem::take(&mut self.dials)) / self.share >= FEW_DIALS;
-        let queue = self.queue.take();
-        self.quiet_turns = if queue.is_some() { 0 } else { self.quiet_turns.saturating_add(1) };
-        if queue.is_some_and(|queue| queue > LONG_QUEUE) && is_crowd {
+        self.average_dials += (f64::from(std::mem::take(&mut self.dials)) - self.average_dials) / 3.0;
+        let longest = if self.share < 1.0 { SHORT_QUEUE } else { LONG_QUEUE };
+        if self.queue.take().is_some_and(|queue| queue > longest) && self.average_dials > FEW_DIALS {
             self.share = (self.share * CUT).max(LEAST_SHARE);
-        } else if queue.is_some() || self.quiet_turns >= QUIET_TURNS {
+        } else {
             self.share = (self.share + RISE).min(1.0);
         }
         self.share
@@ -135,9 +136,10 @@ mod tests {
         let mut door = Door::default();
         assert_eq!(turns(&mut door, 20, (NEAR, 50, 1)), 1.0);
         assert_eq!(turns(&mut door, 20, (FAR, 50, 150)), 1.0);
-        assert_eq!(turns(&mut door, 20, (NEAR, 1, 150)), 1.0);
+        assert_eq!(turns(&mut door, 20, (NEAR, 0, 0)), 1.0);
+        assert_eq!(turns(&mut door, 20, (NEAR, 2, 150)), 1.0);
         assert_eq!(turns(&mut door, 20, (NEAR, 50, 150)), LEAST_SHARE);
-        assert_eq!(turns(&mut door, 30, (NEAR, 0, 0)), 1.0);
+        assert_eq!(turns(&mut door, 110, (NEAR, 0, 0)), 1.0);
     }
 
     #[test]
