@@ -10,9 +10,10 @@ An election was given 100 ms, whatever the disks did. The two quick replicas bot
 
 ## Fix
 
-Nobody campaigns while the election is waiting for a disk: its own, a candidate's, or one that every majority needs. Heartbeats say who is writing now. Stretching the timeout by the disks' *past* delay would have gone on
+Nobody campaigns while the election is waiting for a disk: its own, a candidate's, or, once votes have been asked for, one that every majority needs. Heartbeats say who is writing now. Stretching the timeout by the disks' *past* delay would have gone on
 delaying elections after they had recovered. When the wait ends, a quick disk's turn comes first. Without that the slow replica sometimes won, and had to hand over, which took 5.3 s in all.
-And one that is asked for a pre-vote puts off or gives up its own, or the slow disk's answers to both would arrive together.
+And one that is asked for a pre-vote puts off or gives up its own, so that two do not stand together.
+The first campaign does not wait for a voter's disk, and nor does a pre-vote, so the slow replica's vote shares a sync with the writes that it has in hand.
 
 **What is left.** The writes in hand, the vote, the opening entry and the first request each wait for the slow disk in turn: nearly six syncs. From about 0.9 s a sync, that is over 5 s.
 

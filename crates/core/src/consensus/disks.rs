@@ -88,13 +88,13 @@ impl Consensus {
     }
 
     /// Whether a request for votes, or the votes, are waiting for a disk. Another campaign could only spoil that one.
-    pub(super) fn is_election_waiting_for_disks(&self) -> bool {
+    pub(super) fn is_election_waiting_for_disks(&self, has_begun: bool) -> bool {
         let is_saving_its_candidacy = |id| {
             let pulse = self.pulse_of(id).filter(|_| self.is_present(id) && !self.is_lost(id));
             pulse.is_some_and(|pulse| pulse.term > self.term() && pulse.disk.oldest_write.is_some())
         };
         self.disk_of(self.id).is_busy()
-            || self.of_best_majority(DiskReport::is_busy) == Some(true)
+            || (has_begun && self.of_best_majority(DiskReport::is_busy) == Some(true))
             || self.roster().voters().any(is_saving_its_candidacy)
     }
 }

@@ -24,6 +24,8 @@ pub(super) struct Timers {
     campaign_at: Duration,
     /// Since a leader was last known. Each makes the next wait longer, so that slow disks can finish an election.
     campaigns: u32,
+    /// Votes have been asked for, or may have been, since a leader was last known.
+    has_election_begun: bool,
     /// The commit index, and since when this replica has led with entries waiting beyond it.
     commit: (Index, Duration),
     /// Terms that it has given up since that index moved. Each makes it more patient, as a successor did no better.
@@ -46,6 +48,7 @@ impl Timers {
             random,
             pulse_at: Duration::ZERO,
             campaigns: 0,
+            has_election_begun: false,
             commit: Default::default(),
             fruitless_terms: 0,
             handover_until: Duration::ZERO,
@@ -100,12 +103,14 @@ impl Consensus {
     /// since a slow one would only have to hand over.
     fn wait_for_disks(&mut self) {
         let from = self.now + self.disk_of(self.id).sync_time.min(2 * ELECTION_TIMEOUT);
-        if self.timers.campaign_at < from + ELECTION_TIMEOUT / 2 && self.is_election_waiting_for_disks() {
+        if self.timers.campaign_at < from + ELECTION_TIMEOUT / 2
+            && self.is_election_waiting_for_disks(self.timers.has_election_begun)
+        {
             self.timers.wait_for_election(from);
         }
     }
 
-    /// Another has asked for a pre-vote. If a slow disk held back its answers to two, both would stand at once.
+    /// Another has asked for a pre-vote. If both went on, they could stand at once, and a slow disk makes a split vote dear.
     pub(super) fn give_way_to_campaign(&mut self, rival: ReplicaId, last: Position) {
         let is_asking = self.node.raft.state == StateRole::PreCandidate;
         let has_precedence = if is_asking { (last, rival) > (self.last(), self.id) } else { last >= self.last() };
@@ -132,6 +137,7 @@ impl Consensus {
 
     /// The term, the vote or the leader has changed.
     pub(super) fn note_election_progress(&mut self) {
+        self.timers.has_election_begun = self.leader().is_none();
         if self.leader().is_some() {
             self.timers.campaigns = 0;
         }

@@ -88,7 +88,11 @@ impl Consensus {
         let mut ready = self.node.ready();
         let number = ready.number();
         // A leader's appends need not wait for its own disk: it is only one of the majority.
-        let (at_once, once_written) = (ready.take_messages(), ready.take_persisted_messages());
+        let (mut at_once, mut once_written) = (ready.take_messages(), ready.take_persisted_messages());
+        // Nor need a pre-vote, which promises nothing.
+        let is_pre_vote =
+            |it: &mut eraftpb::Message| it.get_msg_type() == eraftpb::MessageType::MsgRequestPreVoteResponse;
+        at_once.extend(once_written.extract_if(.., is_pre_vote));
         let committed = ready.take_committed_entries();
         let entries: Vec<Entry> = ready.take_entries().into_iter().map(Entry::from).collect();
         let restart = ready.snapshot().get_metadata();
