@@ -10,13 +10,13 @@ A leader made way when its oldest write was a second old, and a write that queue
 
 ## Fix
 
-A disk has stalled when it has *finished* nothing for a second longer than the quickest majority takes. Requests are also held for one of that majority's usual syncs longer, or syncs of over 1.2 s would still have failed every one.
+A disk has stalled when it has *finished* nothing for a second longer than the quickest majority takes, plus the three syncs that a change of leader would cost. Slow disks are uneven, and without those the simulator still had needless elections. Requests are also held for two of that majority's usual syncs longer, or syncs of over 1.2 s would still have failed every one.
 The usual sync is the second longest of the last four, so that a hang does not lengthen it, and disks that all hang still give errors within 2 s.
 
 ## Test
 
-`when_every_disk_is_slow_writes_are_only_slow`, and `when_every_disk_hangs...`. On real processes, the longest time with no save was 1.2 s with syncs of 600 ms, and 1.1 s with 1,100 ms. With 1,600 ms it was 8.0 s, and 19 writes were saved in 20 s, in one epoch; with 2,400 ms, 12.0 s and 10.
+`when_every_disk_is_slow_writes_are_only_slow`, and `when_every_disk_hangs...`. On real processes, before the allowances were widened, the longest time with no save was 1.2 s with syncs of 600 ms, and 1.1 s with 1,100 ms. With 1,600 ms it was 8.0 s, and 19 writes were saved in 20 s, in one epoch; with 2,400 ms, 12.0 s and 10.
 
 ## Cost
 
-While most disks are slow, an error can come later by one sync. A disk that takes 3 s over one counts as hung.
+While most disks are slow, an error can come later by two syncs. A disk that takes 3 s over one counts as hung.

@@ -45,7 +45,7 @@ pub(crate) const DISK_HUNG: Duration = Duration::from_secs(3);
 pub(crate) const COMMIT_STALL: Duration = Duration::from_millis(2500);
 
 /// How long requests are held while nothing commits, as during an election, before they get errors. While there is a
-/// majority, its usual sync is added.
+/// majority, two of its usual syncs are added.
 /// Metric: `gavel_serving`.
 pub(crate) const HOLD: Duration = Duration::from_millis(1200);
 

@@ -19,12 +19,14 @@ pub struct DiskReport {
     pub stuck_for: Duration,
     /// How long its syncs have lately taken. One stall does not show here.
     pub sync_time: Duration,
+    /// It does here, so that disks which have only just become slow are not taken for quick ones.
+    pub longest_sync: Duration,
 }
 
 impl DiskReport {
-    /// At least how long its next answer will take.
+    /// How long its next answer may take.
     fn delay(self) -> Duration {
-        self.sync_time.max(self.stuck_for)
+        self.longest_sync.max(self.stuck_for)
     }
 
     fn is_busy(self) -> bool {
@@ -45,10 +47,10 @@ impl Syncs {
         self.finished_at = now;
     }
 
-    fn second_longest(&self) -> Duration {
-        let mut sorted = self.latest;
+    fn sorted(&self) -> [Duration; 4] {
+        let mut sorted = self.latest.map(|took| took.min(DISK_HUNG));
         sorted.sort_unstable();
-        sorted[sorted.len() - 2]
+        sorted
     }
 }
 
@@ -58,10 +60,12 @@ impl Consensus {
             return self.pulse_of(id).map(|pulse| pulse.disk).unwrap_or_default();
         }
         let since = self.unwritten.front().map(|write| write.since);
+        let [.., sync_time, longest_sync] = self.syncs.sorted();
         DiskReport {
             oldest_write: since.map(|since| self.now - since),
             stuck_for: since.map_or(Duration::ZERO, |since| self.now - since.max(self.syncs.finished_at)),
-            sync_time: self.syncs.second_longest().min(DISK_HUNG),
+            sync_time,
+            longest_sync,
         }
     }
 
@@ -82,7 +86,7 @@ impl Consensus {
         self.of_best_majority(|disk| disk.sync_time).unwrap_or_default()
     }
 
-    /// At least how long the next will.
+    /// How long the next may.
     pub(super) fn majority_disk_delay(&self) -> Option<Duration> {
         self.of_best_majority(DiskReport::delay)
     }

@@ -159,7 +159,13 @@ impl Consensus {
     /// Applying waits only for the key store. Where most disks are as slow, a successor would be no better.
     fn is_disk_stalled(&self) -> bool {
         let stuck_for = self.disk_of(self.id).stuck_for.max(self.now - self.applied_at);
-        stuck_for > DISK_STALL && stuck_for > DISK_STALL + self.majority_disk_delay().unwrap_or_default()
+        stuck_for > DISK_STALL
+            && stuck_for > DISK_STALL + self.majority_disk_delay().unwrap_or_default() + self.cost_of_a_change()
+    }
+
+    /// How long a change of leader would wait for disks. Slow ones are also uneven, and a leader is allowed this much more.
+    pub(super) fn cost_of_a_change(&self) -> Duration {
+        (3 * self.majority_sync_time()).saturating_sub(HEARTBEAT_EVERY)
     }
 
     fn watch_commits(&mut self) {
@@ -180,7 +186,7 @@ impl Consensus {
         }
         let elsewhere = self.followers().filter(|&id| self.is_present(id));
         let best = elsewhere.filter_map(|id| self.pulse_of(id)?.majority_disk_delay).min();
-        let could_do_better = best.is_some_and(|best| Some(best + DISK_STALL) < self.majority_disk_delay());
+        let could_do_better = best.is_some_and(|best| Some(4 * best + DISK_STALL) < self.majority_disk_delay());
         let patience = COMMIT_STALL * (1 << self.timers.fruitless_terms.min(MOST_DOUBLINGS));
         could_do_better || waited > patience + 2 * self.majority_sync_time()
     }

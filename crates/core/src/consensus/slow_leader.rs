@@ -127,6 +127,7 @@ impl Consensus {
 
     pub(super) fn is_too_slow_to_lead(&self) -> bool {
         let Reputation::Slow { since, paused } = self.reputation else { return false };
+        let since = since + self.cost_of_a_change();
         self.now > since + SLOW_LEADER_FOR || self.now + paused > since + STARVED_LEADER_FOR
     }
 
