@@ -15,11 +15,11 @@ delaying elections after they had recovered. When the wait ends, a quick disk's 
 And one that is asked for a pre-vote puts off or gives up its own, so that two do not stand together.
 The first campaign does not wait for a voter's disk, and nor does a pre-vote, so the slow replica's vote shares a sync with the writes that it has in hand.
 
-**What is left.** The writes in hand, the vote, the opening entry and the first request each wait for the slow disk in turn: nearly six syncs. From about 0.9 s a sync, that is over 5 s.
+**What is left.** The writes in hand, the vote, the opening entry and the first request each wait for the slow disk in turn: four to five syncs. From about 1 s a sync, by arithmetic, that is over 5 s.
 
 ## Test
 
-`an_election_that_needs_a_slow_disk_waits_for_it`, and the `known_issue_` beside it. On real processes, writes resumed after 3.5 to 3.6 s.
+`an_election_that_needs_a_slow_disk_waits_for_it`, and the `known_issue_` beside it. On real processes, writes resumed after 2.2 to 2.8 s.
 
 ## Cost
 
