@@ -4,8 +4,24 @@ Add each run of [`promises/run`](../promises/README.md) here as it came, failed 
 
 ## 2027-01-02
 
-The seeds were 2701 and 2702 for e58a434, and 2703 for the fixes. Each scenario ran by itself on four cores, and incidents four at a time.
-**The machine was shared with builds and other tests throughout,** with a load average of 25 to 125 on 32 cores. That excuses no breach of safety, and can cause one of timing. `crowd` needs an idle machine, and is not among these.
+The seeds were 2701 and 2702 for e58a434, and 2703 for the fixes. The runs had four cores: one scenario at a time, or two at once from `faults` at seed 2702 on. Incidents ran four at a time.
+**The machine was shared with builds and other tests throughout,** with a load average of 25 to 225 on 32 cores. That excuses no breach of safety, and can cause one of timing. `crowd` needs an idle machine, and is not among these.
+
+Each cell gives the exit code, and the longest time with a majority and no save. **Code 2 is not a pass.** Here it always means that some faults began late, missed the leader or were made milder; their number is in brackets.
+
+### The scenarios on e58a434
+
+A release build. No check of safety or of timing failed.
+
+| scenario | 2701, standalone | 2701, embedded | 2702, standalone | 2702, embedded |
+| --- | --- | --- | --- | --- |
+| `faults` | 0; 1.09 s | 0; 0.86 s | 2 (4); 1.24 s | 2 (1); 0.66 s |
+| `members` | 2 (4); 1.18 s | 2 (8); 0.84 s | not run | not run |
+| `restore` | 2 (1); 0.76 s | 0; 0.38 s | 0; 0.72 s | 2 (1); 1.01 s |
+| `overload` | 2 (1); 0.81 s | 0; 0.80 s | not run | 2 (1); 0.86 s |
+| `fences`, which has no seed | 0 | 0 | not run | not run |
+
+Time ran out for the rest of seed 2702.
 
 ### The incidents on e58a434
 
@@ -27,3 +43,36 @@ These six held, so their checks have been seen to fail only on forged records, o
 
 Three earlier runs, while the incidents were being written, count for nothing. In one the rig did not start. In one, of four incidents at seed 1, three failed as above and `requests_that_arrive_late` held.
 In the third, of all forty, another build replaced the binary after 40 s. After that one, `one_slow_disk` was changed to slow its disk 2 s before the leader dies, since it had held with 4.9 s.
+
+### The fixes, as they landed
+
+Debug builds, seed 2703.
+
+| commit | what | route | result |
+| --- | --- | --- | --- |
+| 9af48cf | 40 incidents | standalone | 1. Seventeen failed as on e58a434, since their fixes had not landed. The two on PostgreSQL did not start, because the check's own socket path was too long |
+| bd27270 | 13 of them: clocks, restores, deadlines, follow-ups and PostgreSQL | standalone | 0 |
+| bd27270 | `restore` | standalone | **1.** Nothing was saved for 12.17 s after the restore (B12), 48 answers were `key_expired` for keys made after it (D7), and 11 grants came unasked. All were new, and f9ee0e9 and 423d2c6 fixed them. One fault began late |
+| bd27270 | `crowd` cut to 120 streams, only to try its new rules for searching | embedded | **1.** Five grants came unasked, as above. It was too small to be short of packets |
+| bcd1ef6 | 40 incidents | embedded | **3.** `largest_payload_on_a_thin_link` and `one_slow_disk` failed |
+| bcd1ef6 | `faults` | embedded | 2 (9); 0.97 s |
+| bcd1ef6 | `members` | embedded | 2 (15); 1.04 s |
+| bcd1ef6 | `overload` | embedded | 2 (5); 0.82 s |
+| 83b98b2 | 40 incidents | standalone | **3.** `worker_dies_in_an_outage` failed |
+| 83b98b2 | `worker_dies_in_an_outage`, now always losing the gateway's home; seeds 2703 and 2704 | both | **3.** It failed twice through standalone gateways, and held twice through embedded ones |
+| 83b98b2 | `faults` | standalone | 2 (23); 1.03 s |
+| 83b98b2 | `members` | standalone | 2 (21); 2.30 s. **54 of 214 errors took over 2 s** |
+| 83b98b2 | `overload` | standalone | 2 (15); 1.23 s |
+| 83b98b2 | `fences` | standalone | 0 |
+| 826cb03 | `restore` | embedded | 2 (2); 1.59 s |
+| 826cb03 | `restore` | standalone | 2 (1); 0.87 s |
+| 826cb03 | `fences` | embedded | 0 |
+
+From bcd1ef6 on, no check of safety failed. These promises were broken:
+
+- **D17.** A worker died during an outage that also took its standalone gateway's home. Of 40 at-most-once jobs that were submitted after service had resumed, 16 went to it and ended `lost`. The incident had held on 9af48cf; it did not then choose whether the home died.
+- **D20 and D52.** On a link of 3 Mbit/s, the Python worker lost its lease while it downloaded one job of 1 MiB, and the Go client had no answer to one within 12 s. The recorder stalled for 0.03 s at most.
+- **B13.** With one replica dead, one syncing in 0.6 s and the leader killed, a new leader served after 2.4 s, and some clients waited 5.4 s. The recorder stalled for 0.03 s at most.
+- **D23, perhaps.** The late errors in `members` took up to 5.56 s, and all came from one gateway while it was cut off. The recorders that made those calls stalled for up to 2.6 s at a time just then, so this needs an idle machine.
+
+The fix that lets deadlines end also departs from D13: a vote timeout now starts afresh once, and not after every failover. No check here covers that.
