@@ -18,10 +18,10 @@ A release build. No check of safety or of timing failed.
 | `faults` | 0; 1.09 s | 0; 0.86 s | 2 (4); 1.24 s | 2 (1); 0.66 s |
 | `members` | 2 (4); 1.18 s | 2 (8); 0.84 s | not run | not run |
 | `restore` | 2 (1); 0.76 s | 0; 0.38 s | 0; 0.72 s | 2 (1); 1.01 s |
-| `overload` | 2 (1); 0.81 s | 0; 0.80 s | not run | 2 (1); 0.86 s |
+| `overload` | 2 (1); 0.81 s | 0; 0.80 s | abandoned | 2 (1); 0.86 s |
 | `fences`, which has no seed | 0 | 0 | not run | not run |
 
-Time ran out for the rest of seed 2702.
+Time ran out for the rest of seed 2702. One run was abandoned unjudged, because its copy of the check was deleted under it by mistake.
 
 ### The incidents on e58a434
 
