@@ -22,9 +22,10 @@ const FORMAT: i32 = 3;
 /// The first with multiranges.
 const OLDEST_VERSION: i32 = 14;
 const NETWORK_PATIENCE: Duration = Duration::from_secs(5);
-/// Makes its transaction's commit synchronous. It is not done once for the session, since a reload changes the setting.
-const DURABLY: &str =
-    "set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)";
+/// Makes its transaction's commit wait for the disk, and for that of any synchronous standby. It is not done once for
+/// the session, since a reload changes the setting.
+const DURABLY: &str = "set_config('synchronous_commit',
+    CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)";
 
 /// What the last checkpoint left.
 pub struct Saved {

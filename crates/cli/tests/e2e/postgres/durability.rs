@@ -56,3 +56,21 @@ async fn a_cancelled_wait_for_the_standby_answers_nothing() {
     assert_eq!(bank.balance(0).await, 101);
     bank.assert_holds_nothing().await;
 }
+
+#[tokio::test]
+async fn an_answer_waits_for_the_standby_though_synchronous_commit_is_local() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, &format!("{SETTINGS}\nsynchronous_commit = local")).await;
+    let _adapter = bank.adapter(&cluster, "--connections 2").await;
+    bank.reload("synchronous_standby_names", "absent").await;
+    bank.execute("CHECKPOINT").await;
+
+    let client = cluster.client();
+    client.submit_transaction(alone("deposit", add(0, 1)), TransactionWait::Saved).await.unwrap();
+    until("a commit waits for the standby", async || {
+        let status = client.get_transaction("deposit").await.unwrap();
+        assert!(status.parts[0].vote.is_none(), "{status:?}");
+        bank.count("pg_stat_activity WHERE wait_event = 'SyncRep'").await > 0
+    })
+    .await;
+}
