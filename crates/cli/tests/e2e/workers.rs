@@ -157,6 +157,29 @@ async fn output_that_is_still_in_a_filter_when_the_program_exits_is_part_of_the_
 }
 
 #[tokio::test]
+async fn a_filter_is_waited_for_though_it_reads_a_socket_or_has_closed_its_input() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let command = cluster.command(["worker", "--slots", "2", "--", "bash", "-c", r#"eval "$(cat)""#]);
+    let _worker = Process::start(command, cluster.site.path("worker.log"));
+    // Node.js and ksh join processes with sockets.
+    let through_a_socket = r#"perl -MSocket -e 'socketpair(IN, OUT, AF_UNIX, SOCK_STREAM, 0);
+        if (fork) { print OUT "done\n" } else { open(STDIN, "<&IN"); exec "sleep 2; cat" }'"#;
+    let (socket, closed) = tokio::join!(
+        run_once(&cluster, JobSpec::new("default", through_a_socket)),
+        run_once(&cluster, JobSpec::new("default", "exec > >(read -r all; exec <&-; sleep 2; echo $all); echo done")),
+    );
+    assert_eq!([socket.result, closed.result], ["done\n"; 2], "{} {}", socket.error, closed.error);
+}
+
+#[tokio::test]
+async fn a_process_in_the_background_that_runs_a_pipeline_for_a_while_fails_no_job() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let _worker = worker(&cluster, "(sleep 2 | cat; sleep 600) & echo done");
+    let job = run_once(&cluster, job("j")).await;
+    assert_eq!(job.result, "done\n", "{}", job.error);
+}
+
+#[tokio::test]
 async fn a_process_that_leaves_the_group_or_the_session_ends_with_its_attempt() {
     let cluster = Cluster::start(NO_WORKERS).await;
     let escapes = "sleeper='echo $$ > grandchild-$0; exec sleep 100'; read -r first
@@ -187,6 +210,69 @@ async fn a_program_does_not_outlive_its_supervisor() {
     };
     let (job, ()) = tokio::join!(run_once(&cluster, job("j")), kill_supervisor);
     assert_mentions(&job.error, &["supervisor", "SIGKILL"]);
+}
+
+/// Records the ids of its supervisor, as 0, and of a process in another session, as 1.
+const ESCAPES: &str = "echo $PPID > grandchild-0; setsid sh -c 'echo $$ > grandchild-1; exec sleep 100' & wait";
+
+#[tokio::test]
+async fn what_a_killed_supervisor_leaves_ends_before_its_attempt_does_and_nothing_else() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let mut command = Command::new("sh");
+    let start = r#"sleep 100 & echo $! > grandchild-2; exec "$0" worker --slots 2 -- sh -c 'eval "$(cat)"'"#;
+    command.args(["-c", start, env!("CARGO_BIN_EXE_gavel")]).current_dir(cluster.site.path(""));
+    command.env("GAVEL_ENDPOINTS", cluster.endpoints().join(","));
+    let _worker = Process::start(command, cluster.site.path("worker.log"));
+    cluster.client().enqueue(JobSpec::new("default", "echo $$ > grandchild-3; exec sleep 100")).await.unwrap();
+    let (sidecar, neighbour) = (grandchild(&cluster, 2).await, grandchild(&cluster, 3).await);
+
+    let kill_supervisor = async {
+        let escaped = grandchild(&cluster, 1).await;
+        kill(Pid::from_raw(grandchild(&cluster, 0).await), SIGKILL).unwrap();
+        escaped
+    };
+    let (_, escaped) = tokio::join!(run_once(&cluster, JobSpec::new("default", ESCAPES)), kill_supervisor);
+    let running = [escaped, sidecar, neighbour].map(is_running);
+    let _ = kill(Pid::from_raw(sidecar), SIGKILL);
+    assert_eq!(running, [false, true, true]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has outlived its attempt")]
+async fn known_issue_a_process_outside_the_group_outlives_a_worker_and_a_supervisor_that_are_killed_together() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let doomed = worker(&cluster, ESCAPES);
+    cluster.client().enqueue(job("j")).await.unwrap();
+    let (escaped, supervisor) = (grandchild(&cluster, 1).await, Pid::from_raw(grandchild(&cluster, 0).await));
+    kill(supervisor, SIGSTOP).unwrap();
+    doomed.signal(SIGSTOP);
+    cluster.until_status("replica-1", "has given up on the worker", |status| status.workers == 0).await;
+    kill(supervisor, SIGKILL).unwrap();
+    doomed.signal(SIGKILL);
+
+    let _heir = worker(&cluster, "sleep 1");
+    cluster.cli("job get j --wait finished").await.exits(0);
+    let has_outlived = is_running(escaped) && kill(Pid::from_raw(escaped), SIGKILL).is_ok();
+    assert!(!has_outlived, "it has outlived its attempt");
+}
+
+/// A broken library ends it in the loader, as a machine with no file to spare does.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[tokio::test]
+async fn a_job_waits_while_its_supervisor_cannot_start() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let mut command = cluster.command(["worker", "--", "echo", "ran"]);
+    command.env("LD_LIBRARY_PATH", cluster.site.path(""));
+    let worker = Process::start(command, cluster.site.path("worker.log"));
+    run_once(&cluster, job("first")).await;
+    let library = cluster.site.path("libc.so.6");
+    fs::write(&library, "").unwrap();
+    let relieve = async {
+        until("it has tried", async || worker.output().contains("exit status: 127")).await;
+        fs::remove_file(&library).unwrap();
+    };
+    let (second, ()) = tokio::join!(run_once(&cluster, job("second")), relieve);
+    assert_eq!(second.result, "ran\n", "{}", second.error);
 }
 
 /// A worker with 40 slots, under `prlimit --nofile=LIMITS`. Each program waits until all 40 have started.

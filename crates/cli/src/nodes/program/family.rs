@@ -8,11 +8,11 @@ use std::{
         fs::{FileTypeExt, MetadataExt},
         process::{CommandExt, ExitStatusExt},
     },
+    path::Path,
     process::{ChildStdin, Command, ExitStatus, Stdio},
     time::Duration,
 };
 
-use anyhow::Context;
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
 use tokio::{
     signal::unix::{self, SignalKind},
@@ -20,13 +20,8 @@ use tokio::{
 };
 
 /// A process that has become another user's, or is stuck in the kernel, may never die.
-const KILL_WITHIN: Duration = Duration::from_secs(5);
-const KILL_AGAIN_AFTER: Duration = Duration::from_millis(20);
-
-pub fn check_support() -> anyhow::Result<()> {
-    let listed = fs::read(format!("/proc/self/task/{}/children", getpid()));
-    listed.map(drop).context("cannot list a process's children; that needs /proc, and CONFIG_PROC_CHILDREN in Linux")
-}
+pub const KILL_WITHIN: Duration = Duration::from_secs(5);
+pub const KILL_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 pub struct Family {
     program: Pid,
@@ -96,7 +91,7 @@ impl Family {
 }
 
 /// All are stopped first, or one could take another's death for the end of its input or of its wait, and act on that.
-fn kill_trees(roots: Vec<Pid>) {
+pub fn kill_trees(roots: Vec<Pid>) {
     for pid in descend(roots, |pid| _ = kill_process(pid, Signal::STOP)) {
         let _ = kill_process(pid, Signal::KILL);
     }
@@ -115,16 +110,28 @@ fn descend(mut found: Vec<Pid>, visit: impl Fn(Pid)) -> Vec<Pid> {
 
 fn children(pid: Pid) -> Vec<Pid> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let listed =
-        String::from_iter(threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()));
-    listed.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)).collect()
+    threads.flat_map(|thread| children_of_thread(&thread.path()).unwrap_or_default()).collect()
 }
 
-/// Whether it reads from a pipe, other than the payload's or one of its own. If its files are hidden, it may.
+/// Takes the thread's folder in `/proc`.
+pub fn children_of_thread(thread: &Path) -> io::Result<Vec<Pid>> {
+    let listed = fs::read_to_string(thread.join("children"))?;
+    Ok(listed.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)).collect())
+}
+
+/// Whether it may have been given output to pass on. To take a filter for something else would cut a result short, so
+/// only this is none: its input is the payload or `/dev/null`, and it reads from no other pipe but its own.
 fn is_filter(pid: Pid, input: u64) -> bool {
     let Ok(files) = fs::read_dir(format!("/proc/{pid}/fd")) else { return true };
+    let files = Vec::from_iter(files.flatten());
+    let has_plain_input = fs::read_link(format!("/proc/{pid}/fd/0"))
+        .is_ok_and(|stdin| stdin == Path::new("/dev/null") || stdin == Path::new(&format!("pipe:[{input}]")));
+    if !has_plain_input {
+        // A zombie has no files.
+        return !files.is_empty();
+    }
     let (mut read, mut written) = (Vec::new(), vec![input]);
-    for file in files.flatten() {
+    for file in files {
         if let (Ok(link), Ok(target)) = (file.metadata(), fs::metadata(file.path()))
             && target.file_type().is_fifo()
         {

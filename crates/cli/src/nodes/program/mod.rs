@@ -2,9 +2,10 @@
 //!
 //! Each attempt has a `supervisor`: a process that starts the program, and ends it even if the worker has been killed.
 //! This file is the worker's side of that. `family` is how a supervisor finds all that the program has started, and
-//! `output` how it collects what they print.
+//! `output` how it collects what they print. `orphans` is for a supervisor that is killed.
 
 mod family;
+mod orphans;
 mod output;
 pub mod supervisor;
 
@@ -25,7 +26,7 @@ use gavel_sdk::{
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncReadExt, AsyncWriteExt},
     process::{Child, Command},
     runtime::Handle,
     sync::oneshot,
@@ -36,6 +37,7 @@ use crate::{
     endpoints::Endpoints,
     process::{PARENT_VARIABLE, TRACE_VARIABLE},
 };
+use orphans::Orphans;
 use supervisor::{Ending, is_shortage};
 
 /// Two pipes, and the handles of its supervisor and of a cancelled one that is still ending.
@@ -52,6 +54,7 @@ pub struct Program {
     /// The soft limit that the worker was started with. A higher one breaks programs that use `select`.
     file_limit: u64,
     spawner: Spawner,
+    orphans: Orphans,
 }
 
 impl Program {
@@ -59,7 +62,6 @@ impl Program {
     pub fn find(name: &OsStr, arguments: &[OsString], slots: u32, endpoints: &Endpoints) -> anyhow::Result<Self> {
         let path = which::which(name)
             .map_err(|_| anyhow!("cannot run {name:?}; check that it exists, is executable and is on PATH"))?;
-        family::check_support()?;
         let files = [("GAVEL_CA_FILE", &endpoints.ca_file), ("GAVEL_TOKEN_FILE", &endpoints.token_file)];
         let absolute = |(name, file): (_, &Option<PathBuf>)| Some((name, std::path::absolute(file.as_ref()?).ok()?));
         Ok(Self {
@@ -69,6 +71,7 @@ impl Program {
             credentials: files.into_iter().filter_map(absolute).collect(),
             file_limit: raise_file_limit(slots)?,
             spawner: Spawner::start()?,
+            orphans: Orphans::adopt()?,
         })
     }
 
@@ -96,11 +99,24 @@ impl Program {
             spawned => spawned?,
         };
         let mut lifeline = supervisor.stdin.take().expect("a pipe was asked for");
+        // It can die before it is able to say why, as in the loader. Without `START`, it has run nothing.
+        let first = supervisor.stdout.as_mut().expect("a pipe was asked for").read_u8().await.ok();
+        if first != Some(supervisor::READY) {
+            drop(lifeline);
+            let Output { status, stdout, .. } = supervisor.wait_with_output().await?;
+            let why = String::from_utf8_lossy(&Vec::from_iter(first.into_iter().chain(stdout))).into_owned();
+            return Ok(Ending::Postponed(format!("its supervisor did not start: {status} {why}")));
+        }
         // If it has gone already, its exit says why.
         let _ = lifeline.write_all(&attempt.payload).await;
         let _ = lifeline.write_u8(supervisor::START).await;
         let Output { status, stdout, .. } = supervisor.wait_with_output().await?;
-        Ending::decode(status, stdout).ok_or_else(|| io::Error::other(status.to_string()))
+        let ending = Ending::decode(status, stdout);
+        match ending {
+            Some(_) => self.orphans.reap(),
+            None => self.orphans.kill().await,
+        }
+        ending.ok_or_else(|| io::Error::other(status.to_string()))
     }
 
     /// The program inherits the supervisor's environment.

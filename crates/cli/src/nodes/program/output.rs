@@ -12,7 +12,7 @@ use gavel_sdk::proto::limits;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::unix::pipe::{self, Receiver, Sender},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::{family::Family, supervisor::Ending};
@@ -22,6 +22,7 @@ const STDERR_TAIL_BYTES: usize = limits::DETAIL_BYTES / 2;
 /// How long after the program's exit any process may keep its output open, and how much longer a filter may.
 const GRACE: Duration = Duration::from_secs(1);
 const FILTER_GRACE: Duration = Duration::from_secs(10);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Pipes {
     stdin: Option<Sender>,
@@ -67,9 +68,16 @@ impl Pipes {
             });
         }
         if !stdout.has_ended {
-            family.kill_all_but_filters(*stdin_inode);
+            // Again and again, since a loop in the background passes for a filter while it runs a pipeline.
+            let kill_holders = async {
+                loop {
+                    family.kill_all_but_filters(*stdin_inode);
+                    sleep(LOOK_AGAIN_AFTER).await;
+                }
+            };
             let rest = async {
                 tokio::select! {
+                    () = kill_holders => {}
                     () = stdout.fill() => {}
                     () = stderr.fill() => stdout.fill().await,
                 }

@@ -1,7 +1,8 @@
 //! The process that stands between a worker and the program of one attempt. It is this binary under another name.
 //!
-//! It reads the payload and one more byte from its standard input, and starts the program. If that pipe then closes,
-//! the attempt has been taken away or the worker has died. It tells how the attempt ended by its output and exit code.
+//! It prints a byte to say that it is ready, reads the payload and one more byte from its standard input, and starts
+//! the program. If that pipe then closes, the attempt has been taken away or the worker has died. It tells how the
+//! attempt ended by the rest of its output and its exit code.
 
 use std::{
     env,
@@ -25,6 +26,8 @@ use crate::process::StopSignals;
 const NAME: &str = "job-supervisor";
 /// Follows the payload, so that even with an empty one nothing starts before the worker holds the pipes.
 pub const START: u8 = b'\n';
+/// It begins no report.
+pub const READY: u8 = 0;
 
 pub enum Ending {
     Succeeded(Vec<u8>),
@@ -95,6 +98,7 @@ async fn supervise(program: &mut process::Command, file_limit: u64, payload_byte
     setrlimit(Resource::Nofile, Rlimit { current: Some(file_limit), ..getrlimit(Resource::Nofile) })?;
     let mut lifeline = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
     let mut payload = vec![0; payload_bytes];
+    io::stdout().write_all(&[READY]).and_then(|()| io::stdout().flush())?;
     lifeline.read_exact(&mut payload).await?;
     lifeline.read_u8().await?;
 
