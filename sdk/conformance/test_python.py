@@ -8,9 +8,11 @@ import pickle
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import pytest
 
@@ -326,3 +328,79 @@ def test_a_worker_that_can_start_no_process_holds_its_own_session(
         worker.terminate()
         assert "can cost this worker its lease" in worker.communicate(timeout=PATIENCE)[0]
         assert worker.returncode == 0
+
+
+def test_a_workers_settings_may_be_of_the_programs_own_types(
+    cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    """The session's process cannot import those."""
+    source = f"""
+import enum, gavel
+class Name(str, enum.Enum):
+    QUEUE = {name!r}
+class Size(enum.IntEnum):
+    SMALL = 2
+class Seconds(float): ...
+class Mine(gavel.Credentials): ...
+worker = gavel.Worker(name=Name.QUEUE, slots=Size.SMALL, keepalive_timeout=Seconds(1), credentials=Mine())
+worker.handler(Name.QUEUE)(lambda attempt: worker.shutdown())
+worker.run()
+"""
+    key = control.enqueue(name).key
+    with running(source, cluster) as worker:
+        printed = worker.communicate(timeout=PATIENCE)[0]
+        assert worker.returncode == 0 and "can cost this worker its lease" not in printed, printed
+    assert control.get_job(key).state == "succeeded"
+
+
+@pytest.mark.parametrize("define", ["def", "async def"])
+def test_a_forked_child_that_leaves_its_handler_exits(
+    cluster: Cluster, control: gavel.Client, name: str, define: str
+) -> None:
+    """If it went on as its parent does, it would run its copies of the jobs that were about to start."""
+    source = f"""
+import gavel, os, signal, sys
+worker = gavel.Worker()
+
+@worker.handler({name!r})
+{define} fork(attempt):
+    if child := os.fork():
+        return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+    signal.alarm(10)
+    eval(attempt.json())
+
+worker.run()
+"""
+    with running(source, cluster):
+        for ending, code in ("sys.exit(3)", 3), ("sys.exit()", 0), ("None", 0), ("1 / 0", 1):
+            assert control.enqueue(name, ending, wait="finished").json() == code
+
+
+def test_a_job_that_is_cancelled_while_a_handler_keeps_the_lock_never_starts(
+    cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    source = f"""
+import ctypes, gavel, os
+worker = gavel.Worker(slots=9)
+
+@worker.handler({name!r})
+def hold(attempt):
+    if attempt.json() == "hold":
+        ctypes.PyDLL(None).system(b"echo holding; read -r _ < " + attempt.key.encode())
+    else:
+        os.write(1, b"a cancelled job ran")
+
+worker.run()
+"""
+    with tempfile.TemporaryDirectory() as folder, running(source, cluster) as worker:
+        assert worker.stdout
+        os.mkfifo(gate := f"{folder}/gate")
+        control.enqueue(name, "hold", key=gate)
+        assert worker.stdout.readline() == "holding\n"
+        for _ in range(16):
+            control.cancel_job(control.enqueue(name, "x" * 200_000, wait="started").key)
+        time.sleep(2)  # For the last cancellation to reach the worker's machine.
+        Path(gate).write_text("\n")
+        assert control.get_job(gate, wait="finished").state == "succeeded"
+        worker.terminate()
+        assert "a cancelled job ran" not in worker.communicate(timeout=PATIENCE)[0]

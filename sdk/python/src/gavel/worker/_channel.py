@@ -1,12 +1,31 @@
 """Messages between a worker and its session's process, over a socket that only they hold."""
 
 import asyncio
+import io
 import pickle
 import socket
 import time
 from typing import Any
 
+from ..credentials import Credentials
+
 _LENGTH_BYTES = 4
+
+
+class _Pickler(pickle.Pickler):
+    """Sends a program's own subclasses, such as an enum of its queues, as their bases. The other side lacks them."""
+
+    def reducer_override(self, value: object) -> Any:
+        match value:
+            case str():
+                return str, (str.__str__(value),)
+            case int():
+                return int, (int(value),)
+            case float():
+                return float, (float(value),)
+            case Credentials():
+                return object.__new__, (Credentials,), vars(value)
+        return NotImplemented
 
 
 class Channel:
@@ -20,7 +39,8 @@ class Channel:
 
     def send(self, *message: object) -> None:
         if not self._writer.is_closing():
-            encoded = pickle.dumps(message)
+            _Pickler(buffer := io.BytesIO()).dump(message)
+            encoded = buffer.getvalue()
             self._writer.write(len(encoded).to_bytes(_LENGTH_BYTES, "big") + encoded)
 
     async def receive(self) -> Any:

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import inspect
 import logging
+import os
+import sys
 import traceback
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 from .. import _wire
 from ..client import AsyncClient
@@ -89,7 +91,8 @@ class Crew:
         else:
             result = await self._threads.run(lambda: _call(handler, attempt))
         if inspect.isawaitable(result):
-            result = await result
+            with _ending_forks():
+                result = await result
         if isinstance(result, Finish):
             return await self._finish(attempt, result)
         return _encode(result)
@@ -111,9 +114,32 @@ class Crew:
 
 def _call(handler: Handler, attempt: Attempt) -> object:
     try:
-        return handler(attempt)
+        with _ending_forks():
+            return handler(attempt)
     except StopIteration as error:  # No future can carry one.
         raise RuntimeError("the handler raised StopIteration") from error
+
+
+@contextlib.contextmanager
+def _ending_forks() -> Iterator[None]:
+    """A forked child that leaves its handler exits. It would go on to its copies of the jobs that were to start."""
+    worker, code = os.getpid(), 0
+    try:
+        yield
+    except BaseException as error:
+        if os.getpid() == worker:
+            raise
+        if isinstance(error, SystemExit) and isinstance(error.code, int | None):
+            code = error.code or 0
+        else:
+            code = 1
+            traceback.print_exc()
+    finally:
+        if os.getpid() != worker:
+            for stream in sys.stdout, sys.stderr:
+                with contextlib.suppress(Exception):
+                    stream.flush()
+            os._exit(code)
 
 
 def _encode(result: object) -> bytes:

@@ -7,6 +7,7 @@ import os
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -22,6 +23,7 @@ _BOOTSTRAP = (
     f"import sys; sys.path[:] = sys.argv[2:]; import {_session_process.__name__} as it; it.main(int(sys.argv[1]))"
 )
 _ALIVE_EVERY = 1.0
+_STALE_AFTER = 0.1
 
 _log = logging.getLogger("gavel")
 
@@ -69,10 +71,16 @@ class Session:
     async def _listen(self, channel: Channel) -> None:
         while message := await channel.receive():
             match message:
-                case "start", id_, dispatch, fields:
+                case "start", id_, dispatch, fields, sent_at:
                     attempt = self._attempts[id_] = Attempt(**fields)
                     self._ids[attempt] = id_
-                    self._crew.start(dispatch, attempt)
+                    if time.monotonic() < sent_at + _STALE_AFTER:
+                        self._crew.start(dispatch, attempt)
+                    else:
+                        # It has waited for the interpreter's lock, and so may its "stop". The echo comes after that.
+                        channel.send("echo", id_, dispatch)
+                case "echo", id_, dispatch if wanted := self._attempts.get(id_):
+                    self._crew.start(dispatch, wanted)
                 case "stop", id_ if stopped := self._attempts.pop(id_, None):
                     del self._ids[stopped]
                     self._crew.stop(stopped)

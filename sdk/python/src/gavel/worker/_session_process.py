@@ -44,6 +44,8 @@ class Relay:
                     case "finish", id_, ending if attempt := self._attempts.pop(id_, None):
                         del self._ids[attempt]
                         self._shift.finish(attempt, Ending.FromString(ending))
+                    case "echo", *_:
+                        self._channel.send(*message)
                     case ("wind down",):
                         self._shift.wind_down()
         finally:
@@ -65,7 +67,7 @@ class Relay:
         id_ = self._ids[attempt] = next(self._next_id)
         self._attempts[id_] = attempt
         fields = {name: value for name, value in vars(attempt).items() if name != "cancelled"}
-        self._channel.send("start", id_, dispatch, fields)
+        self._channel.send("start", id_, dispatch, fields, time.monotonic())
 
     def _stop(self, attempt: Attempt) -> None:
         if (id_ := self._ids.pop(attempt, None)) is not None:
