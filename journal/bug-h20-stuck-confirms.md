@@ -24,3 +24,7 @@ Beside 100 stuck confirms, a sale of another item now takes 0.01 s.
 ## Cost
 
 Many stuck decisions are each tried less often than once a second, and one that was only unlucky with a lock queues behind them. Decisions can use three quarters of the connections, where they could use all.
+
+## Attack
+
+Both original scripts hold. The lanes were read for two, three and four connections, and for a lane that is never served; nothing was found.

@@ -19,3 +19,7 @@ The worker has its own pool of daemon threads, which grows whenever none is idle
 ## Cost
 
 Each hung handler keeps a thread. A process no longer waits for cancelled handlers when it exits, beyond 2 s. A thread that a handler starts is a daemon unless it says otherwise.
+
+## Attack
+
+Both original scripts hold. The pool was read for a task that no thread takes; nothing was found. For what a fork does to it, see [the forks](bug-h23-forks-in-a-python-handler.md).

@@ -19,3 +19,7 @@ The tests of a generator and of the SDK's own thread in `sdk/conformance/test_py
 ## Cost
 
 None.
+
+## Attack
+
+The original script holds. The change was read; nothing was found.

@@ -20,3 +20,8 @@ Importing the SDK turns gRPC's fork handlers off, unless `GRPC_ENABLE_FORK_SUPPO
 ## Cost
 
 A program that uses gRPC for something else in forked children must set that variable to 1.
+
+## Attack
+
+Both original scripts hold. The suite is stricter for no longer setting `GRPC_ENABLE_FORK_SUPPORT`, since its programs now get the SDK's own default.
+A child that calls `sys.exit` in a handler [never exited](bug-new-a-forked-child-goes-on-as-the-worker.md).

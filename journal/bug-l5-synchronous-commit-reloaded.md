@@ -10,7 +10,7 @@ The adapter overrode the setting only if it was off when it connected. Otherwise
 
 ## Fix
 
-Each checkpoint and each takeover sets it for its own transaction: to the current value, or `on` in place of `off`. Pinning it for the session would have missed a reload from `local` to `on`.
+Each checkpoint and each takeover sets it for its own transaction: to `on`, unless it is `remote_apply`. Pinning it for the session would have missed a reload to that.
 
 ## Test
 
@@ -18,4 +18,9 @@ Each checkpoint and each takeover sets it for its own transaction: to the curren
 
 ## Cost
 
-One more function call in each checkpoint's statement, and no round trip.
+One more function call in each checkpoint's statement, and no round trip. A server that is set to `local` or `remote_write` now waits for its synchronous standby's disk at each checkpoint.
+
+## Attack
+
+The original script holds. The first fix replaced only `off`, so under `local` a transaction was `applied` while the synchronous standby was away, against what the guide said.
+That is fixed: `an_answer_waits_for_the_standby_though_synchronous_commit_is_local` failed before.

@@ -20,3 +20,10 @@ The session sets `client_min_messages`, so that no setting hides the warning. It
 ## Cost
 
 Cancelling no longer unblocks a shard whose standby is down. Change `synchronous_standby_names` for that.
+
+## Attack
+
+The original script holds. By reading, every vote and acknowledgement follows a checkpoint, and every checkpoint writes, so none can skip the wait.
+
+That script once gave up on `gavel dev` after 30 s, before it had started PostgreSQL, and its log was not kept. 920 starts in the same way on a loaded machine all worked, the slowest in 1.1 s.
+The script does not reserve its ports, and others were running, so a clash is the likely cause; that is not proved. The project's tests do reserve theirs.

@@ -33,3 +33,13 @@ For the silent stream, `test_with_nowhere_to_go_a_worker_goes_on_sending_heartbe
 
 A Python worker takes 80 MB where it took 43. With 64 slots, 20,000 empty jobs took 3.2 and 3.3 s, against 2.5 and 2.7 s, on three cores shared with the cluster.
 The jobs of a worker that hangs with the lock held move after a minute and a lease, where they moved after a lease.
+
+## Attack
+
+`busy_gavel_worker_loses_its_lease` had been cut to watch for 20 s, a third of its backlog. It watches for 60 s again, and passes.
+
+A Python worker and its child were each stopped for 0.5 s and for 7 s, among 600 at-most-once jobs, some of which kept the lock. None ran twice. The child of a stopped worker that was then killed was gone within 0.5 s.
+The child process had brought two bugs: [the program's own types](bug-new-a-python-workers-own-types.md) and [cancelled jobs that start](bug-new-a-cancelled-python-job-starts.md).
+
+**Still open:** one call that keeps the lock for over a minute. Any limit has such a case, and without one a hung worker's jobs would never move. Use of the processor does not tell them apart, since a call can spin for ever or sleep for a while.
+Test: `very_long_python_call_loses_the_lease`.

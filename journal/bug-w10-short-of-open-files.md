@@ -20,3 +20,9 @@ Three tests about open files in `crates/cli/tests/e2e/workers.rs`: a low soft li
 ## Cost
 
 A worker needs a hard limit of 4 for each slot, and 64 more.
+
+## Attack
+
+The original script holds. A supervisor that died while it started, as in the loader on a machine with no file to spare, still failed the attempt unrun.
+It now says when it is ready, and until then any death postpones the attempt. `a_job_waits_while_its_supervisor_cannot_start` failed before; it breaks the loader with an empty library, since a test cannot exhaust a machine's files.
+A program that dies in its own loader has been started, and looks like any other that exits with 127.

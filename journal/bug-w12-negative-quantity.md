@@ -19,3 +19,7 @@ The try refuses a quantity that is not positive, in the example and in the guide
 ## Cost
 
 None.
+
+## Attack
+
+The original script holds. Read for a null quantity, which is refused, and for zero; nothing was found.

@@ -21,3 +21,7 @@ Naming the old signature in the statement would have been cheaper. It would miss
 ## Cost
 
 One look-up in the server's catalog cache for each call, with no round trip; not measured. A procedure with the function's name now counts as an overload.
+
+## Attack
+
+The original script holds. Read for a replacement between the look-up, the check and the call, and for a schema that is swapped by renaming; nothing was found.

@@ -23,3 +23,14 @@ A cgroup would also cover that case in full, and processes of other users, but n
 
 One more process for each attempt. With 8 slots on two cores of a busy machine, 3,000 jobs of `true` took 9.0 and 8.6 s, in a debug build, against 8.7 and 6.5 s for the release build before.
 Linux must have `CONFIG_PROC_CHILDREN`; the worker checks when it starts.
+
+## Attack
+
+The original script holds. A process that keeps forking into new sessions was killed at its timeout. With `/proc` hidden, the worker refuses to start and says why; no kernel without `CONFIG_PROC_CHILDREN` was at hand.
+
+A supervisor that got SIGKILL left processes outside the group, while its job was tried again. The worker is now a subreaper too, and kills what it has adopted before it reports the attempt.
+It spares the children that it had when it started, but cannot tell their orphans from a program's. `what_a_killed_supervisor_leaves_ends_before_its_attempt_does_and_nothing_else` failed before.
+With 43 supervisors killed at random among 80 jobs, no failed job had its effect, and no other job failed.
+
+**Still open:** the worker and the supervisor are both killed. One more watcher could be killed with them, so only the kernel can close this, by a cgroup or a PID namespace, and neither is open to every user.
+Test: `known_issue_a_process_outside_the_group_outlives_a_worker_and_a_supervisor_that_are_killed_together`.

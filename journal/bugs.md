@@ -28,7 +28,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | W6 | [two timed keys shared a digest](bug-w6-two-keys-with-one-digest.md) | fixed |
 | W7 | [the PostgreSQL shard called a new function with the old one's types](bug-w7-old-argument-types.md) | fixed |
 | W8 | [`gavel worker` recorded success without the output](bug-w8-output-in-a-filter.md) | fixed |
-| W9 | [a program under `timeout` outlived its attempt](bug-w9-a-program-that-leaves-its-group.md) | fixed |
+| W9 | [a program under `timeout` outlived its attempt](bug-w9-a-program-that-leaves-its-group.md) | fixed, but for a known issue |
 | W10 | [`gavel worker` failed jobs unrun when it was short of open files](bug-w10-short-of-open-files.md) | fixed |
 | W11 | [jobs went to a worker whose connection had closed](bug-w11-jobs-for-a-closed-worker.md) | fixed, but for a known issue |
 | W12 | [the example oversold after an order for a negative quantity](bug-w12-negative-quantity.md) | fixed |
@@ -36,6 +36,8 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | W14 | [a shard on an old disk answered its own reads](bug-w14-reads-from-an-old-shard-disk.md) | fixed |
 | W15 | [a stream that was left went on sending, and ended the wrong calls](bug-w15-streams-that-were-left.md) | fixed |
 | W16 | [two safety alarms in collapsed crowd runs](bug-w16-alarms-amid-the-final-reads.md) | explained |
+| new | [a Python worker started jobs that had been cancelled seconds before](bug-new-a-cancelled-python-job-starts.md) | fixed |
+| new | [a forked child that left its Python handler went on as the worker](bug-new-a-forked-child-goes-on-as-the-worker.md) | fixed |
 
 ## S. Security
 
@@ -82,6 +84,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H22 | [Python's `transact` deadlocked on a generator](bug-h22-python-transact-deadlocks.md) | fixed |
 | H23 | [a fork in a Python handler stopped the worker, or aborted the child](bug-h23-forks-in-a-python-handler.md) | fixed |
 | H24 | [a slow transfer's buffers were bounded in number, and not in size](bug-h24-a-slow-transfer-pinned-buffers.md); [one entry could outlast the failure timeout](bug-h24-long-entries.md); [what the journal admitted](bug-h24-what-the-journal-admitted.md) | partly fixed |
+| new | [a Python worker whose queues were an enum did not start](bug-new-a-python-workers-own-types.md) | fixed |
 
 ## P. Another promise is broken
 
@@ -99,7 +102,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P10 | [a stream never got its `Welcome`](bug-p10-lost-welcome.md) | fixed |
 | P11 | [unserved queues, or dead shards, got healthy ones' work refused](bug-p11-stuck-work-refuses-all-work.md) | fixed |
 | P12 | [votes' details took memory past `--backlog-mib`](bug-p12-vote-details-pass-the-backlog.md) | fixed |
-| P13 | [a busy, healthy worker lost its lease](bug-p13-a-busy-worker-loses-its-lease.md) | fixed |
+| P13 | [a busy, healthy worker lost its lease](bug-p13-a-busy-worker-loses-its-lease.md) | fixed, but for a known issue |
 | P14 | [one job of 1 MB deposed the leader on thin links](bug-p14-a-large-job-deposed-the-leader.md) | fixed, but for a known issue |
 | P15 | [a majority that needs a laggard saves nothing until that has caught up](bug-p15-a-laggard-in-the-majority.md) | open |
 | P16 | [a majority on intact disks does not serve after a reboot, while a replica is missing](bug-p16-a-rebooted-majority.md) | open |

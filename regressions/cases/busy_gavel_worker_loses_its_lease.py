@@ -7,7 +7,7 @@ import os
 
 from ..rig import Cluster, expect, need, within
 
-CORES, SECONDS = 2, 30
+CORES, SECONDS = 2, 70
 PROGRAM = ["sh", "-c", "i=0; while [ $i -lt 100000 ]; do i=$((i+1)); done"]
 
 
@@ -21,7 +21,7 @@ def lost_jobs(core, slots, jobs):
         def lost():
             return node.read("/v1/jobs?state=lost&limit=1")["jobs"]
 
-        within(20, lambda: lost() or node.status().get("open_jobs") == 0)
+        within(60, lambda: lost() or node.status().get("open_jobs") == 0)
         return bool(lost())
 
 
