@@ -90,11 +90,11 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 
 | | what happened | state |
 | --- | --- | --- |
-| P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | open |
+| P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | open for embedded gateways |
 | P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | fixed |
 | P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for a known issue |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
-| P5 | `retry-storm` fails at full size | open |
+| P5 | [`retry-storm` fails at full size](bug-p5-retry-storm-at-full-size.md) | open |
 | P6 | [a follower that could not send to the leader said that it was ready](bug-p6-a-follower-that-the-leader-cannot-hear.md) | fixed |
 | P7 | [an election that needed one slow disk took 20 s and more](bug-p7-an-election-beside-a-slow-disk.md) | fixed, but for a known issue |
 | P8 | [a leader that was starved, or slow from its election, stayed for 30 s](bug-p8-a-slow-leader-that-stayed.md) | fixed, but for a limit that its page gives |
