@@ -37,3 +37,12 @@ Two runs were made once, above 1 GiB. The figures are the most that the store to
 
 A table that is less than half expired stays, so expired keys can take as much room as the long-lived ones among them. Up to 64 MiB at each level waits for its last key to expire.
 Each record is decoded when it is merged, and each entry in the index of failed jobs has 8 bytes more. Merging and sweeping share a thread.
+
+## Attack
+
+The engine's dropping, merging, ingestion and manifests were read against `tree.rs`, as were the horizons that a transfer and a backup go by. No way to lose a live key was found. A lost job has no expiry, in its record or in the index.
+
+Nothing tested a sweep beside readers, or a kill amid one: dropping a table *before* copying its live keys passed every test of the key store. `crates/storage/src/keys/races.rs` fails on that. It kills a process that is writing, sweeping,
+looking up, scanning and listing at once, and checks every live key meanwhile and afterwards. A further 216 kills found nothing. The original reproduction holds.
+
+`sweeping_spares_untimed_keys_and_those_that_finished_late` had come to pass with no sweep at all, since a look-up hides what has expired. It counts what is left on the disk now.

@@ -306,6 +306,8 @@ impl KeyStore {
 }
 
 #[cfg(test)]
+mod races;
+#[cfg(test)]
 mod steady_load;
 #[cfg(test)]
 mod tests;

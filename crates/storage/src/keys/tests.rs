@@ -180,9 +180,12 @@ fn sweeping_spares_untimed_keys_and_those_that_finished_late() {
         finished("00000000-0010-7000-8000-000000000001", 2000),
         finished("order-1", 20),
     ];
-    store.store(&records).unwrap();
+    // A table is swept only once half of it has expired.
+    let expired = (2..5).map(|nth| finished(&format!("00000000-0010-7000-8000-00000000000{nth}"), 20));
+    store.store(&Vec::from_iter(expired.chain(records.clone()))).unwrap();
     store.flush().unwrap();
     sweep(&store, 1000);
+    assert_eq!(store.records().count(), 2);
     assert_eq!(records.map(|(id, _)| store.get(id).unwrap().is_some()), [false, true, true]);
 }
 
