@@ -19,3 +19,7 @@ The store [runs its compactions itself](bug-h3-expired-keys-stayed-on-disk.md), 
 ## Cost
 
 None.
+
+## Attack
+
+Read: a sweep and a writer's own merge pass their errors on in the same way, and a record that cannot be decoded is kept. The original reproduction holds. Nothing was found.

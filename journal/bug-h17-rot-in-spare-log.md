@@ -20,3 +20,7 @@ A segment that a restart would need is still fatal. The simulator does the same.
 ## Cost
 
 The segments before the rotten one go with it, since the log has no gaps.
+
+## Attack
+
+Read for a trim that leaves a gap, or a read that is never answered. There is none. Rot in the segment that holds the snapshot's last entry is still fatal, even before that entry. The original reproduction holds.

@@ -19,3 +19,7 @@ A listing merges the buffers' part of the index from memory, and writes nothing.
 ## Cost
 
 The buffers keep their part of the index sorted.
+
+## Attack
+
+The original reproduction holds, and `races.rs` lists failed and lost jobs while they are written, merged and swept. Nothing was found.

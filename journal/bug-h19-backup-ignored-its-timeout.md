@@ -20,3 +20,7 @@ Either way the command exits with 7, and the last backup is untouched.
 ## Cost
 
 A script that gave a backup a `--timeout` shorter than the backup takes used to succeed, and now fails.
+
+## Attack
+
+The original reproduction holds. By reading, the timeout cannot end a write to a *destination* that hangs, as on a dead network mount. That was not run or changed.

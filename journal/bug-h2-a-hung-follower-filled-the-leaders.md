@@ -26,3 +26,7 @@ By hand, three replicas whose real file systems were filled to the last byte cam
 ## Cost
 
 A follower that is between 4 and 8 GiB behind now copies a snapshot. So does one that is less far behind, if the leader's disk has less room left than the log takes.
+
+## Attack
+
+Read for a trim that takes a segment which a restart or the witness needs. There is none. The original reproduction holds.

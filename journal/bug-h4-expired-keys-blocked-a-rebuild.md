@@ -17,8 +17,12 @@ A heartbeat from a thread of its own would have been simpler. But then a fetch f
 
 ## Test
 
-`a_scan_steps_over_no_expired_record_unseen`, in the key store's tests. The progress reports from reading a snapshot and from a backup have no test.
+`a_scan_steps_over_no_expired_record_unseen`, in the key store's tests. `a_sender_is_heard_while_it_reads_its_snapshot` and `a_backup_that_is_only_skipping_keys_is_not_silent`, in the server's.
 
 ## Cost
 
 None that we know of.
+
+## Attack
+
+The original reproduction holds. The two progress reports got their tests, which failed with the reports taken out.

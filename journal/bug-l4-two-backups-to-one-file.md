@@ -20,3 +20,7 @@ killed would leave a whole copy behind, and a slow old backup could replace a ne
 ## Cost
 
 An empty `FILE.lock` stays beside the backup. The folder must support `flock`.
+
+## Attack
+
+Read: the lock is held from before the first request until after the rename, and the draft is removed before it is released. The original reproduction holds. Nothing was found.

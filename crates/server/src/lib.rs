@@ -20,6 +20,8 @@ mod machine;
 mod meters;
 mod peers;
 mod restore;
+#[cfg(test)]
+mod samples;
 mod standalone;
 mod tcp;
 mod trust;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use gavel_core::{
-    Key, Refusal, Replica, Snapshot,
+    Key, KeyId, Record, Refusal, Replica, Snapshot,
     state::{Doubt, Evidence, Order},
 };
 use gavel_proto::{self as proto, BackupChunk, Code, Problem, list_doubts_response as listed};
@@ -82,17 +82,9 @@ impl Service {
         let stopped = || io::Error::other("this replica has stopped");
         let mut writer = Writer::new(out)?;
         self.core.check(self.keys.flush()).ok_or_else(stopped)?;
-        let (image, swept, mut flushed_at) = (&snapshot.image, self.keys.horizon(), Instant::now());
-        for entry in self.keys.records() {
-            let (id, record) = self.core.check(entry).ok_or_else(stopped)?;
-            if record.finished_at <= image.position().index && !record.has_expired(swept) {
-                writer.add(id, record)?;
-            }
-            if flushed_at.elapsed() > SEND_EVERY {
-                writer.flush()?;
-                flushed_at = Instant::now();
-            }
-        }
+        let (through, swept) = (snapshot.image.position().index, self.keys.horizon());
+        let records = self.keys.records().map(|entry| self.core.check(entry).ok_or_else(stopped));
+        add_keys(&mut writer, records, |record| record.finished_at <= through && !record.has_expired(swept))?;
         let horizon = runtime::Handle::current().block_on(self.core.inspect(|replica| replica.state().horizon()));
         // The store is ahead of the state while a fetched snapshot is being installed.
         let horizon = horizon.ok_or_else(stopped)?.max(self.keys.horizon());
@@ -109,6 +101,25 @@ impl Service {
         self.order(Order::Settle { key: wire::key(&key)?, commit, despite_silent_shards }).await?;
         Ok(proto::SettleResponse {})
     }
+}
+
+fn add_keys(
+    writer: &mut Writer<impl Write>,
+    records: impl Iterator<Item = io::Result<(KeyId, Record)>>,
+    is_wanted: impl Fn(&Record) -> bool,
+) -> io::Result<()> {
+    let mut flushed_at = Instant::now();
+    for entry in records {
+        let (id, record) = entry?;
+        if is_wanted(&record) {
+            writer.add(id, record)?;
+        }
+        if flushed_at.elapsed() > SEND_EVERY {
+            writer.flush()?;
+            flushed_at = Instant::now();
+        }
+    }
+    Ok(())
 }
 
 fn list_doubts(replica: &Replica, after: Key) -> proto::ListDoubtsResponse {
@@ -142,4 +153,24 @@ fn describe(Doubt { key, is_in_backup, parts }: Doubt) -> listed::Doubt {
         listed::Part { shard: shard.into(), evidence: evidence.into() }
     });
     listed::Doubt { key: key.into_string(), in_backup: is_in_backup, parts: parts.collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::finished_job;
+
+    #[test]
+    fn a_backup_that_is_only_skipping_keys_is_not_silent() {
+        let file = tempfile::tempfile().unwrap();
+        let mut writer = Writer::new(BufWriter::new(&file)).unwrap();
+        let mut sizes = Vec::new();
+        let slowly = (0..3).map(|nth| {
+            sizes.push(file.metadata()?.len());
+            std::thread::sleep(SEND_EVERY + Duration::from_millis(1));
+            Ok(finished_job(nth, 0))
+        });
+        add_keys(&mut writer, slowly, |_| false).unwrap();
+        assert!(sizes.is_sorted_by(|earlier, later| earlier < later), "{sizes:?}");
+    }
 }

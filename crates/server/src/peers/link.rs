@@ -58,7 +58,7 @@ pub(super) struct Link {
 }
 
 impl Link {
-    fn new(pipe: Pipe) -> Self {
+    pub(super) fn new(pipe: Pipe) -> Self {
         Self { pipe, incoming: Vec::new(), outgoing: Vec::new() }
     }
 

@@ -143,3 +143,57 @@ pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Re
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        fs::File,
+        io::Write,
+        net::{TcpListener, TcpStream},
+        process::Command,
+        thread,
+    };
+
+    use gavel_storage::{Folder, KeyStore};
+    use tempfile::TempDir;
+
+    use super::{super::pipe::Pipe, *};
+    use crate::samples::finished_job;
+
+    fn set_up() -> (TempDir, KeyKeeper, Handle, [Link; 2]) {
+        let (directory, (core, _)) = (tempfile::tempdir().unwrap(), Handle::new());
+        let store = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
+        let keys = KeyKeeper::start(store, Folder(directory.path().into()), None, &core);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let links = [TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0];
+        let link = |socket| {
+            let mut pipe = Pipe::answer(socket, None).unwrap();
+            pipe.end_greeting(Duration::from_secs(30)).unwrap();
+            Link::new(pipe)
+        };
+        (directory, keys, core, links.map(link))
+    }
+
+    #[test]
+    fn a_sender_is_heard_while_it_reads_its_snapshot() {
+        let (directory, keys, core, [sending, mut receiving]) = set_up();
+        let path = directory.path().join("snapshot");
+        assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+        thread::spawn(move || send(sending, Wanted { since: Index(0), need: Need::Shortcut }, &keys, &core));
+        let mut slow_disk = File::options().write(true).open(path).unwrap();
+        thread::sleep(SEND_EVERY + Duration::from_millis(1));
+        slow_disk.write_all(&vec![0; 1 << 20]).unwrap();
+        assert!(matches!(receiving.receive(), Ok(Chunk::Keys(_))));
+    }
+
+    #[test]
+    fn a_receiver_gathers_only_a_few_large_records_before_it_stores_them() {
+        let (_directory, keys, core, [mut sending, receiving]) = set_up();
+        let records = Vec::from_iter((0..20).map(|nth| finished_job(nth, BYTES_PER_WRITE / 4)));
+        let ids = Vec::from_iter(records.iter().map(|&(id, _)| id));
+        thread::spawn(move || records.into_iter().try_for_each(|record| sending.send(&Chunk::Keys(vec![record]))));
+        assert!(receive(receiving, &keys, &core).is_err(), "the link ends early");
+        let unstored = ids.into_iter().filter(|&id| keys.store.get(id).unwrap().is_none()).count();
+        assert!(unstored <= 4, "{unstored} were only in the receiver's memory");
+    }
+}
