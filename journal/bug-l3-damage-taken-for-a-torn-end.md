@@ -18,24 +18,32 @@ zeroed end, a shortened file and a missing newest segment, which looking for sou
 A log that falls short of its record is damaged. The disk becomes *stale*: it counts in no quorum until the others have brought it up to date, and `trust-disk` wants `--accept-data-loss`.
 A crash during that recovery does not hide the damage. Whatever is cut, torn or damaged, is first copied, and ends up in `damaged/`.
 
-The record becomes durable with the next sync. A replica whose disk will be believed without asking the others, because it is the only voter or runs with `--trust-disk`, syncs a second time before it acknowledges.
+The record becomes durable with the next sync, and only then is the write acknowledged. Under load that is the next batch's sync, and otherwise one of its own.
 
-## What is left
+No single sync would do. Take the disk at two moments: *A*, during the sync of a write, with only some of its sectors in place, and *B*, after that write has been acknowledged. A power cut at *A* is ordinary,
+and the replica must start. Damage after a power cut at *B* can turn the disk into the very bytes of *A*, unless something was synced in between. Now that damage would also have to put the record back to an earlier value,
+checksum included. That is an old copy of the disk.
 
-Take the disk at two moments: *A*, during the sync of a write, with only some of its sectors in place, and *B*, after that write has been acknowledged. A power cut at *A* is ordinary,
-and the replica must start. Damage after a power cut at *B* can turn the disk into the very bytes of *A*. Recovery sees only the bytes, so it starts then too, without the write.
-
-- With the second sync, that damage has to put the record back to an earlier value, checksum included, as well as harm the write. That is an old copy of the disk, and only another replica can tell.
-- Without it, losing a sector of the last sync before the power cut is enough. The disk is then unconfirmed and waits for the others, so nothing is lost unless an operator runs `trust-disk` for it while
-  the write's other copies are out of reach. The second sync on every replica would close this too, but would double the disk's part in every commit. We chose not to, since it takes a majority of the group
-  to be damaged or away. It is a known issue.
+Syncing twice whatever the disk broke the five seconds: with one disk of 600 ms in a bare majority, writes stopped for 5.2 s even with no election. So after two syncs in a row of over 250 ms, a replica becomes *hasty*.
+Its record says so, and once that is durable it acknowledges after one sync, until a sync is quick again. A hasty log that has lost its witness may lack its last write, so it is not taken on an operator's word
+without `--accept-data-loss`. It stays so through restarts, until it is confirmed. It is not stale, or a power cut amid slow disks would need an operator even with every replica back.
+The only voter, or a replica with `--trust-disk`, is never hasty.
 
 ## Test
 
 `crates/storage/tests/storage/fuzz/power_cuts.rs` flips a bit at every byte, zeroes and shortens from every byte, loses every subset of one write's sectors, and crashes at every step of recovery.
 `standing::rot_in_the_middle_of_the_log_is_stale_after_a_reboot_and_what_follows_it_is_kept` checks a real directory.
+`crates/server/src/disk/log/tests.rs` cuts the log short at every byte after each acknowledgement, and the case `slow_disk_is_trusted_after_a_power_cut` covers the refusal.
 
 ## Cost
 
-The segments' format changed. Each sync writes one more page, and each new segment takes one more sync. A lone replica, or one with `--trust-disk`, syncs twice for each batch. The time that this takes has not been measured.
+The segments' format changed. Each sync writes one more page, and each new segment takes one more sync. Every commit waits for one more sync.
+If a disk that a failover needs turns to 600 ms at that very moment, writes resume after 3.0 s, or 4.8 s in one run of three that took a second election. It was 2.4 s. If it was slow already, it is 3.5 s, as before.
+The only voter, or a replica with `--trust-disk`, waits for both syncs however slow they are.
 Nothing deletes what is kept in `damaged/`: one write for each crash that tears one.
+
+## Attack
+
+The first fix synced twice only on a replica that is believed alone, and left damage to a group's last sync as a known issue. That is closed as described above.
+Refusing to trust any torn log would not have closed it, since a last write that is zeroed or cut off looks clean. Writing each batch twice within one sync was considered, and not tried.
+The new tests failed with the wait taken out, and with haste forgotten at a restart. The case failed on the first fix. The original reproduction held on the first fix.

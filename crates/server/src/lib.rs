@@ -96,7 +96,10 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
              a new cluster needs `gavel cluster init`, and a new id"
         );
     }
-    let keys = opened.keys.clone();
+    let (keys, may_lack_last_write) = (opened.keys.clone(), opened.recovered.may_lack_last_write);
+    if may_lack_last_write && config.trust_disk {
+        tracing::warn!("--trust-disk is not followed: {}", api::MAY_LACK_LAST_WRITE);
+    }
     let settings = config.settings(&group);
     let address = settings.address.to_string();
     let (replica, mut ended) =
@@ -107,7 +110,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
         replica.send(Input::Stop);
         std::future::pending().await
     };
-    let serve = api::serve(api_socket, replica.clone(), keys, group, &config, address);
+    let serve = api::serve(api_socket, replica.clone(), keys, may_lack_last_write, group, &config, address);
     let mut serve = std::pin::pin!(serve);
     let outcome = tokio::select! {
         outcome = &mut ended => outcome.context("the replica's thread died")?,

@@ -14,6 +14,9 @@ use crate::{
 pub struct Recovered<D: Disk, W> {
     pub log: Log<D, W>,
     pub contents: RecoveredLog,
+    /// The log was hasty and has no witness, so damage to its last write would have passed for a tear. An operator's
+    /// word that the disk is no old copy says nothing about that.
+    pub may_lack_last_write: bool,
 }
 
 fn blank(standing: Standing) -> HardState {
@@ -54,9 +57,11 @@ pub fn recover<D: Disk, W: Witness>(
 ) -> Result<Recovered<D, W>> {
     let (snapshot_term, position) =
         snapshot.map(|snapshot| (snapshot.term, snapshot.image.position())).unwrap_or_default();
+    let mut may_lack_last_write = false;
     let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
         Some(mut replay) => {
-            let standing = judge(replay.hard(), replay.testimony, replay.last(), trust_disk);
+            may_lack_last_write = replay.was_hasty() && replay.testimony != Testimony::Reached(Standing::Confirmed);
+            let standing = judge(replay.hard(), replay.testimony, replay.last(), trust_disk && !may_lack_last_write);
             let is_witnessed = standing == Standing::Confirmed && replay.testimony == Testimony::Reached(standing);
             let generation = replay.hard().generation.filter(|_| is_witnessed);
             let (hard, entries) = (HardState { standing, generation, ..replay.hard() }, replay.entries.take());
@@ -71,7 +76,8 @@ pub fn recover<D: Disk, W: Witness>(
     }
     log.append(&Write { hard, restart_after: entries.is_none().then_some(position), entries: Vec::new() });
     log.sync()?;
-    Ok(Recovered { contents: RecoveredLog { hard, base: log.base(), entries: entries.unwrap_or_default() }, log })
+    let contents = RecoveredLog { hard, base: log.base(), entries: entries.unwrap_or_default() };
+    Ok(Recovered { log, contents, may_lack_last_write })
 }
 
 /// A run that was not confirmed may have started on an old or empty disk, and written again a frame from long ago.

@@ -23,12 +23,18 @@ const DISK_READS_AT_ONCE: usize = 4;
 /// Each holds a job's payload, which its caller did not have to send.
 const RETRIES_AT_ONCE: usize = 64;
 
+pub(crate) const MAY_LACK_LAST_WRITE: &str = "this replica's disk was slow when its machine stopped, so it cannot show \
+    that it has the last write that it acknowledged; bring back the others, or run `gavel cluster trust-disk` with \
+    --accept-data-loss";
+
 pub(super) type Result<T> = std::result::Result<T, Problem>;
 
 pub(super) struct Service {
     pub(super) core: Handle,
     pub(super) sender: wire::Sender,
     pub(super) keys: KeyStore,
+    /// As of the start.
+    may_lack_last_write: bool,
     pub(super) backups: Arc<Semaphore>,
     disk_reads: Arc<Semaphore>,
     retries: Semaphore,
@@ -46,13 +52,14 @@ pub(super) fn page_size(limit: Option<u32>) -> Result<usize> {
 }
 
 impl Service {
-    pub(super) fn new(core: Handle, keys: KeyStore, group: Arc<Group>) -> Self {
+    pub(super) fn new(core: Handle, keys: KeyStore, may_lack_last_write: bool, group: Arc<Group>) -> Self {
         let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.own.name.to_string() };
         let [backups, disk_reads] = [1, DISK_READS_AT_ONCE].map(|turns| Arc::new(Semaphore::new(turns)));
         Self {
             core,
             sender,
             keys,
+            may_lack_last_write,
             backups,
             disk_reads,
             retries: Semaphore::new(RETRIES_AT_ONCE),
@@ -220,9 +227,15 @@ impl Service {
     }
 
     pub(super) async fn trust_disk(&self, accept_data_loss: bool) -> Result<proto::Status> {
-        if self.inspect(|replica| replica.status().standing).await? == Standing::Stale && !accept_data_loss {
-            let detail = "this replica's disk is known to be empty, damaged or behind; bring back a majority of the \
-                          others, or trust it all the same with --accept-data-loss";
+        let objection = match self.inspect(|replica| replica.status().standing).await? {
+            Standing::Stale => Some(
+                "this replica's disk is known to be empty, damaged or behind; bring back a majority of the others, or \
+                 trust it all the same with --accept-data-loss",
+            ),
+            Standing::Unvouched if self.may_lack_last_write => Some(MAY_LACK_LAST_WRITE),
+            _ => None,
+        };
+        if let Some(detail) = objection.filter(|_| !accept_data_loss) {
             return Err(Problem::new(Code::Invalid, detail));
         }
         self.core.send(Input::TrustDisk);

@@ -14,11 +14,11 @@ use std::collections::VecDeque;
 
 use gavel_core::{
     Index, Position,
-    consensus::{Entry, HardState, Write},
+    consensus::{Entry, HardState, Standing, Write},
 };
 use serde::{Deserialize, Serialize};
 
-use persisted::Persisted;
+use persisted::{Beyond, Persisted};
 pub(crate) use replay::{Replay, Testimony, is_cut};
 pub use segment::Segment;
 use segment::{Preamble, Summary};
@@ -76,13 +76,23 @@ pub struct Log<D: Disk, W> {
     /// The last entry of the newest snapshot that is known to be on the disk.
     snapshot: Index,
     unwritten: Vec<u8>,
+    /// As the persist record says.
+    beyond: Beyond,
+    owes_record: bool,
 }
 
 impl<D: Disk, W: Witness> Log<D, W> {
     /// Continues, in a new segment, from `summary`.
-    fn start(disk: D, witness: W, limits: Limits, mut segments: VecDeque<Segment>, summary: Summary) -> Result<Self> {
+    fn start(
+        disk: D,
+        witness: W,
+        limits: Limits,
+        mut segments: VecDeque<Segment>,
+        summary: Summary,
+        beyond: Beyond,
+    ) -> Result<Self> {
         let number = segments.back().map_or(1, |last| last.number + 1);
-        let (segment, file) = Segment::create(&disk, Preamble { number, before: summary })?;
+        let (segment, file) = Segment::create(&disk, Preamble { number, before: summary }, beyond)?;
         segments.push_back(segment);
         Ok(Self {
             disk,
@@ -94,11 +104,13 @@ impl<D: Disk, W: Witness> Log<D, W> {
             summary,
             snapshot: Index(0),
             unwritten: Vec::new(),
+            beyond,
+            owes_record: false,
         })
     }
 
     pub(crate) fn create(disk: D, witness: W, limits: Limits, hard: HardState) -> Result<Self> {
-        Self::start(disk, witness, limits, VecDeque::new(), Summary::empty(hard))
+        Self::start(disk, witness, limits, VecDeque::new(), Summary::empty(hard), Beyond::Unacknowledged)
     }
 
     /// Queues a write. Nothing is durable until [`Log::sync`].
@@ -107,7 +119,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
         self.summary.take(write, checksum);
     }
 
-    /// Makes every write so far durable, and then tells the witness. Only after that may any be acknowledged.
+    /// Makes every write so far durable, and then tells the witness. See [`Log::owes_record`] before acknowledging any.
     pub fn sync(&mut self) -> Result<()> {
         let current = self.segments.back_mut().expect("there is always a segment");
         let end = current.bytes + self.unwritten.len() as u64;
@@ -119,14 +131,15 @@ impl<D: Disk, W: Witness> Log<D, W> {
         }
         self.file.write(current.bytes, &self.unwritten)?;
         self.file.sync()?;
-        Persisted { bytes: end, has_successor: false }.write(current.number, &mut self.file)?;
+        self.owes_record = self.beyond == Beyond::Unacknowledged;
+        Persisted { bytes: end, beyond: self.beyond }.write(current.number, &mut self.file)?;
         self.witness.record(self.summary.mark)?;
 
         current.bytes = end;
         self.unwritten.clear();
         if current.bytes >= self.limits.segment_bytes {
             let preamble = Preamble { number: current.number + 1, before: self.summary };
-            let (segment, file) = Segment::create(&self.disk, preamble)?;
+            let (segment, file) = Segment::create(&self.disk, preamble, self.beyond)?;
             current.close(&mut self.file)?;
             self.segments.push_back(segment);
             (self.file, self.file_bytes) = (file, 0);
@@ -134,10 +147,27 @@ impl<D: Disk, W: Witness> Log<D, W> {
         Ok(())
     }
 
-    /// Makes the record of the last sync durable now, and not with the next. Otherwise, after a power cut, damage to
-    /// that sync's writes looks like a tear. That matters only if the disk will be believed without asking the others.
+    /// Whether the writes of the last [`Log::sync`] must wait for the next, or for [`Log::sync_persist_record`], before
+    /// they are acknowledged. Until then, after a power cut, damage to them would look like a tear.
+    pub fn owes_record(&self) -> bool {
+        self.owes_record
+    }
+
     pub fn sync_persist_record(&mut self) -> Result<()> {
+        self.owes_record = false;
         Ok(self.file.sync()?)
+    }
+
+    /// Asks that later syncs owe no record. The price is [`crate::Recovered::may_lack_last_write`] after a power cut.
+    pub fn set_haste(&mut self, wants_haste: bool) -> Result<()> {
+        let beyond = Beyond::given(wants_haste);
+        // Until the disk says that it is confirmed, it may still lack what an earlier run acknowledged in haste.
+        if beyond != self.beyond && self.summary.hard.standing == Standing::Confirmed && self.unwritten.is_empty() {
+            let current = self.segments.back().expect("there is always a segment");
+            Persisted { bytes: current.bytes, beyond }.write(current.number, &mut self.file)?;
+            self.beyond = beyond;
+        }
+        Ok(())
     }
 
     /// The entries after this one can be read back.

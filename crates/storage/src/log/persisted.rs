@@ -4,6 +4,9 @@
 //! Both look like a frame that fails its checksum. So each segment starts with a record of how much of it has been
 //! synced. It is written only after the sync that it reports, so it never claims too much, in whatever order pages
 //! reach the disk. It is durable with the next sync. A bad frame within what it claims is damage.
+//!
+//! A write is acknowledged only once a durable record covers it, so whatever is cut as torn was never acknowledged. A
+//! disk that is too slow for that second sync first records that it is *hasty*.
 
 use std::io;
 
@@ -14,12 +17,27 @@ use crate::{DiskFile, frame};
 /// The record has one size, since it is overwritten in place.
 pub(super) const RECORD_BYTES: usize = frame::HEADER_BYTES + 9;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Persisted {
     #[serde(with = "postcard::fixint::le")]
     pub(super) bytes: u64,
-    /// The next segment has been synced too. Without this, losing the newest segment would leave no trace.
-    pub(super) has_successor: bool,
+    pub(super) beyond: Beyond,
+}
+
+/// What may follow the bytes that a record covers.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Beyond {
+    Unacknowledged,
+    /// The next segment, which has been synced too. Without this, losing the newest segment would leave no trace.
+    Successor,
+    /// One sync's writes that were acknowledged in haste.
+    Acknowledged,
+}
+
+impl Beyond {
+    pub(super) fn given(is_hasty: bool) -> Self {
+        if is_hasty { Self::Acknowledged } else { Self::Unacknowledged }
+    }
 }
 
 impl Persisted {
@@ -59,7 +77,7 @@ impl Ending {
     pub(super) fn of(segment: u64, contents: &[u8], intact: usize) -> Self {
         let is_clean = contents[intact..].iter().all(|&byte| byte == 0);
         match Persisted::read(segment, contents) {
-            Some(record) if record.has_successor || record.bytes > intact as u64 => Self::Damaged,
+            Some(record) if record.beyond == Beyond::Successor || record.bytes > intact as u64 => Self::Damaged,
             _ if is_clean => Self::Clean,
             Some(_) => Self::Torn,
             // Nothing says that the bad frame had not been synced.

@@ -9,7 +9,7 @@ use gavel_core::{
 
 use super::{
     Limits, Log, Mark,
-    persisted::Ending,
+    persisted::{Beyond, Ending, Persisted},
     segment::{self, Preamble, Segment, Summary},
 };
 use crate::{Disk, DiskFile, Result, Witness, damaged, disk};
@@ -136,6 +136,12 @@ impl Replay {
         self.summary.last
     }
 
+    /// Whether writes were being acknowledged before the persist record covered them.
+    pub(crate) fn was_hasty(&self) -> bool {
+        let newest = self.segments.back().expect("a replay has a segment");
+        Persisted::read(newest.number, &self.tail).is_some_and(|record| record.beyond == Beyond::Acknowledged)
+    }
+
     /// Removes the oldest segments, if they are too many. It writes nothing, so it works on a full disk.
     pub(crate) fn trim(&mut self, disk: &impl Disk, limits: Limits) -> Result<()> {
         let snapshot = self.snapshot.index;
@@ -146,6 +152,7 @@ impl Replay {
 
     /// Opens the log for writing.
     pub(crate) fn resume<D: Disk, W: Witness>(mut self, disk: D, witness: W, limits: Limits) -> Result<Log<D, W>> {
+        let beyond = Beyond::given(self.was_hasty());
         let newest = self.segments.back_mut().expect("a replay has a segment");
         newest.bytes = self.tail.len() as u64;
         let newest = newest.clone();
@@ -176,7 +183,7 @@ impl Replay {
         file.truncate(newest.bytes)?;
         file.sync()?;
         disk.sync()?;
-        let log = Log::start(disk, witness, limits, self.segments, self.summary)?;
+        let log = Log::start(disk, witness, limits, self.segments, self.summary, beyond)?;
         newest.close(&mut file)?;
         Ok(Log { snapshot: self.snapshot.index, ..log })
     }

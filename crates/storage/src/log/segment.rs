@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Mark,
-    persisted::{Persisted, RECORD_BYTES},
+    persisted::{Beyond, Persisted, RECORD_BYTES},
 };
 use crate::{Disk, DiskFile, FORMAT, Result, frame};
 
@@ -63,8 +63,8 @@ pub(super) fn number(name: &str) -> Option<u64> {
 }
 
 impl Segment {
-    pub(super) fn create<D: Disk>(disk: &D, preamble: Preamble) -> Result<(Self, D::File)> {
-        let mut bytes = Persisted::default().encode(preamble.number);
+    pub(super) fn create<D: Disk>(disk: &D, preamble: Preamble, beyond: Beyond) -> Result<(Self, D::File)> {
+        let mut bytes = Persisted { bytes: 0, beyond }.encode(preamble.number);
         frame::append(&mut bytes, FORMAT, &preamble);
         let mut file = disk.open(&name(preamble.number))?;
         file.truncate(0)?;
@@ -76,7 +76,7 @@ impl Segment {
 
     /// Records that the next segment exists. It must be durable already, and nothing in it acknowledged yet.
     pub(super) fn close(&self, file: &mut impl DiskFile) -> Result<()> {
-        Persisted { bytes: self.bytes, has_successor: true }.write(self.number, file)?;
+        Persisted { bytes: self.bytes, beyond: Beyond::Successor }.write(self.number, file)?;
         Ok(file.sync()?)
     }
 

@@ -2,9 +2,9 @@
 
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
-use gavel_core::consensus::{RecoveredLog, Standing};
+use gavel_core::consensus::{RecoveredLog, Standing, Write};
 use gavel_storage::{
-    Disk, DiskFile, Error, Result, frame,
+    Disk, DiskFile, Error, Recovered, Result, frame,
     log::{Limits, Log},
     recover,
 };
@@ -134,9 +134,15 @@ fn harms(mut files: Files) -> Vec<(String, Files)> {
 
 #[track_caller]
 fn assert_no_harm_silently_loses(files: Files, last: u64) {
+    assert_only(&[Standing::Stale], files, last);
+}
+
+/// A harmed log has every entry up to `last`, or else one of these standings.
+#[track_caller]
+fn assert_only(doubts: &[Standing], files: Files, last: u64) {
     for (harm, files) in harms(files) {
         match reboot(&Recorder::holding(files)) {
-            Ok(log) if log.hard.standing == Standing::Stale => {}
+            Ok(log) if doubts.contains(&log.hard.standing) => {}
             Ok(log) => assert!(log.entries.starts_with(&samples::entries(1..=last)), "{harm} went unnoticed"),
             Err(error) => assert!(matches!(error, Error::Damaged(_)), "{harm}: {error}"),
         }
@@ -156,12 +162,48 @@ fn nor_is_damage_to_the_last_sync_once_its_record_is_synced() {
     assert_no_harm_silently_loses(disk.synced(), 20);
 }
 
-/// In a group, the record of a sync is durable only with the next.
 #[test]
-#[should_panic(expected = "went unnoticed")]
-fn known_issue_damage_to_the_last_sync_before_a_power_cut_passes_for_a_tear() {
-    let (disk, _) = log_through(20);
-    assert_no_harm_silently_loses(disk.synced(), 20);
+fn a_sync_that_owes_no_record_is_never_lost_silently_as_haste_comes_and_goes() {
+    let (disk, mut log) = log_through(20);
+    let mut owed = Vec::new();
+    for (index, wants_haste) in (21..).zip([false, true, true, false, false]) {
+        log.set_haste(wants_haste).unwrap();
+        log.append(&samples::write(index..=index));
+        log.sync().unwrap();
+        owed.push(log.owes_record());
+        assert_only(&[Standing::Stale, Standing::Unvouched], disk.synced(), index - u64::from(log.owes_record()));
+    }
+    assert_eq!(owed, [true, false, false, true, true]);
+}
+
+#[test]
+fn a_hasty_log_is_not_trusted_after_any_number_of_crashes_until_it_has_been_confirmed() {
+    let (disk, mut log) = log_through(20);
+    log.set_haste(true).unwrap();
+    // These reach into another segment.
+    for index in 21.. {
+        log.append(&samples::write(index..=index));
+        log.sync().unwrap();
+        if disk.synced().len() == 3 {
+            break;
+        }
+    }
+    let hasty = Recorder::holding(disk.synced());
+    reboot(&hasty).unwrap();
+    for files in hasty.steps.take().into_iter().chain([hasty.synced()]) {
+        let (disk, witness) = (Recorder::holding(files), MemoryWitness::default());
+        let start = || recover(disk.clone(), witness.clone(), LIMITS, None, true).unwrap();
+        for recovered in [start(), start()] {
+            assert!(recovered.may_lack_last_write && recovered.contents.hard.standing == Standing::Unvouched);
+        }
+        start().log.set_haste(false).unwrap();
+        let Recovered { mut log, may_lack_last_write, .. } = start();
+        assert!(may_lack_last_write);
+        log.append(&Write { entries: Vec::new(), ..samples::write(1..=1) });
+        log.sync().unwrap();
+        log.set_haste(false).unwrap();
+        assert_eq!(reboot(&disk).unwrap().hard.standing, Standing::Confirmed);
+    }
 }
 
 #[test]

@@ -1,12 +1,14 @@
 //! The log's threads: one that writes and syncs, in order, and one for slow chores that must not delay it.
 
+use std::time::{Duration, Instant};
+
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{
     Index, Input, Position, WriteNumber,
     consensus::{Generations, Write},
 };
 use gavel_storage::{
-    DataDirectory, Error, Folder, Result, WitnessFile, generations,
+    DataDirectory, Disk, Error, Folder, Result, WitnessFile, generations,
     log::{self, Log, Segment},
     note_indispensable,
 };
@@ -16,6 +18,10 @@ use crate::{
     machine::{hurry, spawn},
     meters::METERS,
 };
+
+/// A failover waits for up to ten syncs of one disk in turn, or six if it is hasty, and must end within 5 s.
+const SLOW_SYNC: Duration = Duration::from_millis(250);
+const SLOW_SYNCS_BEFORE_HASTE: u64 = 2;
 
 pub(crate) enum Task {
     Write(WriteNumber, Write),
@@ -43,6 +49,7 @@ pub(crate) struct LogKeeper(Sender<Task>);
 
 impl LogKeeper {
     /// `is_believed_alone` tells whether, after a power cut, this disk would count without the others' word.
+    /// Then it is never hasty, however slow.
     pub(crate) fn start(
         log: Log<Folder, WitnessFile>,
         directory: &DataDirectory,
@@ -65,7 +72,7 @@ impl LogKeeper {
 }
 
 fn write(
-    mut log: Log<Folder, WitnessFile>,
+    mut log: Log<impl Disk, WitnessFile>,
     root: &Folder,
     is_believed_alone: impl Fn() -> bool,
     tasks: &Receiver<Task>,
@@ -73,10 +80,12 @@ fn write(
     core: &Handle,
 ) -> Result<()> {
     hurry();
-    while let Ok(first) = tasks.recv() {
+    // The last write that has been synced, while it waits for its persist record to be.
+    let (mut unrecorded, mut slow_syncs) = (None, 0);
+    while let Ok(first) = if unrecorded.is_some() { Ok(None) } else { tasks.recv().map(Some) } {
         // Whatever queued up during the last sync shares the next.
         let (mut unsynced, mut unsaved) = (None, None);
-        for task in [first].into_iter().chain(tasks.try_iter().take(tasks.len())) {
+        for task in first.into_iter().chain(tasks.try_iter().take(tasks.len())) {
             match task {
                 Task::Write(number, write) => {
                     log.append(&write);
@@ -101,11 +110,17 @@ fn write(
         if let Some(newest) = unsaved {
             generations::save(root, &newest)?;
         }
-        if let Some(number) = unsynced {
-            METERS.log_syncs.time(|| log.sync())?;
-            if is_believed_alone() {
-                log.sync_persist_record()?;
-            }
+        let began = Instant::now();
+        match (unsynced, unrecorded) {
+            (Some(_), _) => METERS.log_syncs.time(|| log.sync())?,
+            (None, Some(_)) => log.sync_persist_record()?,
+            (None, None) => continue,
+        }
+        slow_syncs = if began.elapsed() > SLOW_SYNC { slow_syncs + 1 } else { 0 };
+        log.set_haste(slow_syncs >= SLOW_SYNCS_BEFORE_HASTE && !is_believed_alone())?;
+
+        let recorded = std::mem::replace(&mut unrecorded, unsynced);
+        if let Some(number) = unrecorded.take_if(|_| !log.owes_record()).or(recorded) {
             core.send(Input::Written(number));
         }
     }
@@ -124,3 +139,6 @@ fn do_chores(folder: &Folder, chores: Receiver<Chore>, failures: &Sender<Task>, 
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;

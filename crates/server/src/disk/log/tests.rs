@@ -1,0 +1,156 @@
+//! What a power cut would leave at the moment when each write is acknowledged.
+
+use std::{
+    cell::RefCell,
+    fs::{self, File},
+    io,
+    rc::Rc,
+    thread,
+};
+
+use gavel_core::{
+    Epoch,
+    consensus::{Entry, HardState, Standing},
+};
+use gavel_storage::{DiskFile, frame, log::Limits, recover};
+
+use super::*;
+use crate::handle::Event;
+
+const LIMITS: Limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
+const SEGMENT: &str = "000000000001.log";
+
+/// Tells a test when each sync of a file begins.
+#[derive(Clone)]
+struct Watched(Folder, Rc<RefCell<Box<dyn FnMut()>>>);
+
+struct WatchedFile(Watched, File);
+
+impl Disk for Watched {
+    type File = WatchedFile;
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.0.list()
+    }
+
+    fn read(&self, name: &str, limit: u64) -> io::Result<Vec<u8>> {
+        self.0.read(name, limit)
+    }
+
+    fn open(&self, name: &str) -> io::Result<WatchedFile> {
+        Ok(WatchedFile(self.clone(), self.0.open(name)?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl DiskFile for WatchedFile {
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.1.write(offset, bytes)
+    }
+
+    fn truncate(&mut self, length: u64) -> io::Result<()> {
+        self.1.truncate(length)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.1.borrow_mut()();
+        Ok(())
+    }
+}
+
+fn nth_write(index: u64) -> Task {
+    let hard =
+        HardState { term: Epoch(1), vote: None, commit: Index(0), standing: Standing::Confirmed, generation: None };
+    let entry = Entry { position: Position { epoch: Epoch(1), index: Index(index) }, data: "x".into() };
+    Task::Write(WriteNumber(index), Write { hard, restart_after: None, entries: vec![entry] })
+}
+
+/// The segment as each sync left it, and the last write that had been acknowledged before the next one began.
+type History = Vec<(Vec<u8>, u64)>;
+
+/// Makes five writes, each of which arrives during the sync of the one before.
+fn run(sync_takes: Duration, is_believed_alone: bool) -> History {
+    let directory = tempfile::tempdir().unwrap();
+    let folder = Folder(directory.path().into());
+    let disk = Watched(folder.clone(), Rc::new(RefCell::new(Box::new(|| ()))));
+    let witness = WitnessFile::open(&folder.0.join("witness"), "").unwrap();
+    let log = recover(disk.clone(), witness, LIMITS, None, false).unwrap().log;
+
+    let ((core, events), (tasks, queued)) = (Handle::new(), crossbeam_channel::unbounded());
+    let history = Rc::new(RefCell::new(History::new()));
+    let note_acknowledgements = {
+        let history = history.clone();
+        move || {
+            for event in events.try_iter() {
+                let Event::Input(Input::Written(number), _) = event else { panic!("only writes were asked for") };
+                history.borrow_mut().last_mut().expect("a sync comes first").1 = number.0;
+            }
+        }
+    };
+    tasks.send(nth_write(1)).unwrap();
+    let mut later = Vec::from_iter((2..=5).map(|index| (tasks.clone(), nth_write(index)))).into_iter();
+    drop(tasks);
+    *disk.1.borrow_mut() = Box::new({
+        let (history, path, note) = (history.clone(), folder.0.join(SEGMENT), note_acknowledgements.clone());
+        move || {
+            note();
+            history.borrow_mut().push((fs::read(&path).unwrap(), 0));
+            later.next().into_iter().for_each(|(tasks, task)| tasks.send(task).unwrap());
+            thread::sleep(sync_takes);
+        }
+    });
+    write(log, &folder, || is_believed_alone, &queued, &crossbeam_channel::unbounded().0, &core).unwrap();
+    note_acknowledgements();
+    history.take()
+}
+
+/// Cuts each durable segment short at every byte, and starts on it with no witness and `--trust-disk`.
+fn assert_nothing_acknowledged_is_lost_silently(history: &History) {
+    for (segment, acknowledged) in history {
+        let segment = frame::without_padding(segment);
+        for at in 0..segment.len() {
+            let directory = tempfile::tempdir().unwrap();
+            let folder = Folder(directory.path().into());
+            fs::write(folder.0.join(SEGMENT), &segment[..at]).unwrap();
+            let witness = WitnessFile::open(&folder.0.join("witness"), "").unwrap();
+            let disk = Watched(folder, Rc::new(RefCell::new(Box::new(|| ()))));
+            let log = recover(disk, witness, LIMITS, None, true).unwrap().contents;
+            let is_whole = log.entries.len() as u64 >= *acknowledged;
+            assert!(is_whole || log.hard.standing != Standing::Confirmed, "write {acknowledged} is lost silently");
+        }
+    }
+}
+
+fn acknowledged(history: &History) -> Vec<u64> {
+    history.iter().map(|&(_, acknowledged)| acknowledged).collect()
+}
+
+#[test]
+fn a_write_is_acknowledged_after_the_next_sync_which_the_next_write_shares() {
+    let history = run(Duration::ZERO, false);
+    assert_nothing_acknowledged_is_lost_silently(&history);
+    assert_eq!(acknowledged(&history), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_slow_disk_comes_to_acknowledge_after_one_sync() {
+    let history = run(SLOW_SYNC + Duration::from_millis(1), false);
+    assert_nothing_acknowledged_is_lost_silently(&history);
+    assert_eq!(acknowledged(&history), [0, 1, 3, 4, 5]);
+}
+
+#[test]
+fn one_that_will_be_believed_alone_never_does() {
+    assert_eq!(acknowledged(&run(SLOW_SYNC + Duration::from_millis(1), true)), [0, 1, 2, 3, 4, 5]);
+}
