@@ -293,9 +293,9 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "deadlines that a failover does not restart",
-        file: "core/src/state/transactions.rs",
-        sound: "if restarted > deadline {",
-        broken: "if restarted > deadline && !PLANTED {",
+        file: "core/src/state/deadline.rs",
+        sound: "(at > deadline.at)",
+        broken: "(at > deadline.at && !PLANTED)",
         caught_by: SEEDS,
     },
     Bug { name: "doubt that a change of home clears", file: RELAY, sound: "call.doubt();\n            self.release(link, id);", broken: "if !PLANTED { call.doubt(); } self.release(link, id);", caught_by: SEEDS },

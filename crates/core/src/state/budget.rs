@@ -57,7 +57,7 @@ impl State {
         !self.head.recovering_shards.is_empty()
             || self.transactions.doubts.has_verdicts_to_apply()
             || self.workers.has_ended_sessions()
-            || self.workers.pools.has_pending()
+            || (self.workers.pools.has_pending() && !self.is_regrowing())
             || self.next_timer().is_some_and(|due| due <= self.time())
     }
 }

@@ -42,7 +42,7 @@ impl Batch {
 /// What the leader itself decides.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Directive {
-    /// Gives more time to each vote and attempt that has had none yet, after a spell in which nobody could have been heard.
+    /// Nobody could be heard since the last batch, so that time counts against no vote or attempt.
     RestartDeadlines,
     /// Puts the leader's settings in force, in its first batch.
     Configure(ClusterSettings),

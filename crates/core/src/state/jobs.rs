@@ -8,6 +8,7 @@ use smol_str::SmolStr;
 use super::{
     Dispatch, Effect, Ending, KeyCheck, Open, ROW_BYTES, Saved, State, Verdict,
     budget::Budget,
+    deadline::Deadline,
     key_bytes,
     key_index::KeyIndex,
     table::{Slot, Table},
@@ -18,7 +19,7 @@ use crate::{
 };
 
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
-/// How long after an election or a stall an overdue attempt has to report a result that could not be heard meanwhile.
+/// How long after an election or a stall an attempt has at least, to report a result that could not be heard meanwhile.
 const GRACE: Duration = Duration::from_secs(2);
 /// How much is kept of a waiting job's error once errors have used up their share of memory.
 const SHORT_ERROR_BYTES: usize = 128;
@@ -49,15 +50,14 @@ pub(super) struct Attempt {
     pub(super) token: Token,
     pub(super) worker: SessionId,
     dispatch: Sequence,
-    deadline: Option<LogTime>,
-    /// Its deadline is put back only once, or elections that recur would keep it from ever ending.
-    has_had_grace: bool,
+    deadline: Option<Deadline>,
     pin: Option<Pin>,
 }
 
 /// An undecided transaction may complete the attempt, so nothing else can end it yet.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Pin {
+    transaction: KeyId,
     /// How it ends if the transaction aborts.
     deferred: Option<Ending>,
     cancelled: bool,
@@ -106,7 +106,7 @@ impl Job {
         let due = match &self.phase {
             Phase::Delayed { until } => *until,
             Phase::Ready => return None,
-            Phase::Running(attempt) => attempt.deadline?,
+            Phase::Running(attempt) => attempt.deadline?.at,
         };
         Some((due, self.serial, slot))
     }
@@ -332,11 +332,8 @@ impl State {
         self.head.annals.tally.retries += u64::from(job.attempts > 0);
         job.attempts += 1;
         job.started = self.head.wall;
-        let deadline = job.submission.spec.timeout.map(|timeout| self.head.time + timeout);
-        self.set_phase(
-            slot,
-            Phase::Running(Attempt { token, worker, dispatch, deadline, has_had_grace: false, pin: None }),
-        );
+        let deadline = job.submission.spec.timeout.map(|timeout| self.head.outages.deadline(self.head.time + timeout));
+        self.set_phase(slot, Phase::Running(Attempt { token, worker, dispatch, deadline, pin: None }));
 
         let job = &self.jobs.rows[slot];
         self.queues.note_served(&job.submission.spec.queue, token);
@@ -378,6 +375,14 @@ impl State {
                 ending => _ = pin.deferred.get_or_insert(ending),
             }
         });
+
+        // A report cannot be refused, and to keep room for the largest in every transaction would leave little else.
+        if let Some(Attempt { pin: Some(pin), .. }) = self.jobs.rows[slot].attempt()
+            && pin.deferred.as_ref().is_some_and(|ending| ending.bytes() > ROW_BYTES)
+            && self.jobs.bytes > self.head.settings.backlog_bytes
+        {
+            self.transactions.overtake(pin.transaction, self.head.time);
+        }
     }
 
     /// A report cannot be refused, and an error can be eight times the size of the job that was admitted. So when a
@@ -405,7 +410,7 @@ impl State {
         Verdict::Done
     }
 
-    pub(super) fn pin_attempt(&mut self, completion: &Completion, by: Option<&Names>) -> Pinning {
+    pub(super) fn pin_attempt(&mut self, completion: &Completion, transaction: KeyId, by: Option<&Names>) -> Pinning {
         let Some(&slot) = self.jobs.by_key.get(&completion.job) else { return Pinning::Stale };
         let attempt = self.jobs.rows[slot].attempt().filter(|attempt| attempt.token == completion.token);
         let Some(attempt) = attempt else { return Pinning::Stale };
@@ -419,7 +424,7 @@ impl State {
         if by.is_some_and(|by| !self.workers.is_among(attempt.worker, by)) {
             return Pinning::Foreign;
         }
-        self.change_attempt(slot, |attempt| attempt.pin = Some(Pin::default()));
+        self.change_attempt(slot, |attempt| attempt.pin = Some(Pin { transaction, deferred: None, cancelled: false }));
         Pinning::Pinned
     }
 
@@ -444,20 +449,16 @@ impl State {
         {
             budget.spend(1);
             let job = &self.jobs.rows[slot];
-            let grace = job.submission.spec.timeout.map(|timeout| self.head.deadlines_restarted + timeout.min(GRACE));
-            match (&job.phase, grace) {
-                (Phase::Running(Attempt { has_had_grace: false, .. }), Some(end)) if end > due => {
-                    self.change_attempt(slot, |attempt| {
-                        attempt.deadline = Some(end);
-                        attempt.has_had_grace = true;
-                    });
-                }
-                (Phase::Running(_), _) => {
-                    // A pinned attempt outlives its deadline, which must not fire again.
-                    self.change_attempt(slot, |attempt| attempt.deadline = None);
-                    self.end_attempt(slot, Ending::TimedOut);
-                }
-                _ => self.set_phase(slot, Phase::Ready),
+            let Some(deadline) = job.attempt().and_then(|attempt| attempt.deadline) else {
+                self.set_phase(slot, Phase::Ready);
+                continue;
+            };
+            let grace = job.submission.spec.timeout.unwrap_or_default().min(GRACE);
+            let later = self.head.outages.put_back(deadline, grace);
+            // A pinned attempt outlives its deadline, which must not fire again.
+            self.change_attempt(slot, |attempt| attempt.deadline = later);
+            if later.is_none() {
+                self.end_attempt(slot, Ending::TimedOut);
             }
         }
     }

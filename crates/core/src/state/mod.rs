@@ -12,6 +12,7 @@ mod admission;
 mod annals;
 mod budget;
 mod command;
+mod deadline;
 mod effect;
 mod image;
 mod jobs;
@@ -39,6 +40,7 @@ use serde::{Deserialize, Serialize};
 
 pub use annals::{Reign, Saved, Tally};
 pub use command::*;
+pub use deadline::COUNTED_OF_AN_OUTAGE;
 pub use effect::*;
 pub use image::Image;
 pub use orders::Wish;
@@ -73,8 +75,7 @@ struct Head {
     wall: UnixMillis,
     settings: ClusterSettings,
     retention: retention::Retention,
-    /// The end of the last election or stall. Each deadline is put back when it comes up, so this costs nothing.
-    deadlines_restarted: LogTime,
+    outages: deadline::Outages,
     admitted: Generations,
     roster: Option<Roster>,
     orders: orders::Orders,
@@ -142,7 +143,7 @@ impl State {
         self.head.wall = batch.wall;
         self.head.annals.note_batch(self.epoch(), batch.wall);
         for directive in batch.directives {
-            self.obey(directive);
+            self.obey(directive, before);
         }
         self.head.retention.advance(before, self.head.time, batch.wall, self.head.settings.key_retention);
 
@@ -160,12 +161,13 @@ impl State {
         }
         self.out.steps += self.decision_budget.spent();
 
+        self.skip_lost_tokens();
         self.do_due_work();
     }
 
-    fn obey(&mut self, directive: Directive) {
+    fn obey(&mut self, directive: Directive, last_entry: LogTime) {
         match directive {
-            Directive::RestartDeadlines => self.head.deadlines_restarted = self.head.time,
+            Directive::RestartDeadlines => self.head.outages.note(last_entry, self.head.time),
             Directive::Configure(settings) => self.head.settings = settings,
             Directive::Admit(replica, generation) => _ = self.head.admitted.raise(replica, generation),
             Directive::ExpireWorker(session) => {

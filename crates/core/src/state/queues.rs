@@ -169,6 +169,10 @@ impl Queues {
 
 impl State {
     pub(super) fn assign_jobs(&mut self, budget: &mut Budget) {
+        // Until then, a token could be one that the lost cluster issued.
+        if self.is_regrowing() {
+            return;
+        }
         while self.queues.ready > 0 && self.workers.pools.has_pending() && budget.has_room() {
             budget.spend(1);
             if let Some(pool) = self.workers.pools.next_to_fill(|queue| self.queues.first_ready(queue).is_some()) {

@@ -4,8 +4,8 @@
 //! may have decided is decided again: its open transactions are in doubt, its open jobs are lost, and every number that
 //! it may have issued is skipped. Each shard says what it still holds before it is sent anything.
 //!
-//! The restoring machine cannot tell whether its clock is right. So which keys the lost cluster may have taken is
-//! decided later, by the time on which the new replicas agree.
+//! The restoring machine cannot tell whether its clock is right. So which keys and tokens the lost cluster may have used
+//! is decided later, by the time on which the new replicas agree.
 
 use std::{sync::Arc, time::Duration};
 
@@ -51,7 +51,10 @@ pub struct Restoration {
     resumed: LogTime,
     /// The cluster's time at `resumed`, once a client's clock has agreed with the cluster's.
     resumed_wall: Option<UnixMillis>,
-    first_epoch: Epoch,
+    /// Its tokens began at a thousand times this, and its epochs no later than this.
+    numbered_from: u64,
+    /// How far the lost cluster's numbers were ahead of its time. It is taken once the new replicas have all joined.
+    lost_lead: Option<u64>,
     /// Whether each doubt that has been settled commits. One that only shards knew of is here from the start.
     /// The map is persistent, or the first change after each snapshot would copy all of it.
     pub(super) verdicts: RedBlackTreeMapSync<KeyId, Option<bool>>,
@@ -74,12 +77,12 @@ impl Image {
     pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {
         let mut state = State::restore(self);
         let backup_time = state.head.wall;
+        let lost_lead = state.lead_of_numbers();
         let term = state.epoch_after_restore(&plan);
         state.head.wall = plan.now;
         state.head.retention.raise_horizon(plan.horizon);
 
         let counters = &mut state.head.counters;
-        counters.token = counters.token.max(Token(term.0 * 1000));
         counters.session = counters.session.max(SessionId(term.0 * 1000));
 
         state.doubt_open_transactions();
@@ -106,7 +109,8 @@ impl Image {
             newcomers,
             resumed: state.time(),
             resumed_wall: None,
-            first_epoch: term,
+            numbered_from: term.0,
+            lost_lead: Some(lost_lead),
             verdicts,
         };
         state.head.restoration = Some(Arc::new(restoration));
@@ -152,11 +156,29 @@ impl State {
         }
     }
 
-    /// No cluster opens an epoch each millisecond, or issues a token each microsecond. So the time is past the lost
-    /// cluster's last epoch, once allowance is made for any earlier restore whose epoch was ahead of the time.
+    /// No cluster issues a token each microsecond. So the time is past the lost cluster's last token, as soon as there
+    /// are replicas to outvote a slow clock.
+    pub(super) fn skip_lost_tokens(&mut self) {
+        let Some(restoration @ &Restoration { lost_lead: Some(lead), .. }) = self.restoration() else { return };
+        if self.is_regrowing() {
+            return;
+        }
+        let numbered_from = restoration.numbered_from.max(self.resumed_wall(restoration).0 + lead);
+        self.head.counters.token = self.head.counters.token.max(Token(numbered_from * 1000));
+        let restoration = Arc::make_mut(self.head.restoration.as_mut().expect("it has just been read"));
+        (restoration.numbered_from, restoration.lost_lead) = (numbered_from, None);
+    }
+
+    /// How many milliseconds a restore has left this cluster's epochs and tokens ahead of its time.
+    fn lead_of_numbers(&self) -> u64 {
+        let Some(restoration) = self.restoration() else { return 0 };
+        let own = restoration.numbered_from.saturating_sub(self.resumed_wall(restoration).0);
+        own.max(restoration.lost_lead.unwrap_or_default())
+    }
+
+    /// No cluster opens an epoch each millisecond, so the time is past the lost cluster's last.
     fn epoch_after_restore(&self, plan: &RestorePlan) -> Epoch {
-        let lead = |earlier: &Restoration| earlier.first_epoch.0.saturating_sub(self.resumed_wall(earlier).0);
-        let by_clock = plan.now.0 + self.restoration().map_or(0, lead);
+        let by_clock = plan.now.0 + self.lead_of_numbers();
         let by_operator = plan.epoch_above.map_or(0, |epoch| epoch.0 + EPOCH_GAP);
         Epoch(by_clock.max(by_operator).max(self.epoch().0 + 1))
     }

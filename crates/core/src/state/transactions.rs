@@ -13,6 +13,7 @@ pub use doubts::{Doubt, Evidence};
 use super::{
     Delivery, DeliveryKind, Effect, KeyCheck, Open, ROW_BYTES, Saved, ShardId, State, Step, Verdict,
     budget::Budget,
+    deadline::Deadline,
     jobs::{Pinning, submission_bytes},
     key_bytes,
     key_index::KeyIndex,
@@ -56,9 +57,9 @@ pub(super) enum Phase {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Voting {
     timeout: Duration,
-    deadline: LogTime,
-    /// Its timeout starts afresh only once, or elections that recur would keep it from ever ending.
-    was_restarted: bool,
+    deadline: Deadline,
+    /// The attempt that it would complete has ended, and there is no room for that to wait.
+    is_overtaken: bool,
     jobs: Vec<Keyed<JobSpec>>,
     completes: Option<Box<Completion>>,
 }
@@ -187,15 +188,26 @@ impl Transactions {
         Some(Delivery { number, part: part.prepare, transaction: transaction.key.clone(), step, trace })
     }
 
-    fn set_deadline(&mut self, slot: Slot, deadline: LogTime) -> &mut Voting {
+    fn change_voting(&mut self, slot: Slot, change: impl FnOnce(&mut Voting)) {
         let transaction = &mut self.rows[slot];
         let Phase::Voting(voting) = &mut transaction.phase else {
             unreachable!("only a transaction that is voting has a deadline");
         };
-        self.deadlines.remove(&(voting.deadline, transaction.serial, slot));
-        self.deadlines.insert((deadline, transaction.serial, slot));
-        voting.deadline = deadline;
-        voting
+        self.deadlines.remove(&(voting.deadline.at, transaction.serial, slot));
+        change(voting);
+        self.deadlines.insert((voting.deadline.at, transaction.serial, slot));
+    }
+
+    /// It waits behind those that fell due earlier, or a steady flow of such would keep them from timing out.
+    fn make_due(&mut self, slot: Slot, now: LogTime) {
+        self.change_voting(slot, |voting| voting.deadline.at = voting.deadline.at.min(now));
+    }
+
+    /// Has it aborted as due work, unless its votes decide it first.
+    pub(super) fn overtake(&mut self, id: KeyId, now: LogTime) {
+        let slot = self.by_key[&id];
+        self.change_voting(slot, |voting| voting.is_overtaken = true);
+        self.make_due(slot, now);
     }
 }
 
@@ -210,7 +222,7 @@ impl State {
         }
         self.note_accepted(submission.id);
         submission.spec.jobs.iter().for_each(|job| self.note_accepted(job.id));
-        match submission.spec.completes.as_deref().map(|completion| self.pin_attempt(completion, by)) {
+        match submission.spec.completes.as_deref().map(|completion| self.pin_attempt(completion, submission.id, by)) {
             None | Some(Pinning::Pinned) => self.start_voting(submission, shards),
             Some(Pinning::Stale) => self.abort_unasked(submission),
             Some(Pinning::Foreign) => {
@@ -275,8 +287,8 @@ impl State {
             job_keys: spec.jobs.iter().map(|job| job.key.clone()).collect(),
             phase: Phase::Voting(Voting {
                 timeout: spec.vote_timeout,
-                deadline: self.time() + spec.vote_timeout,
-                was_restarted: false,
+                deadline: self.head.outages.deadline(self.time() + spec.vote_timeout),
+                is_overtaken: false,
                 jobs: spec.jobs,
                 completes: spec.completes,
             }),
@@ -295,7 +307,7 @@ impl State {
         by_key.insert(transaction.id, slot);
         *bytes += transaction.bytes;
         if let Phase::Voting(voting) = &transaction.phase {
-            deadlines.insert((voting.deadline, transaction.serial, slot));
+            deadlines.insert((voting.deadline.at, transaction.serial, slot));
         } else if let Phase::InDoubt(_) = &transaction.phase {
             doubts.add(transaction, slot);
         }
@@ -343,9 +355,8 @@ impl State {
         if self.decision_budget.has_room() {
             self.decision_budget.spend(transaction.steps());
             self.decide_by_votes(at.slot, decision);
-        } else if let Phase::Voting(voting) = &transaction.phase {
-            // It waits behind those that fell due earlier, or a steady flow of votes would keep them from timing out.
-            self.transactions.set_deadline(at.slot, voting.deadline.min(self.time()));
+        } else if let Phase::Voting(_) = &transaction.phase {
+            self.transactions.make_due(at.slot, self.time());
         }
     }
 
@@ -379,7 +390,7 @@ impl State {
         let Phase::Voting(voting) = self.record_decision(slot, decision) else {
             unreachable!("a transaction is decided once");
         };
-        self.transactions.deadlines.remove(&(voting.deadline, self.transactions.rows[slot].serial, slot));
+        self.transactions.deadlines.remove(&(voting.deadline.at, self.transactions.rows[slot].serial, slot));
 
         let commit = decision == Decision::Commit;
         if commit {
@@ -477,12 +488,12 @@ impl State {
             };
             budget.spend(transaction.steps());
 
-            let restarted =
-                if voting.was_restarted { deadline } else { self.head.deadlines_restarted + voting.timeout };
             if let Some(decision) = transaction.decision_by_votes() {
                 self.decide_by_votes(slot, decision);
-            } else if restarted > deadline {
-                self.transactions.set_deadline(slot, restarted).was_restarted = true;
+            } else if voting.is_overtaken {
+                self.decide(slot, Decision::Abort(AbortCause::StaleAttempt));
+            } else if let Some(later) = self.head.outages.put_back(voting.deadline, voting.timeout) {
+                self.transactions.change_voting(slot, |voting| voting.deadline = later);
             } else {
                 self.decide(slot, Decision::Abort(AbortCause::TimedOut));
             }

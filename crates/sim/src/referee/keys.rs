@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_proto::{Job, JobSpec, JobState, Transaction, TransactionSpec, TransactionState};
+use gavel_proto::{Code, Job, JobSpec, JobState, Transaction, TransactionSpec, TransactionState};
 
 use crate::work::{Order, Origin};
 
@@ -99,10 +99,14 @@ impl KeyReferee {
         self.stories.entry(key.into()).or_default()
     }
 
-    pub(super) fn note_refused(&mut self, origin: &Origin, for_good: bool) {
+    pub(super) fn note_refused(&mut self, origin: &Origin, code: Code, has_key_been_saved: bool) {
+        // A gateway's earlier copy of this very request may have run, and been forgotten since.
+        if code == Code::KeyExpired && has_key_been_saved {
+            return;
+        }
         let submission = self.by_origin.get_mut(origin).expect("it was sent");
         submission.copies -= 1;
-        submission.is_refused_for_good |= for_good;
+        submission.is_refused_for_good |= code == Code::KeyReused;
         submission.check(origin);
     }
 
@@ -145,5 +149,28 @@ impl KeyReferee {
         let first = self.story(&answer.key).ending.get_or_insert_with(|| ending.clone());
         assert_eq!(*first, ending, "a job's final state must never change");
         FINAL
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take_effect_after_key_expired(has_key_been_saved: bool) {
+        let mut referee = KeyReferee::default();
+        let origin = referee.note_sent(Order::job("x"), false, Duration::ZERO).order.origin().unwrap();
+        referee.note_refused(&origin, Code::KeyExpired, has_key_been_saved);
+        referee.note_effect("x", &origin);
+    }
+
+    #[test]
+    fn a_request_whose_key_was_saved_and_has_expired_may_have_had_an_effect() {
+        take_effect_after_key_expired(true);
+    }
+
+    #[test]
+    #[should_panic(expected = "what was refused must have no effect")]
+    fn a_request_whose_key_expired_unsaved_may_have_none() {
+        take_effect_after_key_expired(false);
     }
 }

@@ -18,8 +18,8 @@ use crate::group;
 pub(crate) struct LogReferee {
     founders: Roster,
     leaders: BTreeMap<Epoch, usize>,
-    /// When each transaction first met an election or a stall while it was undecided.
-    pub(super) first_restarts: BTreeMap<KeyId, Duration>,
+    /// When each transaction first met an election or a stall while it was undecided, plus the later ones' lengths.
+    pub(super) timeouts_from: BTreeMap<KeyId, Duration>,
     /// A bit for each machine that has ever synced the entry.
     synced: BTreeMap<Position, u8>,
     /// Each entry that anybody has applied, with the digest of the state after it.

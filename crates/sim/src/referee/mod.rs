@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, time::Duration};
 use gavel_core::{
     Epoch, KeyId, Kind, Milestone, SessionId, Settings,
     consensus::Entry,
-    state::{Batch, Directive, State},
+    state::{Batch, COUNTED_OF_AN_OUTAGE, Directive, State},
 };
 use gavel_proto::{AbortCause, Code, Dispatch, Problem, SessionOpened, Transaction, reply::Body};
 use gavel_sdk::Bytes;
@@ -119,17 +119,19 @@ impl Referee {
         if entry.position.index <= self.log.model.applied() {
             return;
         }
-        let at = if entry.position.epoch > self.log.model.epoch() {
-            now
-        } else if Batch::decode(&entry.data).is_ok_and(|batch| batch.directives.contains(&Directive::RestartDeadlines))
+        let (at, outage) = if entry.position.epoch > self.log.model.epoch() {
+            (now, Duration::ZERO)
+        } else if let Ok(batch) = Batch::decode(&entry.data)
+            && batch.directives.contains(&Directive::RestartDeadlines)
         {
-            self.retention.appended_at(entry.position)
+            let gap = batch.time.since(self.log.model.time());
+            (self.retention.appended_at(entry.position), gap.saturating_sub(COUNTED_OF_AN_OUTAGE))
         } else {
             return;
         };
         for id in self.open_transactions() {
             if self.log.model.open(id).is_some_and(|open| open.milestone == Milestone::Saved) {
-                self.log.first_restarts.entry(id).or_insert(at);
+                self.log.timeouts_from.entry(id).and_modify(|from| *from = at.min(*from + outage)).or_insert(at);
             }
         }
     }
@@ -182,13 +184,13 @@ impl Referee {
         }
     }
 
-    /// Shards get their full time to vote, and get it afresh after the first election or stall.
+    /// Shards get their full time to vote, and get it afresh after the first election or stall. Later ones do not count.
     fn check_timeout(&mut self, Transaction { key, .. }: &Transaction, now: Duration) {
         self.count("votes timed out");
         let Some(origin) = &self.keys.stories[key].winner else { return };
         let submission = &self.keys.by_origin[origin];
         let timeout = submission.transaction().and_then(|spec| spec.vote_timeout_ms).map(Duration::from_millis);
-        let restarted = self.log.first_restarts.get(&KeyId::new(Kind::Transaction, key));
+        let restarted = self.log.timeouts_from.get(&KeyId::new(Kind::Transaction, key));
         let since = submission.first_sent.max(restarted.copied().unwrap_or_default());
         assert!(timeout.is_some_and(|timeout| now >= since + timeout), "{key} must not time out early");
     }
@@ -198,13 +200,12 @@ impl Referee {
         match problem.code() {
             Code::OutcomeUnknown => return self.count("outcomes unknown"),
             Code::NotFound => assert_eq!(sent.progress, 0, "a read must find {key}, which was saved before it began"),
-            // A gateway's earlier copy of this very request may have run, and been forgotten since.
-            Code::KeyExpired => return self.check_key_expired(sent, now),
+            Code::KeyExpired => self.check_key_expired(sent, now),
             Code::KeyReused => self.count("keys reused"),
             _ => self.count("refusals"),
         }
         if let Some(origin) = sent.order.origin() {
-            self.keys.note_refused(&origin, problem.code() == Code::KeyReused);
+            self.keys.note_refused(&origin, problem.code(), self.log.has(sent.order.key_id()));
         }
     }
 

@@ -107,3 +107,38 @@ fn a_job_on_a_full_queue_can_finish_with_follow_ups_but_cannot_flood_an_unserved
     assert!(fanned_out.is_some_and(|count| count > 0), "{fanned_out:?}");
     assert_eq!(finish_with(&mut log, &[big_job_in("work")]), Verdict::Accepted, "this leaves the queue no larger");
 }
+
+#[test]
+fn results_that_wait_for_transactions_stay_within_the_backlog() {
+    let mut log = with_small_backlog();
+    log.shard("dead");
+    let worker = log.worker("w", &["q"], 40);
+    (0..40).for_each(|number| _ = log.enqueue(&number.to_string(), job_in("q")));
+    for Dispatch { number, job, token, .. } in log.state.dispatches(worker).1 {
+        let settlement = TransactionSpec { completes: completing(&job, token), ..across(&["dead"]) };
+        assert_eq!(log.begin(&job, settlement), Verdict::Accepted);
+        log.end(worker, number.0, Ending::Succeeded(vec![0; 64 << 10].into()));
+        assert!(log.state.job_bytes() <= BACKLOG);
+    }
+    assert_eq!((log.transaction("0").decision, log.job("0")), (None, Some(JobState::Running)));
+    assert_eq!(log.transaction("39").decision, Some(Decision::Abort(AbortCause::StaleAttempt)));
+    assert!(matches!(log.job("39"), Some(JobState::Succeeded(result)) if result.len() == 64 << 10));
+}
+
+#[test]
+fn the_default_backlog_takes_the_peak_while_no_shard_votes() {
+    let mut log = Log::new();
+    log.keeps_restoring = false;
+    log.direct(Directive::Configure(ClusterSettings::default()));
+    let names = Vec::from_iter((0..600).map(|number| format!("s-{number}")));
+    log.entry(Vec::new(), &Vec::from_iter(names.iter().map(|it| open_shard(claim(it, 1, 1, Intent::StartIfFree), 0))));
+
+    let begin = |number: usize| {
+        let mut spec = across(&[&names[number % 600], &names[(number + 1) % 600]]);
+        spec.parts.iter_mut().for_each(|part| part.payload = vec![0; 1024].into());
+        spec.jobs.push(keyed(&format!("job-{number}"), JobSpec { payload: vec![0; 1024].into(), ..job_in("q") }));
+        Command::Begin(Keyed::new(Kind::Transaction, number.to_string().into(), spec), log.check(&[]))
+    };
+    let commands = Vec::from_iter((0..20_000).map(begin));
+    assert!(log.entry(Vec::new(), &commands).iter().all(|verdict| *verdict == Verdict::Accepted));
+}

@@ -1,6 +1,7 @@
 //! Wrong wall clocks: a client's, a lone replica's, and that of a machine that restores a backup.
 
 use super::{restores::plan, *};
+use crate::consensus::Member;
 
 const MONTH: u64 = 30 * 86_400_000;
 const LEAD: Duration = Duration::from_secs(10);
@@ -106,6 +107,32 @@ fn epochs_and_tokens_keep_rising_after_a_restore_under_a_fast_clock() {
     }
 }
 
+#[test]
+fn a_restored_cluster_that_is_restored_under_a_slow_clock_reuses_no_token() {
+    let voter = |id| Member { id: ReplicaId(id), name: format!("r{id}").into(), address: "r:1".into(), votes: true };
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    log.enqueue("rerun", job_in("q"));
+    let (backup, backup_time) = (log.backup(), log.wall);
+
+    // A day at 15,000 attempts a second.
+    log.wait(seconds(86_400));
+    log.state.head.counters.token.0 += 15_000 * 86_400;
+    let (lost_token, right_clock) = (next_token(&mut log), plan(&log));
+
+    let now = UnixMillis(backup_time.0 + 60_000);
+    let others = vec![voter(2), voter(3)];
+    log.restore_from(backup, RestorePlan { now, others: others.clone(), rerun_jobs: true, ..right_clock.clone() });
+    let worker = log.worker("w", &["q"], 1);
+    log.finish_due_work();
+    log.wall = right_clock.now;
+    for member in others {
+        log.change_roster(&log.state.roster().unwrap().with(member));
+    }
+    log.wait(seconds(1));
+    assert!(log.state.dispatches(worker).1[0].token > lost_token);
+}
+
 /// W4. Nothing tells this from a key that is new an hour earlier.
 #[test]
 #[should_panic(expected = "the key must not run again")]
@@ -119,4 +146,19 @@ fn known_issue_a_lone_restored_replica_with_a_slow_clock_takes_a_key_again() {
     log.restore_from(backup, RestorePlan { now: UnixMillis(START.0 + 40_000), ..plan(&log) });
     log.wait(seconds(20));
     assert_ne!(submit(&mut log, START.0 + 60_000), Verdict::Accepted, "the key must not run again");
+}
+
+/// W4. The lost cluster can have taken a key from any future, and to refuse them all is to refuse every key for good.
+#[test]
+#[should_panic(expected = "the key must not run again")]
+fn known_issue_a_key_from_a_lost_cluster_whose_time_was_fast_runs_again_when_its_time_comes() {
+    let mut log = with_usual_lead();
+    let (backup, right_clock) = (log.backup(), plan(&log));
+    log.wall.0 += 3_600_000;
+    assert_eq!(submit(&mut log, START.0 + 3_600_000), Verdict::Accepted);
+
+    log.restore_from(backup, right_clock);
+    assert_eq!(refused(submit(&mut log, START.0 + 3_600_000)), Code::Conflict);
+    log.wait(seconds(3000));
+    assert_ne!(submit(&mut log, START.0 + 3_600_000), Verdict::Accepted, "the key must not run again");
 }

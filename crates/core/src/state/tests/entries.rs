@@ -26,7 +26,7 @@ fn each_new_epoch_is_announced_and_only_the_latest_are_remembered() {
     let mut applied = Applied::default();
     for epoch in (1..=EPOCH_HISTORY as u64 + 1).map(Epoch) {
         state.apply(&next_entry(&state, epoch, Vec::new()), BootId(1), &mut applied);
-        state.obey(Directive::Introduce("leader".into()));
+        state.obey(Directive::Introduce("leader".into()), state.time());
     }
     assert_eq!(applied.effects, Vec::from_iter((0..=EPOCH_HISTORY).map(|_| Effect::EpochOpened)));
     assert_eq!([1, 2].map(|index| state.epoch_at(Index(index))), [None, Some(Epoch(2))]);

@@ -117,14 +117,14 @@ fn an_at_most_once_job_is_lost_by_silence_and_failed_by_an_error() {
 }
 
 #[test]
-fn an_election_reruns_nothing_and_gives_an_overdue_attempt_a_grace() {
+fn an_election_reruns_nothing_and_gives_an_attempt_its_time_again() {
     let mut log = Log::new();
     let worker = log.worker("w", &["q"], 1);
     log.enqueue("job", JobSpec { timeout: Some(seconds(5)), ..job_in("q") });
     log.stall(seconds(60));
     log.elect();
     assert_eq!(log.effects, []);
-    log.wait(seconds(1));
+    log.wait(seconds(4));
     assert_eq!(log.effects, []);
     log.wait(seconds(1));
     assert_eq!(log.effects, [Effect::Revoke(worker, Sequence(1))]);

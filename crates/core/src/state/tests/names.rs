@@ -79,6 +79,24 @@ fn there_are_only_so_many_shards_and_one_that_never_had_work_gives_up_its_place(
     assert_eq!(log.owed(newcomer), [(1, 1, prepare())], "the forgotten shard does not speak for it");
 }
 
+/// S11. A row is all that shows whether a shard's disk has gone back, so only a person could say that it may go.
+#[test]
+#[should_panic(expected = "a new shard must find room")]
+fn known_issue_shards_that_have_had_work_keep_their_places_for_good() {
+    let mut log = Log::new();
+    let names = Vec::from_iter((0..limits::SHARDS).map(|number| format!("s-{number}")));
+    let check = log.check(&[]);
+    let work = |name: &String| {
+        let begin = Command::Begin(Keyed::new(Kind::Transaction, name.as_str().into(), across(&[name])), check);
+        [open_shard(claim(name, 1, 1, Intent::StartIfFree), 0), begin]
+    };
+    log.keeps_restoring = false;
+    log.entry(Vec::new(), &Vec::from_iter(names.iter().flat_map(work)));
+    log.stall(seconds(365 * 86_400));
+    let verdict = log.run(open_shard(claim("newcomer", 1, 1, Intent::StartIfFree), 0));
+    assert!(matches!(verdict, Verdict::Opened(_)), "a new shard must find room");
+}
+
 #[test]
 fn there_are_only_so_many_queues_and_those_without_workers_leave_room_for_others() {
     let mut log = Log::new();
