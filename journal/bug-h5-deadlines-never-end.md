@@ -13,12 +13,18 @@ The leader called it a stall whenever its state was 750 ms old, although entries
 A stall is now what keeps participants from being heard: the leader did not run for 750 ms, or its state is that old *and* most replicas are not serving. To spare healthy workers under overload, a lease's silence
 is counted up to the last entry applied, and not up to now, so a queue that delays heartbeats delays their deadline as well.
 
-A vote timeout starts afresh once. An overdue attempt gets until 2 s after the election or stall, once. Leases still start afresh with each leader, since an election must rerun nothing.
+Timeouts count the time in which the cluster served (`state/deadline.rs`). Besides, a vote timeout starts afresh once, and an attempt gets until 2 s after an election or stall, once. Leases still start afresh with each leader, since an election must rerun nothing.
 
 ## Test
 
-`crates/core/src/state/tests/deadlines.rs`, and `a_lease_runs_out_while_commits_are_slow` in the simulator's scenarios. The simulator's checker now asks for a full vote timeout after a transaction's first election or stall, and not after every one.
+`crates/core/src/state/tests/deadlines.rs`, and `a_lease_runs_out_while_commits_are_slow` in the simulator's scenarios. The simulator's checker now asks for a full vote timeout after a transaction's first election or stall, not counting later ones.
 
 ## Cost
 
-The guarantees used to promise a fresh vote timeout after *every* failover. That cannot be had together with an end, so it is now weaker: a transaction that meets two long outages can time out just after the second. An attempt whose worker takes over 2 s to come back after an outage, and that is overdue, times out although it may have finished.
+Two promises conflict. One was a fresh vote timeout after *every* failover. The other is that every transaction reaches an outcome. With a dead shard, and an election more often than the timeout, the first
+forbids an abort for ever. The second is kept. What the first was for still holds: a shard has its whole timeout of service, less 0.1 s for each outage after the first.
+
+## Attack
+
+The first fix restarted a timeout once, and let later outages count. So a second outage aborted a transaction whose shard had hardly been heard, and made an `at_most_once` job `lost` though it had finished in time.
+An attempt that began just before an outage had 2 s, whatever its timeout. The two `a_second_outage_takes_no_time…` tests, and the election test in `jobs.rs` with its earlier figures, failed until outages stopped counting.

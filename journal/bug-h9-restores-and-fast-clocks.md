@@ -14,8 +14,7 @@ The backup's time is [the median](bug-h8-one-wrong-clock.md), and `--trust-clock
 
 A fast clock still gives a high epoch, which does no harm until the next restore. The state records how far its epochs are ahead of its time, and a restore of its backups adds that. An earlier backup cannot know, so `--epoch-above` tells it.
 
-What remains: epochs and tokens must be chosen before anybody else can be asked. If the lost cluster was itself restored, and the clock is so slow that it reads just after the backup's time, the new tokens can be among
-those that the lost cluster went on to issue. `--epoch-above` prevents that too.
+What remains: the first epoch must be chosen before anybody else can be asked. If a slow clock makes it too low, shards ignore the new cluster until it is restored again.
 
 ## Test
 
@@ -24,3 +23,7 @@ those that the lost cluster went on to issue. `--epoch-above` prevents that too.
 ## Cost
 
 Two options.
+
+## Attack
+
+The first fix left [tokens to the restoring machine's clock](bug-new-tokens-after-a-second-restore.md).

@@ -10,12 +10,16 @@ A gateway's earlier copy of a request can run, and be forgotten, before a later 
 
 ## Fix
 
-It now counts as an unknown outcome. The checker still requires that the key was kept for its whole retention period, and that no key runs twice.
+It now counts as an unknown outcome, if the key has ever been saved. The checker still requires that the key was kept for its whole retention period, and that no key runs twice.
 
 ## Test
 
-None of its own: the seed was not recorded.
+The seed was not recorded. The two tests in `crates/sim/src/referee/keys.rs` give the checker both cases.
 
 ## Cost
 
 None.
+
+## Attack
+
+The first fix excused every `key_expired`, even for a key that had never been saved. That is a refusal again.

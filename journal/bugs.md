@@ -38,6 +38,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | W16 | [two safety alarms in collapsed crowd runs](bug-w16-alarms-amid-the-final-reads.md) | explained |
 | new | [a Python worker started jobs that had been cancelled seconds before](bug-new-a-cancelled-python-job-starts.md) | fixed |
 | new | [a forked child that left its Python handler went on as the worker](bug-new-a-forked-child-goes-on-as-the-worker.md) | fixed |
+| new | [a second restore under a slow clock reused fencing tokens](bug-new-tokens-after-a-second-restore.md) | fixed, but for a known issue |
 
 ## S. Security
 
@@ -53,7 +54,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | S8 | [unread answers piled up](bug-s8-unread-answers.md) | fixed |
 | S9 | [calls that only waited got all other work refused](bug-s9-waits-refuse-all-work.md) | fixed |
 | S10 | [with very many queues, each read of `/metrics` cost an election](bug-s10-many-queues-stall-a-scrape.md) | fixed |
-| S11 | [shards' names were unbounded, and kept for good](bug-s11-shards-for-ever.md) | fixed, but for a limit that its page gives |
+| S11 | [shards' names were unbounded, and kept for good](bug-s11-shards-for-ever.md) | fixed, but for a known issue |
 | S12 | [a stranger's handshakes stopped service on open streams](bug-s12-a-strangers-handshakes.md) | fixed |
 
 ## H. A crash, a hang, or work that is stuck
@@ -107,6 +108,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P15 | [a majority that needs a laggard saves nothing until that has caught up](bug-p15-a-laggard-in-the-majority.md) | open |
 | P16 | [a majority on intact disks does not serve after a reboot, while a replica is missing](bug-p16-a-rebooted-majority.md) | open |
 | P17 | [a call on a silent stream could wait over 2 s for its error](bug-p17-late-errors.md) | fixed |
+| new | [results that waited for transactions took memory past `--backlog-mib`](bug-new-results-pass-the-backlog.md) | fixed |
 
 ## X. Limits that are beyond repair
 
