@@ -30,4 +30,13 @@ So patience now lasts over 1.75 s only while the same address greets new streams
 ## What is left
 
 The promise check's `largest_payload_on_a_thin_link` (3 Mbit/s, with a queue of 40 packets) failed in one run, and passed when that was repeated. In the failure, a Go client had no answer in 12 s, and a Python worker lost its lease while it downloaded.
-The cause was not found. A guess: streams that were left still drain through the same full queue, which then drops probes and acknowledgements.
+The causes are below.
+
+## Attack
+
+That incident was run nine times more, several at once on busy cores, and failed in six. Each time it was Python's worker that had no job in 12 s. Its traces show two causes, and reading showed a third.
+
+- It lost its lease during a download. That is [a bug of its own](bug-new-a-download-held-up-heartbeats.md), and is fixed.
+- Beside the frame, a greeting takes 0.2 to 0.7 s, or over 1.6 s in some cases. So the patience took about 5 s to grow, and one late probe then began the frame again. **This is open:** `known_issue_a_large_frame_is_begun_again_whenever_greetings_are_late`.
+  The Go client's failure was not seen again. The cure is for the gateway to send large items in pieces, and to acknowledge the pieces that it reads, so that progress counts as life. That changes the protocol, and was not tried.
+- The 96 s above were untrue of uploads: [the gateway allowed a frame 10 s](bug-new-ten-seconds-for-a-frame.md). That is fixed.

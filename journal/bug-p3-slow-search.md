@@ -31,5 +31,30 @@ With more than ten addresses, or a longer keepalive timeout, the worst cases gro
 ## What is left
 
 Those dials need processor time. With 990 Go clients and five replicas on three cores, as an outage ended for three replicas, the longest wait was 3.6 to 3.9 s in four runs. The report of the bug had 7.7 s.
-With other work on the same cores, three runs of five missed the 5 s, and in two of them some clients were not served in 15 s. The old search was not measured under that load, so this may be worse than before.
-Not tried: lengthening a caller's head start to twice what its last greeting took, so that attempts stop overlapping when gateways are slow and not dark.
+With other work on the same cores, three runs of five missed the 5 s, and in two of them some clients were not served in 15 s.
+
+## Attack
+
+**It is worse than before, and open.** 990 Go clients in one process shared two cores with five replicas and two busy loops, as an outage ended for three replicas. Both SDKs had the same server.
+
+| in the next 12 s | dials | calls that ended, until 2 s later | longest wait |
+| --- | --: | --: | --- |
+| the old search | 948 | 10,810 | 8.0 s |
+| this one | 16,541 | 8 | all 12 s |
+
+Rounds come at a fixed pace, whether or not attempts finish. Once they are slow, they pass for dark, more are made, and all are ended at 2 s. A crowd that starts at once can fall into the same state.
+`known_issue_a_crowd_that_is_short_of_processor_time_finds_no_gateway` shows it with the real planner. There, a keepalive timeout of 2 s avoids it, since attempts then do not overlap.
+
+These cures were tried in Go, once or twice each, on cores that other work also used. None was kept.
+
+| cure | result |
+| --- | --- |
+| a head start of twice the last greeting | no better |
+| attempts of 6 s, and none to an address that has one open | 1,130 calls, and 546 waits over 5 s |
+| both | one run with no wait over 2.6 s. Close variants failed with the busy loops there from the start, which the old search survived, and after an outage under more load |
+| that head start, and a new one whenever the timer is late | no better at the start. A starved Go process mostly runs its timers on time |
+| that head start, and 30 s for the oldest attempt; also with no send queue until the greeting | no better |
+
+To stop overlapping after a round with no answer should cure it, but a caller would then wait 2 s for each dark address after a blackout. The fix stays, because the old search cost healthy workers their jobs with no overload at all.
+
+The planner's unit tests use its new interface, so they cannot run against the old code. The conformance tests are the evidence that it failed.

@@ -74,6 +74,8 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H11 | [a gateway forgot the majority's addresses](bug-h11-forgotten-replicas.md) | fixed |
 | H12 | [a paused gateway made its home refuse everybody's large answers](bug-h12-a-paused-gateway-takes-all-large-answers.md) | fixed |
 | H13 | [a large payload on a thin link was sent again for ever](bug-h13-large-frames-on-thin-links.md) | fixed, but for a known issue |
+| new | [a slow download held up a Python worker's heartbeats](bug-new-a-download-held-up-heartbeats.md) | fixed |
+| new | [a gateway gave a frame 10 s, however steadily it came](bug-new-ten-seconds-for-a-frame.md) | fixed |
 | H14 | [a full queue never drained if its jobs finished by enqueueing another](bug-h14-full-queue-never-drains.md) | fixed |
 | H15 | [a reboot waited for a newcomer that never came](bug-h15-a-newcomer-that-never-came.md) | fixed, but for a known issue |
 | H16 | [a rotten table of keys that a compaction met stopped the replica at every start](bug-h16-a-rotten-table-stopped-every-start.md) | fixed |

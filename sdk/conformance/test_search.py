@@ -107,7 +107,11 @@ def thin_link(endpoint: str, bytes_per_second: int) -> Iterator[str]:
         host, port = endpoint.split(":")
         with contextlib.suppress(OSError):
             while True:
-                near, far = listener.accept()[0], socket.create_connection((host, int(port)))
+                near, far = listener.accept()[0], socket.socket()
+                # Or the gateway's socket would take in a whole payload at once, as it does only on loopback.
+                far.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+                far.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32 << 10)
+                far.connect((host, int(port)))
                 for ends in (near, far), (far, near):
                     ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     threading.Thread(target=pump, args=ends, daemon=True).start()
@@ -128,3 +132,22 @@ def test_a_payload_that_takes_longer_than_any_timeout_gets_through(
         upwards = client.send("enqueue", queue=f"{name}-unserved", payload=payload)
         worker.until_said("started", control.enqueue(name, payload).key)
         assert client.answer(upwards).get("state") == "waiting"
+
+
+def test_heartbeats_are_read_during_a_download_that_outlasts_the_lease(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    sdk.learns = False
+    with thin_link(cluster.endpoints[0], 100_000) as endpoint:
+        sdk.worker(endpoints=[endpoint])
+        payload = {"text": "", "padding": "x" * 900_000}
+        job = control.enqueue(name, payload, at_most_once=True, wait="finished")
+    assert job.state == "succeeded"
+
+
+def test_a_gateway_waits_for_a_frame_that_takes_over_ten_seconds_to_arrive(cluster: Cluster, name: str) -> None:
+    with (
+        thin_link(cluster.endpoints[0], 60_000) as endpoint,
+        gavel.Client([endpoint], fixed_endpoints=True, keepalive_timeout=60, deadline=30) as client,
+    ):
+        assert client.enqueue(name, "x" * 700_000).state == "waiting"

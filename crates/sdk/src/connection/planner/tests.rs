@@ -1,3 +1,4 @@
+mod known_issues;
 mod worst_cases;
 
 use gavel_proto::{GoAway, Reply, Unavailable, Welcome};

@@ -15,6 +15,8 @@ use tokio::time::{Sleep, sleep};
 use super::holdings::Charge;
 
 const SEND_WITHIN: Duration = Duration::from_secs(10);
+/// A frame on a stream has that long for each piece of this size, or a thin link could never carry a large payload.
+const PIECE_BYTES: usize = 128 << 10;
 
 /// A stream may be idle between its messages.
 pub(super) fn require(body: Body, is_stream: bool, buffer: Option<Charge>) -> Body {
@@ -68,11 +70,14 @@ impl http_body::Body for Prompt {
         if let Poll::Ready(Some(Ok(frame))) = &polled
             && let Some(bytes) = frame.data_ref()
         {
+            let pieces = *arrived / PIECE_BYTES;
             // What is longer is thrown away as it comes.
             *arrived = (*arrived + bytes.len()).min(limits::LINK_FRAME_BYTES);
             buffer.iter_mut().for_each(|buffer| buffer.raise_to(*arrived));
             if framing.as_mut().is_some_and(|framing| framing.pass(bytes)) {
                 (*deadline, *arrived) = (None, 0);
+            } else if framing.is_some() && *arrived / PIECE_BYTES > pieces {
+                *deadline = None;
             }
         }
         let is_waiting = polled.is_pending() && framing.as_ref().is_none_or(|framing| framing.header_bytes > 0);

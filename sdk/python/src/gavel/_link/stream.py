@@ -13,6 +13,7 @@ from ..v1 import exchange_pb2 as pb
 from .planner import unreachable
 
 _FRAME_TARGET_BYTES = 256 << 10
+_WINDOW_BYTES = 4 << 20
 _MAX_UNSENT = 1 << 14
 _LONGEST_FRAME_SPACING = 1.0
 _CHECK_CAS_EVERY = 1.0
@@ -27,6 +28,11 @@ def _connect(endpoint: str, ca: bytes | None) -> grpc.aio.Channel:
         # An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
         ("grpc.keepalive_time_ms", 60_000),
         ("grpc.http2.max_pings_without_data", 0),
+        # A gateway reads nothing while it owes HTTP/2 an acknowledgement, and that waits for the frame being written.
+        # gRPC would ask for frames of megabytes, so a slow download would hold up a worker's heartbeats.
+        ("grpc.http2.max_frame_size", 16 << 10),
+        ("grpc.http2.bdp_probe", 0),
+        ("grpc.http2.lookahead_bytes", _WINDOW_BYTES),
         # Or a new channel would inherit an old one's dead connection, and its backoff.
         ("grpc.use_local_subchannel_pool", 1),
     ]
