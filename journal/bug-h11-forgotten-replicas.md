@@ -19,3 +19,7 @@ It remembers the last 32 addresses that any replica has listed. Those that the l
 ## Cost
 
 A gateway goes on dialling a removed replica's address until it is restarted.
+
+## Attack
+
+The dialer's changes were read, and the original reproduction holds. Nothing was found.

@@ -59,3 +59,8 @@ Only the crowd itself, in `scripts/full-size-faults`, shows the cork and the del
 - In a storm of dials a new connection can go unanswered for seconds, an operator's too.
 - With 100 connections or more, a new stream's greeting takes 20 ms longer.
 - `LinkStatus` has a new optional field, and replicas' heartbeats two.
+
+## Attack
+
+With leases no longer stretched, `a_lease_is_stretched_while_a_gateway_is_congested_and_only_then` fails. With lock step off, so does `replies_that_are_held_leave_with_the_acknowledgement_of_the_streams_next_frame`.
+Rebalancing and the cork were read, and nothing was found. The crowd was not run. [A stranger can fool the doorman.](bug-new-slow-handshakes-shut-the-door.md)

@@ -19,3 +19,7 @@ The state is announced before a newcomer is greeted with it.
 ## Cost
 
 None.
+
+## Attack
+
+It was read, and the original reproduction holds. Nothing was found.

@@ -23,3 +23,7 @@ The SDK cannot know that a call is late while frames come, since calls may wait 
 ## Cost
 
 A ping that was put off for 1 s has 0.9 s for its answer, where it had 1 or 2 s.
+
+## Attack
+
+The Rust and Python planners were read, and their tests were run. Nothing was found.

@@ -20,3 +20,7 @@ A gateway that knows of no other tells one stream every 10 ms, shards and worker
 ## Cost
 
 A stream that was given other addresses than the lone gateway's may now move only when that closes, and then sends its calls again.
+
+## Attack
+
+With the slower drain taken out, its test fails with 12,197 packets dropped. It passes with it. The 2,000 seeds were not run again.

@@ -23,3 +23,7 @@ The other end's certificate is not simply verified again, because Python's gRPC 
 ## Cost
 
 Retiring a CA makes every program connect again once, as it gets the new file, and calls that are still in flight are retried. A gateway loses all its links at that moment, until it has dialled again. Each TLS connection wakes once a second.
+
+## Attack
+
+Rust's transport and Go's and Python's streams were read, and the original reproduction holds. Nothing was found.

@@ -24,3 +24,7 @@ Those bytes are the same as an honest cancellation's, sent after the submission.
 ## Cost
 
 One more round trip through the log for each cancellation of an open job. Through an SDK, a token that may only read gets the read's answer, and not `forbidden`, for a job that is absent or finished.
+
+## Attack
+
+The Rust client was read, and both original reproductions hold. Nothing was found.

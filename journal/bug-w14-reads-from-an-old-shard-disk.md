@@ -21,3 +21,7 @@ Programs read a PostgreSQL shard's database directly, so Gavel has no place to h
 ## Cost
 
 A shard that starts during an outage answers no reads until the outage ends. One that was already running goes on answering.
+
+## Attack
+
+Only the documents were read. A program that reads PostgreSQL directly can see a restored database before any part of Gavel is running, so no change to Gavel can prevent it. [guarantees.md](../docs/guarantees.md) says so.

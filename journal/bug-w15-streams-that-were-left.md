@@ -24,3 +24,7 @@ What has reached the socket can still arrive, which is why such calls are `outco
 ## Cost
 
 None.
+
+## Attack
+
+The three SDKs' handling of streams that were left was read, and the conformance suite was run. Nothing was found.
