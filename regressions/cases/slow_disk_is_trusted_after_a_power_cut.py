@@ -1,4 +1,7 @@
-"""A slow disk acknowledges after one sync. So after a power cut it cannot show that it has lost nothing, and `trust-disk` must say so."""
+"""A slow disk acknowledges after one sync.
+
+So after a power cut it cannot show that it has lost nothing, and `trust-disk` must say so.
+"""
 
 from ..rig import Cluster, expect, gavel, need, until
 
@@ -19,7 +22,7 @@ def test():
         slow.slow_down("sync", 0)
         for node in leader, slow:
             node.start()
-            until(f"{node.name} to be up", lambda: node.status().get("role"))
+            until(f"{node.name} to be up", lambda node=node: node.status().get("role"))
 
         def trust(node, *flags):
             return gavel("cluster", "trust-disk", node.name, *flags, *cluster.reach([node]), check=False)
