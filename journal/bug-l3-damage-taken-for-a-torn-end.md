@@ -39,6 +39,7 @@ The only voter, or a replica with `--trust-disk`, is never hasty.
 
 The segments' format changed. Each sync writes one more page, and each new segment takes one more sync. Every commit waits for one more sync.
 If a disk that a failover needs turns to 600 ms at that very moment, writes resume after 3.0 s, or 4.8 s in one run of three that took a second election. It was 2.4 s. If it was slow already, it is 3.5 s, as before.
+When every disk turns to 700 ms at once, the longest wait for a save was 4.8 s in two runs on a loaded machine, against 4.0 s in one run before.
 The only voter, or a replica with `--trust-disk`, waits for both syncs however slow they are.
 Nothing deletes what is kept in `damaged/`: one write for each crash that tears one.
 
@@ -46,4 +47,5 @@ Nothing deletes what is kept in `damaged/`: one write for each crash that tears 
 
 The first fix synced twice only on a replica that is believed alone, and left damage to a group's last sync as a known issue. That is closed as described above.
 Refusing to trust any torn log would not have closed it, since a last write that is zeroed or cut off looks clean. Writing each batch twice within one sync was considered, and not tried.
-The new tests failed with the wait taken out, and with haste forgotten at a restart. The case failed on the first fix. The original reproduction held on the first fix.
+The new tests failed with the wait taken out, and with haste forgotten at a restart. The case failed on the first fix. The original reproduction holds.
+The simulator still acknowledges after one sync, and is never hasty.
