@@ -20,3 +20,7 @@ Without that condition, a healthy queue could pour the whole backlog into an uns
 ## Cost
 
 None beyond [P11's](bug-p11-stuck-work-refuses-all-work.md). Jobs that multiply without end still fill the backlog.
+
+## Attack
+
+The original script holds. The test fails if admission ignores `completes`.

@@ -31,3 +31,7 @@ An entry that also had a full budget of every kind of due work would take longer
 ## Cost
 
 Taking a snapshot of a million rows holds the core for about 8 ms.
+
+## Attack
+
+Read only. `worst_entries.rs` measures, and asserts nothing. It has to lift the backlog's limits to reach a million rows. Its entries are smaller than they were, because the leader's are.

@@ -28,3 +28,4 @@ forbids an abort for ever. The second is kept. What the first was for still hold
 
 The first fix restarted a timeout once, and let later outages count. So a second outage aborted a transaction whose shard had hardly been heard, and made an `at_most_once` job `lost` though it had finished in time.
 An attempt that began just before an outage had 2 s, whatever its timeout. The two `a_second_outage_takes_no_time…` tests, and the election test in `jobs.rs` with its earlier figures, failed until outages stopped counting.
+The three original scripts hold after that change.

@@ -28,3 +28,7 @@ The simulator's slow clock now strikes every replica at once, since one alone no
 ## Cost
 
 Six bytes in each heartbeat. Times in listings may step by up to a second at a failover, as before.
+
+## Attack
+
+Both original scripts hold. The test fails if the horizon cannot fall before the first timed key.

@@ -27,3 +27,4 @@ Two options.
 ## Attack
 
 The first fix left [tokens to the restoring machine's clock](bug-new-tokens-after-a-second-restore.md).
+Both original scripts hold. The test of epochs fails if a restore ignores how far ahead the backup's were.

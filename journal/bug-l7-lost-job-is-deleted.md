@@ -19,3 +19,7 @@ A `lost` job's record has no expiry. Records never change, and a person may sett
 ## Cost
 
 Lost jobs stay on disk for good, with their payloads, as those under any other key already did.
+
+## Attack
+
+The original script holds. Read: only a `lost` job escapes expiry, also when a restore loses it. Nothing was found.

@@ -20,3 +20,7 @@ equal parts of it are guaranteed to each shard, and to each queue that has a wor
 ## Cost
 
 Every replica repeats the check, a few look-ups for each submission. Unserved queues together get three quarters of the backlog. Once dead shards hold that much, a healthy shard takes only what fits in its guarantee: 218 KiB with 600 shards.
+
+## Attack
+
+Both original scripts hold. The test of unserved queues fails without their guarantee. Read: admission uses only settings from the log, and counts that a snapshot rebuilds.

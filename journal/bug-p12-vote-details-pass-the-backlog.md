@@ -19,3 +19,8 @@ A vote cannot be refused, and nothing had been set aside for its 4 KiB.
 ## Cost
 
 By calculation, the default backlog holds about 43,000 undecided transactions of two small parts, where it held 440,000, and one shard about 19,000. The peak has 20,000 over 600 shards.
+
+## Attack
+
+The original script holds. The test fails if no room is set aside. `the_default_backlog_takes_the_peak_while_no_shard_votes` admits 20,000 transactions over 600 shards, each with two parts and a job of 1 KiB.
+[Results could still pass the backlog](bug-new-results-pass-the-backlog.md).

@@ -22,3 +22,7 @@ The first four tests in `crates/core/src/state/tests/names.rs`, which failed bef
 ## Cost
 
 A worker that starts a session while the table is full stops with an error, and must be started again. So a hostile worker's token can keep new workers out until it is revoked, and its sessions have expired.
+
+## Attack
+
+The original script holds. `sdk/conformance/test_limits.py` now gives the refusal to each SDK's worker and shard, through the proxy. Each stops after one claim.

@@ -19,3 +19,7 @@ At most 32,768 queues have jobs, and as many again if they have workers. A trans
 ## Cost
 
 A queue for each customer stops working at 32,768 customers with waiting jobs, unless workers serve those queues.
+
+## Attack
+
+`many_queues_stall_each_scrape` and one of the two original scripts hold. The other cannot set itself up, since its 600,000 queues are refused. The test fails without the limit.

@@ -20,3 +20,9 @@ not been claimed for ten minutes. Such a row holds nothing that matters. If its 
 ## Cost
 
 Shards that have had work still stay for good, so somebody with both a shard's token for many names and a client's token can fill the table.
+
+## Attack
+
+Both original scripts hold. The one that times writes first failed, with 20% of its time in writes over 40 ms, while the machine's load rose to 380; the second run had 0%.
+
+Shards that have had work stay, and no fix was tried. Their rows are what shows that a disk has gone back, so only a person could say that one may go, and there is no command for that. It is now a known issue, with a test.

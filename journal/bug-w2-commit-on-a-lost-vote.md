@@ -26,3 +26,7 @@ A transaction that was committed before the cluster knew of the loss cannot be h
 ## Cost
 
 A transaction whose last vote arrives during a quarantine is aborted, even if the shard then returns on its own disk. Accepting a loss aborts some transactions whose parts the disk still had.
+
+## Attack
+
+The original script holds. Read, and not run: a second loss during a write-off, a vote that waits for budget while its shard is quarantined, and doubts after a restore. Nothing was found.

@@ -20,3 +20,7 @@ makes the backup seem younger too, and it has nobody to ask.
 ## Cost
 
 A job that is scheduled for next week no longer survives a restore by itself. It is listed as `lost`, with its payload.
+
+## Attack
+
+The original script holds. The test fails if a restore keeps delayed jobs.

@@ -28,3 +28,12 @@ What remains has a test there that is expected to fail.
 
 A client whose clock is more than 10 s fast cannot use timed keys until they are that close. A restore takes up to 12 s longer, and timed keys that are made before its first replica starts get `key_expired`.
 The wait was first spent in the new cluster, which then saved nothing for 12 s with every replica up. The outside check rightly objected.
+
+## Attack
+
+The original script holds. The test fails if keys from the future are accepted. The promise check's `restore` holds with seed 2703, and so does the SDKs' test of a restore.
+
+The fix trusts the *lost* cluster's time too. If most of its clocks were fast, it took keys from that far ahead, and nothing in the backup shows it. The new cluster refuses such a key until its time comes, and then
+cannot tell it from a new one. That is now a known issue, with a test.
+
+The simulator's checker takes the cut-off from the state under test, so it cannot notice one that is too late. Only the tests above pin that.

@@ -21,3 +21,7 @@ but reads and cancellations have no fingerprint.
 ## Cost
 
 Eight bytes more for each key, in the log, in memory and on disk. The disk's and the replicas' formats changed.
+
+## Attack
+
+The original script holds. Nothing else was tried.

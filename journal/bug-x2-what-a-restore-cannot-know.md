@@ -30,3 +30,7 @@ The second is there for those who want it: wait for `applied`.
 ## Cost
 
 None.
+
+## Attack
+
+Read. The three arguments stand. The second is impossible only while `committed` is answered before any shard has stored the decision.
