@@ -20,6 +20,7 @@ Several things each added packets to a queue that was already full, and the loss
 | A full queue was read as a silent home | That judgement allows for the spacing |
 | Survivors kept a dead gateway's streams | A congested gateway passes clients to an emptier one (`rebalance.rs`) |
 | A congested replica was found slow, and sent all its streams to others as congested | It no longer does |
+| A window frees slowly across a full network, so calls were shed with no overload | The admission queue allows for that, by up to 0.4 s |
 | Heartbeats were lost with everything else | Leases last four times as long while any gateway is congested |
 
 [The earlier filter on dials](ignoring-dials.md) needed a privilege. This one opens further listeners on the same port that ask for an impossible time to live, so the kernel drops their share. That needs none.
@@ -51,6 +52,8 @@ Next to try: keep a survivor from taking more streams than it has carried; and l
 ## Test
 
 In the simulator's `congestion.rs`: `congested_gateways_share_their_streams_with_an_empty_one` and `a_lease_is_stretched_while_a_gateway_is_congested_and_only_then`. The unit tests of `streams.rs` and `doorman.rs`.
+The first of those was rewritten after it failed: its streams were shuffled by a storm of silences, so it did not test rebalancing. Its bound is the same, and it fails without `rebalance.rs`.
+Rebalancing also moved streams back and forth on counts that included those already leaving, so it now takes more to begin than to go on.
 Only the crowd itself, in `scripts/full-size-faults`, shows the cork and the delayed acknowledgements.
 
 ## Cost

@@ -17,6 +17,8 @@ pub(crate) struct AdmissionQueue {
     /// Oldest first, each with when it joined.
     calls: VecDeque<(Duration, Call)>,
     last_empty_at: Duration,
+    /// Added to the interval, because a window frees more slowly across a full network.
+    pub(crate) slack: Duration,
 }
 
 impl AdmissionQueue {
@@ -32,7 +34,7 @@ impl AdmissionQueue {
     }
 
     pub(crate) fn is_shedding(&self, now: Duration) -> bool {
-        !self.calls.is_empty() && now > self.last_empty_at + QUEUE_INTERVAL
+        !self.calls.is_empty() && now > self.last_empty_at + QUEUE_INTERVAL + self.slack
     }
 
     /// How long the oldest call has waited.

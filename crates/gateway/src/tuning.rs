@@ -48,6 +48,9 @@ pub const EMBEDDED_OUTAGE_NOTICE: Duration = Duration::from_millis(50);
 /// It must outlast an election and its backlog. Metric: `gavel_gateway_shedding`.
 pub const QUEUE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The most that congestion adds to that. Metric: `gavel_gateway_shedding`.
+pub const LONGEST_QUEUE_SLACK: Duration = Duration::from_millis(400);
+
 /// How long a call may wait in the admission queue while the gateway sheds load (CoDel's "target").
 /// Metric: `gavel_gateway_queue_delay_seconds`.
 pub const QUEUE_TARGET: Duration = Duration::from_millis(50);
@@ -87,7 +90,7 @@ pub const LONGEST_FRAME_SPACING: Duration = Duration::from_millis(750);
 pub const DRAIN_WITHIN: Duration = Duration::from_secs(2);
 
 /// A call may wait in the queue, and then on a link that has gone silent, and must still get its error in 2 s.
-const _: () = assert!(QUEUE_INTERVAL.as_millis() + LINK_TIMEOUT.as_millis() < 2000);
+const _: () = assert!(QUEUE_INTERVAL.as_millis() + LONGEST_QUEUE_SLACK.as_millis() + LINK_TIMEOUT.as_millis() < 2000);
 const _: () = assert!(RESEND_WITHIN.as_millis() + LINK_TIMEOUT.as_millis() < 2000);
 /// Leaving a slow replica takes a few time constants and a wait, and must be over within 5 s.
 const _: () = assert!(4 * DELAY_SMOOTHING.as_millis() + 2 * MOVE_AFTER.as_millis() < 5000);

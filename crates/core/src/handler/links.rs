@@ -278,17 +278,16 @@ impl Links {
         let standalone = Vec::from_iter(standalone);
         for gateway in self.open.values_mut().filter_map(|link| link.gateway.as_mut()) {
             let LinkedGateway { id, report, .. } = &gateway.linked;
+            let has_begun = gateway.rebalance_to.is_some();
             // Moving costs a stream more than a crowd does, until the packets run short.
-            gateway.rebalance_to = if !report.is_congested || !report.is_home {
+            gateway.rebalance_to = if !(report.is_congested || has_begun) || !report.is_home {
                 None
             } else if id.is_embedded {
-                balance::rebalance_to(report.streams, embedded)
+                balance::rebalance_to(report.streams, embedded, has_begun)
             } else {
                 let others = standalone.iter().filter(|(address, _)| *address != id.address);
-                balance::rebalance_to(
-                    report.streams,
-                    &Vec::from_iter(others.map(|(address, streams)| (address, *streams))),
-                )
+                let others = Vec::from_iter(others.map(|(address, streams)| (address, *streams)));
+                balance::rebalance_to(report.streams, &others, has_begun)
             };
         }
     }

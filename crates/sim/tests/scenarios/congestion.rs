@@ -117,25 +117,31 @@ fn the_only_gateway_restarts_under_a_crowd_without_filling_its_network() {
     assert_eq!(world.commit(gateway, "x"), TransactionState::Committed);
 }
 
+/// The empty one starts last, so that no stream has gone to it by chance as the shortage began.
 #[test]
 fn congested_gateways_share_their_streams_with_an_empty_one() {
     for (gateways, nodes) in [(3, &GATEWAYS[..]), (0, &REPLICAS[..])] {
-        let mut world = World::calm_with_gateways(5, gateways, HomePolicy::Follower, 0);
-        let (&empty, crowded) = nodes.split_last().expect("there are several");
-        let clients = crowded.iter().flat_map(|&node| [node; 300]);
-        let clients = Vec::from_iter(clients.map(|node| world.add_client(node)));
-        read_for(&mut world, &clients, "before", ms(2000));
-        assert!(world.gateway_stats(empty).streams <= 3, "with packets to spare, no stream moves");
+        for packets in [None, Some(4000)] {
+            let mut world = World::calm_with_gateways(5, gateways, HomePolicy::Follower, 0);
+            let (&empty, crowded) = nodes.split_last().expect("there are several");
+            let clients = crowded.iter().flat_map(|&node| [node; 300]);
+            let clients = Vec::from_iter(clients.map(|node| world.add_client(node)));
+            world.inject(Crash(empty, Loss::Nothing));
+            world.run(ms(1000));
+            for &node in crowded {
+                world.all(packets.map(|packets| SlowDown(node, Slowness::Packets(packets))));
+            }
+            read_for(&mut world, &clients, "before", ms(if packets.is_some() { 5000 } else { 500 }));
 
-        // Gradually, so that no stream leaves for a silence.
-        for packets in (4..=16).rev() {
-            world.all(nodes.iter().map(|&node| SlowDown(node, Slowness::Packets(packets * 1000))));
-            read_for(&mut world, &clients, "meanwhile", ms(500));
+            world.inject(Start(empty));
+            read_for(&mut world, &clients, "later", ms(if packets.is_some() { 8000 } else { 2000 }));
+            let streams_at = |&node| clients.iter().filter(|&&client| world.gateway_of(client) == Some(node)).count();
+            let streams = Vec::from_iter(nodes.iter().map(streams_at));
+            let mean = clients.len() / nodes.len();
+            match packets {
+                None => assert_eq!(streams[crowded.len()], 0, "with packets to spare, no stream moves"),
+                Some(_) => assert!(streams.iter().all(|&streams| streams.abs_diff(mean) < mean / 4), "{streams:?}"),
+            }
         }
-        read_for(&mut world, &clients, "later", ms(6000));
-        let streams_at = |&node| clients.iter().filter(|&&client| world.gateway_of(client) == Some(node)).count();
-        let streams = Vec::from_iter(nodes.iter().map(streams_at));
-        let mean = clients.len() / nodes.len();
-        assert!(streams.iter().all(|&streams| streams.abs_diff(mean) < mean / 4), "{streams:?}");
     }
 }

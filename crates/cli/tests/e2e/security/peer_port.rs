@@ -46,6 +46,8 @@ fn forged(cluster: &Cluster, replica: &str) -> Identity {
 pub(super) async fn overhear(cluster: &Cluster, dead: &str, posing_as: &Identity) -> io::Result<Vec<u8>> {
     let listener = TcpListener::bind(peer_address(cluster, dead)).await.unwrap();
     let (socket, _) = timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
+    // Closing would not free the port while another test's child, between its fork and its exec, holds a copy.
+    socket2::SockRef::from(&listener).shutdown(std::net::Shutdown::Read).unwrap();
     let mut greeting = Vec::with_capacity(1 << 16);
     TlsAcceptor::from(posing_as.answering.clone()).accept(socket).await?.read_buf(&mut greeting).await?;
     Ok(greeting)
