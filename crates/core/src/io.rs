@@ -39,7 +39,7 @@ pub enum Input {
     LogRead(Vec<Entry>),
     /// The disk no longer holds the entries up to this one.
     Trimmed(Index),
-    /// This many records have been stored.
+    /// Answers one [`Output::StoreKeys`], which had this many records.
     KeysStored(usize),
     Found(Vec<Found>),
     SnapshotSaved(Index),

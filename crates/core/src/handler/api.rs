@@ -96,6 +96,8 @@ pub struct Call {
     pub wait: Duration,
     /// The workers whose attempts its transaction may complete, if not any. No part of the body, so a retry may differ.
     pub on_behalf_of: Option<Names>,
+    /// The size of the request that its gateway keeps, which may be far more than its contents.
+    pub relayed_bytes: usize,
 }
 
 #[derive(Clone, Debug)]

@@ -17,6 +17,8 @@ use crate::{
 const OVERDRAFT_BYTES: usize = 32 << 20;
 /// How large the calls that only wait may be together. Their gateways keep them, to send again, in twice this room.
 const WATCHING_BYTES: usize = 128 << 20;
+/// How many reads may be with the key store. Each may fetch a megabyte, and submissions' look-ups queue behind them.
+const READS_FETCHING: usize = 512;
 /// What a call is taken to cost besides its payloads.
 const OVERHEAD_BYTES: usize = 256;
 
@@ -61,6 +63,9 @@ pub(super) struct Calls {
     last_ticket: Ticket,
     unsent_look_ups: Vec<LookUp>,
     unanswered_look_ups: usize,
+    /// The reads whose look-ups have been issued, whether or not their callers still wait, and those that await a turn.
+    fetching_reads: HashSet<Ticket>,
+    queued_reads: BTreeSet<Ticket>,
     /// When the key store last answered a look-up, or last had none to answer.
     key_store_heard_at: Duration,
 }
@@ -80,6 +85,15 @@ impl Calls {
 
     pub(super) fn look_up_delay(&self, now: Duration) -> Duration {
         if self.unanswered_look_ups == 0 { Duration::ZERO } else { now - self.key_store_heard_at }
+    }
+
+    fn fetch_queued_reads(&mut self) {
+        while self.fetching_reads.len() < READS_FETCHING
+            && let Some(ticket) = self.queued_reads.pop_first()
+        {
+            self.fetching_reads.insert(ticket);
+            self.unsent_look_ups.push(LookUp { ticket, key: self.pending[&ticket].call.id, job_keys: Vec::new() });
+        }
     }
 
     fn set_stage(&mut self, ticket: Ticket, stage: Stage) -> &Call {
@@ -102,6 +116,7 @@ impl Calls {
 
     fn remove(&mut self, ticket: Ticket) -> Pending {
         let pending = self.pending.remove(&ticket).expect("the call is pending");
+        self.queued_reads.remove(&ticket);
         if pending.stage == Stage::Watching {
             self.deadlines.remove(&(pending.answer_by, ticket));
             self.oldest_watchers.remove(&ticket);
@@ -145,7 +160,8 @@ impl Handler {
 
         let ticket = self.calls.last_ticket.next();
         self.calls.last_ticket = ticket;
-        let (fingerprint, bytes) = (call.action.fingerprint(), OVERHEAD_BYTES + payload_bytes(&call.action));
+        let fingerprint = call.action.fingerprint();
+        let bytes = OVERHEAD_BYTES + payload_bytes(&call.action).max(call.relayed_bytes);
         self.links.add_call(from, ticket, bytes);
         let answer_by = self.now.saturating_add(call.wait);
         let pending = Pending { from, call, fingerprint, bytes, stage: Stage::InLog, took_effect: false, answer_by };
@@ -190,6 +206,8 @@ impl Handler {
     pub(crate) fn take_found(&mut self, Found { ticket, record, taken_job }: Found, state: &State) {
         self.calls.unanswered_look_ups -= 1;
         self.calls.key_store_heard_at = self.now;
+        self.calls.fetching_reads.remove(&ticket);
+        self.calls.fetch_queued_reads();
         let Some(Pending { call, stage, .. }) = self.calls.pending.get(&ticket) else { return };
         // A job that was submitted after a cancellation may have finished by now, and its end is no answer to that.
         let is_too_late = |record: &Record| matches!(*stage, Stage::Fetching(at) if record.finished_at > at);
@@ -264,8 +282,13 @@ impl Handler {
     }
 
     fn fetch_record(&mut self, ticket: Ticket, state: &State) {
-        let key = self.calls.set_stage(ticket, Stage::Fetching(state.applied())).id;
-        self.calls.unsent_look_ups.push(LookUp { ticket, key, job_keys: Vec::new() });
+        let &Call { id: key, ref action, .. } = self.calls.set_stage(ticket, Stage::Fetching(state.applied()));
+        if matches!(action, Action::Read) {
+            self.calls.queued_reads.insert(ticket);
+            self.calls.fetch_queued_reads();
+        } else {
+            self.calls.unsent_look_ups.push(LookUp { ticket, key, job_keys: Vec::new() });
+        }
     }
 
     pub(super) fn note_underway(&mut self, id: KeyId, state: &State) {
@@ -294,7 +317,9 @@ impl Handler {
 
     /// Answers every call, because this replica can no longer see them through.
     pub(super) fn abandon_calls(&mut self, why: &Refusal, in_doubt: &HashSet<Ticket>, state: &State) {
-        self.calls.unsent_look_ups.clear();
+        for LookUp { ticket, .. } in self.calls.unsent_look_ups.drain(..) {
+            self.calls.fetching_reads.remove(&ticket);
+        }
         let mut tickets: Vec<_> = self.calls.pending.keys().copied().collect();
         tickets.sort_unstable();
         for ticket in tickets {

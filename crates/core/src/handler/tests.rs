@@ -94,7 +94,10 @@ impl Fixture {
     fn call(&mut self, kind: Kind, key: &str, action: Action, until: Milestone) -> u64 {
         self.last_id += 1;
         let (id, wait) = (KeyId::new(kind, key), Duration::from_secs(3600));
-        self.send(self.last_id, Request::Call(Call { key: key.into(), id, action, until, wait, on_behalf_of: None }));
+        self.send(
+            self.last_id,
+            Request::Call(Call { key: key.into(), id, action, until, wait, on_behalf_of: None, relayed_bytes: 0 }),
+        );
         self.last_id
     }
 
@@ -326,4 +329,36 @@ fn a_gateway_is_answered_soon_however_many_say_that_they_are_busy() {
     fixture.handler.set_time(Duration::from_millis(20));
     fixture.flush();
     assert!(!fixture.handler.holds_frames());
+}
+
+#[test]
+fn a_submissions_look_up_waits_behind_few_reads_and_every_read_has_its_turn() {
+    let mut fixture = Fixture::new(Settings::default());
+    let reads = Vec::from_iter((0..2000).map(|_| fixture.call(Kind::Job, "absent", Action::Read, Milestone::Saved)));
+    fixture.flush();
+    let parcels = std::mem::take(&mut fixture.parcels);
+    fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
+    fixture.enqueue("j", 0, Milestone::Saved);
+    let look_ups = fixture.handler.calls.take_look_ups(Duration::ZERO).unwrap();
+    assert!(look_ups.len() < 600, "{} look-ups were issued at once", look_ups.len());
+    assert_eq!(look_ups.last().unwrap().key, KeyId::new(Kind::Job, "j"));
+
+    // One that is being fetched and one that is not are given up.
+    [reads[0], reads[1999]].into_iter().for_each(|read| fixture.send(read, Request::Release));
+    for LookUp { ticket, .. } in look_ups {
+        fixture.handler.take_found(Found { ticket, record: None, taken_job: None }, &fixture.state);
+    }
+    fixture.settle();
+    assert_eq!((fixture.replies.len(), fixture.handler.calls()), (1999, 0));
+
+    // An outage leaves no turn taken.
+    (0..2000).for_each(|_| _ = fixture.call(Kind::Job, "absent", Action::Read, Milestone::Saved));
+    fixture.flush();
+    let parcels = std::mem::take(&mut fixture.parcels);
+    fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
+    fixture.close();
+    fixture.handler.open();
+    let read = fixture.call(Kind::Job, "absent", Action::Read, Milestone::Saved);
+    fixture.settle();
+    assert!(fixture.answer_to(read).is_some());
 }

@@ -6,8 +6,13 @@ mod health;
 mod reports;
 mod snapshots;
 mod story;
+#[cfg(test)]
+mod tests;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 
@@ -31,8 +36,9 @@ const LONGEST_STEP: Duration = HEARTBEAT_EVERY;
 const APPLY_BYTES_PER_STEP: usize = 256 << 10;
 /// A step of work counts as this much log. An entry that is nearly empty can cause thousands.
 const BYTES_PER_WORK_STEP: usize = 32;
-/// Applying pauses while this many records are waiting for the disk.
+/// Applying pauses while this many records are waiting for the disk, or records that hold this much.
 const UNSTORED_KEYS: usize = 1 << 19;
+const UNSTORED_BYTES: usize = 256 << 20;
 
 /// The host calls [`Replica::advance`], then [`Replica::handle`] for whatever has arrived, then [`Replica::drain`].
 /// It does so every few milliseconds at least, and at once if [`Replica::has_more`].
@@ -62,6 +68,9 @@ pub struct Replica {
     outgoing: BTreeMap<ReplicaId, Vec<Envelope>>,
     applied: Applied,
     unstored_keys: usize,
+    unstored_bytes: usize,
+    /// The bytes of each batch of those records, oldest first.
+    unstored_batches: VecDeque<usize>,
     truncated_operations: u64,
     has_more: bool,
     is_removed: bool,
@@ -97,6 +106,8 @@ impl Replica {
             outgoing: BTreeMap::new(),
             applied: Applied::default(),
             unstored_keys: 0,
+            unstored_bytes: 0,
+            unstored_batches: VecDeque::new(),
             truncated_operations: 0,
             has_more: false,
             is_removed: false,
@@ -140,7 +151,10 @@ impl Replica {
             Input::Written(number) => self.consensus.written(number),
             Input::LogRead(entries) => self.consensus.log_read(entries),
             Input::Trimmed(base) => self.consensus.trimmed(base),
-            Input::KeysStored(count) => self.unstored_keys -= count,
+            Input::KeysStored(count) => {
+                self.unstored_keys -= count;
+                self.unstored_bytes -= self.unstored_batches.pop_front().expect("each batch is stored once");
+            }
             Input::Found(found) => found.into_iter().for_each(|found| self.handler.take_found(found, &self.state)),
             Input::SnapshotSaved(index) => self.snapshot_saved(index),
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
@@ -262,6 +276,7 @@ impl Replica {
         let mut bytes = 0;
         while bytes < APPLY_BYTES_PER_STEP
             && self.unstored_keys < UNSTORED_KEYS
+            && self.unstored_bytes < UNSTORED_BYTES
             && let Some(entry) = self.consensus.next_committed()
         {
             self.state.apply(&entry, self.boot, &mut self.applied);
@@ -269,7 +284,10 @@ impl Replica {
             self.handler.take_applied(&mut self.applied, &self.state);
             if !self.applied.finished.is_empty() {
                 let room = Vec::with_capacity(self.applied.finished.len() * 3 / 2);
+                let held = self.applied.finished.iter().map(|(_, record)| record.status.bytes()).sum();
                 self.unstored_keys += self.applied.finished.len();
+                self.unstored_bytes += held;
+                self.unstored_batches.push_back(held);
                 out(Output::StoreKeys(std::mem::replace(&mut self.applied.finished, room)));
             }
         }

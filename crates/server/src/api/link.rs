@@ -9,7 +9,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use gavel_core::handler::{GatewayId, Request};
+use gavel_core::handler::{Action, GatewayId, Request};
 use gavel_proto::{
     self as proto, Code, EncodedRequest, LinkReplies, LinkReply, LinkRequest, Problem, RequestKind, link_request::Body,
     reply,
@@ -43,6 +43,9 @@ use crate::{
 const UNREAD_REJECTIONS: usize = 16;
 /// How often participants whose tokens have lapsed are looked for. Their own messages are refused at once.
 const CHECK_TOKENS_EVERY: Duration = Duration::from_millis(250);
+
+/// Any key fits, and all the reads that a replica lets wait fit in the room that a gateway has for reads.
+const READ_BYTES: usize = 512;
 
 type Rejections = mpsc::Sender<Result<LinkReplies, Status>>;
 
@@ -82,6 +85,18 @@ struct Batch {
 fn closed() -> Status {
     let detail = "the replica has closed the link, because it is stopping or its replies were not being read";
     Problem::new(Code::Recovering, detail).into()
+}
+
+/// A gateway keeps a call as it was sent, with any fields that mean nothing here, for as long as it waits.
+fn weigh(mut request: Request, bytes: usize) -> Result<Request, Problem> {
+    if let Request::Call(call) = &mut request {
+        if matches!(call.action, Action::Read) && bytes > READ_BYTES {
+            let detail = format!("a read may be {READ_BYTES} bytes at most; send only its key and its wait");
+            return Err(Problem::new(Code::TooLarge, detail));
+        }
+        call.relayed_bytes = bytes;
+    }
+    Ok(request)
 }
 
 fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (Reader, Frames) {
@@ -240,7 +255,8 @@ impl Reader {
                 };
                 let checked = caller.and_then(|caller| {
                     caller.why_lapsed().map_or(Ok(()), Err)?;
-                    caller.request(decode::relayed(request)?, &self.service.sender.cluster)
+                    let bytes = request.len();
+                    weigh(caller.request(decode::relayed(request)?, &self.service.sender.cluster)?, bytes)
                 });
                 // Refusing only this call would read as a refusal of the earlier one, which may yet take effect.
                 if matches!(checked, Ok(Request::Call(_))) && id <= std::mem::replace(&mut self.last_call, id) {

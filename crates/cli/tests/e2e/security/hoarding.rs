@@ -2,9 +2,13 @@
 
 use gavel_sdk::{
     Bytes, JobSpec, JobWait,
-    proto::{Request, Requests, WorkerReport, limits, reply, request::Body},
+    proto::{GetJobRequest, Request, Requests, SubmitJobRequest, WorkerReport, limits, reply, request::Body},
 };
-use tokio::time::timeout;
+use prost::Message;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::timeout,
+};
 use tokio_stream::StreamExt;
 
 use super::{
@@ -123,5 +127,112 @@ async fn a_connection_whose_streams_have_grown_large_buffers_is_closed() {
         assert!(opened < 300, "it has {opened} streams, and the replica has used {} KiB", cluster.usage("VmHWM"));
     }
     assert!(opened > 200, "it was closed after {opened} streams");
+    cluster.client().enqueue(job("afterwards")).await.unwrap();
+}
+
+/// Appends a field that holds `contents`.
+fn with_field(mut message: Vec<u8>, number: u8, contents: &[u8]) -> Vec<u8> {
+    message.push(number << 3 | 2);
+    prost::encode_length_delimiter(contents.len(), &mut message).unwrap();
+    [&message, contents].concat()
+}
+
+#[tokio::test]
+async fn waits_that_are_padded_with_unknown_fields_leave_room_in_their_gateway() {
+    let cluster = Cluster::start(ALONE).await;
+    let client = cluster.token(Role::Client, "c");
+    cluster.client().enqueue(job("open")).await.unwrap();
+    let (wait, wait_ms) = (JobWait::Finished.into(), Some(u32::MAX.into()));
+    let read = Body::GetJob(GetJobRequest { key: "open".into(), wait, wait_ms });
+    let write = Body::SubmitJob(SubmitJobRequest { job: Some(job("open")), wait, wait_ms });
+
+    for (role, body, large) in [(Role::Viewer, read, 17), (Role::Worker, write, 68)] {
+        let mut connection = cluster.http2().await;
+        let exchange = request("POST", "/gavel.v1.Gavel/Exchange", Some(&cluster.token(role, "eve")));
+        let (answer, mut frames) = connection.send_request(exchange, false).unwrap();
+        let mut answers = answer.await.unwrap().into_body();
+        let mut send = |item: Vec<u8>| {
+            let frame = with_field(Vec::new(), 1, &item);
+            frames.send_data([&[0], &(frame.len() as u32).to_be_bytes()[..], &frame].concat().into(), false).unwrap();
+        };
+        for (padding, count) in [(4_000_000, large), (200_000, 21), (10_000, 21), (300, 20), (0, 5)] {
+            for _ in 0..count {
+                send(with_field(Request { id: 1, body: Some(body.clone()) }.encode_to_vec(), 15, &vec![0; padding]));
+                // So that the wait is with the replica before the next comes, and is not shed from a queue.
+                let probe = GetJobRequest { key: "absent".into(), ..Default::default() };
+                const PROBE: u64 = u64::MAX;
+                send(Request { id: PROBE, body: Some(Body::GetJob(probe)) }.encode_to_vec());
+                let probes_id = Request { id: PROBE, body: None }.encode_to_vec();
+                loop {
+                    let data = timeout(PATIENCE, answers.data()).await.unwrap().unwrap().unwrap();
+                    answers.flow_control().release_capacity(data.len()).unwrap();
+                    if data.windows(probes_id.len()).any(|bytes| bytes == probes_id) {
+                        break;
+                    }
+                }
+            }
+        }
+        let (status, body) = cluster.curl("GET", "/v1/jobs/open", Some(&client), "").await;
+        assert_eq!(status, 200, "beside a {role}: {body}");
+    }
+}
+
+#[tokio::test]
+async fn open_streams_are_counted_at_what_they_cost() {
+    let cluster = Cluster::start(ALONE).await;
+    let (token, before_kib, mut open) = (cluster.token(Role::Viewer, "eve"), cluster.usage("VmHWM"), Vec::new());
+    for _ in 0..70 {
+        let mut connection = cluster.http2().await;
+        let mut open_another =
+            || connection.send_request(request("POST", "/gavel.v1.Gavel/Exchange", Some(&token)), false);
+        for (answer, frames) in Vec::from_iter((0..1000).map_while(|_| open_another().ok())) {
+            open.push((answer.await, frames));
+        }
+        let grown_mib = (cluster.usage("VmHWM") - before_kib) >> 10;
+        assert!(grown_mib < 1024, "{} streams took {grown_mib} MiB", open.len());
+    }
+    cluster.client().enqueue(job("afterwards")).await.unwrap();
+}
+
+#[tokio::test]
+async fn connections_whose_frames_wait_unread_are_closed() {
+    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    };
+    let cluster = Cluster::start(ALONE).await;
+    let (mut headers, bearer) = (Vec::new(), format!("Bearer {}", cluster.token(Role::Viewer, "eve")));
+    let path = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo";
+    for (name, value) in [(":method", "POST"), (":scheme", "https"), (":path", path), ("authorization", &bearer)] {
+        headers.extend([&[0, name.len() as u8], name.as_bytes(), &[value.len().min(127) as u8]].concat());
+        value.len().checked_sub(127).inspect(|&rest| prost::encode_length_delimiter(rest, &mut headers).unwrap());
+        headers.extend(value.as_bytes());
+    }
+    // No answer may be sent, so the call soon stops reading. Each later frame keeps a buffer that is mostly filler.
+    let (no_window, question) = (frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]), [0, 0, 0, 0, 2, 7 << 3 | 2, 0]);
+    let opening =
+        [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), no_window, frame(1, 4, 1, &headers), frame(1, 4, 3, &headers)]
+            .concat();
+    let piece = [1, 3]
+        .map(|stream| [frame(0, 0, stream, &question.repeat(40)), frame(0x77, 0, 0, &[0; 8000])].concat())
+        .concat();
+
+    let (before_kib, mut open) = (cluster.usage("VmHWM"), Vec::new());
+    for _ in 0..20 {
+        let mut connection = cluster.tls().await;
+        connection.write_all(&opening).await.unwrap();
+        connection.flush().await.unwrap();
+        // The larger window is announced first.
+        connection.read_exact(&mut [0; 9]).await.unwrap();
+        connection.write_all(&frame(4, 1, 0, &[])).await.unwrap();
+        for _ in 0..6000 {
+            if connection.write_all(&piece).await.is_err() {
+                assert!(open.len() > 2, "it was closed while there was room");
+                break;
+            }
+        }
+        open.push(connection);
+        let grown_mib = (cluster.usage("VmHWM") - before_kib) >> 10;
+        assert!(grown_mib < 1500, "{} connections took {grown_mib} MiB", open.len());
+    }
     cluster.client().enqueue(job("afterwards")).await.unwrap();
 }

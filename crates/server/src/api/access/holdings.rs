@@ -1,19 +1,20 @@
 //! Bounds what connections hold in open calls, their buffers, and answers that have been encoded and not yet sent.
 //!
-//! When they hold too much between them, the one that holds most is closed. Refusing newcomers instead would let one
-//! caller that reads nothing keep everybody else from an answer.
+//! When they hold too much between them, the token that holds most loses its fullest. Refusing newcomers instead would
+//! let one caller that reads nothing keep everybody else from an answer.
 
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
     sync::{
-        Arc, Mutex, MutexGuard, Weak,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        Arc, Mutex, MutexGuard, OnceLock, Weak,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
-use axum::{body::Body, response::Response};
+use axum::{body::Body, http::HeaderMap, response::Response};
 use bytes::Bytes;
+use foldhash::HashMap;
 use gavel_proto::{Code, Problem};
 use http_body::Body as _;
 use http_body_util::{BodyExt, Full};
@@ -25,8 +26,12 @@ const CONNECTION_BYTES: usize = 64 << 20;
 const LARGE_BYTES: usize = 4 << 10;
 /// A gateway's link holds up to this for all its callers, and must not be closed before those that hold more for one.
 const LINK_BYTES: usize = 16 << 20;
-/// What an open call is taken to cost, and a piece of an answer besides its own bytes.
-const CALL_BYTES: usize = 4 << 10;
+/// What an open call is taken to cost. A connection's first is counted mostly in the limit on connections.
+const FIRST_CALL_BYTES: usize = 4 << 10;
+const CALL_BYTES: usize = 16 << 10;
+const STREAM_BYTES: usize = 32 << 10;
+/// What a request's header and a piece of an answer cost besides their own bytes.
+const HEADER_BYTES: usize = 128;
 const PIECE_BYTES: usize = 1 << 10;
 
 #[derive(Default)]
@@ -42,8 +47,15 @@ pub(super) struct Account {
     holdings: Arc<Holdings>,
     number: u64,
     bytes: AtomicUsize,
-    pub(super) is_gateways: AtomicBool,
+    pub(super) owner: OnceLock<Owner>,
     must_close: Arc<Notify>,
+}
+
+/// The first good token that a connection showed.
+#[derive(PartialEq, Eq, Hash)]
+pub(super) struct Owner {
+    pub(super) token: Option<Arc<str>>,
+    pub(super) is_gateway: bool,
 }
 
 /// Counts against its account until it is dropped.
@@ -68,7 +80,7 @@ impl Holdings {
             holdings: self.clone(),
             number,
             bytes: AtomicUsize::new(0),
-            is_gateways: false.into(),
+            owner: OnceLock::new(),
             must_close,
         });
         self.accounts().insert(number, Arc::downgrade(&account));
@@ -82,9 +94,18 @@ impl Holdings {
         let mut open = Vec::from_iter(accounts.values().filter_map(Weak::upgrade).map(with_bytes));
         let mut held: usize = open.iter().map(|(bytes, _)| bytes).sum();
         if held > ALL_BYTES {
-            let excused = |account: &Account| if account.is_gateways.load(Relaxed) { LINK_BYTES } else { 0 };
-            open.sort_by_cached_key(|(bytes, account)| Reverse((bytes.saturating_sub(excused(account)), *bytes)));
-            for (bytes, account) in &open {
+            // Each is ranked by what its token would still hold once that token's fuller connections had been closed.
+            open.sort_by_key(|&(bytes, _)| bytes);
+            let mut by_owner = HashMap::<Option<&Owner>, usize>::default();
+            let mut ranked = Vec::from_iter(open.iter().map(|(bytes, account)| {
+                let owner = account.owner.get();
+                let total = by_owner.entry(owner).or_default();
+                *total += bytes;
+                let excused = if owner.is_some_and(|owner| owner.is_gateway) { LINK_BYTES } else { 0 };
+                (total.saturating_sub(excused), *bytes, account)
+            }));
+            ranked.sort_by_key(|&(rank, bytes, _)| Reverse((rank, bytes)));
+            for (_, bytes, account) in ranked {
                 tracing::warn!(bytes, "closing a connection that has too many calls open, or answers unread");
                 accounts.remove(&account.number);
                 account.must_close.notify_one();
@@ -111,13 +132,19 @@ impl Account {
         self.charge(0)
     }
 
-    pub(super) fn open_call(self: &Arc<Self>) -> Charge {
-        self.charge(CALL_BYTES)
+    pub(super) fn open_call(self: &Arc<Self>, headers: &HeaderMap, is_stream: bool) -> Charge {
+        let call = match self.bytes.load(Relaxed) {
+            0 => FIRST_CALL_BYTES,
+            _ if is_stream => STREAM_BYTES,
+            _ => CALL_BYTES,
+        };
+        let headers = headers.iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
+        self.charge(call + headers.sum::<usize>())
     }
 }
 
 impl Charge {
-    /// It never falls, as a stream's buffers never shrink.
+    /// For a stream's buffers, which never shrink.
     pub(super) fn raise_to(&mut self, bytes: usize) {
         if let more @ 1.. = bytes.saturating_sub(self.bytes) {
             self.bytes = bytes;
@@ -128,6 +155,15 @@ impl Charge {
         }
     }
 
+    pub(super) fn set_to(&mut self, bytes: usize) {
+        if let less @ 1.. = self.bytes.saturating_sub(bytes) {
+            self.bytes = bytes;
+            self.account.bytes.fetch_sub(less, Relaxed);
+            self.account.holdings.bytes.fetch_sub(less, Relaxed);
+        }
+        self.raise_to(bytes);
+    }
+
     /// The HTTP layer keeps what this returns until it has been written to the socket.
     fn hold(&self, data: Bytes) -> Bytes {
         Bytes::from_owner(Piece { _charge: self.account.charge(data.len() + PIECE_BYTES), data })
@@ -135,8 +171,9 @@ impl Charge {
 
     /// Counts a call and the buffer that it encodes in for as long as it is open, and each of its answers until sent.
     pub(super) fn answer_often(mut self, response: Response) -> Response {
+        let call_bytes = self.bytes;
         let mut hold = move |data: Bytes| {
-            self.raise_to(CALL_BYTES + data.len());
+            self.raise_to(call_bytes + data.len());
             self.hold(data)
         };
         response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&mut hold))))
@@ -173,8 +210,7 @@ impl AsRef<[u8]> for Piece {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.account.bytes.fetch_sub(self.bytes, Relaxed);
-        self.account.holdings.bytes.fetch_sub(self.bytes, Relaxed);
+        self.set_to(0);
     }
 }
 
@@ -197,15 +233,31 @@ mod tests {
         pin!(account.must_close.notified()).poll(&mut Context::from_waker(Waker::noop())).is_ready()
     }
 
+    fn open(holdings: &Arc<Holdings>, token: &str, is_gateway: bool) -> Arc<Account> {
+        let account = holdings.open(Arc::default());
+        let _ = account.owner.set(Owner { token: Some(token.into()), is_gateway });
+        account
+    }
+
+    #[test]
+    fn a_token_that_spreads_what_it_holds_over_many_connections_has_nobody_elses_closed() {
+        for (is_gateway, each) in [(true, 8 << 20), (false, 1 << 20)] {
+            let holdings = Arc::<Holdings>::default();
+            let honest = open(&holdings, "honest", false).charge(2 << 20);
+            let hoard = Vec::from_iter((0..ALL_BYTES / each).map(|_| open(&holdings, "eve", is_gateway).charge(each)));
+            assert!(!must_close(&honest.account) && hoard.iter().any(|charge| must_close(&charge.account)));
+        }
+    }
+
     #[test]
     fn the_connection_that_holds_most_is_closed_and_no_other() {
         let holdings = Arc::<Holdings>::default();
         let [hoarder, modest] = [(); 2].map(|()| holdings.open(Arc::default()));
-        let mut charges = vec![hoarder.charge(ALL_BYTES - CALL_BYTES), modest.open_call()];
+        let mut charges = vec![hoarder.charge(ALL_BYTES - CALL_BYTES), modest.charge(CALL_BYTES)];
         assert!(!must_close(&hoarder));
 
         // What the first holds is not free until its connection has gone.
-        charges.extend((0..10).map(|_| modest.open_call()));
+        charges.extend((0..10).map(|_| modest.charge(CALL_BYTES)));
         assert!(must_close(&hoarder) && !must_close(&modest));
         drop((charges, hoarder, modest));
         assert_eq!((holdings.bytes.load(Relaxed), holdings.accounts().len()), (0, 0));
@@ -214,10 +266,9 @@ mod tests {
     #[test]
     fn many_that_each_hold_less_than_a_gateways_link_are_closed_before_it() {
         let holdings = Arc::<Holdings>::default();
-        let link = holdings.open(Arc::default());
-        link.is_gateways.store(true, Relaxed);
+        let link = open(&holdings, "gateway", true);
         let _held = link.charge(8 << 20);
-        let crowd = Vec::from_iter((0..1024).map(|_| holdings.open(Arc::default()).charge(1 << 20)));
+        let crowd = Vec::from_iter((0..1024).map(|n| open(&holdings, &n.to_string(), false).charge(1 << 20)));
         assert!(!must_close(&link) && crowd.iter().any(|charge| must_close(&charge.account)));
     }
 }

@@ -2,6 +2,7 @@
 
 mod browsers;
 mod holdings;
+mod intake;
 mod passes;
 mod prompt;
 mod rules;
@@ -21,6 +22,7 @@ use gavel_proto::{Code, Problem, limits, request};
 use gavel_trust::token::Role;
 
 use holdings::Charge;
+pub(super) use intake::Intake;
 pub(super) use passes::Passes;
 use passes::{Pass, unauthenticated};
 use rules::Need;
@@ -146,8 +148,9 @@ pub(super) async fn guard(State(policy): State<Policy>, request: Request, next: 
     if visit.0.latest.borrow().is_none() {
         return serve(caller, request, None, next).await;
     }
-    let (call, buffer) = (visit.0.account.open_call(), visit.0.account.open_buffer());
     let (has_many_answers, is_grpc) = (rules::has_many_answers(request.uri().path()), is_grpc(request.headers()));
+    let (call, buffer) =
+        (visit.0.account.open_call(request.headers(), has_many_answers), visit.0.account.open_buffer());
     let response = serve(caller, request, Some(buffer), next).await;
     if has_many_answers {
         call.answer_often(response)

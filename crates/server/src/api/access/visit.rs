@@ -11,7 +11,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use super::{
     Caller,
-    holdings::{Account, Holdings},
+    holdings::{Account, Holdings, Owner},
 };
 use crate::meters::METERS;
 
@@ -107,7 +107,7 @@ impl Visit {
                 return Err(Problem { retry_after_ms: TURNED_AWAY_RETRY_AFTER_MS, ..problem });
             }
             *standing = Standing::Known { _place: place };
-            account.is_gateways.store(caller.has_role(Role::Gateway), Relaxed);
+            let _ = account.owner.set(Owner { token: caller.token(), is_gateway: caller.has_role(Role::Gateway) });
         }
         // Only the first is worth waking the connection for.
         latest.send_if_modified(|latest| latest.replace(caller.clone()).is_none());
