@@ -30,7 +30,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | W8 | [`gavel worker` recorded success without the output](bug-w8-output-in-a-filter.md) | fixed |
 | W9 | [a program under `timeout` outlived its attempt](bug-w9-a-program-that-leaves-its-group.md) | fixed, but for a known issue |
 | W10 | [`gavel worker` failed jobs unrun when it was short of open files](bug-w10-short-of-open-files.md) | fixed |
-| W11 | [jobs went to a worker whose connection had closed](bug-w11-jobs-for-a-closed-worker.md) | fixed, but for a known issue |
+| W11 | [jobs went to a worker whose connection had closed](bug-w11-jobs-for-a-closed-worker.md) | fixed |
 | W12 | [the example oversold after an order for a negative quantity](bug-w12-negative-quantity.md) | fixed |
 | W13 | [`null` was not a result over HTTP, and an unused backoff was not compared](bug-w13-the-same-request.md) | fixed |
 | W14 | [a shard on an old disk answered its own reads](bug-w14-reads-from-an-old-shard-disk.md) | fixed |

@@ -11,7 +11,7 @@ use std::{mem, sync::Arc};
 use bytes::Bytes;
 use gavel_proto::{
     Code, LinkReply, Problem, Reply,
-    link_request::{self, More, Release},
+    link_request::{self, Departure, More, Release},
     reply,
 };
 
@@ -153,6 +153,16 @@ impl Gateway {
         if let Some(call) = self.take_forwarded(from, id) {
             self.take_answer(from, call, body, is_interrupted);
         } else if let Some(&participant) = self.participants.get(&id).filter(|_| self.home.link == Some(from)) {
+            if let reply::Body::SessionOpened(opened) = &body
+                && opened.lease_ms > 0
+                && let Some(stream) = self.streams.live(participant.stream)
+            {
+                let departure = Departure { session: opened.session, serial: opened.serial };
+                stream.workers.insert(participant.id, (id, departure));
+                if stream.workers.len() > MOST_PARTICIPANTS {
+                    stream.workers.pop_first();
+                }
+            }
             match body {
                 // The SDK connects again, with whatever its token file now holds.
                 reply::Body::Problem(why) if why.code() == Code::Unauthenticated => {
@@ -240,11 +250,15 @@ impl Gateway {
     pub(crate) fn release_stream(&mut self, id: StreamId) {
         let Some(stream) = self.streams.get(id) else { return };
         let participants = mem::take(&mut stream.participants);
+        let (workers, token) = (mem::take(&mut stream.workers), stream.token.clone());
         for id in mem::take(&mut stream.forwarded) {
             let link = self.forwarded[&id].link;
             let call = self.take_forwarded(link, id).expect("a stream lists only forwarded calls");
             self.call_bytes.remove(&call);
             self.release(link, id);
+        }
+        for (id, departure) in workers.into_values() {
+            self.note_departure(departure, token.clone(), self.participants.contains_key(&id));
         }
         for id in participants.into_values() {
             self.participants.remove(&id);

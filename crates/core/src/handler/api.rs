@@ -21,6 +21,7 @@ pub enum Request {
     Release,
     /// The participant may be sent its next page of work.
     More,
+    Departure(Departure),
     Call(Call),
     OpenShard(OpenShard),
     ShardReport(ShardReport),
@@ -83,6 +84,15 @@ pub struct Directory {
     /// Those of the gateways that have far fewer streams than the others, and could take more.
     pub underused: Vec<Name>,
     pub revoked: Vec<Name>,
+}
+
+/// A gateway's word that the worker to which a claim was granted has gone.
+#[derive(Clone, Debug)]
+pub struct Departure {
+    pub session: SessionId,
+    pub serial: u64,
+    /// The workers that it may speak for, if not any.
+    pub on_behalf_of: Option<Names>,
 }
 
 /// A client's request: do something about a key, then wait until it has got far enough.

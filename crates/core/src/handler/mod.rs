@@ -123,6 +123,7 @@ impl Handler {
                 (Request::ShardReport(report), _) => self.take_shard_report(from, report),
                 (Request::Inventory(inventory), _) => self.take_inventory(from, inventory),
                 (Request::WorkerReport(report), _) => self.take_worker_report(from, report),
+                (Request::Departure(departure), _) => self.take_departure(departure, state),
                 (Request::More, _) => self.participants.allow_more(from),
                 (Request::Order(order), _) => {
                     self.orders.push(from);

@@ -10,13 +10,13 @@ use std::{
 };
 
 use super::{
-    Address, Handler, Reply, Waiter,
+    Address, Departure, Handler, Reply, Waiter,
     line::{Line, PAGE_BYTES},
     links::Links,
     outbox::FULL_PARCEL_STEPS,
 };
 use crate::{
-    ClientKeyedMap, HashMap, HashSet, Sequence, SessionId, StreamId,
+    ClientKeyedMap, HashMap, HashSet, Names, Sequence, SessionId, StreamId,
     state::{
         DeliveryKind, Dismissal, Effect, Grant, Intent, Inventory, OpenShard, OpenWorker, Outgoing, Participant,
         ShardId, ShardReport, State, Verdict, WorkerReport,
@@ -240,6 +240,13 @@ impl Handler {
         if let Some(grant) = self.participants.at(address) {
             self.participants.detach(grant.session);
             self.report_detached(grant);
+        }
+    }
+
+    pub(super) fn take_departure(&mut self, Departure { session, serial, on_behalf_of }: Departure, state: &State) {
+        let is_allowed = |names: Names| state.worker_name(session).is_some_and(|name| names.include(name));
+        if on_behalf_of.is_none_or(is_allowed) {
+            self.report_detached(Grant { participant: Participant::Worker, session, serial });
         }
     }
 

@@ -239,6 +239,10 @@ impl Reader {
             }
             Some(Body::Ping(ping)) => Ok(wire::link_ping(ping)),
             Some(Body::More(_)) => Ok(Request::More),
+            Some(Body::Departure(departure)) => {
+                let names = self.caller.as_ref().map_err(Problem::clone).and_then(Caller::worker_names);
+                names.map(|names| wire::link_departure(departure, names))
+            }
             Some(Body::Release(_)) => {
                 self.participants.remove(&id);
                 self.stopwatches.cancel(id);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gavel_core::{
-    Name,
-    handler::{Assignments, Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request},
+    Name, Names, SessionId,
+    handler::{Assignments, Departure, Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request},
 };
 use gavel_proto::{self as proto, Code, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkReply, Problem};
 
@@ -36,6 +36,10 @@ pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem>
 pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining, is_congested }: LinkPing) -> Request {
     let delay = Duration::from_micros(delay_us.into());
     Request::Ping(GatewayReport { is_home, streams: streams as usize, delay, is_draining, is_congested })
+}
+
+pub fn link_departure(departure: proto::link_request::Departure, on_behalf_of: Option<Names>) -> Request {
+    Request::Departure(Departure { session: SessionId(departure.session), serial: departure.serial, on_behalf_of })
 }
 
 fn strings(names: &[Name]) -> Vec<String> {

@@ -7,6 +7,6 @@ mod traceparent;
 
 pub use inbound::request;
 pub(crate) use inbound::{key, retry};
-pub use link::{link_hello, link_ping};
+pub use link::{link_departure, link_hello, link_ping};
 pub use outbound::Sender;
 pub(crate) use outbound::{job, problem};

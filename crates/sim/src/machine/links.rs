@@ -89,6 +89,7 @@ fn check(item: LinkRequest, is_embedded: bool, env: &Env) -> Request {
         }
         Body::Ping(ping) => wire::link_ping(ping),
         Body::More(_) => Request::More,
+        Body::Departure(departure) => wire::link_departure(departure, None),
         Body::Release(_) => Request::Release,
         Body::Request(relayed) => {
             let relayed = gavel_proto::Request::decode(relayed).expect("it is a request");

@@ -3,9 +3,9 @@
 use gavel_sdk::{
     Bytes, JobSpec, JobWait,
     proto::{
-        Claim, GetJobRequest, LinkHello, LinkReplies, LinkRequest, LinkRequests, OpenShard, Request, SubmitJobRequest,
-        claim,
-        link_request::{Body, Release},
+        Claim, GetJobRequest, LinkHello, LinkReplies, LinkRequest, LinkRequests, OpenShard, OpenWorker, Request,
+        SubmitJobRequest, claim,
+        link_request::{Body, Departure, Release},
         reply, request,
     },
 };
@@ -329,4 +329,28 @@ async fn a_link_that_leaves_large_answers_unread_costs_others_none() {
     until("the job has finished", finished).await;
     let (status, _) = cluster.curl("GET", "/v1/jobs/awaited", Some(&token), "").await;
     assert_eq!(status, 200);
+}
+
+#[tokio::test]
+async fn only_a_workers_own_token_and_latest_claim_say_that_it_has_gone() {
+    let cluster = Cluster::start(&format!("{ALONE} -- --worker-lease 60s")).await;
+    let mut link = Link::greeted(&cluster, "replica-1").await;
+    let [own, other] = ["w", "other"].map(|name| cluster.token(Role::Worker, name));
+    let claim = Some(Claim { name: "w".into(), incarnation: 1, serial: 2, intent: None });
+    let open = OpenWorker { claim, queues: vec!["default".into()], slots: 10, received: 0 };
+    link.send([relayed(2, Some(&own), request::Body::OpenWorker(open))]);
+    let Ok(reply::Body::SessionOpened(opened)) = link.next().await else { panic!("it was not granted") };
+
+    let mut link = Link::greeted(&cluster, "replica-1").await;
+    let [gateway, client] = [Role::Gateway, Role::Client].map(|role| cluster.token(role, "*"));
+    for (id, (token, serial, is_believed)) in
+        (2..).step_by(2).zip([(&gateway, 2, false), (&other, 2, false), (&own, 1, false), (&own, 2, true)])
+    {
+        let departure = item(id, Body::Departure(Departure { session: opened.session, serial }));
+        link.send([LinkRequest { token: Some(token.clone()), ..departure }]);
+        link.send([relayed(id + 1, Some(&client), submit(job(&id.to_string())))]);
+        while !matches!(link.next().await.unwrap(), reply::Body::Job(_)) {}
+        let attempts = cluster.client().get_job(&id.to_string()).await.unwrap().attempts;
+        assert_eq!(attempts, u32::from(!is_believed), "after item {id}");
+    }
 }

@@ -17,7 +17,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use gavel_core::handler;
+use gavel_core::{Names, handler};
 use gavel_proto::{Code, Problem, limits, request};
 use gavel_trust::token::Role;
 
@@ -102,6 +102,12 @@ impl Caller {
 
     pub(super) fn check_participant(&self) -> Result<(), Problem> {
         self.allow(Need::Participate)
+    }
+
+    /// The workers that it may speak for, if not any.
+    pub(super) fn worker_names(&self) -> Result<Option<Names>, Problem> {
+        self.why_lapsed().map_or(Ok(()), Err)?;
+        self.allow(Need::BeWorker).map(|()| self.0.as_ref().map(|pass| pass.names.clone()))
     }
 
     fn has_role(&self, role: Role) -> bool {
