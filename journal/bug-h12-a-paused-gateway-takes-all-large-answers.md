@@ -19,3 +19,7 @@ A link may hold only as much of the allowance as is still free, and 1 MiB in any
 ## Cost
 
 One link can have 128 MiB of large answers unread, where it could have 256. Answers count as large from 768 bytes, where it was 4 KiB.
+
+## Attack
+
+`crates/server/src/unread.rs` was read, and nothing was found. The original case holds.

@@ -25,3 +25,9 @@ That last case was run seven times, and failed once, on a machine with a load ne
 ## Cost
 
 A participant waits one round trip between its gateway and the replica after each 256 KiB. The effect on throughput was not measured. A new field in the protocol.
+
+## Attack
+
+The handler and the three SDKs' dockets were read for a dispatch that starts twice or never, and none was found. Each SDK's worker (Python's in both forms) was then given 150 at-most-once jobs of 300 KB, of which a third timed out within 50 ms,
+while its stream was cut every 0.1 to 0.5 s. With 4 to 9 streams and 13 to 66 claims each, the other 100 all succeeded, and no job started twice.
+The three original cases held in one run each. The gap of 1.1 s did not recur, so its cause is still unknown.

@@ -19,3 +19,7 @@ Each waiter got a deep copy of the status, and the allowance for large answers w
 ## Cost
 
 When more than about 130 callers on one gateway wait for the largest possible transaction, the rest must ask again.
+
+## Attack
+
+Both original cases hold. Memory stayed bounded under 80,000 reads of a failed job of 1 MB, but they [held up every write](bug-new-reads-hold-up-writes.md).

@@ -20,3 +20,7 @@ A link whose own token has lapsed now gives up its participants even if it never
 ## Cost
 
 None.
+
+## Attack
+
+The reuse of ids, releases and lapsed tokens on a link were read, and nothing was found. The original case holds.

@@ -19,3 +19,7 @@ A newcomer was closed before it could show a token.
 ## Cost
 
 A caller that is turned away pays for a handshake first. Where the limit on open files is what binds, a secured process takes up to 1,024 fewer callers. A flood of 8,192 new connections, or as many as there are files for, within one handshake's time can still oust an admin, who must then try again.
+
+## Attack
+
+The original case holds. A revocation also got through, in 0.8 s, while a worker [flooded the log](bug-new-a-flood-of-reports.md). A flood of 8,192 connections was not tried.

@@ -21,3 +21,7 @@ In the original cases the honest gateway's longest gap is now 0.19 s, and 1,200 
 ## Cost
 
 More than four gateways cannot share a name. With over 40 gateways on one home, it sends more than 2,000 frames a second.
+
+## Attack
+
+Both original cases hold. But a gateway's token was excused 16 MiB on each of its connections, so with enough of them it had [everybody else's closed first](bug-new-uncounted-memory.md).

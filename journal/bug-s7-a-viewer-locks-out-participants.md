@@ -19,3 +19,7 @@ The gateway refuses a participant's message unless the caller is a shard or a wo
 ## Cost
 
 A gateway takes 32,768 participants, where it took 131,072.
+
+## Attack
+
+The original case holds. The code was read, and nothing was found.

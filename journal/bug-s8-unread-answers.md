@@ -20,3 +20,7 @@ The replies that a gateway's streams have not read are bounded together in the s
 ## Cost
 
 A copy of each single answer, and an allocation for each frame; not measured. tonic never shrinks a stream's buffers, so a process with about a thousand streams that have each carried 1 MiB closes some of their connections, and their SDKs connect again.
+
+## Attack
+
+The original case holds. Open calls were counted at a sixth of their cost, and frames that wait to be read not at all: see [uncounted memory](bug-new-uncounted-memory.md).

@@ -29,7 +29,9 @@ Three tests in `crates/core/src/handler/tests.rs`, `a_worker_that_hangs_up_*` an
 
 One command in the log for each worker of a replica that stops serving. A new field in the protocol.
 
-## What is left
+## Attack
 
-If the worker dies while its standalone gateway's home is down too, the gateway tells no later home. The worker is given jobs until its lease ends.
-The gateway would have to keep a closed worker's last claim, and pass that on. `worker_dies_with_its_gateways_home`, in `regressions/`, is expected to fail.
+The fix did not reach a worker that died while its standalone gateway's home was down: no later home was told. The gateway now keeps each worker's last grant, and tells each new home of the workers that left in the last 3 s of service
+(`crates/gateway/src/departures.rs`). The replica believes that only with the worker's own token, and the serial makes it harmless to a worker that has claimed again. It costs a new item on the link, and a command in the log for each such worker.
+`worker_dies_with_its_gateways_home`, in `regressions/`, failed before and passes now; `only_a_workers_own_token_and_latest_claim_say_that_it_has_gone` checks who is believed.
+If the gateway dies too, or never saw the worker's last grant, the lease decides. The original case holds.

@@ -19,3 +19,7 @@ The field is read as a raw value whenever it is there. A backoff other than the 
 ## Cost
 
 An HTTP caller that wrote `null` to mean no result now stores the four bytes `null`.
+
+## Attack
+
+Both original cases hold. Nothing else was tried.

@@ -56,6 +56,9 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | S10 | [with very many queues, each read of `/metrics` cost an election](bug-s10-many-queues-stall-a-scrape.md) | fixed |
 | S11 | [shards' names were unbounded, and kept for good](bug-s11-shards-for-ever.md) | fixed, but for a known issue |
 | S12 | [a stranger's handshakes stopped service on open streams](bug-s12-a-strangers-handshakes.md) | fixed |
+| new | [any token could hold many times the memory that was counted](bug-new-uncounted-memory.md) | fixed |
+| new | [a viewer's reads of a large record held up every write](bug-new-reads-hold-up-writes.md) | fixed |
+| new | [a worker's flood of reports stops its replica from serving](bug-new-a-flood-of-reports.md) | open |
 
 ## H. A crash, a hang, or work that is stuck
 

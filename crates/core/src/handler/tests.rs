@@ -362,3 +362,17 @@ fn a_submissions_look_up_waits_behind_few_reads_and_every_read_has_its_turn() {
     fixture.settle();
     assert!(fixture.answer_to(read).is_some());
 }
+
+#[test]
+#[should_panic(expected = "one worker has filled the outbox")]
+fn known_issue_a_workers_reports_cannot_stop_its_replica() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.claim_worker();
+    fixture.settle();
+    let ending = (Sequence(1), crate::state::Ending::Succeeded(vec![0; 64 << 10].into()));
+    for _ in 0..2100 {
+        let report = crate::state::WorkerReport { endings: [ending.clone()].into_iter().collect(), goodbye: false };
+        fixture.send(WORKER, Request::WorkerReport(report));
+    }
+    assert!(!fixture.handler.is_overloaded(), "one worker has filled the outbox");
+}
