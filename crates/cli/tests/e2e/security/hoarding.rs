@@ -236,3 +236,19 @@ async fn connections_whose_frames_wait_unread_are_closed() {
     }
     cluster.client().enqueue(job("afterwards")).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_stranger_cannot_have_bad_tokens_judged_without_end_over_http_1() {
+    const CALLS: usize = 6000;
+    let cluster = Cluster::start(ALONE).await;
+    let (mut answers, mut requests) = tokio::io::split(cluster.tls().await);
+    let request = "GET /v1/status HTTP/1.1\r\nhost: x\r\nauthorization: Bearer a.b.c\r\n\r\n";
+    let mut text = Vec::new();
+    let send = async {
+        requests.write_all(request.repeat(CALLS).as_bytes()).await?;
+        requests.flush().await
+    };
+    let _ = tokio::join!(send, answers.read_to_end(&mut text));
+    let answered = String::from_utf8_lossy(&text).matches("HTTP/1.1 401").count();
+    assert!((1..CALLS).contains(&answered), "{answered} were answered");
+}

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use axum::{
     body::Body,
     extract::{MatchedPath, Request, State},
-    http::{HeaderMap, Version, header},
+    http::{HeaderMap, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -147,7 +147,7 @@ impl Caller {
 pub(super) async fn guard(State(policy): State<Policy>, request: Request, next: Next) -> Response {
     let visit = request.extensions().get::<Visit>().expect("the gate adds it");
     let caller = policy.identify(&request).and_then(|caller| visit.introduce(&caller).map(|()| caller));
-    if caller.is_err() && request.version() == Version::HTTP_2 {
+    if caller.is_err() {
         visit.count_call();
     }
     // Strangers' calls are few, and counting them would let strangers have others' connections closed.

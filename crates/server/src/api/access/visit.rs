@@ -79,7 +79,7 @@ impl Visitor {
 }
 
 impl Visit {
-    /// For a stranger's call in HTTP/2, where calls can be left open side by side.
+    /// A stranger's calls can be left open side by side, and each takes a serving thread's time to judge.
     pub(super) fn count_call(&self) {
         let Visitor { room, standing, must_close, .. } = &*self.0;
         match &mut *standing.lock().expect("nothing panics under this lock") {
