@@ -24,3 +24,5 @@ Handshakes give way to other work, so a crowd connects more slowly to a busy mac
 
 A stranger's calls were bounded only in HTTP/2. With forged tokens pipelined on 600 HTTP/1 connections, an open stream made 15 writes in 6 s, where it had made 55. Those calls now count too, and it made 55; the machine was less busy in that run.
 `a_stranger_cannot_have_bad_tokens_judged_without_end_over_http_1` failed before that. Tokens are still judged on the serving threads.
+
+The original case holds.
