@@ -26,6 +26,8 @@ pub struct Observations {
     /// What the lab's own processes used after the warm-up.
     pub lab_cpu_s: BTreeMap<Kind, f64>,
     pub samples: Vec<Sample>,
+    /// In order of time. Empty if the run was on several machines.
+    pub commits: Vec<Commit>,
     pub gateway_samples: Vec<GatewaySample>,
     /// Empty if the run was on one machine.
     pub machines: Vec<Machine>,
@@ -94,6 +96,14 @@ pub struct Sample {
     pub cpu_s: f64,
     pub rss_mib: f64,
     pub peak_rss_mib: f64,
+}
+
+/// A replica's answer that counted more applied operations than any answer before it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub at: Micros,
+    pub epoch: u64,
+    pub applied_operations: u64,
 }
 
 /// One gateway's use of the machine up to one moment, over all its lives.

@@ -35,6 +35,8 @@ pub struct FaultReport {
     pub cut_short_s: Option<f64>,
     pub longest_gap: u32,
     pub longest_gap_once_resumed: u32,
+    #[serde(flatten)]
+    pub at_replicas: Option<CommitGaps>,
     pub p99_next_5s: f64,
     #[serde(flatten)]
     pub lasting: Option<LastingEffect>,
@@ -52,6 +54,13 @@ pub struct FaultReport {
     pub connection_attempts: usize,
     pub led_afterwards: bool,
     pub serving_after: Option<u32>,
+}
+
+/// The gaps as the replicas tell them, which leaves out the time that answers wait for the clients to read them.
+#[derive(Debug, PartialEq, Serialize)]
+pub struct CommitGaps {
+    pub longest_commit_gap: u32,
+    pub longest_commit_gap_once_elected: Option<u32>,
 }
 
 /// What a fault still costs once the cluster has had 5 s to adapt to it.
@@ -86,6 +95,7 @@ impl FaultReport {
             cut_short_s: fault.cut_short.map(clock::to_seconds),
             longest_gap: longest_gap(acknowledgements, &watched),
             longest_gap_once_resumed: longest_gap(acknowledgements, &(resumed.unwrap_or(began)..watched.end)),
+            at_replicas: commit_gaps(&figures.commits, &watched),
             p99_next_5s: worst_p99(figures, &(began..began + AFTERMATH_MS)),
             lasting: lasting_effect(figures, fault),
             slowest_error: slowest_error(figures, fault),
@@ -110,6 +120,17 @@ pub fn longest_gap(acknowledgements_ms: &[u32], span: &Range<u32>) -> u32 {
     let within = acknowledgements_ms.iter().copied().filter(|ms| span.contains(ms));
     let edges: Vec<_> = [span.start].into_iter().chain(within).chain([span.end.max(span.start)]).collect();
     edges.windows(2).map(|edges| edges[1] - edges[0]).max().unwrap_or_default()
+}
+
+/// Takes the millisecond and the epoch of each commit.
+fn commit_gaps(commits: &[(u32, u64)], watched: &Range<u32>) -> Option<CommitGaps> {
+    let &(_, old_epoch) = commits.iter().rfind(|(ms, _)| *ms < watched.start)?;
+    let elected = commits.iter().find(|(ms, epoch)| watched.contains(ms) && *epoch > old_epoch);
+    let commits_ms = Vec::from_iter(commits.iter().map(|&(ms, _)| ms));
+    Some(CommitGaps {
+        longest_commit_gap: longest_gap(&commits_ms, watched),
+        longest_commit_gap_once_elected: elected.map(|&(ms, _)| longest_gap(&commits_ms, &(ms..watched.end))),
+    })
 }
 
 fn worst_p99(figures: &Figures, span: &Range<u32>) -> f64 {
@@ -152,4 +173,20 @@ fn serving_after(figures: &Figures, fault: &Injected) -> Option<u32> {
     };
     let last = fault.nodes.iter().map(served).try_fold(fault.lifting, |last, at| Some(last.max(at?)))?;
     Some(figures.ms(last) - figures.ms(fault.lifting))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_commit_of_the_old_leader_that_is_heard_of_late_does_not_end_the_election() {
+        let commits = [(90, 1), (180, 1), (400, 2), (430, 2), (550, 2)];
+        let gaps = |longest_commit_gap, longest_commit_gap_once_elected| {
+            Some(CommitGaps { longest_commit_gap, longest_commit_gap_once_elected })
+        };
+        assert_eq!(commit_gaps(&commits, &(100..600)), gaps(220, Some(120)));
+        assert_eq!(commit_gaps(&commits, &(100..300)), gaps(120, None));
+        assert_eq!(commit_gaps(&[], &(100..600)), None);
+    }
 }

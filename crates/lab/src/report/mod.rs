@@ -115,6 +115,8 @@ struct Figures<'a> {
     tally: &'a Tally,
     measured: Range<u32>,
     acknowledgements_ms: Vec<u32>,
+    /// Each millisecond in which the replicas told of a new commit, and its epoch.
+    commits: Vec<(u32, u64)>,
     /// How many transactions were decided, and how many jobs saved, before each millisecond.
     done_before: [Vec<u32>; 2],
 }
@@ -188,7 +190,10 @@ impl<'a> Figures<'a> {
             counts
         });
         let acknowledgements_ms = tally.acknowledgements_ms();
-        Self { workload, observations, survey, tally, measured, acknowledgements_ms, done_before }
+        let mut figures =
+            Self { workload, observations, survey, tally, measured, acknowledgements_ms, commits: vec![], done_before };
+        figures.commits = observations.commits.iter().map(|commit| (figures.ms(commit.at), commit.epoch)).collect();
+        figures
     }
 
     fn ms(&self, moment: Micros) -> u32 {

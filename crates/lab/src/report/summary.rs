@@ -84,6 +84,10 @@ self.connection_attempts,
                 fault.victims(),
                 fault.recovery()
             ));
+            lines.extend(fault.at_replicas.as_ref().map(|gaps| {
+                let once_elected = gaps.longest_commit_gap_once_elected.map(|ms| format!(", {ms} ms once elected"));
+                format!("  at the replicas: gap {} ms{}", gaps.longest_commit_gap, once_elected.unwrap_or_default())
+            }));
             lines.extend(fault.lasting_text().map(|text| format!("  p99 from 5 s in: {text}")));
         }
         for verdict in &self.expectations {

@@ -22,7 +22,7 @@ use tokio::{
 use super::process;
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
-    history::{Audit, Sample},
+    history::{Audit, Commit, Sample},
     keyring::Keyring,
     workload::Node,
 };
@@ -41,6 +41,8 @@ struct Watched {
     /// The leader that the latest answer named, and when it was asked for.
     named: Option<(String, Micros)>,
     samples: Vec<Sample>,
+    /// Those that were news of this replica.
+    commits: Vec<Commit>,
 }
 
 #[derive(Clone, Default)]
@@ -114,6 +116,13 @@ impl Monitor {
         samples
     }
 
+    pub fn commits(&self) -> Vec<Commit> {
+        let mut commits: Vec<_> = self.replicas.iter().flat_map(|replica| replica.lock().commits.clone()).collect();
+        commits.sort_by_key(|commit| commit.at);
+        commits.dedup_by(|later, kept| later.applied_operations <= kept.applied_operations);
+        commits
+    }
+
     /// Asks all the replicas at once.
     pub fn audit(&self) -> Vec<Audit> {
         let ask = |endpoint: &String| self.runtime.spawn(audit(endpoint.clone(), self.credentials.clone()));
@@ -172,6 +181,10 @@ async fn watch(replica: u32, admin: Admin, shared: Shared) {
             }
             if let Some(status) = &status {
                 watched.named = Some((status.leader.clone(), asked_at));
+                let &Status { epoch, applied_operations, .. } = status;
+                if applied_operations > sample.applied_operations {
+                    watched.commits.push(Commit { at: sample.at, epoch, applied_operations });
+                }
                 sample.epoch = status.epoch;
                 sample.applied_operations = status.applied_operations;
                 sample.uncommitted_operations = status.uncommitted_operations;

@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use gavel_sdk::proto::Status;
+use serde_json::Value;
 
 use self::{progress::Progress, timetable::Timetable};
 use crate::{
@@ -38,6 +39,7 @@ pub fn run(workload: Workload, out: &Path, gavel: Option<PathBuf>) -> Result<()>
     let outcome = exercise(&mut rig, &progress, &mut observations);
     // Even after an error, since they may explain it.
     observations.samples = rig.monitor.samples();
+    observations.commits = rig.monitor.commits();
     observations.gateway_samples = rig.gateway_samples();
     observations.exits = rig.exits.clone();
     observations.write(&out.join(OBSERVATIONS_FILE))?;
@@ -51,6 +53,9 @@ pub fn remove_data(out: &Path) -> Result<()> {
 
 fn prepare_directory(workload: &Workload, out: &Path) -> Result<()> {
     let is_earlier_run = out.join(WORKLOAD_FILE).exists();
+    if is_earlier_run {
+        set_aside_if_failed(out)?;
+    }
     for name in [DATA_FOLDER, LOGS_FOLDER, HISTORY_FOLDER, OBSERVATIONS_FILE, "report.json", "report.html"] {
         let path = out.join(name);
         ensure!(
@@ -62,6 +67,23 @@ fn prepare_directory(workload: &Workload, out: &Path) -> Result<()> {
     }
     fs::create_dir_all(out.join(LOGS_FOLDER)).with_context(|| format!("cannot create {}", out.display()))?;
     Ok(fs::write(out.join(WORKLOAD_FILE), workload.as_run())?)
+}
+
+/// A failure may never come again, so the next run must not wipe out what explains it.
+fn set_aside_if_failed(out: &Path) -> Result<()> {
+    let report = fs::read(out.join("report.json")).unwrap_or_default();
+    let passed = serde_json::from_slice::<Value>(&report).is_ok_and(|report| report["passed"] == true);
+    if passed || !out.join(LOGS_FOLDER).exists() {
+        return Ok(());
+    }
+    let aside = (1..).map(|number| out.join(format!("failed-{number}"))).find(|folder| !folder.exists());
+    let aside = aside.expect("there is no last number");
+    fs::create_dir(&aside)?;
+    let kept = [LOGS_FOLDER, OBSERVATIONS_FILE, "report.json", "report.html"];
+    for name in kept.into_iter().filter(|name| out.join(name).exists()) {
+        fs::rename(out.join(name), aside.join(name))?;
+    }
+    Ok(())
 }
 
 fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations) -> Result<()> {
@@ -82,7 +104,7 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
     let hosts = [Kind::Client, Kind::Shard, Kind::Worker];
     let cpu_before = hosts.map(|kind| rig.cpu_seconds(kind));
     let end = start + clock::from_seconds(workload.load_s());
-    let mut timetable = Timetable::new(&workload, measured_from);
+    let mut timetable = Timetable::start(&workload, measured_from);
     while clock::now() < end {
         progress.advance(start);
         timetable.act(rig, progress)?;

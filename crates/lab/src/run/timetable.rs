@@ -1,4 +1,7 @@
 //! Fires each fault when it is due, on the nodes that its target then means, and lifts it again.
+//!
+//! When a fault bites late, all that is still to come is put off by as much. So no fault is shorter than planned, nor
+//! is the time from one to the next, and their order stands.
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::{SeedableRng, seq::SliceRandom};
@@ -16,16 +19,20 @@ use crate::{
 pub struct Timetable<'a> {
     workload: &'a Workload,
     zero: Micros,
+    /// How long after its planned moment each lifting and firing is due. It only grows.
+    delay: Micros,
     rng: Random,
-    /// In the workload's order, each with the moment to lift it, until it has been lifted.
+    /// In the workload's order, each with the planned moment to lift it, until it has been lifted.
     fired: Vec<(Active, Option<Micros>)>,
     /// The next fault is overdue, because it has not been clear who leads.
     waiting: bool,
 }
 
 impl<'a> Timetable<'a> {
-    pub fn new(workload: &'a Workload, zero: Micros) -> Self {
-        Self { workload, zero, rng: Random::seed_from_u64(workload.seed), fired: Vec::new(), waiting: false }
+    /// Its clock starts now, though it was planned to start at `zero`.
+    pub fn start(workload: &'a Workload, zero: Micros) -> Self {
+        let (delay, rng) = (clock::now() - zero, Random::seed_from_u64(workload.seed));
+        Self { workload, zero, delay, rng, fired: Vec::new(), waiting: false }
     }
 
     /// Does all that is due. A lifting comes before a firing that is due with it.
@@ -34,21 +41,22 @@ impl<'a> Timetable<'a> {
             self.fired.iter_mut().try_for_each(|(active, _)| active.watch(rig))?;
             let next = self.workload.fault.get(self.fired.len());
             let fire_at = next.map_or(Micros::MAX, |fault| self.zero + clock::from_seconds(fault.at_s));
-            let horizon = if self.waiting { clock::now() } else { clock::now().min(fire_at) };
+            let now = clock::now() - self.delay;
+            let horizon = if self.waiting { now } else { now.min(fire_at) };
             let liftable = self.fired.iter_mut().filter(|(_, lift_at)| lift_at.is_some_and(|at| at <= horizon));
             if let Some((active, lift_at)) = liftable.min_by_key(|(_, lift_at)| *lift_at) {
                 *lift_at = None;
                 active.lift(rig)?;
                 let verb = if active.injected.action.is_order() { "finished" } else { "undid" };
                 progress.event(&format!("{verb} the {}", active.describe()));
-            } else if fire_at > clock::now() || !self.fire(rig, fire_at, progress)? {
+            } else if fire_at > now || !self.fire(rig, fire_at, progress)? {
                 return Ok(());
             }
         }
     }
 
     /// Returns false if the fault has to wait until it is clear who leads.
-    fn fire(&mut self, rig: &mut Rig, due: Micros, progress: &Progress) -> Result<bool> {
+    fn fire(&mut self, rig: &mut Rig, planned: Micros, progress: &Progress) -> Result<bool> {
         let index = self.fired.len();
         let fault = &self.workload.fault[index];
         let failed = || format!("cannot inject the {} at {} s", fault.action, fault.at_s);
@@ -56,8 +64,9 @@ impl<'a> Timetable<'a> {
             self.waiting = true;
             return Ok(false);
         };
-        let from = if std::mem::take(&mut self.waiting) { clock::now() } else { due };
+        self.waiting = false;
         let mut active = Active::inject(rig, index, nodes, &mut self.rng).with_context(failed)?;
+        self.delay = self.delay.max(active.injected.bitten - planned);
         if fault.burst > 0 {
             // In proportion to the clients, so that a burst of one for each reaches every one.
             let up_to = |client| u64::from(client) * u64::from(fault.burst) / u64::from(self.workload.cluster.clients);
@@ -73,7 +82,7 @@ impl<'a> Timetable<'a> {
         }
         active.confirm(rig).with_context(failed)?;
         progress.event(&active.describe());
-        self.fired.push((active, Some(from + clock::from_seconds(fault.for_s))));
+        self.fired.push((active, Some(planned + clock::from_seconds(fault.for_s))));
         Ok(true)
     }
 

@@ -6,7 +6,10 @@ use crate::lab::{Lab, lacked_privileges, text, workload};
 pub const SMALL: &[&str] = &["--scale", "0.02"];
 
 pub fn passes(name: &str, flags: &[&str]) {
-    let lab = Lab::new();
+    passes_in(Lab::new(), name, flags);
+}
+
+fn passes_in(lab: Lab, name: &str, flags: &[&str]) {
     let output = lab.run(&workload(name), flags).output().unwrap();
     if !lacked_privileges(&text(&output)) {
         assert!(output.status.success(), "{}", text(&output));
@@ -21,11 +24,13 @@ fn orphan_suffix() {
     passes("orphan-suffix", &[SMALL, &["--set", "cluster.server_flags=['--failure-timeout', '1s']"]].concat());
 }
 
-/// Every promise holds with the default timeouts too, however many orphans there happen to be.
+/// The burst may come too late for the default timeouts, since it waits until the lab has heard that the split is in
+/// force. The steady load waits for nothing, so a quarter of that is never retried either.
 #[test]
 fn orphan_suffix_with_the_default_timeouts() {
-    let any_number = ["expect.0.at_least=0", "expect.1.at_least=0", "expect.2.at_least=0"];
-    let settings = any_number.into_iter().flat_map(|setting| ["--set", setting]);
+    let some = [0, 1, 2].map(|number| [format!("expect.{number}.at_least=1"), format!("expect.{number}.scales=false")]);
+    let settings = some.iter().flatten().map(String::as_str).chain(["keys.abandon=0.25"]);
+    let settings = settings.flat_map(|setting| ["--set", setting]);
     passes("orphan-suffix", &Vec::from_iter(SMALL.iter().copied().chain(settings)));
 }
 
@@ -75,6 +80,12 @@ fn trusting_an_old_disk_is_caught() {
     }
 }
 
+/// Its clients may see no gap of 100 ms, and they would make one themselves if they had to wait for a core.
+#[test]
+fn retry_storm() {
+    passes_in(Lab::alone(), "retry-storm", SMALL);
+}
+
 macro_rules! workloads {
     ($folder:literal, $flags:expr, $($name:ident),+ $(,)?) => {$(
         #[test]
@@ -84,7 +95,7 @@ macro_rules! workloads {
     )+};
 }
 
-workloads!("", SMALL, leader_stall, retry_storm);
+workloads!("", SMALL, leader_stall);
 
 workloads!(
     "faults/",

@@ -1,6 +1,7 @@
 //! Starts the lab, a few runs at a time, and deals with privileges that are missing.
 
 use std::{
+    collections::BTreeSet,
     env, fs,
     io::{self, Write},
     path::{Path, PathBuf},
@@ -14,12 +15,15 @@ use serde_json::Value;
 /// The promises include deadlines, so clusters must not starve each other.
 const CORES_PER_RUN: usize = 4;
 
-static RUNNING: Mutex<usize> = Mutex::new(0);
+const LOG_LINES_SHOWN: usize = 60;
+
+static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
 static ROOM: Condvar = Condvar::new();
 
 /// A turn on the machine, and a directory that is kept only if the test fails.
 pub struct Lab {
     pub out: PathBuf,
+    turns: usize,
 }
 
 pub fn command() -> Command {
@@ -34,11 +38,23 @@ pub fn text(output: &Output) -> String {
     format!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout))
 }
 
+fn all_turns() -> usize {
+    (thread::available_parallelism().unwrap().get() / CORES_PER_RUN).max(1)
+}
+
 impl Lab {
     pub fn new() -> Self {
-        let most = (thread::available_parallelism().unwrap().get() / CORES_PER_RUN).max(1);
-        *ROOM.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
-        Self { out: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep() }
+        Self::with_turns(1)
+    }
+
+    /// For a run whose limits are so tight that another cluster's burst of work would break them.
+    pub fn alone() -> Self {
+        Self::with_turns(all_turns())
+    }
+
+    fn with_turns(turns: usize) -> Self {
+        *ROOM.wait_while(TURNS_TAKEN.lock().unwrap(), |taken| *taken + turns > all_turns()).unwrap() += turns;
+        Self { out: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep(), turns }
     }
 
     pub fn run(&self, workload: &Path, flags: &[&str]) -> Command {
@@ -63,13 +79,27 @@ impl Lab {
     pub fn report(&self) -> Value {
         serde_json::from_slice(&fs::read(self.out.join("report.json")).unwrap()).unwrap()
     }
+
+    /// The output may be all that is left of a failure on a build server.
+    fn show_logs(&self) {
+        let files = fs::read_dir(self.out.join("logs")).into_iter().flatten().flatten();
+        for path in BTreeSet::from_iter(files.map(|file| file.path())) {
+            let log = fs::read_to_string(&path).unwrap_or_default();
+            let lines = Vec::from_iter(log.lines());
+            let last = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+            if !last.is_empty() {
+                eprintln!("--- the end of {}\n{}", path.display(), last.join("\n"));
+            }
+        }
+    }
 }
 
 impl Drop for Lab {
     fn drop(&mut self) {
-        *RUNNING.lock().unwrap() -= 1;
-        ROOM.notify_one();
+        *TURNS_TAKEN.lock().unwrap() -= self.turns;
+        ROOM.notify_all();
         if thread::panicking() {
+            self.show_logs();
             eprintln!("the report, history and logs are in {}", self.out.display());
         } else {
             fs::remove_dir_all(&self.out).unwrap();

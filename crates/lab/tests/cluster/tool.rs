@@ -81,6 +81,42 @@ fn a_fault_that_the_end_of_the_load_cuts_short_fails_the_run() {
     assert!(lab.report()["faults"][1]["cut_short_s"].as_f64() >= Some(1.9));
 }
 
+/// The lab is stopped until the first fault should have ended and the second begun.
+#[test]
+fn a_late_fault_keeps_its_length_and_its_distance_from_the_next() {
+    let lab = Lab::new();
+    let faults = "fault = [{ at_s = 1, target = 'shard', for_s = 1 }, { at_s = 2.5, target = 'worker', for_s = 0.5 }]";
+    let mut run = lab.run(&lab.write_workload(&format!("{TINY}{faults}")), &["--set", "duration_s=10"]);
+    let mut run = run.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+    lines.find(|line| line.ends_with("under load")).unwrap();
+    thread::sleep(Duration::from_millis(100));
+    kill(Pid::from_raw(run.id() as i32), Signal::SIGSTOP).unwrap();
+    thread::sleep(Duration::from_secs(3));
+    kill(Pid::from_raw(run.id() as i32), Signal::SIGCONT).unwrap();
+
+    let printed = Vec::from_iter(lines).join("\n");
+    assert!(run.wait().unwrap().success(), "{printed}");
+    let faults = &lab.report()["faults"];
+    let seconds = |fault: usize, figure| faults[fault][figure].as_f64().unwrap();
+    assert!(seconds(0, "for_s") >= 1.0 && seconds(1, "for_s") >= 0.5, "{faults}");
+    assert!(seconds(1, "at_s") - seconds(0, "at_s") > 1.499, "{faults}");
+}
+
+#[test]
+fn the_next_run_keeps_the_logs_of_one_that_failed() {
+    let lab = Lab::new();
+    let workload = lab.write_workload(&format!("{TINY}expect = [{{ figure = 'keys_checked', at_most = 0 }}]"));
+    let failed = lab.run(&workload, &[]).output().unwrap();
+    assert_eq!(failed.status.code(), Some(1), "{}", text(&failed));
+    let log = fs::read(lab.out.join("logs/replica-1.log")).unwrap();
+
+    let passed = lab.run(&workload, &["--set", "expect.0.at_most=inf"]).output().unwrap();
+    assert!(passed.status.success(), "{}", text(&passed));
+    assert_eq!(fs::read(lab.out.join("failed-1/logs/replica-1.log")).unwrap(), log);
+    assert!(lab.out.join("failed-1/report.json").exists());
+}
+
 /// For all that the lab can tell, a replica that was stopped behind its back has come to lead.
 #[test]
 fn a_silent_replica_is_not_taken_for_a_follower() {
