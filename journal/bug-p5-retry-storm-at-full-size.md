@@ -9,7 +9,24 @@ No promise of safety was broken.
 
 ## Cause
 
-Not found. In the third run the election took 96 ms, and the load generator was itself 430 ms late. So the gap may be the lab's own, as it drops 20,000 connections. To tell, measure the gap between commits at the leader too.
+Partly found, at smaller sizes and on a busy machine. The one run at full size overloaded that machine before the failover, and showed nothing. Times are in ms from the pause, and each row is one run:
+
+| clients | load processes | dials began | first and 99th percentile connected | `longest_gap` | once resumed | at the replicas, once elected |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,332 | 1, with the share that each of 15 has at full size | 83 | 295, 316 | 343 | 10 | 118 |
+| 1,332 | 10 | 73 | 120, 375 | 365 | 29 | 56 |
+| 4,000 | 10 | 67 | 208, 288 | 263 | 21 | 69 |
+
+- The loop that drops the connections is not it: that takes 1 ms.
+- A load process has one thread, and takes its clients through each step of dialling together. So none is connected until nearly all are. Meanwhile nobody can send, and the replicas commit nothing new either.
+- That time counts against the 99 ms only if an answer is read before it, and over 50 ms after the pause. One of the old leader's that is read late will do: a starved run read one at 85 ms, when the new leader's first commit was seen at 127, and so had a gap of 1,167.
+  A client that is answered before it is dropped would do too, and would also explain why fewer than 20,000 were waiting. That was not seen here.
+- The gateways are not cleared. In the last row each process had only 400 clients, and still 140 ms passed before the first was connected.
+
+## Fix
+
+None. The report now has `longest_commit_gap` and `longest_commit_gap_once_elected`, from the replicas' own counts. The limit is still held against the clients' figure.
+Next, on an idle machine, compare the full size as it is with `--set cluster.load_processes=50`.
 
 ## Test
 

@@ -131,7 +131,11 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | --- | --- | --- |
 | T1 | [the promise check excused broken promises](bug-t1-a-verdict-that-excused-a-gap.md) | fixed |
 | T2 | [fault tests that had been eased](bug-t2-eased-tests.md) | partly restored |
-| T3 | [the promise check could start a node twice](bug-t3-the-check-starts-a-node-twice.md) | one cause fixed |
+| T3 | [the promise check could start a node twice](bug-t3-the-check-starts-a-node-twice.md) | fixed |
+| T3 | [`retry_storm` waited for a core](bug-t3-retry-storm-waited-for-a-core.md) | it runs alone |
+| T3 | [a fault that began late was shorter](bug-t3-late-faults-were-shorter.md) | fixed |
+| T3 | [an orphan test could have no orphans](bug-t3-no-orphans.md) | fixed |
+| T3 | [a failed run's logs could be lost](bug-t3-a-failed-run-lost-its-logs.md) | fixed; the laggard that did not serve is unexplained |
 | T4 | fixes with no test, and modules that were never mutated | open |
 | T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
 | T6 | dependencies were not checked against advisories; a late command and two lost leases were never explained | open |

@@ -25,12 +25,13 @@ fn orphan_suffix() {
 }
 
 /// The burst may come too late for the default timeouts, since it waits until the lab has heard that the split is in
-/// force. The steady load waits for nothing, so a quarter of that is never retried either.
+/// force. The steady load waits for nothing, so a quarter of that is never retried either. Its jobs are large, because
+/// a leader that commits nothing logs two more entries, and then only full ones.
 #[test]
 fn orphan_suffix_with_the_default_timeouts() {
     let some = [0, 1, 2].map(|number| [format!("expect.{number}.at_least=1"), format!("expect.{number}.scales=false")]);
-    let settings = some.iter().flatten().map(String::as_str).chain(["keys.abandon=0.25"]);
-    let settings = settings.flat_map(|setting| ["--set", setting]);
+    let load = ["keys.abandon=0.25", "jobs.payload_bytes={ 16384 = 1 }"];
+    let settings = some.iter().flatten().map(String::as_str).chain(load).flat_map(|setting| ["--set", setting]);
     passes("orphan-suffix", &Vec::from_iter(SMALL.iter().copied().chain(settings)));
 }
 
