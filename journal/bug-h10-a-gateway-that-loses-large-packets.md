@@ -26,3 +26,7 @@ The simulator's `large_frames.rs`: all three of its stories failed before. The o
 ## Cost
 
 After several failovers in a row, a call can get `outcome_unknown` where it would have been sent a fourth time.
+
+## Attack
+
+It was read, its three stories pass, and the original reproduction holds. Nothing was found.

@@ -40,3 +40,5 @@ That incident was run nine times more, several at once on busy cores, and failed
 - Beside the frame, a greeting takes 0.2 to 0.7 s, or over 1.6 s in some cases. So the patience took about 5 s to grow, and one late probe then began the frame again. **This is open:** `known_issue_a_large_frame_is_begun_again_whenever_greetings_are_late`.
   The Go client's failure was not seen again. The cure is for the gateway to send large items in pieces, and to acknowledge the pieces that it reads, so that progress counts as life. That changes the protocol, and was not tried.
 - The 96 s above were untrue of uploads: [the gateway allowed a frame 10 s](bug-new-ten-seconds-for-a-frame.md). That is fixed.
+
+After those two fixes, the incident was run four times on busy cores. No lease was lost. In three runs a worker still had no job in 12 s: Python's twice, and Go's once.

@@ -19,3 +19,7 @@ The notice lapses after 0.75 s by the SDK's own clock, and saying it again does 
 ## Cost
 
 None: a live gateway says the same at that moment.
+
+## Attack
+
+The Rust and Python planners were read, and both original reproductions hold. Nothing was found.

@@ -19,3 +19,7 @@ A gateway remembers a replica that it left for being slow or late, and does not 
 ## Cost
 
 A replica that had one hiccup of 100 ms gets none of its gateways back for 30 s.
+
+## Attack
+
+It was read, its story passes, and the original reproduction holds. Nothing was found.
