@@ -23,4 +23,5 @@ A script that gave a backup a `--timeout` shorter than the backup takes used to 
 
 ## Attack
 
-The original reproduction holds. By reading, the timeout cannot end a write to a *destination* that hangs, as on a dead network mount. That was not run or changed.
+The original reproduction holds. **Still open:** the timeout cannot end a write to a *destination* that hangs, as on a dead network mount, since the write is on the task that keeps the time.
+A sync that hangs does end in time. `backup_to_a_hung_disk` shows both, and is expected to fail. No fix was tried.

@@ -21,3 +21,7 @@ Earlier reviews left these under "found and not fixed", most of them from readin
 - **A replica that died within the failure timeout can be given its vote.** No leader can rule that out, since a replica can as well die just after it has got the vote. It then counts as any dead voter does. The new roster's majority must now [have stored the last entry](bug-h1-a-hung-disk-counted-as-present.md), so the step still commits.
 - **A shard on an embedded gateway waits for a replica that is slow** but not slow enough to be found so. A stopping gateway does not ask its streams for slack. Both are from reading.
 - **A restarted laggard once served nothing for 24 s** ([lab-findings.md](lab-findings.md)). Its logs were not kept, and the cause is unknown. `retry_storm` fails if it happens again.
+
+## Review of the changed test
+
+`removed_replica_is_never_told` allowed 5 s while it was expected to fail, and 30 s once it passed. That was easier, for no reason, so it has 5 s again. It passed 10 runs of 10, in about a second each.

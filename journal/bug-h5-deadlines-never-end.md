@@ -29,3 +29,10 @@ forbids an abort for ever. The second is kept. What the first was for still hold
 The first fix restarted a timeout once, and let later outages count. So a second outage aborted a transaction whose shard had hardly been heard, and made an `at_most_once` job `lost` though it had finished in time.
 An attempt that began just before an outage had 2 s, whatever its timeout. The two `a_second_outage_takes_no_time…` tests, and the election test in `jobs.rs` with its earlier figures, failed until outages stopped counting.
 The three original scripts hold after that change.
+
+That change was then read by somebody else. No deadline comes early by its arithmetic, and each ends. But an outage is dated from the last entry that commits, and an idle leader appends two more, 200 ms apart, after it has lost its majority.
+So about 0.5 s of an outage can count, and not 0.1 s, and a stall of under 750 ms counts in full. The guarantees now say so. This was not run.
+
+**The two replaced tests** in `deadlines.rs` were reviewed. They counted time with no service against a timeout, which was the bug. The vote's is as exact as before, and ends sooner.
+The attempt's takes 10 to 12 s, where it took exactly 12: the upper bound is the same, and the grace is held by `a_second_outage_takes_no_time_from_an_attempts_grace`.
+The old schedule, with no service at all, lives on in `a_vote_timeout_ends_even_if_every_entry_follows_an_outage`. Together they are as strict.

@@ -49,3 +49,10 @@ The first fix synced twice only on a replica that is believed alone, and left da
 Refusing to trust any torn log would not have closed it, since a last write that is zeroed or cut off looks clean. Writing each batch twice within one sync was considered, and not tried.
 The new tests failed with the wait taken out, and with haste forgotten at a restart. The case failed on the first fix. The original reproduction holds.
 The simulator still acknowledges after one sync, and is never hasty.
+
+The second sync and haste were then read by somebody else, at each change of haste, each new segment and each restart. No acknowledgement gets ahead of its record, but for this:
+a hasty replica that becomes the only voter still acknowledges the write in hand after one sync. To lose that takes a power cut before the next sync, and damage to that very write. It was not run or changed.
+`gavel_log_sync_duration_seconds` leaves out a sync that is for the record alone.
+
+**The replaced test** `known_issue_damage_to_the_last_sync…` was reviewed. It harmed the disk after one sync, when nothing is acknowledged any more. Its successors apply the same harms at each moment of acknowledgement,
+and excuse only a standing that no operator's plain word overrules. They are as strict.

@@ -24,3 +24,5 @@ One more function call in each checkpoint's statement, and no round trip. A serv
 
 The original script holds. The first fix replaced only `off`, so under `local` a transaction was `applied` while the synchronous standby was away, against what the guide said.
 That is fixed: `an_answer_waits_for_the_standby_though_synchronous_commit_is_local` failed before.
+
+That fix was read by somebody else, who found nothing.

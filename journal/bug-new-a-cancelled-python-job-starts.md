@@ -19,3 +19,7 @@ A start that has waited over 0.1 s is echoed through the session's process first
 ## Cost
 
 A round trip between the two processes, for a start that is late already.
+
+## Attack
+
+By reading, the echo is not timed again. If another handler takes the lock while it is on its way, a job that is cancelled meanwhile starts, and is told to stop at once. That was not run.

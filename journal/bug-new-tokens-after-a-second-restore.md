@@ -20,3 +20,7 @@ A group of one or two still [cannot outvote a slow clock](bug-w4-fast-clients-ke
 ## Cost
 
 Jobs that `--rerun-jobs` keeps wait for the other replicas, as new work already did.
+
+## Attack
+
+By reading, jobs are assigned only after the tokens have been raised, in the same entry, and no timed key can fix the time while the group regrows. Nothing was found. Nothing was run.

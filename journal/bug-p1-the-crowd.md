@@ -67,3 +67,9 @@ Only the crowd itself, in `scripts/full-size-faults`, shows the cork and the del
 
 With leases no longer stretched, `a_lease_is_stretched_while_a_gateway_is_congested_and_only_then` fails. With lock step off, so does `replies_that_are_held_leave_with_the_acknowledgement_of_the_streams_next_frame`.
 Rebalancing and the cork were read, and nothing was found. The crowd was not run. [A stranger can fool the doorman.](bug-new-slow-handshakes-shut-the-door.md)
+
+## Review of the rewritten test
+
+`congested_gateways_share_their_streams_with_an_empty_one` kept its bound, and demands no move at all while there are packets to spare, where it allowed three. But its empty gateway had lost its limit on packets, which was easier. That limit is back. The test passes, and fails with rebalancing switched off.
+
+**The old set-up still fails,** with 231, 224 and 145 streams where each needs over 150. Rebalancing now begins only at 2.25 times another's streams, so it leaves such a spread alone. The new test does not cover that, and the guarantees now give the figure.

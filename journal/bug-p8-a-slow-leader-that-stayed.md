@@ -11,7 +11,7 @@ Every new leader was given 30 s, in case leading was what made it slow. And a le
 ## Fix
 
 Only a leader that relieved a slow one gets the 30 s. Any other hands over after a second of running while it is found slow, or three with its pauses.
-So if the successor is slow too, it still stays for 30 s: that cannot be told from a load that would make any leader slow.
+So if the successor is slow too, it still stays for 30 s: that cannot be told from a load that would make any leader slow. That is a known issue, with no test.
 
 ## Test
 

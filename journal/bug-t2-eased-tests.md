@@ -18,3 +18,7 @@ Every change to the core redraws the seeds, so the suite would fail now and then
 At a tenth, on the leader's own gateway, `leader-stall` met every expectation; `orphan-suffix` was cut off after 70 s on a busy machine.
 At a twentieth, through three gateways whose home was the leader, neither broke a promise, but neither situation arose: there were 7 undelivered decisions, and no orphan that stayed absent.
 Presumably the gateways leave the leader, and send their calls again. So these scenarios need the embedded gateway.
+
+## Review
+
+`orphan_suffix_that_fills_the_default_window` was read by somebody else. It replaces nothing: the test with the whole burst keeps its 12,000. Its floor is five sixths of what the window holds, and its ceiling shows that the window was the limit. It is sound.

@@ -22,3 +22,7 @@ The copy is still made after the warm-up, since an old disk with no work on it w
 ## Cost
 
 Delays add up, and the load does not last longer for them. If its end takes over a tenth of a fault, the run fails, as before.
+
+## Review
+
+Somebody else read it. No fault can be shorter or come sooner after another than before, and no limit moved. It is stricter.

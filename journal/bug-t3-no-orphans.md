@@ -21,3 +21,7 @@ That alone was not enough: it left 0 to 5 orphans, even at twice the rate. A lea
 ## Cost
 
 None.
+
+## Review
+
+Somebody else read it. The burst and the timeouts are as they were, and three floors rose from none to one. It is stricter.

@@ -19,3 +19,7 @@ None of its own: the failure cannot be called up at will.
 ## Cost
 
 The lab's tests take up to 90 s longer.
+
+## Review
+
+Somebody else read it. The limit, workload and seed are the same, so it is as strict. It no longer meets the chance load of other tests, which was never part of its scenario.

@@ -26,3 +26,5 @@ A worker needs a hard limit of 4 for each slot, and 64 more.
 The original script holds. A supervisor that died while it started, as in the loader on a machine with no file to spare, still failed the attempt unrun.
 It now says when it is ready, and until then any death postpones the attempt. `a_job_waits_while_its_supervisor_cannot_start` failed before; it breaks the loader with an empty library, since a test cannot exhaust a machine's files.
 A program that dies in its own loader has been started, and looks like any other that exits with 127.
+
+That fix was read by somebody else. Nothing runs before the worker's last byte, so a postponed attempt cannot run twice.

@@ -31,3 +31,5 @@ The original script holds. Two holes were found and fixed, each with a test in `
   Test: `a_process_in_the_background_that_runs_a_pipeline_for_a_while_fails_no_job`.
 
 The guide did not say that what other processes print after that second is dropped. It does now.
+
+Those two fixes were read by somebody else, who found nothing.

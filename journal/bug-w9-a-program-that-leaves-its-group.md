@@ -34,3 +34,5 @@ With 43 supervisors killed at random among 80 jobs, no failed job had its effect
 
 **Still open:** the worker and the supervisor are both killed. One more watcher could be killed with them, so only the kernel can close this, by a cgroup or a PID namespace, and neither is open to every user.
 Test: `known_issue_a_process_outside_the_group_outlives_a_worker_and_a_supervisor_that_are_killed_together`.
+
+The worker's adoption of orphans was read by somebody else. It kills them only when a running attempt finds its supervisor dead. So one that is killed just after its attempt was cancelled leaves them until the next such death. That was not run.

@@ -1,7 +1,7 @@
 # Bugs
 
 Every bug that was known at e58a434, by class. Each page says how it showed, its cause, the fix, the test and the cost.
-Whatever is still open in Gavel itself is in the README's [known issues](../README.md#known-issues), with a test that is [expected to fail](../regressions/README.md#expected-failures).
+Whatever is still open in Gavel itself is in the README's [known issues](../README.md#known-issues), with a test that is [expected to fail](../regressions/README.md#expected-failures) unless it says that there is none.
 
 ## L. Saved work is lost
 
@@ -9,7 +9,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | --- | --- | --- |
 | L1 | [a moved replica voted on the directory that it had left](bug-l1-a-directory-that-was-left.md) | fixed, but for a known issue |
 | L2 | [a disk from a smaller group served alone](bug-l2-a-disk-from-a-smaller-group.md) | fixed, but for a known issue |
-| L3 | [damage in the log was taken for a torn end](bug-l3-damage-taken-for-a-torn-end.md) | fixed, but for a known issue |
+| L3 | [damage in the log was taken for a torn end](bug-l3-damage-taken-for-a-torn-end.md) | fixed |
 | L4 | [two backups to one file replaced the last good one with a broken one](bug-l4-two-backups-to-one-file.md) | fixed |
 | L5 | [the PostgreSQL shard lost applied work after a reload](bug-l5-synchronous-commit-reloaded.md) | fixed |
 | L6 | [the PostgreSQL shard answered for work that its standby lacked](bug-l6-cancelled-wait-for-the-standby.md) | fixed |
@@ -69,10 +69,10 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H3 | [expired keys stayed on the disk once the store passed 256 MiB](bug-h3-expired-keys-stayed-on-disk.md) | fixed |
 | H4 | [no replica could be rebuilt while the leader stepped over expired keys](bug-h4-expired-keys-blocked-a-rebuild.md) | fixed |
 | H5 | [slow commits or recurring elections stopped every deadline](bug-h5-deadlines-never-end.md) | fixed |
-| H6 | [with slow disks all round, leaders stepped down for ever](bug-h6-slow-disks-all-round.md) | fixed |
+| H6 | [with slow disks all round, leaders stepped down for ever](bug-h6-slow-disks-all-round.md) | fixed, but for a known issue |
 | H7 | [dispatches had no flow control](bug-h7-dispatches-without-flow-control.md) | fixed |
-| H8 | [one wrong clock spoiled a new cluster](bug-h8-one-wrong-clock.md) | fixed, but for a limit that its page gives |
-| H9 | [a fast clock spoiled a backup, or a restore](bug-h9-restores-and-fast-clocks.md) | fixed, but for a limit that its page gives |
+| H8 | [one wrong clock spoiled a new cluster](bug-h8-one-wrong-clock.md) | fixed, but for a known issue |
+| H9 | [a fast clock spoiled a backup, or a restore](bug-h9-restores-and-fast-clocks.md) | fixed, but for a known issue |
 | H10 | [a gateway that lost its large packets held calls for good](bug-h10-a-gateway-that-loses-large-packets.md) | fixed |
 | H11 | [a gateway forgot the majority's addresses](bug-h11-forgotten-replicas.md) | fixed |
 | H12 | [a paused gateway made its home refuse everybody's large answers](bug-h12-a-paused-gateway-takes-all-large-answers.md) | fixed |
@@ -85,7 +85,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H16 | [a rotten table of keys that a compaction met stopped the replica at every start](bug-h16-a-rotten-table-stopped-every-start.md) | fixed |
 | H17 | [rot in log that the leader no longer needed made it discard its whole disk](bug-h17-rot-in-spare-log.md) | fixed |
 | H18 | [listing failed jobs in a loop rewrote the whole key store](bug-h18-listing-rewrote-the-store.md) | fixed |
-| H19 | [a backup ignored `--timeout`](bug-h19-backup-ignored-its-timeout.md) | fixed |
+| H19 | [a backup ignored `--timeout`](bug-h19-backup-ignored-its-timeout.md) | fixed, but for a known issue |
 | H20 | [stuck confirms, or a slow deferred trigger, stopped the PostgreSQL shard](bug-h20-stuck-confirms.md) | fixed |
 | H21 | [the Python worker took jobs and never ran them](bug-h21-python-handlers-threads.md) | fixed |
 | H22 | [Python's `transact` deadlocked on a generator](bug-h22-python-transact-deadlocks.md) | fixed |
@@ -104,7 +104,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P5 | [`retry-storm` fails at full size](bug-p5-retry-storm-at-full-size.md) | open |
 | P6 | [a follower that could not send to the leader said that it was ready](bug-p6-a-follower-that-the-leader-cannot-hear.md) | fixed |
 | P7 | [an election that needed one slow disk took 20 s and more](bug-p7-an-election-beside-a-slow-disk.md) | fixed, but for a known issue |
-| P8 | [a leader that was starved, or slow from its election, stayed for 30 s](bug-p8-a-slow-leader-that-stayed.md) | fixed, but for a limit that its page gives |
+| P8 | [a leader that was starved, or slow from its election, stayed for 30 s](bug-p8-a-slow-leader-that-stayed.md) | fixed, but for a known issue |
 | P9 | [gateways kept returning to a slow follower](bug-p9-returning-to-a-slow-follower.md) | fixed |
 | P10 | [a stream never got its `Welcome`](bug-p10-lost-welcome.md) | fixed |
 | P11 | [unserved queues, or dead shards, got healthy ones' work refused](bug-p11-stuck-work-refuses-all-work.md) | fixed |
@@ -136,6 +136,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | T3 | [a fault that began late was shorter](bug-t3-late-faults-were-shorter.md) | fixed |
 | T3 | [an orphan test could have no orphans](bug-t3-no-orphans.md) | fixed |
 | T3 | [a failed run's logs could be lost](bug-t3-a-failed-run-lost-its-logs.md) | fixed; the laggard that did not serve is unexplained |
+| new | [a test's listener outlived its step, now and then](bug-new-a-test-keeps-a-port.md) | fixed, by inference |
 | T4 | fixes with no test, and modules that were never mutated | open |
 | T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
 | T6 | dependencies were not checked against advisories; a late command and two lost leases were never explained | open |

@@ -21,9 +21,9 @@ def exits(has_moved):
             old, new = f"{removed.ip}:{PEER_PORT}", f"{removed.ip}:{PEER_PORT + 1}"
             removed.arguments = [str(argument).replace(old, new) for argument in removed.arguments]
         removed.start()
-        return within(30, lambda: not removed.is_running())
+        return within(5 if has_moved else 30, lambda: not removed.is_running())
 
 
 def test():
     need(exits(has_moved=False), "the control ran on")
-    expect(exits(has_moved=True), "a removed replica was still running after 30 s")
+    expect(exits(has_moved=True), "a removed replica was still running after 5 s")

@@ -1,7 +1,8 @@
-// For LD_PRELOAD. Delays a process's disk by the microseconds in the files that $SYNC_DELAY, $READ_DELAY and $SCAN_DELAY name.
+// For LD_PRELOAD. Delays a process's disk by the microseconds in the files that $SYNC_DELAY, $READ_DELAY, $SCAN_DELAY and $WRITE_DELAY name.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -34,4 +35,10 @@ ssize_t pread64(int file, void *into, size_t length, off64_t offset) {
 ssize_t read(int file, void *into, size_t length) {
     if (length >= 32768 && lseek(file, 0, SEEK_CUR) >= 0) delay("SCAN_DELAY");
     return syscall(SYS_read, file, into, length);
+}
+
+ssize_t write(int file, const void *from, size_t length) {
+    struct stat status;
+    if (getenv("WRITE_DELAY") && file > STDERR_FILENO && !fstat(file, &status) && S_ISREG(status.st_mode)) delay("WRITE_DELAY");
+    return syscall(SYS_write, file, from, length);
 }

@@ -134,6 +134,7 @@ fn congested_gateways_share_their_streams_with_an_empty_one() {
             read_for(&mut world, &clients, "before", ms(if packets.is_some() { 5000 } else { 500 }));
 
             world.inject(Start(empty));
+            world.all(packets.map(|packets| SlowDown(empty, Slowness::Packets(packets))));
             read_for(&mut world, &clients, "later", ms(if packets.is_some() { 8000 } else { 2000 }));
             let streams_at = |&node| clients.iter().filter(|&&client| world.gateway_of(client) == Some(node)).count();
             let streams = Vec::from_iter(nodes.iter().map(streams_at));
