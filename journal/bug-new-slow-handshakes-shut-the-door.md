@@ -10,12 +10,12 @@ By reading [P1's fix](bug-p1-the-crowd.md), and then by trying. With about 540 l
 
 ## Fix
 
-**Open.** It should cut the share only while something that callers cannot fake agrees, such as the gateway's own frame spacing. That has to be measured with the crowd.
+The share is cut only while the gateway spaces its frames out. It does that for delay on its own links, which callers cannot fake.
 
 ## Test
 
-`regressions/cases/slow_handshakes_shut_the_door.py`, which is expected to fail.
+`regressions/cases/slow_handshakes_shut_the_door.py`, which failed before.
 
 ## Cost
 
-None yet.
+A gateway that has no streams yet, or only one replica, may not measure any congestion, and then answers every dial.

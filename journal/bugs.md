@@ -78,7 +78,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H12 | [a paused gateway made its home refuse everybody's large answers](bug-h12-a-paused-gateway-takes-all-large-answers.md) | fixed |
 | H13 | [a large payload on a thin link was sent again for ever](bug-h13-large-frames-on-thin-links.md) | fixed, but for a known issue |
 | new | [a slow download held up a Python worker's heartbeats](bug-new-a-download-held-up-heartbeats.md) | fixed |
-| new | [a stranger's slow handshakes shut out new connections](bug-new-slow-handshakes-shut-the-door.md) | open |
+| new | [a stranger's slow handshakes shut out new connections](bug-new-slow-handshakes-shut-the-door.md) | fixed |
 | new | [a gateway gave a frame 10 s, however steadily it came](bug-new-ten-seconds-for-a-frame.md) | fixed |
 | H14 | [a full queue never drained if its jobs finished by enqueueing another](bug-h14-full-queue-never-drains.md) | fixed |
 | H15 | [a reboot waited for a newcomer that never came](bug-h15-a-newcomer-that-never-came.md) | fixed, but for a known issue |

@@ -14,7 +14,7 @@ use std::{
 use gavel_gateway::tuning::CONGESTION_TARGET;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::tcp;
+use crate::{gateway::GatewayHandle, tcp};
 
 const TURN: Duration = Duration::from_millis(50);
 /// Well short of the 200 ms after which callers send everything again, and each repeat has to be acknowledged.
@@ -44,11 +44,15 @@ impl Doorman {
         }
     }
 
-    /// Never returns.
-    pub(super) async fn keep(&self, listener: &TcpListener) {
+    /// Never returns. A caller can make its own handshake slow, so that counts only while the gateway's links agree.
+    pub(super) async fn keep(&self, listener: &TcpListener, gateway: &GatewayHandle) {
         let (mut deaf, mut has_warned) = (Vec::new(), false);
         loop {
             tokio::time::sleep(TURN).await;
+            let is_slow = self.door().queue.is_some_and(|queue| queue > SHORT_QUEUE);
+            if is_slow && gateway.with(|gateway| gateway.stats().frame_spacing.is_zero()) {
+                self.door().queue = None;
+            }
             let wanted = (1.0 / self.door().end_turn()).round() as usize - 1;
             deaf.truncate(wanted);
             for _ in deaf.len()..wanted {
