@@ -6,24 +6,30 @@
 
 ## Cause
 
-The newcomer became a member at once, and a roll call asks every member.
+The newcomer becomes a member at once, and a roll call asks every member.
 
 ## Fix
 
-The roll call is as it was. The leader now calls on a newcomer, and makes it a member only once it has answered. Until then it is only a wish, and nobody waits for it.
+None: it is open. One was made, and undone. The leader called on a newcomer, and made it a member only once it had answered. That ended the wait, and lost saved work.
 
-Leaving members without a vote off the roll would have been wrong: a disk from then is exactly a [disk from a smaller group](bug-l2-a-disk-from-a-smaller-group.md), and the member is the only trace of the larger one.
-For the same reason the fix has a price. A copy taken between the `add` and the newcomer's first answer is now like one from before the `add`, and only `--peers` tells of the newcomer. No fix can avoid that, since
-those are the very disks that must serve. It takes two old disks to matter.
+**Why any fix would.** Take `a`, `b` and `c`, and add `d`, which is not running. In one run all three now lose power. In another, the disks of `a` and `b` are copied and `c` is cut off;
+`d` comes, `e` is added, and X is saved; then `a` and `b` reboot on their copies beside `c`, out of reach of `d` and `e`. That is two lost disks, which five must survive.
+The three have the same bytes and the same messages in both runs, so if they serve in the first, they serve without X in the second. Only an updated `--peers` would tell the runs apart.
 
-**What is left,** because serving would mean serving on an old disk in a run that looks the same: the wait for a newcomer that answered and then died, for one that is listed in `--peers`, and for any newcomer of a lone voter,
-where one old disk would be enough. The refusal names it. Starting it on an empty directory ends the wait, and so does `trust-disk`.
+The second run can be ruled out only by never letting that `add` finish: by refusing a newcomer that does not answer, or by demanding that all of `a`, `b` and `c` see it join.
+The first would make `add` another command, and was not tried. The second would forbid replacing a dead replica, and would still fail once the group is of seven.
+
+The refusal names the newcomer. Starting it on an empty directory ends the wait. So does `trust-disk` on a majority, after which it can be removed.
 
 ## Test
 
-The scenario `a_newcomer_that_never_came_does_not_hold_up_the_start_after_a_blackout`. `a_roll_call_names_the_newcomer_that_never_came` has the lone voter, and the way out.
-`known_issue_a_newcomer_that_died_while_joining...` is expected to fail.
+In `scenarios/membership.rs`, `known_issue_a_newcomer_that_never_came...` is expected to fail, and the two after it take the two ways out. `a_roll_call_names_the_newcomer_that_never_came` uses real processes.
 
 ## Cost
 
-A newcomer joins one round of heartbeats later. The name of one that was called off before it came can be used again.
+None.
+
+## Attack
+
+The second run above is now the scenario `disks_from_before_a_newcomer_came_do_not_pass_for_the_smaller_group`. With the fix, two entries were committed at one index. Without it, the three wait, and X is kept.
+The old bug is a wait with a way out, so the fix went.

@@ -17,11 +17,10 @@ A roll call is safe if it asks every replica that can have voted since the copy.
 - **A restore** makes the other planned replicas members, without votes, in its first snapshot.
 - **A lone voter's witness** does not spare it the roll, if it knows of any other replica. It may have been moved, and had nobody to tell.
 - **A lone voter that counts, and hears from a voter that it has never heard of,** has an old disk, since only it could have begun to add one. It stops, and will not start on that directory again.
+  So does one that does not count yet, if an earlier run may have: that is, unless all its log is of the first epoch.
 
 **What cannot be fixed.** Let a majority of a smaller group's disks go back to that time, or have missed all since; let their `--peers` list only that group; and let no later member reach them. They have the bytes
 and the messages of a group that never grew, which must serve. For a group of one that is one disk, so bring `--peers` up to date when the group grows.
-
-Not covered either: such a lone disk that has served, is rebooted once more, and then hears the others before it counts. It rejoins with entries of its own.
 
 ## Test
 
@@ -32,3 +31,10 @@ leaving out the listed replicas, or the restore's, is a planted bug. `a_disk_tha
 
 After a reboot with no leader, a replica that is in `--peers` and never joined must be started, or taken off the list. A restored cluster's first start needs every planned replica, as a new cluster's does.
 A lone voter with a newcomer that is down waits for it after any restart, and not only after a reboot. `trust-disk` ends each of these waits.
+A copy from a group of one that had been restarted or restored by then cannot be told from one that has served alone since. It stops when it hears the larger group, and must be emptied.
+
+## Attack
+
+The first version let a disk that had served alone rejoin, if it was started once more and heard the others before it counted. Bringing `--peers` up to date did just that.
+It kept entries of its own at positions where the group had others. `a_disk_that_has_served_alone_does_not_rejoin_after_another_start` failed, and now passes.
+The argument for what cannot be fixed was read, and holds. The fix for [H15](bug-h15-a-newcomer-that-never-came.md) had widened that gap, and was undone.

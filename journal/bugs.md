@@ -81,7 +81,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a stranger's slow handshakes shut out new connections](bug-new-slow-handshakes-shut-the-door.md) | fixed |
 | new | [a gateway gave a frame 10 s, however steadily it came](bug-new-ten-seconds-for-a-frame.md) | fixed |
 | H14 | [a full queue never drained if its jobs finished by enqueueing another](bug-h14-full-queue-never-drains.md) | fixed |
-| H15 | [a reboot waited for a newcomer that never came](bug-h15-a-newcomer-that-never-came.md) | fixed, but for a known issue |
+| H15 | [a reboot waited for a newcomer that never came](bug-h15-a-newcomer-that-never-came.md) | open: its fix lost saved work, and was undone |
 | H16 | [a rotten table of keys that a compaction met stopped the replica at every start](bug-h16-a-rotten-table-stopped-every-start.md) | fixed |
 | H17 | [rot in log that the leader no longer needed made it discard its whole disk](bug-h17-rot-in-spare-log.md) | fixed |
 | H18 | [listing failed jobs in a loop rewrote the whole key store](bug-h18-listing-rewrote-the-store.md) | fixed |

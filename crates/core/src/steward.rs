@@ -18,11 +18,8 @@ pub(crate) fn next_roster(consensus: &Consensus, state: &State) -> Option<Roster
         return None;
     }
     let step = |(&id, wish): (&ReplicaId, &Wish)| match wish {
-        // Every roll call waits for a member, so one that may never come is not made one. A lone voter cannot put
-        // that off: nobody else would know that the group had grown, if its disk went back to this moment.
-        Wish::Join { newcomer, .. } if roster.member(id).is_none() => {
-            (consensus.is_in_touch(id) || consensus.is_alone()).then(|| roster.with(newcomer.clone()))
-        }
+        // Even if it never comes: on a disk that goes back to this moment, it is the only trace of the larger group.
+        Wish::Join { newcomer, .. } if roster.member(id).is_none() => Some(roster.with(newcomer.clone())),
         Wish::Join { newcomer, .. } => {
             consensus.is_ready(id).then(|| roster.with(Member { votes: true, ..newcomer.clone() }))
         }

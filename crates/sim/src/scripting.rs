@@ -26,6 +26,11 @@ impl World {
         Self::settled(seed, Profile { spares, ..Profile::calm(replicas) })
     }
 
+    /// The group will not shrink again, so a minority of its present voters may lose their disks.
+    pub fn keep_size(&mut self) {
+        self.env.profile.fewest_voters = self.voters().len();
+    }
+
     /// A message takes about `network` to arrive.
     pub fn calm_with_latency(replicas: usize, network: Duration, seed: u64) -> Self {
         Self::settled(seed, Profile { network, ..Profile::calm(replicas) })

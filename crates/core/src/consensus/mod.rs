@@ -106,13 +106,13 @@ pub(crate) struct Consensus {
     roster_is_news: bool,
     /// The other members, and any replica that has spoken lately: its roster may be newer than ours.
     peers: BTreeMap<ReplicaId, Peer>,
-    /// Those that are to join, and are in no roster yet.
-    invited: Vec<Member>,
     standing: Standing,
     /// What a restart would find.
     durable_standing: Standing,
     /// Set once the roll has been called: the worst log that this replica may help to elect.
     minimum: Option<Position>,
+    /// An earlier run on this disk has opened an epoch alone, and nothing shows that the group had not grown by then.
+    may_have_forked: bool,
     has_forked: bool,
     timers: election::Timers,
     reputation: slow_leader::Reputation,
@@ -184,10 +184,10 @@ impl Consensus {
             rosters: Rosters::new(identity.founders.clone(), rosters),
             roster_is_news: false,
             peers: BTreeMap::new(),
-            invited: Vec::new(),
             standing: hard.standing,
             durable_standing: hard.standing,
             minimum: None,
+            may_have_forked: false,
             has_forked: false,
             timers: election::Timers::new(settings.failure_timeout, identity.boot),
             reputation: slow_leader::Reputation::Quick,

@@ -2,7 +2,7 @@
 
 use std::{collections::btree_map::Entry, time::Duration};
 
-use super::{Action, Consensus, Generation, Header, Member, Pulse, Standing, slow_leader::AverageDelay};
+use super::{Action, Consensus, Generation, Header, Pulse, Standing, slow_leader::AverageDelay};
 use crate::{
     BootId, Index, ReplicaId,
     tuning::HEARTBEAT_EVERY,
@@ -109,17 +109,9 @@ impl Consensus {
         }
     }
 
-    /// Has this replica call on these newcomers whenever it leads.
-    pub(crate) fn invite(&mut self, newcomers: Vec<Member>) {
-        self.invited = newcomers;
-    }
-
-    /// Forgets strangers that have fallen silent, and calls on those that are wanted: they may not know this replica.
+    /// Forgets strangers that have fallen silent, and calls on those that a roll needs: they may not know this replica.
     pub(super) fn tend_strangers(&mut self) {
-        let mut wanted = if self.standing == Standing::Unvouched { self.absent() } else { Vec::new() };
-        if self.is_leader() {
-            wanted.extend(self.invited.iter().filter(|member| member.id != self.id).cloned());
-        }
+        let wanted = if self.standing == Standing::Unvouched { self.absent() } else { Vec::new() };
         let is_gone = |peer: &Peer| peer.heard_at.is_none_or(|at| self.now > at + FORGET_STRANGER_AFTER);
         let gone = self.peers().filter(|id| self.roster().member(*id).is_none() && is_gone(&self.peers[id]));
         for id in gone.filter(|&id| wanted.iter().all(|member| member.id != id)).collect::<Vec<_>>() {

@@ -17,6 +17,9 @@ use crate::{Epoch, Index, Position, ReplicaId};
 impl Consensus {
     /// Begins a run. `witnessed` is the last run's generation, if the witness vouches for the disk.
     pub(super) fn rejoin(&mut self, witnessed: Option<Generation>) {
+        // The first epoch is one run's, so it has one history. A disk that is being rebuilt has its leader's later term.
+        let is_being_rebuilt = self.standing == Standing::Stale && self.term() > self.last().epoch;
+        self.may_have_forked = self.roster().ids().eq([self.id]) && self.last().epoch > Epoch(1) && !is_being_rebuilt;
         // With no other voter, nobody need have been told if this directory was left for another.
         let has_company = self.roster().members.len() > 1 || self.unknown_to_log().next().is_some();
         if witnessed.is_some() && self.standing == Standing::Confirmed && self.is_alone() && has_company {
@@ -32,7 +35,8 @@ impl Consensus {
     /// and whatever it has decided by itself is no part of the group's history, although the positions may match.
     pub(super) fn shows_fork(&self, from: ReplicaId, pulse: &Pulse) -> bool {
         let is_stranger = |roster: &Roster| roster.member(from).is_none() && !roster.removed.contains(&from);
-        pulse.votes && self.is_alone() && self.logged_roster().is_some_and(is_stranger) && self.may_campaign()
+        let may_have_decided = self.may_campaign() || self.may_have_forked;
+        pulse.votes && self.is_alone() && self.logged_roster().is_some_and(is_stranger) && may_have_decided
     }
 
     /// If so, it takes no more messages, and must be stopped.

@@ -16,8 +16,6 @@ impl Replica {
         {
             self.consensus.hand_over(successor);
         }
-        let invited = self.state.members().filter(|member| self.roster().member(member.id).is_none());
-        self.consensus.invite(invited.filter(|member| !self.state.is_leaving(member.id)).cloned().collect());
         if self.state.is_leaving(self.id) && self.health.stopping_since.is_none() {
             self.prepare_for_removal();
         }
@@ -59,7 +57,7 @@ impl Replica {
         self.is_removed
     }
 
-    /// Whether it has counted as a group of one, and then learned that the group had grown. The host must stop it, and
+    /// Whether it may have counted as a group of one after the group had grown. The host must stop it, and
     /// keep its data from being used again.
     pub fn has_forked(&self) -> bool {
         self.consensus.has_forked()

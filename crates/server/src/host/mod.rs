@@ -108,7 +108,7 @@ impl Host {
                 }
             }
             if self.replica.has_forked() {
-                let what = "it is from before the group grew, and has counted as a group of one since";
+                let what = "it is from before the group grew, and may have served as a group of one since";
                 return Err(Error::Damaged(what.into()));
             }
             self.replica.drain(&mut |output| self.outputs.perform(output));

@@ -344,6 +344,43 @@ fn a_disk_that_has_counted_as_a_group_of_one_stops_when_it_hears_of_the_larger_g
     cluster.run_until(|cluster| cluster[A].has_forked());
 }
 
+/// Its epoch 2 and the group's have entries at the same positions, so Raft would take them for the same.
+#[test]
+fn a_disk_that_has_served_alone_does_not_rejoin_after_another_start() {
+    for standing in [Standing::Unvouched, Standing::Confirmed, Standing::Stale] {
+        let mut apart = Cluster::new(1);
+        apart.restart(A, Standing::Unvouched);
+        apart.elect(A);
+        apart.commit(A, "its own");
+
+        let mut cluster = Cluster::new(1);
+        cluster.restart(A, Standing::Confirmed);
+        cluster.elect(A);
+        cluster.run(20);
+        grow(&mut cluster, B);
+        grow(&mut cluster, C);
+        cluster.start_with_founders(A, apart.backup(A), standing, listing(&[A, B, C]));
+        cluster.node(A).is_applying_stalled = true;
+        cluster.run(600);
+        assert!(cluster[A].has_forked() && !cluster[A].counts(), "it has {:?}", cluster[A].last());
+    }
+}
+
+/// It too holds a roster of one for a while, and hears from voters that are not in it.
+#[test]
+fn an_empty_disk_that_replays_its_time_alone_has_not_forked() {
+    let mut cluster = Cluster::new(1);
+    cluster.restart(A, Standing::Confirmed);
+    cluster.elect(A);
+    cluster.run(20);
+    let mut halfway = cluster.backup(A);
+    halfway.hard.term = halfway.hard.term.next();
+    grow(&mut cluster, B);
+    grow(&mut cluster, C);
+    cluster.start(A, halfway, Standing::Stale);
+    cluster.run_until(|cluster| cluster[A].durable_standing() == Standing::Confirmed && cluster.is_level(A));
+}
+
 /// A sees exactly what it would if the group had never grown, so nothing can stop this.
 #[test]
 #[should_panic(expected = "an index must have one committed entry")]
