@@ -80,6 +80,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a slow download held up a Python worker's heartbeats](bug-new-a-download-held-up-heartbeats.md) | fixed |
 | new | [a stranger's slow handshakes shut out new connections](bug-new-slow-handshakes-shut-the-door.md) | fixed |
 | new | [a gateway gave a frame 10 s, however steadily it came](bug-new-ten-seconds-for-a-frame.md) | fixed |
+| new | [replicas that were cut off from a living leader were slow to replace it](bug-new-backoff-beside-a-living-leader.md) | fixed |
 | H14 | [a full queue never drained if its jobs finished by enqueueing another](bug-h14-full-queue-never-drains.md) | fixed |
 | H15 | [a reboot waited for a newcomer that never came](bug-h15-a-newcomer-that-never-came.md) | open: its fix lost saved work, and was undone |
 | H16 | [a rotten table of keys that a compaction met stopped the replica at every start](bug-h16-a-rotten-table-stopped-every-start.md) | fixed |

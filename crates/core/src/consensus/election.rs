@@ -126,7 +126,8 @@ impl Consensus {
         self.call_the_roll();
         let is_fit = self.unwritten.is_empty() && !self.is_disk_stalled() && !self.timers.retiring;
         if is_fit && self.may_campaign() && self.has_majority() {
-            self.timers.campaigns += 1;
+            // Those that follow a leader refuse however long it waits.
+            self.timers.campaigns = if self.is_cut_off_from_leader() { 0 } else { self.timers.campaigns + 1 };
             self.timers.wait_for_election(self.now);
             self.node.campaign().expect("a member may campaign");
         } else {

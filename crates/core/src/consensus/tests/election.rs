@@ -233,3 +233,17 @@ fn a_leader_whose_long_message_is_still_arriving_is_not_replaced() {
     }
     assert!([A, B, C].map(|id| cluster[id].leader()) == [Some(A); 3] && !cluster[A].is_found_slow());
 }
+
+/// C's campaigns fail because B still follows A, which is no sign that elections are slow.
+#[test]
+fn a_replica_that_was_long_cut_off_from_the_leader_is_quick_to_replace_it() {
+    for cut_for in [3000, 4000, 5000] {
+        let mut cluster = Cluster::new(3);
+        cluster.drop_if(|packet| packet.goes(A, C) || packet.goes(C, A));
+        cluster.run(cut_for);
+        cluster.partition(&[A]);
+        cluster.candidates = Some(vec![C]);
+        let took = cluster.run_until(|cluster| cluster[C].is_leader());
+        assert!(took < 400, "it took {took} ms");
+    }
+}
