@@ -7,7 +7,7 @@ use raft::StateRole;
 use super::{Consensus, Standing};
 use crate::{
     BootId, Index, Position, ReplicaId,
-    tuning::{COMMIT_STALL, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD},
+    tuning::{COMMIT_STALL, DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD},
 };
 
 /// After a leader is lost, the others campaign one by one, this far apart.
@@ -160,8 +160,9 @@ impl Consensus {
     /// Applying waits only for the key store. Where most disks are as slow, a successor would be no better.
     fn is_disk_stalled(&self) -> bool {
         let stuck_for = self.disk_of(self.id).stuck_for.max(self.now - self.applied_at);
-        stuck_for > DISK_STALL
-            && stuck_for > DISK_STALL + self.majority_disk_delay().unwrap_or_default() + self.cost_of_a_change()
+        // Their figures may be from before they recovered, and get no fresher while this leader gives them nothing to write.
+        let allowance = || DISK_STALL + self.majority_disk_delay().unwrap_or_default() + self.cost_of_a_change();
+        stuck_for > DISK_STALL && stuck_for > allowance().min(DISK_HUNG)
     }
 
     /// How long a change of leader would wait for disks. Slow ones are also uneven, and a leader is allowed this much more.

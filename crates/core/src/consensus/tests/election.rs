@@ -247,3 +247,20 @@ fn a_replica_that_was_long_cut_off_from_the_leader_is_quick_to_replace_it() {
         assert!(took < 400, "it took {took} ms");
     }
 }
+
+#[test]
+fn a_leader_whose_disk_hangs_just_after_all_were_slow_steps_down_in_three_seconds() {
+    let mut cluster = Cluster::new(3);
+    for _ in 0..4 {
+        [A, B, C].into_iter().for_each(|id| cluster.node(id).is_disk_stalled = true);
+        cluster[A].propose("slow".into());
+        cluster.run(900);
+        [A, B, C].into_iter().for_each(|id| cluster.node(id).is_disk_stalled = false);
+        cluster.run(10);
+    }
+    assert!(cluster[A].is_leader());
+    cluster.node(A).is_disk_stalled = true;
+    cluster[A].propose("hung".into());
+    cluster.run(3100);
+    assert!(!cluster[A].is_leader());
+}
