@@ -24,3 +24,7 @@ On real processes, the removal is refused, and the three healthy replicas paused
 ## Cost
 
 A majority that is waiting for a laggard now has an election after 2.5 s, and others at doubling intervals. A change of the group can hold writes for half a second before it is put off.
+
+## Attack
+
+Both original scripts hold. The simulator found that a leader which had stepped down could be [slow to be replaced](bug-new-backoff-beside-a-living-leader.md), which is fixed.

@@ -25,3 +25,4 @@ While most disks are slow, an error can come later by two syncs. A disk that tak
 
 The simulator's seed 549 showed a new bug. Every disk had been slow and had recovered, and then the leader's hung. Its allowance came from the others' old syncs, and it saved nothing for 4.9 s.
 The allowance now ends at the 3 s after which any disk counts as hung: `a_leader_whose_disk_hangs_just_after_all_were_slow...`.
+That test fails without the limit. Both original scripts hold.

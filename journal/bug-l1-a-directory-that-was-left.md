@@ -42,3 +42,8 @@ those that missed a commit. "Believing a directory that the replica has left" is
 
 A file, `generations`, which every replica replaces when any starts without its witness: two more syncs, once. About 130 bytes in each heartbeat of five replicas, and 16 in each message and log write.
 A roll call waits for every replica's *disk*, and not only its answer. A directory that was left counts as a lost disk even if the other never got as far as serving.
+
+## Attack
+
+The argument was read against the code: the order in which generations and the log are synced, replies that wait for a write, and restarts. No hole was found, and what cannot be fixed is indeed so. The original script holds.
+After the last changes, 300 fresh seeds each of the plain, regrouping and restoring kinds kept every promise.

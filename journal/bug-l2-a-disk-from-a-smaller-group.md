@@ -38,3 +38,4 @@ A copy from a group of one that had been restarted or restored by then cannot be
 The first version let a disk that had served alone rejoin, if it was started once more and heard the others before it counted. Bringing `--peers` up to date did just that.
 It kept entries of its own at positions where the group had others. `a_disk_that_has_served_alone_does_not_rejoin_after_another_start` failed, and now passes.
 The argument for what cannot be fixed was read, and holds. The fix for [H15](bug-h15-a-newcomer-that-never-came.md) had widened that gap, and was undone.
+Both original scripts hold, and the test on real processes fails without its fix.

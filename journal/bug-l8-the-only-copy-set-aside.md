@@ -20,3 +20,7 @@ With it, damage stops the replica, and nothing is moved.
 ## Cost
 
 One of two voters also stops for a person now. It could not have been admitted again without one.
+
+## Attack
+
+Read: the note is written before the roster, and at every start. With the note ignored, the test fails. Nothing was found.

@@ -19,3 +19,7 @@ Evidence that outlives a reboot would mend it: a witness that is synced to a sec
 ## Test
 
 `rebooted_majority_never_serves`, in `regressions/`, is expected to fail.
+
+## Attack
+
+Both pairs of runs were read, and hold.

@@ -19,3 +19,7 @@ It also gives up when it has been out of touch with a living leader for 1.2 s.
 ## Cost
 
 None.
+
+## Attack
+
+Both original scripts hold. Nothing else was run.

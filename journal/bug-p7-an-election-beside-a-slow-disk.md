@@ -24,3 +24,7 @@ The first campaign does not wait for a voter's disk, and nor does a pre-vote, so
 ## Cost
 
 Where a majority's writes take over 20 ms, a failover can wait up to 150 ms more, and a sync. A candidate whose disk hangs holds the others up for 3 s.
+
+## Attack
+
+The original script holds: 2.2 s in four runs. So does the promise check's `one_slow_disk` on embedded gateways, in one run: 3.6 s. It had taken 5.4 s while pre-votes waited for the disk.

@@ -20,3 +20,9 @@ So if the successor is slow too, it still stays for 30 s: that cannot be told fr
 ## Cost
 
 One needless hand-over after an election, if the load makes any leader slow.
+
+## Attack
+
+Both original scripts hold. A slow leader tries to hand over every 200 ms, and appends nothing in between, so longer round trips were simulated, ten times each.
+With 120 to 900 ms to the leader alone, it always handed over, and commits paused for 0.53 s at most. With up to 400 ms between the others too, they paused for up to 2.8 s, in up to four epochs. That was left as it is.
+A hand-over that could never succeed would stop commits for as long as the leader was found slow, but no fault was found that causes one.

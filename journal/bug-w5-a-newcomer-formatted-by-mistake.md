@@ -19,3 +19,7 @@ So the operator has to say. A directory that was formatted with a *given* ID fou
 ## Cost
 
 Scripts that found a cluster of one with a given ID need the flag.
+
+## Attack
+
+The original script holds. With the check taken out, the test fails. Nothing was found.

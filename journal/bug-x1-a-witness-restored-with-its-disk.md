@@ -16,3 +16,7 @@ If it is other replicas, a commit needs four of five, and two crashes stop servi
 ## Test
 
 `witness_restored_with_its_disk`, in `regressions/`, is expected to fail.
+
+## Attack
+
+The argument was read, and holds.
