@@ -40,7 +40,8 @@ All are of seed 1, with debug builds, on a machine that was also compiling. The 
 | embedded | 30 a second, and no hand-over for slowness in a crowd | 10.81 | the same |
 | embedded | no least number while over 100 a second come | 7.41 | the same, and streams slow to leave a minority |
 
-Later runs are in [the check's record](promise-check-runs.md).
+One more had five gateways, seed 2711, and the doorman as it is since [its own bug](bug-new-slow-handshakes-shut-the-door.md). Its longest gap was 0.32 s, and no check of a promise failed, though 16 of 6,626 searches took over 5 s (5.42 at worst).
+It exited with 2, because one gateway was not short enough of packets. So there are not yet three clean runs on seeds that were named beforehand. Embedded gateways were not run again after that change.
 
 ## What is still open
 

@@ -16,6 +16,7 @@ A gateway that knows of no other tells one stream every 10 ms, shards and worker
 ## Test
 
 `the_only_gateway_restarts_under_a_crowd_without_filling_its_network`. Of the 2,000 seeds from 2007700000, 17 failed with P1's fixes and the SDKs' new search, and none with this as well.
+Seed 2000000120 once failed in the same way on an intermediate commit, and was not traced. [Later runs](cost-of-the-fixes.md#simulator).
 
 ## Cost
 

@@ -26,7 +26,8 @@ Partly found, at smaller sizes and on a busy machine. The one run at full size o
 ## Fix
 
 None. The report now has `longest_commit_gap` and `longest_commit_gap_once_elected`, from the replicas' own counts. The limit is still held against the clients' figure.
-Next, on an idle machine, compare the full size as it is with `--set cluster.load_processes=50`.
+With the code of 92d5f49, one run on an idle machine had a gap of 253 ms at the clients and 121 ms at the replicas, with 19,358 clients waiting.
+Next, compare the full size as it is with `--set cluster.load_processes=50`.
 
 ## Test
 

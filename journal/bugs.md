@@ -141,3 +141,5 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | T4 | fixes with no test, and modules that were never mutated | open |
 | T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
 | T6 | dependencies were not checked against advisories; a late command and two lost leases were never explained | open |
+
+[What the fixes cost together, and the runs at full size](cost-of-the-fixes.md).

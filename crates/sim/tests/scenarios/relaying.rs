@@ -170,7 +170,8 @@ fn a_stream_that_reads_nothing_is_closed_alone() {
             world.run(ms(30));
         }
         let answers = world.answers(neighbour);
-        assert_eq!(answers.iter().filter(|answer| matches!(answer.body, Body::Transaction(_))).count(), 30);
+        let served = answers.iter().filter(|answer| matches!(answer.body, Body::Transaction(_))).count();
+        assert_eq!(served, 30, "its neighbour must be served");
         assert_eq!(world.gateway_stats(GATEWAY).streams, 4, "the stream must be closed, and no other");
 
         world.run(ms(3000));

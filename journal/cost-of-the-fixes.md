@@ -1,0 +1,36 @@
+# What the fixes cost, and how they did at full size
+
+All of this is of the code at 92d5f49, in release builds, on 32 cores. No run is left out.
+
+## Speed
+
+`gavel-lab run workloads/tallowbrook-failover.toml --set cluster.shard_sync=false`, alternately with e58a434, on a machine that ran nothing else. All six runs passed their checks.
+
+| | e58a434 | 92d5f49 |
+| --- | --- | --- |
+| decided, p50, ms | 115, 65, 87 | 78, 112, 89 |
+| decided, p99, ms | 356, 177, 644 | 223, 348, 433 |
+| worst p99 in the 5 s after a fault, ms | 328, 252, 374 | 230, 372, 230 |
+| processor time of the whole run, s | 3,120, 3,055, 3,101 | 3,332, 3,269, 3,437 |
+| length of the whole run, s | 133, 130, 134 | 159, 160, 164 |
+
+The latencies differ by less than the runs do. This load nearly fills the machine, so it would hide what the second sync adds to a quiet cluster's latency, which was not measured.
+The load lasts 95 s in both, so the extra 26 s are in starting or in reading every key back. We have not found which.
+
+## The three failures of the brief
+
+One run each of `scripts/full-size-faults`, on an idle machine. None broke a promise.
+
+| scenario | result |
+| --- | --- |
+| `leader-stall` | passed, with 12,685 decisions undelivered and 63,808 items fenced |
+| `retry-storm` | failed, as [is known](bug-p5-retry-storm-at-full-size.md) |
+| `orphan-suffix` | **failed:** it made 6,161 orphans of the 12,000 that it wants. On the same machine, e58a434 made 4,305, though it has passed elsewhere |
+
+The burst of `orphan-suffix` probably races the 200 ms in which the leader notices the split. That is still to be mended. In CI, `orphan_suffix_with_its_whole_burst` gives the leader a second, and makes its 12,000;
+it fell short once, with 11,376, while the machine was far overloaded.
+
+`slow-link`, `lossy-leader` and `tallowbrook-outage` have not been run since the fixes.
+
+## Simulator
+
