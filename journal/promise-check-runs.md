@@ -76,3 +76,25 @@ From bcd1ef6 on, no check of safety failed. These promises were broken:
 - **D23, perhaps.** The late errors in `members` took up to 5.56 s, and all came from one gateway while it was cut off. The recorders that made those calls stalled for up to 2.6 s at a time just then, so this needs an idle machine.
 
 The fix that lets deadlines end also departs from D13: a vote timeout now starts afresh once, and not after every failover. No check here covers that.
+
+### All the fixes, on 92d5f49
+
+A debug build, seed 2704 unless another is given. Three runs went side by side, on eight cores each. Every run that was begun finished, and is here. **No check of safety failed.**
+
+| what | standalone | embedded |
+| --- | --- | --- |
+| `faults` | 0; 1.05 s | 0; 0.99 s |
+| `members` | 2 (1); 1.09 s | 0; 0.76 s |
+| `members`, seed 2703 | 0; 0.77 s | not run |
+| `restore` | 0; 0.34 s | 0; 0.27 s |
+| `overload` | 0; 1.18 s | 0; 1.15 s |
+| 24 incidents | **3.** `all_disks_slow` failed | 0 |
+| the other 16 | 0 | not run |
+
+`crowd` and `fences` were not run. The 24 are the nineteen in the first five rows of the table for e58a434, with `worker_dies_in_an_outage`, `one_slow_disk`, `all_disks_slow`, `deadlines_on_slow_disks` and `largest_payload_on_a_thin_link`.
+
+- **A timing promise was broken in `all_disks_slow`.** With every sync taking 0.7 s, 10 of 214 submissions, all through the Go and Python SDKs, took 5.1 to 6.3 s. They began within 1.2 s of each other.
+  There was no election, and every replica refused requests for 0.3 s just then. The recorder stalled for 0.01 s at most, so load does not explain it. Through embedded gateways the longest wait was 4.88 s.
+- **The one code 2** is a wipe that became a kill. Each victim's machine first asks whether every replica is up, and the other victim's had begun its wipe 13 ms before this one could ask. So it seems to be a race in the check.
+- **The late errors in `members` (D23) did not return.** Seed 2704 strands nobody there while they can answer, so seed 2703, which first showed them, was run once as well. All 571 errors came within 0.34 s.
+  In `faults`, which also cuts a gateway off, all 14,027 came within 0.46 s. That points to the load on the earlier run, though the commit differs too.
