@@ -121,3 +121,17 @@ fn the_same_seed_gives_the_same_trace() {
     }
     assert_ne!(run_seed(0).unwrap().trace, run_seed(1).unwrap().trace);
 }
+
+// A change to the core gives these two seeds other stories. That is no fix: find a seed that fails in the same way.
+
+#[test]
+#[should_panic(expected = "open transactions must finish within 5 s")]
+fn known_issue_the_only_gateway_restarts_under_a_crowd_and_transactions_are_late() {
+    run_seed(2012000146).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "open transactions must finish within 5 s")]
+fn known_issue_an_election_beside_a_hung_disk_leaves_transactions_late() {
+    run_seed(3008000588).unwrap();
+}
