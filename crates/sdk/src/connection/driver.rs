@@ -113,11 +113,14 @@ impl Driver {
     fn end_attempt(&mut self, id: AttemptId, outcome: Result<Greeted, Problem>) {
         self.attempts.retain(|&(other, _)| other != id);
         self.advance();
-        let Ok((requests, replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(id, why)) else { return };
+        let Ok((requests, mut replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(id, why)) else {
+            return;
+        };
         let was_silent = self.planner.is_silent();
         if !self.planner.take_greeting(id, &frame) {
             return;
         }
+        replies.trial.keep();
         self.options.report(StreamEvent::Adopted);
         self.leave(Some(requests), was_silent);
         self.retirement = Some(Box::pin(replies.retired.clone().cancelled_owned()));

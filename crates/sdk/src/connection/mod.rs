@@ -11,6 +11,7 @@ mod options;
 pub mod planner;
 mod stream;
 mod tls;
+mod trial;
 
 use std::{fmt, sync::Arc};
 
