@@ -301,7 +301,12 @@ async fn the_status_the_metrics_and_the_console_show_each_gateway_and_one_that_f
     assert!(
         cluster.metric("gateway-1", &format!("gavel_gateway_link_delay_seconds{{replica={home:?}}}")).await > Some(0.0)
     );
-    let printed = cluster.cli_at("gateway-2", "cluster status").await.exits(0).stdout;
+    // This comes from another replica, which hears of the home in its own time.
+    let printed = until_some("the other gateway shows it too", async || {
+        let printed = cluster.cli_at("gateway-2", "cluster status").await.exits(0).stdout;
+        printed.lines().any(|row| row.starts_with("gateway-1") && row.contains("serving")).then_some(printed)
+    })
+    .await;
     let row = printed.lines().find(|row| row.starts_with("gateway-1")).unwrap();
     assert_mentions(row, &[&address, "serving", "replica-", " ms"]);
     assert_mentions(&printed, &["3 of 3", &cluster.http(&leader).0.replace("http://", "")]);
