@@ -141,6 +141,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | T3 | [a failed run's logs could be lost](bug-t3-a-failed-run-lost-its-logs.md) | fixed; the laggard that did not serve is unexplained |
 | new | [a test read one replica's view after waiting for another's](bug-new-a-test-waits-for-the-wrong-view.md) | replaced; not yet reviewed |
 | new | [a test's listener outlived its step, now and then](bug-new-a-test-keeps-a-port.md) | fixed, by inference |
+| new | [two lab runs that began together shared their witnesses](bug-new-two-runs-with-one-name.md) | fixed, by inference |
 | T4 | fixes with no test, and modules that were never mutated | open |
 | T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
 | T6 | dependencies were not checked against advisories; a late command and two lost leases were never explained | open |

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::{
     skew::{Reading, Skew},
-    wire::{DATAGRAM_BYTES, LOST_AFTER, Ping, Pong, Stage},
+    wire::{DATAGRAM_BYTES, LOST_AFTER, Ping, Pong, RunId, Stage},
 };
 use crate::clock::{self, Micros};
 
@@ -50,7 +50,7 @@ struct Known {
 
 #[derive(Clone)]
 pub struct Link {
-    pub run: Micros,
+    pub run: RunId,
     pinger: Arc<Mutex<Pinger>>,
     known: Arc<Mutex<Known>>,
 }

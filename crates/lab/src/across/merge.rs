@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{
     plan::{Plan, PlanArgs},
-    wire::{self, Account, DATAGRAM_BYTES, LOST_AFTER, Ping, Pong, Stage},
+    wire::{self, Account, DATAGRAM_BYTES, LOST_AFTER, Ping, Pong, RunId, Stage},
 };
 use crate::{
     clock::{self, Micros, SECOND},
@@ -67,9 +67,10 @@ pub fn run(args: Args) -> Result<PathBuf> {
     fs::create_dir_all(&histories).with_context(|| format!("cannot create {}", histories.display()))?;
     fs::write(args.out.join(WORKLOAD_FILE), plan.workload.as_run())?;
 
-    let run = clock::now();
+    let began = clock::now();
+    let run = RunId::new(began);
     let news = Pong { sent: 0, answered: 0, fingerprint: plan.fingerprint(), run, reached: Vec::new(), failed: None };
-    let board = Board { shares: vec![(None, run); plan.shares() as usize], accounts: BTreeMap::new(), news };
+    let board = Board { shares: vec![(None, began); plan.shares() as usize], accounts: BTreeMap::new(), news };
     let board = Shared(Arc::new(board.into()));
     for _ in 0..RECEIVERS {
         let (listener, board, histories) = (listener.try_clone()?, board.clone(), histories.clone());
@@ -86,7 +87,7 @@ pub fn run(args: Args) -> Result<PathBuf> {
         }
     });
 
-    let outcome = await_accounts(&plan, &board);
+    let outcome = await_accounts(&plan, &board, began);
     let accounts = std::mem::take(&mut board.lock().accounts);
     let (observations, faults) = combine(accounts.into_values());
     // Even after an error, since they may explain it.
@@ -127,7 +128,7 @@ fn receive(mut stream: &TcpStream, board: &Shared, histories: &Path) -> Result<(
     Ok(())
 }
 
-fn await_accounts(plan: &Plan, board: &Shared) -> Result<()> {
+fn await_accounts(plan: &Plan, board: &Shared, began: Micros) -> Result<()> {
     let mut give_up_at = Micros::MAX;
     loop {
         thread::sleep(LOOK_EVERY);
@@ -135,7 +136,7 @@ fn await_accounts(plan: &Plan, board: &Shared) -> Result<()> {
         let slowest = shares.iter().map(|&(stage, _)| stage).min().flatten();
         if let Some(stage) = slowest.filter(|&stage| stage as usize >= news.reached.len()) {
             news.reached.resize(stage as usize + 1, now);
-            eprintln!("{:7.1} s  every share has reached {stage:?}", clock::to_seconds(now - news.run));
+            eprintln!("{:7.1} s  every share has reached {stage:?}", clock::to_seconds(now - began));
         }
         let is_lost = |share: &u32| !accounts.contains_key(share) && now - shares[*share as usize].1 > LOST_AFTER;
         news.failed = news.failed.or((0..plan.shares()).find(is_lost));

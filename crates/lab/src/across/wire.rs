@@ -1,6 +1,9 @@
 //! All that passes between machines: datagrams about time and progress, and one stream of records from each share.
 
-use std::io::{Read, Write};
+use std::{
+    fmt,
+    io::{Read, Write},
+};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -50,12 +53,31 @@ pub struct Pong {
     /// On the merging machine's clock, which is the run's.
     pub answered: Micros,
     pub fingerprint: u32,
-    /// When the merge started, which tells one run from another.
-    pub run: Micros,
+    pub run: RunId,
     /// For each stage that every share has reached: when the last one did.
     pub reached: Vec<Micros>,
     /// The first share to have failed or fallen silent.
     pub failed: Option<u32>,
+}
+
+/// Tells one run from another, and names its cluster, folders and witnesses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunId {
+    second: i64,
+    /// Runs that are started together can read the same microsecond.
+    chance: u32,
+}
+
+impl RunId {
+    pub fn new(began: Micros) -> Self {
+        Self { second: began / SECOND, chance: rand::random() }
+    }
+}
+
+impl fmt::Display for RunId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{:08x}", self.second, self.chance)
+    }
 }
 
 impl Pong {
@@ -67,7 +89,7 @@ impl Pong {
 /// What a share saw, in the run's time. Its history files follow it, each after its length.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Account {
-    pub run: Micros,
+    pub run: RunId,
     pub share: u32,
     pub machine: Machine,
     /// Its faults are below instead, each with its number in the workload.
@@ -97,4 +119,14 @@ pub fn read_json<T: DeserializeOwned>(input: &mut impl Read) -> Result<T> {
     let length = read_length(input)?;
     ensure!(length <= MOST_ACCOUNT_BYTES, "this is not from a share");
     Ok(serde_json::from_reader(input.take(length))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_that_begin_in_one_microsecond_have_different_names() {
+        assert_ne!(RunId::new(SECOND).to_string(), RunId::new(SECOND).to_string());
+    }
 }

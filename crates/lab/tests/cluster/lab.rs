@@ -82,8 +82,9 @@ impl Lab {
 
     /// The output may be all that is left of a failure on a build server.
     fn show_logs(&self) {
-        let files = fs::read_dir(self.out.join("logs")).into_iter().flatten().flatten();
-        for path in BTreeSet::from_iter(files.map(|file| file.path())) {
+        let list = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|file| file.path());
+        let runs = list(self.out.join("shares")).chain([self.out.clone()]);
+        for path in BTreeSet::from_iter(runs.flat_map(|run| list(run.join("logs")))) {
             let log = fs::read_to_string(&path).unwrap_or_default();
             let lines = Vec::from_iter(log.lines());
             let last = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];

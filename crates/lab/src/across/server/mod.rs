@@ -187,7 +187,9 @@ impl<'a> Server<'a> {
                 self.format()?;
                 self.start()?;
                 let serves = self.await_status(START_WITHIN, |status| status.unavailable.is_none())?;
-                ensure!(serves, "the replicas did not form a cluster");
+                let refusal = self.status().and_then(|status| status.unavailable);
+                let why = refusal.map_or_else(|| "it does not answer".into(), |refusal| refusal.detail);
+                ensure!(serves, "the replicas did not form a cluster: {why}");
             }
             Stage::Joined => {
                 let expected = (cluster.shards.into(), cluster.workers.into());
