@@ -1,6 +1,6 @@
 # H24: what the journal admitted
 
-Earlier reviews left these under "found and not fixed", most of them from reading alone. Four are now fixed. The rest are open, and no fix was tried for them.
+Earlier reviews left these under "found and not fixed", most of them from reading alone. Those below are fixed, and the rest are open.
 
 ## Fixed
 
@@ -8,6 +8,7 @@ Earlier reviews left these under "found and not fixed", most of them from readin
 - **Entries that outlasted the failure timeout.** See [its own page](bug-h24-long-entries.md).
 - **Buffers of keys that were bounded in number, and not in size.** See [that fix](bug-h24-a-slow-transfer-pinned-buffers.md).
 - **A removed replica that returned at another address ran on, refusing,** since its peers answered at the address that they knew. One that has been removed is now answered at the address in its greeting. Test: `removed_replica_is_never_told`.
+- **A newcomer whose connection had closed could be given its vote,** for 200 ms. A replica that is known to be lost now gets no vote, and is not counted on in any change. Test: `a_newcomer_whose_connection_has_closed_gets_no_vote`, which failed before.
 
 ## Open, with a test that is expected to fail
 
@@ -15,11 +16,12 @@ Earlier reviews left these under "found and not fixed", most of them from readin
 | --- | --- | --- | --- |
 | A new worker's only address is a replica that is cut off. It does not find the majority. | Only a gateway that serves lists the others' addresses. | to list them in `Unavailable` too, and learn them in all three SDKs | `only_address_is_cut_off` |
 | A follower whose packets are 20 ms late sends new streams away at first. After 100 s it keeps them. | The least round trip rises by 1 ms a second, since a route can get longer for good. From outside, a steady queue and a longer route look alike. | to be told which replicas are distant | `known_issue_a_follower_whose_link…` |
+| A newcomer that lost power within the failure timeout is given its vote. | To the leader it is the same as one that dies just after. The new majority must [have stored the last entry](bug-h1-a-hung-disk-counted-as-present.md), so the step still commits. | none: one more round trip would only move the moment | `known_issue_a_newcomer_that_has_only_just_lost_power…` |
+| A shard on an embedded gateway waits for that replica while its packets are 4 ms late. | A replica is found slow only 10 ms beyond twice the usual delay. Less would move streams for noise. | gateways of their own | `known_issue_a_shard_waits_for_its_own_gateways_replica…` |
 
 ## With no test
 
-- **A replica that died within the failure timeout can be given its vote.** No leader can rule that out, since a replica can as well die just after it has got the vote. It then counts as any dead voter does. The new roster's majority must now [have stored the last entry](bug-h1-a-hung-disk-counted-as-present.md), so the step still commits.
-- **A shard on an embedded gateway waits for a replica that is slow** but not slow enough to be found so. A stopping gateway does not ask its streams for slack. Both are from reading.
+- **A stopping gateway does not ask its streams for slack.** That is from reading.
 - **A restarted laggard once served nothing for 24 s** ([lab-findings.md](lab-findings.md)). Its logs were not kept, and the cause is unknown. `retry_storm` fails if it happens again.
 
 ## Review of the changed test

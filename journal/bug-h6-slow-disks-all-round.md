@@ -26,3 +26,13 @@ While most disks are slow, an error can come later by two syncs. A disk that tak
 The simulator's seed 549 showed a new bug. Every disk had been slow and had recovered, and then the leader's hung. Its allowance came from the others' old syncs, and it saved nothing for 4.9 s.
 The allowance now ends at the 3 s after which any disk counts as hung: `a_leader_whose_disk_hangs_just_after_all_were_slow...`.
 That test fails without the limit. Both original scripts hold.
+
+## Calls still waited over 5 s
+
+With every sync at 0.7 s, the promise check's `all_disks_slow` saw waits of 6.3 s. Commands gather at their handler while four parcels are on their way, and at the leader while two entries are.
+So they were let go only by a commit, which is just after the next sync has begun, and each commit took three syncs. Now they gather for 100 ms at most, and a commit takes two.
+
+`a_commit_waits_for_two_slow_syncs_and_no_third` took 3.97 s over a decision before, against a limit of 3.2 s. The simulator had not shown it, since its writes join a sync that is under way; `Slowness::Syncs` does not let them.
+On the same seed, 2704, the longest wait was then 2.8 s, through both kinds of gateway. The cost is up to ten more entries, and ten more parcels from each replica, in each second that commits take over 100 ms.
+
+**What is left.** If disks that were slow then hang, the longer hold makes errors late: `known_issue_errors_are_late_when_disks_that_were_all_slow_hang`. Nothing tells a hung sync from a slow one until it is overdue.

@@ -1,20 +1,26 @@
 # An election beside a hung disk took 3 s
 
-Open.
-
 ## How it showed
 
-In seed 3008000588, a restored group of three is healed at 8 s, and one replica's log hangs. Two replicas stand for election at once, the hung one among them. The next campaign comes at 11.2 s, and wins.
-New work is then saved in time, but four open transactions have not finished 5 s after the heal.
+In seed 3008000588, a restored group of three is healed at 8 s, and one replica's log hangs. That one stands for election. The next campaign comes at 11.2 s, and four open transactions miss the 5 s.
 
 ## Cause
 
-Not traced. The wait may be the one that allows a campaign for slow disks.
+A candidate asked for votes only when its own was on its disk. Until then its heartbeats told the others to wait, so as not to split the vote, and they did until that disk counted as hung, after 3 s.
 
 ## Fix
 
-None has been tried.
+A candidate asks at once, and keeps the votes that come early uncounted until its own is durable. The voters' syncs then show how quick a majority is *now*. A disk that is still writing is waited for
+only while it has taken under three of those, which is what another election would cost. Figures from before the election would not do: in that seed every disk had just been slow.
+
+**Why it is safe.** A request for votes promises nothing. What must be durable is the candidate's vote for itself, before it counts, and with it the log that it spoke of; writes are durable in order.
+If it crashes first, it never led that epoch, and may vote in it again. Votes for it are addressed to the run that died. A voter that is asked again compares the logs again.
+A vote that is kept back is like one that the network delayed: it is screened again when it is counted, and dropped if its voter has restarted.
 
 ## Test
 
-`known_issue_an_election_beside_a_hung_disk_leaves_transactions_late`, which runs that seed and is expected to fail.
+`a_candidate_whose_disk_has_hung_does_not_hold_up_the_election`, which failed before. `a_candidate_asks_for_votes_at_once...` and `a_vote_that_came_early...` hold the rule for safety.
+
+## Cost
+
+A hand-over to a replica whose disk hangs just then now costs an election. Heartbeats carry one more figure.

@@ -10,12 +10,13 @@ An election was given 100 ms, whatever the disks did. The two quick replicas bot
 
 ## Fix
 
-Nobody campaigns while the election is waiting for a disk: its own, a candidate's, or, once votes have been asked for, one that every majority needs. Heartbeats say who is writing now. Stretching the timeout by the disks' *past* delay would have gone on
+Nobody campaigns while the election is waiting for a disk: its own, [a candidate's](bug-new-an-election-beside-a-hung-disk.md), or, once votes have been asked for, one that every majority needs. Heartbeats say who is writing now. Stretching the timeout by the disks' *past* delay would have gone on
 delaying elections after they had recovered. When the wait ends, a quick disk's turn comes first. Without that the slow replica sometimes won, and had to hand over, which took 5.3 s in all.
 And one that is asked for a pre-vote puts off or gives up its own, so that two do not stand together.
 The first campaign does not wait for a voter's disk, and nor does a pre-vote, so the slow replica's vote shares a sync with the writes that it has in hand.
 
-**What is left.** The writes in hand, the vote, the opening entry and the first request each wait for the slow disk in turn: four to five syncs. From about 1 s a sync, by arithmetic, that is over 5 s.
+**What is left.** The writes in hand, the vote, the opening entry and the first request each wait for the slow disk in turn: four to five syncs. In the simulator, with even syncs and ten runs each, the longest gap was 2.6 s at 0.6 s a sync, 4.4 s at 1.1 s, and 6.2 s at 1.2 s.
+Since commits [wait for no third sync](bug-h6-slow-disks-all-round.md#calls-still-waited-over-5-s), the promise check's `one_slow_disk` has waited 2.2 and 2.8 s, on seed 2704.
 
 ## Test
 
@@ -23,7 +24,7 @@ The first campaign does not wait for a voter's disk, and nor does a pre-vote, so
 
 ## Cost
 
-Where a majority's writes take over 20 ms, a failover can wait up to 150 ms more, and a sync. A candidate whose disk hangs holds the others up for 3 s.
+Where a majority's writes take over 20 ms, a failover can wait up to 150 ms more, and a sync.
 
 ## Attack
 

@@ -11,11 +11,15 @@ Every new leader was given 30 s, in case leading was what made it slow. And a le
 ## Fix
 
 Only a leader that relieved a slow one gets the 30 s. Any other hands over after a second of running while it is found slow, or three with its pauses.
-So if the successor is slow too, it still stays for 30 s: that cannot be told from a load that would make any leader slow. That is a known issue, with no test.
+A successor that is slow too gets only 3 s if its predecessor is still found slow as a follower, since leading was then not the cause. Heartbeats say who is found slow, because a slow replica cannot measure that,
+and so it does not hand back either. This cannot go round: each further hand-over needs one more replica that stays slow.
+
+**What is left.** If the predecessor recovers or dies just as it hands over, a slow successor stays for 30 s. The replicas see the same as under a load that would slow any leader, where hand-overs only add pauses.
 
 ## Test
 
 `a_leader_that_is_slow_from_its_election_hands_over_within_seconds` and `a_leader_that_hardly_runs_hands_over_within_seconds`. On real processes they led for 1.8 s and 4.7 s.
+`a_slow_successor_hands_over_too...` failed before its fix. The `known_issue_` after it and `the_leadership_does_not_go_round...` tell one story, with the two opposite demands.
 
 ## Cost
 

@@ -101,7 +101,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | open for embedded gateways |
 | P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | much rarer, but a known issue |
 | new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | eased for Rust; part of P3's known issue |
-| new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | open |
+| new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
 | P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for a known issue |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
 | P5 | [`retry-storm` fails at full size](bug-p5-retry-storm-at-full-size.md) | open |

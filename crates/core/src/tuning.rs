@@ -33,8 +33,8 @@ pub(crate) const SLOW_LEADER_FOR: Duration = Duration::from_secs(1);
 /// The same, counting the time in which the leader's process did not run. Metric: `gavel_epoch`.
 pub(crate) const STARVED_LEADER_FOR: Duration = Duration::from_secs(3);
 
-/// The same for a leader that relieved a slow one and has been slow ever since, which keeps the leadership from going round
-/// when leading is what makes a replica slow. Metric: `gavel_epoch`.
+/// The same for a leader that has been slow ever since it relieved one that no longer is, which keeps the leadership from
+/// going round when leading is what makes a replica slow. Metric: `gavel_epoch`.
 pub(crate) const SLOW_LEADER_RETRY: Duration = Duration::from_secs(30);
 
 /// A replica that has finished none of its writes for this long is counted out of the majority. Metric: `gavel_serving`.
@@ -43,6 +43,10 @@ pub(crate) const DISK_HUNG: Duration = Duration::from_secs(3);
 /// A leader that commits nothing for this long, beyond two of a majority's usual syncs, steps down. It doubles each time
 /// that this does not help. Metric: `gavel_epoch`.
 pub(crate) const COMMIT_STALL: Duration = Duration::from_millis(2500);
+
+/// Commands gather while earlier ones are on their way, but for no longer than this at a handler or at the leader.
+/// Otherwise, on slow disks, they would miss the next sync. Metric: `gavel_log_sync_duration_seconds`.
+pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(100);
 
 /// How long requests are held while nothing commits, as during an election, before they get errors. While there is a
 /// majority, two of its usual syncs are added.

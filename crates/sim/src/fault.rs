@@ -36,6 +36,8 @@ pub enum Slowness {
     Processor,
     /// Each disk operation takes about this much longer.
     Disk(Duration),
+    /// Each sync of the log takes exactly this long, and a write that comes during one waits for the next.
+    Syncs(Duration),
     /// Each packet, in or out, takes this much longer.
     Link(Duration),
     /// It passes only this many packets a second, in and out together.

@@ -232,6 +232,7 @@ impl World {
         match slowness {
             Slowness::Processor => _ = self.slow_processors.insert(node),
             Slowness::Disk(delay) => self.machines.get_mut(node).into_iter().for_each(|it| it.set_disk_delay(delay)),
+            Slowness::Syncs(time) => self.machines[node].set_sync_time(Some(time)),
             Slowness::Link(delay) => self.env.interfaces[node].extra_delay = delay,
             Slowness::Packets(limit) => self.env.interfaces[node].set_packet_limit(Some(limit)),
         }
@@ -241,6 +242,7 @@ impl World {
         self.slow_processors.remove(&node);
         if let Some(machine) = self.machines.get_mut(node) {
             machine.set_disk_delay(Duration::ZERO);
+            machine.set_sync_time(None);
         }
         self.env.interfaces[node].extra_delay = Duration::ZERO;
         self.env.interfaces[node].set_packet_limit(self.env.profile.packets_per_second);

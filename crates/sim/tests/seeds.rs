@@ -107,7 +107,7 @@ fn seeds_that_once_failed() {
     for seed in [
         84, 87, 143, 193, 443, 577, 591, 2016, 2402, 12268, 16912, 19439, 45376, 55361, 60935, 66705, 71015, 80428,
         86644, 100048, 102590, 114536, 197172, 1000006176, 1000008040, 1000012673, 1000019766, 1000018627, 1000026421,
-        1000003607, 1002200332, 1000000173, 1000000174, 3000000085, 3000000346, 2000000154,
+        1000003607, 1002200332, 1000000173, 1000000174, 3000000085, 3000000346, 2000000154, 3008000588,
     ] {
         run_seed(seed).unwrap();
     }
@@ -128,10 +128,4 @@ fn the_same_seed_gives_the_same_trace() {
 #[should_panic(expected = "open transactions must finish within 5 s")]
 fn known_issue_the_only_gateway_restarts_under_a_crowd_and_transactions_are_late() {
     run_seed(2012000146).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "open transactions must finish within 5 s")]
-fn known_issue_an_election_beside_a_hung_disk_leaves_transactions_late() {
-    run_seed(3008000588).unwrap();
 }

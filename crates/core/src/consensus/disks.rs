@@ -21,6 +21,8 @@ pub struct DiskReport {
     pub sync_time: Duration,
     /// It does here, so that disks which have only just become slow are not taken for quick ones.
     pub longest_sync: Duration,
+    /// Only this shows at once that a disk has recovered.
+    pub last_sync: Duration,
 }
 
 impl DiskReport {
@@ -66,6 +68,7 @@ impl Consensus {
             stuck_for: since.map_or(Duration::ZERO, |since| self.now - since.max(self.syncs.finished_at)),
             sync_time,
             longest_sync,
+            last_sync: self.syncs.latest[0],
         }
     }
 
@@ -91,14 +94,15 @@ impl Consensus {
         self.of_best_majority(DiskReport::delay)
     }
 
-    /// Whether a request for votes, or the votes, are waiting for a disk. Another campaign could only spoil that one.
+    /// Whether the election is waiting for a disk, so that another campaign could only spoil it.
     pub(super) fn is_election_waiting_for_disks(&self, has_begun: bool) -> bool {
-        let is_saving_its_candidacy = |id| {
-            let pulse = self.pulse_of(id).filter(|_| self.is_present(id) && !self.is_lost(id));
-            pulse.is_some_and(|pulse| pulse.term > self.term() && pulse.disk.oldest_write.is_some())
+        // One that no majority needs may be the candidate's. It gets as long as a change of leader would take without it,
+        // going by the votes that have just been written.
+        let patience = 3 * self.of_best_majority(|disk| disk.last_sync.max(disk.stuck_for)).unwrap_or_default();
+        let is_worth_waiting_for = |id| {
+            let disk = self.disk_of(id);
+            self.is_present(id) && !self.is_lost(id) && disk.is_busy() && disk.stuck_for <= patience
         };
-        self.disk_of(self.id).is_busy()
-            || (has_begun && self.of_best_majority(DiskReport::is_busy) == Some(true))
-            || self.roster().voters().any(is_saving_its_candidacy)
+        self.disk_of(self.id).is_busy() || (has_begun && self.roster().voters().any(is_worth_waiting_for))
     }
 }

@@ -234,7 +234,8 @@ impl Consensus {
         let mut candidates: Vec<_> = self.roster().voters().filter(fit).collect();
         // Among equals, a different one each time, in case the last choice is retiring too.
         self.timers.random.shuffle(&mut candidates);
-        candidates.into_iter().max_by_key(|&id| (self.is_ready(id) && !self.is_slow(id), self.matched(id)))
+        let is_quick = |id| !self.is_slow(id) && !self.admits_to_being_slow(id);
+        candidates.into_iter().max_by_key(|&id| (self.is_ready(id) && is_quick(id), self.matched(id)))
     }
 
     /// Hands over the leadership whenever it has it. It still campaigns, since it may have the best log.

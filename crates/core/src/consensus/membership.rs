@@ -153,7 +153,8 @@ impl Consensus {
 
     /// On the leader: whether `id` could vote, or lead, without keeping the others waiting.
     pub(crate) fn is_ready(&self, id: ReplicaId) -> bool {
-        self.is_in_touch(id) && self.is_confirmed(id) && self.is_nearly_level(id) && !self.has_hung_disk(id)
+        let is_alive = self.is_in_touch(id) && !self.is_lost(id);
+        is_alive && self.is_confirmed(id) && self.is_nearly_level(id) && !self.has_hung_disk(id)
     }
 
     fn is_nearly_level(&self, id: ReplicaId) -> bool {
@@ -170,12 +171,14 @@ impl Consensus {
     pub(crate) fn is_keeping_up(&self, id: ReplicaId) -> bool {
         let due_at = || self.peers[&id].kept_up_at + ACKNOWLEDGE_WITHIN + 2 * self.disk_of(id).sync_time;
         let is_level = self.matched(id) == self.last().index;
-        self.is_present(id) && (id == self.id || is_level || (self.is_nearly_level(id) && self.now < due_at()))
+        self.is_present(id)
+            && !self.is_lost(id)
+            && (id == self.id || is_level || (self.is_nearly_level(id) && self.now < due_at()))
     }
 
     /// On the leader: whether a majority of `roster` has stored the latest entry. A roster binds once it is appended,
     /// so one whose majority cannot store it stops the group.
     pub(crate) fn has_level_majority(&self, roster: &Roster) -> bool {
-        roster.has_majority(|id| self.is_present(id) && self.matched(id) == self.last().index)
+        roster.has_majority(|id| self.is_present(id) && !self.is_lost(id) && self.matched(id) == self.last().index)
     }
 }

@@ -57,6 +57,8 @@ pub struct Pulse {
     pub majority_disk_delay: Option<Duration>,
     /// The receiver is much slower than the sender's other peers.
     pub finds_you_slow: bool,
+    /// Most of its peers say that of the sender.
+    pub is_found_slow: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

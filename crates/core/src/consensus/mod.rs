@@ -116,8 +116,8 @@ pub(crate) struct Consensus {
     has_forked: bool,
     timers: election::Timers,
     reputation: slow_leader::Reputation,
-    /// The last term that it sought because a slow leader asked it to.
-    relieving_in: Option<Epoch>,
+    /// The last term that it sought because a slow leader asked it to, and that leader.
+    relieving: Option<(Epoch, ReplicaId)>,
     write_delay: slow_leader::AverageDelay,
     last_write_took: Duration,
     syncs: disks::Syncs,
@@ -128,6 +128,9 @@ pub(crate) struct Consensus {
     unwritten: VecDeque<Unwritten>,
     last_write: WriteNumber,
     written_hard: HardState,
+    durable_term: Epoch,
+    /// Votes for this replica that came before its own was durable.
+    early_votes: BTreeMap<ReplicaId, (Header, RaftMessage)>,
     reading_log: bool,
     committed: VecDeque<Entry>,
     committed_bytes: usize,
@@ -191,7 +194,7 @@ impl Consensus {
             has_forked: false,
             timers: election::Timers::new(settings.failure_timeout, identity.boot),
             reputation: slow_leader::Reputation::Quick,
-            relieving_in: None,
+            relieving: None,
             write_delay: Default::default(),
             last_write_took: Duration::ZERO,
             syncs: Default::default(),
@@ -201,6 +204,8 @@ impl Consensus {
             unwritten: VecDeque::new(),
             last_write: WriteNumber(0),
             written_hard: hard,
+            durable_term: hard.term,
+            early_votes: BTreeMap::new(),
             reading_log: false,
             committed: VecDeque::new(),
             committed_bytes: 0,
@@ -236,6 +241,13 @@ impl Consensus {
             }
             RaftBody::AskVote { ballot: Ballot::Pre, last } if message.term > self.term() => {
                 self.give_way_to_campaign(header.from, last)
+            }
+            // The library counts this replica's own vote at once. A crash could still free that for another.
+            RaftBody::Vote { pre: false, granted: true }
+                if message.term == self.term() && self.durable_term < message.term =>
+            {
+                self.early_votes.insert(header.from, (header, message));
+                return;
             }
             RaftBody::TakeOver if message.term == self.term() => self.note_request_to_take_over(header.from),
             RaftBody::Append { .. } if self.is_backlogged() => return,

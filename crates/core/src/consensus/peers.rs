@@ -89,6 +89,7 @@ impl Consensus {
     fn meet(&mut self, id: ReplicaId, boot: BootId) {
         self.peers.insert(id, Peer { boot: Some(boot), ..Peer::default() });
         self.node.raft.msgs.retain(|message| message.to != id.0);
+        self.early_votes.remove(&id);
         self.forget_progress(id);
         self.lose(id);
         self.timers.pulse_now();
@@ -169,6 +170,7 @@ impl Consensus {
             disk: self.disk_of(self.id),
             majority_disk_delay: self.majority_disk_delay(),
             finds_you_slow: self.finds_slow(to),
+            is_found_slow: self.is_found_slow(),
         }
     }
 

@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
-use raft::{SnapshotStatus, eraftpb};
+use raft::{
+    SnapshotStatus,
+    eraftpb::{
+        self,
+        MessageType::{MsgRequestPreVoteResponse, MsgRequestVote},
+    },
+};
 
 use super::{Action, Consensus, Entry, HardState, RaftBody, RaftMessage, Standing, Write};
 use crate::{Epoch, Index, Position, ReplicaId, WriteNumber};
@@ -12,6 +18,7 @@ pub(super) struct Unwritten {
     number: WriteNumber,
     pub(super) since: Duration,
     pub(super) bytes: usize,
+    term: Epoch,
     standing: Standing,
     revision: u64,
     /// The last of the library's batches that is done when this write is.
@@ -28,11 +35,15 @@ impl Consensus {
         while let Some(write) = self.unwritten.pop_front_if(|write| write.number <= number) {
             self.node.on_persist_ready(write.ready);
             self.last_write_took = self.now - write.since;
+            self.durable_term = write.term;
             self.durable_standing = write.standing;
             if std::mem::replace(&mut self.knowledge.saved_revision, write.revision) < write.revision {
                 self.timers.pulse_now();
             }
             self.actions.extend(write.held);
+        }
+        for (header, vote) in std::mem::take(&mut self.early_votes).into_values() {
+            self.step(header, vote);
         }
     }
 
@@ -89,10 +100,10 @@ impl Consensus {
         let number = ready.number();
         // A leader's appends need not wait for its own disk: it is only one of the majority.
         let (mut at_once, mut once_written) = (ready.take_messages(), ready.take_persisted_messages());
-        // Nor need a pre-vote, which promises nothing.
-        let is_pre_vote =
-            |it: &mut eraftpb::Message| it.get_msg_type() == eraftpb::MessageType::MsgRequestPreVoteResponse;
-        at_once.extend(once_written.extract_if(.., is_pre_vote));
+        // Nor need a pre-vote or a request for votes, which promise nothing.
+        let promises_nothing =
+            |it: &mut eraftpb::Message| matches!(it.get_msg_type(), MsgRequestPreVoteResponse | MsgRequestVote);
+        at_once.extend(once_written.extract_if(.., promises_nothing));
         let committed = ready.take_committed_entries();
         let entries: Vec<Entry> = ready.take_entries().into_iter().map(Entry::from).collect();
         let restart = ready.snapshot().get_metadata();
@@ -134,6 +145,7 @@ impl Consensus {
             number: self.last_write,
             since: self.now,
             bytes,
+            term: self.term(),
             standing,
             revision: self.knowledge.revision,
             ready: 0,

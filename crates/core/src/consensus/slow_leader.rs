@@ -91,9 +91,14 @@ impl Consensus {
         2 * self.other_voters_in_touch().filter(complains).count() > self.other_voters_in_touch().count()
     }
 
+    /// A replica that is slow itself cannot tell this from its own measurements.
+    pub(super) fn admits_to_being_slow(&self, id: ReplicaId) -> bool {
+        self.is_in_touch(id) && self.pulse_of(id).is_some_and(|pulse| pulse.is_found_slow)
+    }
+
     pub(super) fn note_request_to_take_over(&mut self, leader: ReplicaId) {
         if self.is_slow(leader) {
-            self.relieving_in = Some(self.term().next());
+            self.relieving = Some((self.term().next(), leader));
             self.reputation = Reputation::Unproven { since: self.now, quick_since: self.now };
         }
     }
@@ -105,14 +110,25 @@ impl Consensus {
         }
     }
 
+    /// The slow leader that this replica relieved in this term.
+    fn predecessor(&self) -> Option<ReplicaId> {
+        self.relieving.filter(|&(term, _)| term == self.term()).map(|(_, leader)| leader)
+    }
+
+    /// How long an unproven leader may be slow. A predecessor that is still slow as a follower was not slowed by leading.
+    fn probation(&self) -> Duration {
+        let is_still_slow = self.predecessor().is_some_and(|id| self.admits_to_being_slow(id));
+        if is_still_slow { 3 * SLOW_LEADER_FOR } else { SLOW_LEADER_RETRY }
+    }
+
     fn review_reputation(&mut self) {
         if !self.is_leader() {
             let unproven = Reputation::Unproven { since: self.now, quick_since: self.now };
-            self.reputation = if self.relieving_in == Some(self.term()) { unproven } else { Reputation::Quick };
+            self.reputation = if self.predecessor().is_some() { unproven } else { Reputation::Quick };
             return;
         }
         self.reputation = match (self.reputation, self.is_found_slow()) {
-            (Reputation::Unproven { since, .. }, true) if self.now > since + SLOW_LEADER_RETRY => {
+            (Reputation::Unproven { since, .. }, true) if self.now > since + self.probation() => {
                 Reputation::Slow { since, paused: Duration::ZERO }
             }
             (Reputation::Unproven { since, .. }, true) => Reputation::Unproven { since, quick_since: self.now },

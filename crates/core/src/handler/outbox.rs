@@ -11,6 +11,7 @@ use super::Waiter;
 use crate::{
     BootId, Relay,
     state::{Outgoing, Parcel},
+    tuning::LONGEST_GATHERING,
 };
 
 /// While this many parcels are on their way, commands gather. So parcels grow with the load, and never wait without it.
@@ -40,6 +41,7 @@ pub(super) struct Outbox {
     sealed: VecDeque<Sealed>,
     next_number: u64,
     sealed_bytes: usize,
+    sealed_at: Duration,
     /// How many of the sealed parcels are believed to be with the current epoch's leader.
     sent: usize,
     /// Parcels below this number have been sent in the current epoch, and may yet commit.
@@ -56,6 +58,7 @@ impl Outbox {
             sealed: VecDeque::new(),
             next_number: 0,
             sealed_bytes: 0,
+            sealed_at: Duration::ZERO,
             sent: 0,
             in_doubt_below: 0,
             remind_at: Duration::ZERO,
@@ -96,12 +99,14 @@ impl Outbox {
         let parcel = Parcel { origin: self.origin, number: self.next_number, operations, steps, commands };
         self.sealed.push_back(Sealed { parcel, waiters });
         self.next_number += 1;
+        self.sealed_at = self.now;
     }
 
     /// The next thing to send to the leader of the epoch that was last applied.
     pub(super) fn next_relay(&mut self) -> Option<Relay> {
         let now = self.now;
-        if self.sealed.len() < PARCELS_IN_FLIGHT && !self.draft.waiters.is_empty() {
+        let is_due = self.sealed.len() < PARCELS_IN_FLIGHT || now >= self.sealed_at + LONGEST_GATHERING;
+        if is_due && !self.draft.waiters.is_empty() {
             self.seal();
         }
         let oldest = self.sealed.front()?.parcel.number;

@@ -269,6 +269,13 @@ impl Machine {
         }
     }
 
+    /// So does this.
+    pub(crate) fn set_sync_time(&mut self, time: Option<Duration>) {
+        if let Some(process) = &mut self.process {
+            process.sync_time = time;
+        }
+    }
+
     pub(crate) fn stall_log(&mut self, until: Duration) {
         if let Some(process) = &mut self.process {
             process.writes.due = until;

@@ -90,6 +90,10 @@ pub(crate) struct Process {
     exit_at: Option<Duration>,
     /// How much longer than usual each disk operation takes.
     pub(super) disk_delay: Duration,
+    /// If set, how long each sync of the log takes.
+    pub(super) sync_time: Option<Duration>,
+    /// The writes that came too late for such a sync.
+    late_writes: VecDeque<(WriteNumber, Write)>,
     tick_at: Duration,
     /// When the core's thread has paid for the rows of its last step. The other threads carry on meanwhile.
     busy_until: Duration,
@@ -122,6 +126,8 @@ impl Process {
             links: Links::new(machine),
             exit_at: None,
             disk_delay: Duration::ZERO,
+            sync_time: None,
+            late_writes: VecDeque::new(),
             tick_at: Duration::ZERO,
             busy_until: Duration::ZERO,
             outputs: VecDeque::new(),
@@ -217,7 +223,15 @@ impl Process {
             env.referee.log.note_synced(self.machine, entry.position);
         }
         self.post(Input::Written(last), env);
+        self.begin_sync(env.now);
         Ok(())
+    }
+
+    fn begin_sync(&mut self, now: Duration) {
+        if self.writes.tasks.is_empty() && !self.late_writes.is_empty() {
+            self.writes.tasks = std::mem::take(&mut self.late_writes);
+            self.writes.due = self.writes.due.max(now + self.sync_time.unwrap_or_default());
+        }
     }
 
     fn do_chores(&mut self, storage: &Storage, env: &mut Env) -> Result<()> {
@@ -348,6 +362,10 @@ impl Process {
             Output::Send(to, envelopes) => env.send_to_peer(self.machine, group::machine(to), envelopes),
             Output::Adopt(_) | Output::Introduce(_) => {}
             Output::Reply(stream, frame) => self.links.send(stream, frame, env),
+            Output::Write(number, write) if self.sync_time.is_some() || !self.late_writes.is_empty() => {
+                self.late_writes.push_back((number, write));
+                self.begin_sync(env.now);
+            }
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
             Output::SaveGenerations(newest) => self.unsaved_generations = Some(newest),
             Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk + env.profile.chore, env),

@@ -196,3 +196,41 @@ fn a_leader_that_hardly_runs_hands_over_within_seconds() {
         }
     });
 }
+
+/// Slows the leader until it hands over, and then its successor, which it returns.
+fn slow_two_leaders(world: &mut World, first: usize) -> usize {
+    world.inject(SlowDown(first, Slowness::Link(ms(20))));
+    assert!(world.run_until(ms(5000), |world| world.leader().is_some_and(|leader| leader != first)));
+    let heir = world.leader().unwrap();
+    world.inject(SlowDown(heir, Slowness::Link(ms(20))));
+    heir
+}
+
+#[test]
+fn a_slow_successor_hands_over_too_if_leading_was_not_what_slowed_the_first() {
+    story(|world, [a, ..]| {
+        let heir = slow_two_leaders(world, a);
+        let is_relieved = |world: &World| world.leader().is_some_and(|leader| leader != a && leader != heir);
+        assert!(world.run_until(ms(5000), is_relieved), "the successor must hand over");
+    });
+}
+
+/// P8. To the replicas this is the same story as the next.
+#[test]
+#[should_panic(expected = "the successor must hand over")]
+fn known_issue_a_slow_successor_stays_if_the_first_recovers_as_it_hands_over() {
+    story(|world, [a, ..]| {
+        let heir = slow_two_leaders(world, a);
+        world.inject(SpeedUp(a));
+        assert!(world.run_until(ms(5000), |world| world.leader() != Some(heir)), "the successor must hand over");
+    });
+}
+
+#[test]
+fn the_leadership_does_not_go_round_if_leading_is_what_makes_a_replica_slow() {
+    story(|world, [a, ..]| {
+        let heir = slow_two_leaders(world, a);
+        world.inject(SpeedUp(a));
+        assert!(!world.run_until(ms(20_000), |world| world.leader() != Some(heir)), "the successor must stay");
+    });
+}

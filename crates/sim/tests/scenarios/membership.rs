@@ -267,3 +267,33 @@ fn disks_from_before_a_newcomer_came_do_not_pass_for_the_smaller_group() {
         assert!(world.job(a, "x").is_ok());
     });
 }
+
+/// The newcomer is ready while the voters are still storing an entry, which its vote has to wait for. Then it dies.
+fn newcomer_dies_as_its_vote_waits(loss: Loss) {
+    story(3, |world, founders| {
+        let &[a, b, c] = founders else { unreachable!() };
+        world.all([Start(5), Order(a, Add(5))]);
+        let is_admitted =
+            |world: &World| world.replica(5).unwrap().state().admitted(gavel_core::ReplicaId(6)).is_some();
+        assert!(world.run_until(ms(2000), is_admitted));
+        world.all([StallLog(5, ms(50)), StallLog(b, ms(200)), StallLog(c, ms(200))]);
+        world.send(a, gavel_sim::Order::job("x"));
+        world.run(ms(170));
+        assert!(world.is_confirmed(5) && world.replica(a).unwrap().roster().voters().count() == 3, "it is not staged");
+        world.inject(Crash(5, loss));
+        world.run(ms(1000));
+        assert_eq!(world.voters().len(), 3, "a dead newcomer must get no vote");
+    });
+}
+
+#[test]
+fn a_newcomer_whose_connection_has_closed_gets_no_vote() {
+    newcomer_dies_as_its_vote_waits(Loss::Nothing);
+}
+
+/// H24. Until the failure timeout has passed, it is like one that dies just after it has got its vote.
+#[test]
+#[should_panic(expected = "a dead newcomer must get no vote")]
+fn known_issue_a_newcomer_that_has_only_just_lost_power_gets_its_vote() {
+    newcomer_dies_as_its_vote_waits(Loss::Power);
+}

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gavel_core::Role;
 use gavel_proto::{Code, reply::Body};
 use gavel_sim::{Change, Fault::*, Loss, Order, Slowness, World, ms};
 
@@ -92,5 +93,66 @@ fn known_issue_an_election_that_needs_a_very_slow_disk_takes_over_five_seconds()
         world.run(ms(2000));
         world.inject(Crash(a, Loss::Nothing));
         assert!(longest_gap(world, &[b, c], ms(8000)) <= ms(5000), "service must resume within 5 s");
+    });
+}
+
+/// B's turn to stand comes first. Disks that were slow a moment ago must not earn it any patience.
+#[test]
+fn a_candidate_whose_disk_has_hung_does_not_hold_up_the_election() {
+    for were_slow in [false, true] {
+        story(|world, replicas @ [a, b, c, ..]| {
+            if were_slow {
+                world.all(replicas.map(|replica| SlowDown(replica, Slowness::Syncs(ms(700)))));
+                world.run(ms(5000));
+                world.all(replicas.map(SpeedUp));
+                world.inject(Crash(a, Loss::Nothing));
+                let is_standing = |world: &World| world.replica(b).unwrap().status().role == Role::Candidate;
+                world.run_until(ms(1500), is_standing);
+            }
+            world.all([StallLog(b, FOR_GOOD), Crash(a, Loss::Nothing)]);
+            let is_led =
+                |world: &World| world.replica(c).unwrap().status().leader.is_some() && world.leader().is_some();
+            assert!(world.run_until(ms(1200), is_led), "the three with sound disks must elect one of themselves");
+            world.await_service(c);
+            world.save(c, "x");
+        });
+    }
+}
+
+/// Sends a transaction to each of these in turn, ten a second. Returns the longest that one took to be decided.
+fn longest_decision(world: &mut World, replicas: &[usize], span: Duration) -> Duration {
+    let clients = Vec::from_iter(replicas.iter().map(|&replica| world.add_client(replica)));
+    let count = span.as_millis() as usize / 100;
+    for nth in 0..count {
+        let key = format!("key-{}", world.now().as_micros());
+        world.submit(clients[nth % clients.len()], [Order::transaction(&key)]);
+        world.run(ms(100));
+    }
+    world.run(ms(8000));
+    let answers = Vec::from_iter(clients.iter().flat_map(|&client| world.answers(client)));
+    assert!(answers.len() == count && answers.iter().all(|it| matches!(it.body, Body::Transaction(_))), "{answers:?}");
+    answers.iter().map(|answer| answer.took).max().expect("some were sent")
+}
+
+/// A decision takes two commits. Each must wait for the sync that is under way, and for its own.
+#[test]
+fn a_commit_waits_for_two_slow_syncs_and_no_third() {
+    story(|world, replicas @ [_, b, ..]| {
+        world.all(replicas.map(|replica| SlowDown(replica, Slowness::Syncs(ms(700)))));
+        world.run(ms(4000));
+        let longest = longest_decision(world, &[b], ms(5000));
+        assert!(longest < 4 * ms(700) + ms(400), "a decision took {longest:?}");
+    });
+}
+
+/// H6. Requests are held for two of the usual syncs longer, or slow disks would fail them all.
+#[test]
+#[should_panic(expected = "a request must be answered in 2 s")]
+fn known_issue_errors_are_late_when_disks_that_were_all_slow_hang() {
+    story(|world, replicas @ [_, b, ..]| {
+        world.all(replicas.map(|replica| SlowDown(replica, Slowness::Syncs(ms(900)))));
+        world.run(ms(6000));
+        world.all(replicas.map(|replica| StallLog(replica, ms(10_000))));
+        assert_eq!(code(&world.ask(b, Order::job("x"))), Code::OutcomeUnknown);
     });
 }

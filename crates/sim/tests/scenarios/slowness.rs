@@ -100,6 +100,23 @@ fn known_issue_a_follower_whose_link_stays_slow_keeps_its_streams() {
     assert!(is_sent_away_after(&mut world, ms(100_000)), "it must still send its streams away");
 }
 
+/// H24. It adds less to a round trip than the margin by which a replica is found slow.
+#[test]
+#[should_panic(expected = "a slow follower must not be felt")]
+fn known_issue_a_shard_waits_for_its_own_gateways_replica_while_that_is_a_little_slow() {
+    let mut world = World::calm_with_gateways(5, 0, HomePolicy::Follower, 0);
+    let leader = world.leader().expect("the world is calm");
+    let slow = (leader + 1) % 5;
+    world.attach(SHARD, slow);
+    let client = world.add_client(leader);
+    let usual = worst_wait(&mut world, client, ms(1000));
+
+    world.inject(SlowDown(slow, Slowness::Link(ms(4))));
+    worst_wait(&mut world, client, ms(4800));
+    let later = worst_wait(&mut world, client, ms(3000));
+    assert!(later < usual * 3 / 2, "a slow follower must not be felt: {later:?} against {usual:?}");
+}
+
 #[test]
 fn a_slow_gateway_is_drained_within_five_seconds_and_then_not_felt() {
     for slowness in [Slowness::Processor, Slowness::Link(ms(20))] {

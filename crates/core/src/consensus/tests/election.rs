@@ -264,3 +264,31 @@ fn a_leader_whose_disk_hangs_just_after_all_were_slow_steps_down_in_three_second
     cluster.run(3100);
     assert!(!cluster[A].is_leader());
 }
+
+#[test]
+fn a_candidate_asks_for_votes_at_once_and_counts_them_only_when_its_own_is_written() {
+    let mut cluster = Cluster::new(3);
+    cluster.node(B).is_disk_stalled = true;
+    cluster[A].hand_over(B);
+    cluster.run(30);
+    let is_granted = |body: &RaftBody| matches!(body, RaftBody::Vote { pre: false, granted: true });
+    assert!([A, C].into_iter().all(|voter| cluster.sent_between(voter, B).any(is_granted)));
+    assert!(!cluster[B].is_leader(), "a crash would let it vote again in this epoch");
+    cluster.node(B).is_disk_stalled = false;
+    cluster.run(1);
+    assert!(cluster[B].is_leader());
+}
+
+#[test]
+fn a_vote_that_came_early_is_dropped_if_its_voter_restarts() {
+    let mut cluster = Cluster::new(3);
+    cluster.partition(&[C]);
+    cluster.node(B).is_disk_stalled = true;
+    cluster[A].hand_over(B);
+    cluster.run(10);
+    cluster.restart(A, Standing::Confirmed);
+    cluster.run(30);
+    cluster.node(B).is_disk_stalled = false;
+    cluster.run(1);
+    assert!(cluster[B].is_candidate());
+}
