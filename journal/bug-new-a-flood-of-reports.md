@@ -1,21 +1,41 @@
-# A worker's flood of reports stops its replica from serving
+# A worker's flood of reports stopped its replica from serving
 
 ## How it showed
 
-One worker's token sent about 4 GB of endings, for a dispatch that it never had, in 12 s. Its replica failed a third of the writes, and another saved nothing for 6.9 s. The machine was busy. A revocation took 0.8 s.
+One worker's token sent about 4 GB of endings, for a dispatch that it never had, in 12 s. Its replica failed a third of the writes, and another saved nothing for 6.9 s.
+
+Every kind of message did it. Two streams flooded one of three replicas for 4 s, on a busy machine, while a client submitted jobs there one by one, with no retries, and waited for an honest worker to finish each.
+These are the longest gaps between two jobs, from one run each. Before the fix some calls failed in every case, and after it none did.
+
+| flood | before | after |
+| --- | --- | --- |
+| endings, on a stream and on a link | 1.1 s, 1.2 s | 0.20 s, 0.21 s |
+| workers' claims, likewise | all 4 s | 0.11 s, 0.20 s |
+| acknowledgements, likewise | 3.2 s, 3.2 s | 0.23 s, 0.48 s |
+| votes | 1.6 s | 0.16 s |
+| inventories | 1.6 s | 0.12 s |
+| shards' claims | all 4 s | 0.22 s |
+| heartbeats | all 4 s | 0.09 s |
 
 ## Cause
 
-Reports go to the log with no window, and a replica with 128 MiB on their way stops serving.
+Participants' messages went through two queues in order of arrival, with no window. In the gateway they went ahead of all calls, and at 64 MiB it ended the stream of whoever sent next.
+In the replica everything waited behind them, and at 128 MiB it stopped serving.
 
 ## Fix
 
-None. Dropping endings of unknown dispatches would not do, since claims and repeated endings are as large. It needs a window for each participant, on the link and in the gateway, which must never hold back a heartbeat. That was not attempted.
+Both are now fair queues (`crates/fair-queue`): tokens get equal shares of the bytes, and so do the senders of each token. A queue for each participant would not do, since a token can name any number of them.
+The replica lets only a window of them towards the log (`crates/core/src/handler/reports.rs`), and a gateway gives calls every other frame (`crates/gateway/src/backlog.rs`). Without a flood, both queues are empty and are passed by.
+
+When either is full, the token that has most loses its fullest sender's messages, and that sender its stream. The protocol already makes good for a lost stream, with backoff, so no SDK has changed.
+Not reading the stream would have held back its heartbeats and pings, and a replica cannot count on a gateway to do so.
 
 ## Test
 
-`known_issue_a_workers_reports_cannot_stop_its_replica` in `crates/core/src/handler/tests.rs` is expected to fail.
+In `crates/core/src/handler/tests.rs`, `no_flood_of_a_participants_messages_holds_up_calls_or_other_participants` tries seven kinds. It and two more, on a token with many names and on a worker that is cut off, fail with the window taken out.
+Another shows that ten times Tallowbrook fits while the log stands still. Those in `crates/gateway/src/relay/tests.rs` fail with the gateway's parts taken out.
 
 ## Cost
 
-None.
+A gateway copies each participant's message; not measured. Results go through one replica at `--window-mib` for each commit at most, where nothing limited them.
+A flood is still logged, at the speed of the log, and others' calls wait behind one window of it. A gateway from before the fix passes the replica's notice on, which stops the participant.

@@ -11,7 +11,7 @@ Every read went to the key store at once, and a submission's look-up waited behi
 ## Fix
 
 Only 512 reads are with the key store at a time. The rest wait in the handler, which forgets them if their callers leave.
-Reads still wait for each other, and a cancellation begins with one. A token that may submit can do the same harm by repeating the job's key.
+Reads still wait for each other, and a cancellation begins with one. A token that may submit [did the same harm](bug-new-repeated-keys-hold-up-writes.md) by repeating the job's key.
 
 ## Test
 

@@ -14,7 +14,7 @@ Waits may take three quarters of `max_calls`, and 128 MiB. Beyond that the oldes
 
 ## Test
 
-`calls_that_only_wait_leave_room_for_other_work_and_the_oldest_make_way` and `submissions_that_only_wait_do_not_fill_their_gateway` in `crates/core/src/handler/tests.rs` fail with the limit taken out. Both original cases hold. The gateway's quarter for reads has no test of its own.
+`calls_that_only_wait_leave_room_for_other_work_and_the_oldest_make_way` and `submissions_that_only_wait_do_not_fill_their_gateway` in `crates/core/src/handler/tests.rs` fail with the limit taken out. Both original cases hold. `calls_hold_only_so_much_and_reads_a_quarter_of_that` covers the gateway's part.
 
 ## Cost
 

@@ -58,7 +58,10 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | S12 | [a stranger's handshakes stopped service on open streams](bug-s12-a-strangers-handshakes.md) | fixed |
 | new | [any token could hold many times the memory that was counted](bug-new-uncounted-memory.md) | fixed |
 | new | [a viewer's reads of a large record held up every write](bug-new-reads-hold-up-writes.md) | fixed |
-| new | [a worker's flood of reports stops its replica from serving](bug-new-a-flood-of-reports.md) | open |
+| new | [a worker's flood of reports stopped its replica from serving](bug-new-a-flood-of-reports.md) | fixed |
+| new | [repeating the key of a large record held up every write](bug-new-repeated-keys-hold-up-writes.md) | fixed |
+| new | [a viewer's lists and histories took memory and the disk without bound](bug-new-lists-without-bounds.md) | fixed |
+| new | [callers that left, or claimed again, left things behind](bug-new-what-callers-leave-behind.md) | fixed |
 
 ## H. A crash, a hang, or work that is stuck
 

@@ -48,6 +48,8 @@ number! {
     StreamId;
     /// A request that this replica is working on.
     Ticket;
+    /// Tells one token from another. Without tokens, all callers are one.
+    CallerId;
 }
 
 /// An entry's identity. The order is Raft's: the greater of two last positions belongs to the better log.

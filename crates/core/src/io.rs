@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Index, KeyId, LogTime, Name, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis,
+    CallerId, Epoch, Index, KeyId, LogTime, Name, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis,
     WriteNumber,
     consensus::{Entry, Generations, Header, Member, Pulse, RaftMessage, Roster, Write},
     handler::{Frame, Request},
@@ -42,6 +42,8 @@ pub enum Input {
     /// Answers one [`Output::StoreKeys`], which had this many records.
     KeysStored(usize),
     Found(Vec<Found>),
+    /// Look-ups that were not done, because their callers have had their share of the key store.
+    Declined(Vec<Ticket>),
     SnapshotSaved(Index),
     /// Answers [`Output::FetchSnapshot`]. The snapshot, and the keys that it leaves out, are on this replica's disk.
     SnapshotFetched(ReplicaId, Option<Box<Snapshot>>),
@@ -107,6 +109,7 @@ pub struct Snapshot {
 #[derive(Debug)]
 pub struct LookUp {
     pub ticket: Ticket,
+    pub caller: CallerId,
     pub key: KeyId,
     /// The keys of the jobs that a transaction would enqueue.
     pub job_keys: Vec<KeyId>,

@@ -166,23 +166,27 @@ impl Link {
         self.unsaved_bytes
     }
 
-    /// Whether a frame should be sent now, given whether any call is waiting for this link.
-    pub(crate) fn wants_frame(&self, has_calls: bool, now: Duration) -> bool {
-        let has_news = !self.urgent.is_empty() || (has_calls && self.has_window()) || now >= self.next_ping_at;
+    /// Whether a frame should be sent now, given whether the gateway has more for this link than it holds.
+    pub(crate) fn wants_frame(&self, has_more: bool, now: Duration) -> bool {
+        let has_news = !self.urgent.is_empty() || has_more || now >= self.next_ping_at;
         has_news && now >= self.next_frame_at && self.unacknowledged.len() < FRAMES_IN_FLIGHT
     }
 
     /// Starts a frame with what is urgent.
     pub(crate) fn start_frame(&mut self) -> Frame {
         let mut frame = Frame::default();
+        self.add_urgent(&mut frame);
+        frame
+    }
+
+    pub(crate) fn add_urgent(&mut self, frame: &mut Frame) {
         while frame.has_room()
             && let Some(item) = self.urgent.pop_front()
         {
             let bytes = item.body.encoded_len();
             self.urgent_bytes -= item.held_bytes();
-            self.add(&mut frame, item, bytes, Duration::ZERO);
+            self.add(frame, item, bytes, Duration::ZERO);
         }
-        frame
     }
 
     pub(crate) fn add_call(&mut self, frame: &mut Frame, call: Outgoing, bytes: usize, waited: Duration) {

@@ -27,9 +27,7 @@ use crate::{
 const CALL_BYTES: usize = 256 << 20;
 /// The part of that which reads may hold.
 const READ_BYTES: usize = CALL_BYTES / 4;
-/// The most that participants' messages may hold while they wait for the link.
-const URGENT_BYTES: usize = 64 << 20;
-/// Beyond this, the stream that has most is ended.
+/// Beyond this, the token that has most loses its fullest stream.
 const MOST_PARTICIPANTS: usize = 1 << 15;
 
 #[derive(Default)]
@@ -121,17 +119,10 @@ impl Gateway {
         }
     }
 
-    /// Without a home the message is dropped, and the `Welcome` that comes with the next makes good for it.
-    pub(crate) fn take_participant_message(&mut self, from: StreamId, own_id: u64, message: Bytes) {
-        self.streams.note_participant(from);
+    pub(crate) fn relay_participant_message(&mut self, from: StreamId, own_id: u64, message: Bytes) {
         let Some(stream) = self.streams.live(from) else { return };
         let Some(link) = self.home.link.and_then(|home| self.links.get_mut(&home)) else { return };
         let known = stream.participants.get(&own_id).copied();
-        if link.urgent_bytes > URGENT_BYTES {
-            let detail = "this gateway has too much to pass on; try again with the same keys";
-            return self.streams.end(from, Problem::new(Code::OutcomeUnknown, detail));
-        }
-
         let token: Option<Arc<str>> = stream.token.clone().filter(|_| known.is_none());
         let id = known.unwrap_or_else(|| {
             let id = self.ids.next();
@@ -164,8 +155,8 @@ impl Gateway {
                 }
             }
             match body {
-                // The SDK connects again, with whatever its token file now holds.
-                reply::Body::Problem(why) if why.code() == Code::Unauthenticated => {
+                // The SDK connects again, with whatever its token file now holds, and repeats any reports that were dropped.
+                reply::Body::Problem(why) if matches!(why.code(), Code::Unauthenticated | Code::OutcomeUnknown) => {
                     self.streams.end(participant.stream, why);
                 }
                 body => self.streams.send_page(participant.stream, participant.id, body, has_more.then_some(id)),
@@ -234,6 +225,7 @@ impl Gateway {
 
     /// Forgets every participant, so that nothing more from their old home reaches them.
     pub(crate) fn release_participants(&mut self, old_home: LinkId) {
+        self.backlog = Default::default();
         if let Some(link) = self.links.get_mut(&old_home) {
             link.drop_participant_messages();
         }
@@ -251,6 +243,9 @@ impl Gateway {
         let Some(stream) = self.streams.get(id) else { return };
         let participants = mem::take(&mut stream.participants);
         let (workers, token) = (mem::take(&mut stream.workers), stream.token.clone());
+        if stream.has_participants {
+            self.backlog.messages.remove(token.clone(), id);
+        }
         for id in mem::take(&mut stream.forwarded) {
             let link = self.forwarded[&id].link;
             let call = self.take_forwarded(link, id).expect("a stream lists only forwarded calls");
@@ -282,3 +277,6 @@ impl Gateway {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

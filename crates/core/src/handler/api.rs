@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use crate::{
-    Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Milestone, Name, Names, Refusal, Sequence, SessionId,
-    Status, TransactionSpec,
+    CallerId, Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Milestone, Name, Names, Refusal, Sequence,
+    SessionId, Status, TransactionSpec,
     state::{Delivery, Dismissal, Dispatch, Inventory, OpenShard, OpenWorker, Order, ShardReport, State, WorkerReport},
 };
 
@@ -17,6 +17,8 @@ pub enum Request {
     Hello(GatewayId),
     /// Ends each of a gateway's frames, and is answered by the next [`LinkStatus`].
     Ping(GatewayReport),
+    /// The requests that follow, to the end of their batch, come with this token.
+    From(CallerId),
     /// Nobody is waiting for the call with this id any more, or the participant has gone.
     Release,
     /// The participant may be sent its next page of work.

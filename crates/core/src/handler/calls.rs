@@ -8,12 +8,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use super::{Action, Address, Call, Handler, Reply, Waiter};
 use crate::{
-    ClientKeyedMap, Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, Kind, LookUp, Milestone, Record, Refusal,
-    Status, Ticket,
+    CallerId, ClientKeyedMap, Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, Kind, LookUp, Milestone,
+    Record, Refusal, Status, Ticket,
     state::{KeyCheck, Outgoing, State, Verdict},
 };
 
-/// Calls are refused while this much beyond the window is unsaved, which only a gateway that ignores its window causes.
+/// Calls are refused while this much beyond the window is unsaved, as when a gateway ignores it, or callers hang up.
 const OVERDRAFT_BYTES: usize = 32 << 20;
 /// How large the calls that only wait may be together. Their gateways keep them, to send again, in twice this room.
 const WATCHING_BYTES: usize = 128 << 20;
@@ -42,6 +42,7 @@ enum Wait {
 
 struct Pending {
     from: Address,
+    caller: CallerId,
     call: Call,
     /// That of the body, if it is a submission. The body itself is dropped once it is saved.
     fingerprint: Option<Fingerprint>,
@@ -92,8 +93,20 @@ impl Calls {
             && let Some(ticket) = self.queued_reads.pop_first()
         {
             self.fetching_reads.insert(ticket);
-            self.unsent_look_ups.push(LookUp { ticket, key: self.pending[&ticket].call.id, job_keys: Vec::new() });
+            self.look_up(ticket, Vec::new());
         }
+    }
+
+    fn look_up(&mut self, ticket: Ticket, job_keys: Vec<KeyId>) {
+        let Pending { caller, call, .. } = &self.pending[&ticket];
+        self.unsent_look_ups.push(LookUp { ticket, caller: *caller, key: call.id, job_keys });
+    }
+
+    fn end_look_up(&mut self, ticket: Ticket, now: Duration) {
+        self.unanswered_look_ups -= 1;
+        self.key_store_heard_at = now;
+        self.fetching_reads.remove(&ticket);
+        self.fetch_queued_reads();
     }
 
     fn set_stage(&mut self, ticket: Ticket, stage: Stage) -> &Call {
@@ -147,10 +160,13 @@ fn payload_bytes(action: &Action) -> usize {
 }
 
 impl Handler {
-    pub(super) fn take_call(&mut self, from: Address, call: Call, state: &State) {
-        let is_overdrawn = self.links.unsaved_bytes() > self.settings.window_bytes + OVERDRAFT_BYTES;
+    pub(super) fn take_call(&mut self, from: Address, caller: CallerId, call: Call, state: &State) {
+        // A caller that hangs up leaves its command or its look-up behind.
+        let unsaved_bytes = self.links.unsaved_bytes().max(self.outbox.weight().others);
+        let calls = self.calls.len().max(self.calls.unanswered_look_ups + self.calls.unsent_look_ups.len());
+        let is_overdrawn = unsaved_bytes > self.settings.window_bytes + OVERDRAFT_BYTES;
         let kept_from_reads = if matches!(call.action, Action::Read) { self.settings.max_calls / 8 } else { 0 };
-        if self.calls.len() + kept_from_reads >= self.settings.max_calls || is_overdrawn {
+        if calls + kept_from_reads >= self.settings.max_calls || is_overdrawn {
             return self
                 .links
                 .send(from, Reply::Refused(Refusal::overloaded("this replica has too many requests in hand")));
@@ -164,7 +180,8 @@ impl Handler {
         let bytes = OVERHEAD_BYTES + payload_bytes(&call.action).max(call.relayed_bytes);
         self.links.add_call(from, ticket, bytes);
         let answer_by = self.now.saturating_add(call.wait);
-        let pending = Pending { from, call, fingerprint, bytes, stage: Stage::InLog, took_effect: false, answer_by };
+        let pending =
+            Pending { from, caller, call, fingerprint, bytes, stage: Stage::InLog, took_effect: false, answer_by };
         self.calls.pending.insert(ticket, pending);
         self.start(ticket, state);
     }
@@ -193,8 +210,7 @@ impl Handler {
         if state.open(*id).is_some() {
             return self.forward(ticket, &Outgoing::Barrier);
         }
-        let look_up = LookUp { ticket, key: *id, job_keys: jobs.iter().map(|job| job.id).collect() };
-        self.calls.unsent_look_ups.push(look_up);
+        self.calls.look_up(ticket, jobs.iter().map(|job| job.id).collect());
         self.calls.set_stage(ticket, Stage::Checking(state.applied()));
     }
 
@@ -203,11 +219,17 @@ impl Handler {
         self.outbox.push(command, Waiter::Call(ticket));
     }
 
+    pub(crate) fn take_declined(&mut self, ticket: Ticket) {
+        self.calls.end_look_up(ticket, self.now);
+        let Some(Pending { call, stage, .. }) = self.calls.pending.get(&ticket) else { return };
+        let may_have_effect = matches!(stage, Stage::Fetching(_)) && !matches!(call.action, Action::Read);
+        let code = if may_have_effect { Code::OutcomeUnknown } else { Code::Overloaded };
+        let detail = "this token has asked for too many large records at once; try again with the same key";
+        self.answer(ticket, Reply::Refused(Refusal::new(code, detail)));
+    }
+
     pub(crate) fn take_found(&mut self, Found { ticket, record, taken_job }: Found, state: &State) {
-        self.calls.unanswered_look_ups -= 1;
-        self.calls.key_store_heard_at = self.now;
-        self.calls.fetching_reads.remove(&ticket);
-        self.calls.fetch_queued_reads();
+        self.calls.end_look_up(ticket, self.now);
         let Some(Pending { call, stage, .. }) = self.calls.pending.get(&ticket) else { return };
         // A job that was submitted after a cancellation may have finished by now, and its end is no answer to that.
         let is_too_late = |record: &Record| matches!(*stage, Stage::Fetching(at) if record.finished_at > at);
@@ -282,12 +304,11 @@ impl Handler {
     }
 
     fn fetch_record(&mut self, ticket: Ticket, state: &State) {
-        let &Call { id: key, ref action, .. } = self.calls.set_stage(ticket, Stage::Fetching(state.applied()));
-        if matches!(action, Action::Read) {
+        if matches!(self.calls.set_stage(ticket, Stage::Fetching(state.applied())).action, Action::Read) {
             self.calls.queued_reads.insert(ticket);
             self.calls.fetch_queued_reads();
         } else {
-            self.calls.unsent_look_ups.push(LookUp { ticket, key, job_keys: Vec::new() });
+            self.calls.look_up(ticket, Vec::new());
         }
     }
 

@@ -10,6 +10,7 @@ mod line;
 mod links;
 mod outbox;
 mod participants;
+mod reports;
 #[cfg(test)]
 mod tests;
 
@@ -19,7 +20,7 @@ pub use api::*;
 pub use links::LinkedGateway;
 
 use crate::{
-    BootId, Code, Name, Output, Refusal, Relay, Sequence, Settings, StreamId, Ticket,
+    BootId, CallerId, Code, Name, Output, Refusal, Relay, Sequence, Settings, StreamId, Ticket,
     state::{Applied, Grant, Outgoing, State, Verdict},
 };
 
@@ -27,11 +28,9 @@ use crate::{
 const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
 /// Every gateway is sent the addresses of all, so each one lengthens the time between two lists by this much.
 const RELIST_SPACING: Duration = Duration::from_millis(2);
-/// With this much on its way to the log, the replica stops serving, since reports cannot be refused one by one.
-const OUTBOX_BYTES: usize = 128 << 20;
 
 /// One call or one participant, on one link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Address {
     stream: StreamId,
     id: u64,
@@ -74,6 +73,7 @@ pub(crate) struct Handler {
     participants: participants::Participants,
     /// Those who wait for an order to be applied.
     orders: Vec<Address>,
+    waiting_reports: reports::WaitingReports,
     outbox: outbox::Outbox,
     report_alive_at: Duration,
     relist_at: Duration,
@@ -93,6 +93,7 @@ impl Handler {
             calls: Default::default(),
             participants: Default::default(),
             orders: Vec::new(),
+            waiting_reports: Default::default(),
             outbox: outbox::Outbox::new(boot),
             report_alive_at: Duration::ZERO,
             relist_at: Duration::ZERO,
@@ -106,9 +107,12 @@ impl Handler {
 
     pub(crate) fn take_requests(&mut self, stream: StreamId, requests: Vec<(u64, Request)>, state: &State) {
         self.links.open(stream);
+        let mut caller = CallerId::default();
         for (id, request) in requests {
             let from = Address { stream, id };
+            let reporter = reports::Reporter { address: from, caller };
             match (request, &self.service) {
+                (Request::From(next), _) => caller = next,
                 (Request::Hello(gateway), _) => self.links.greet(stream, gateway, self.now),
                 (Request::Ping(report), _) => self.links.take_ping(from, report, self.now),
                 (Request::Release, _) => self.release(from),
@@ -117,19 +121,20 @@ impl Handler {
                 }
                 // The gateway is told that this replica is closed, and has its participants claim again.
                 (_, Service::Closed(_)) => {}
-                (Request::Call(call), _) => self.take_call(from, call, state),
-                (Request::OpenShard(open), _) => self.take_shard_claim(from, open),
-                (Request::OpenWorker(open, received), _) => self.take_worker_claim(from, open, received, state),
-                (Request::ShardReport(report), _) => self.take_shard_report(from, report),
-                (Request::Inventory(inventory), _) => self.take_inventory(from, inventory),
-                (Request::WorkerReport(report), _) => self.take_worker_report(from, report),
-                (Request::Departure(departure), _) => self.take_departure(departure, state),
+                (Request::Call(call), _) => self.take_call(from, caller, call, state),
+                (Request::OpenShard(open), _) => self.take_shard_claim(reporter, open),
+                (Request::OpenWorker(open, received), _) => self.take_worker_claim(reporter, open, received, state),
+                (Request::ShardReport(report), _) => self.take_shard_report(reporter, report),
+                (Request::Inventory(inventory), _) => self.take_inventory(reporter, inventory),
+                (Request::WorkerReport(report), _) => self.take_worker_report(reporter, report),
+                (Request::Departure(departure), _) => self.take_departure(reporter, departure, state),
                 (Request::More, _) => self.participants.allow_more(from),
                 (Request::Order(order), _) => {
                     self.orders.push(from);
                     self.outbox.push(&Outgoing::Order(order), Waiter::Order(from))
                 }
             }
+            self.limit_waiting_reports();
         }
     }
 
@@ -184,6 +189,7 @@ impl Handler {
             self.report_alive_at = self.now + REPORT_ALIVE_EVERY;
             return Some(Relay::Alive(self.participants.alive.drain().collect()));
         }
+        self.admit_reports();
         self.outbox.next_relay()
     }
 
@@ -250,10 +256,6 @@ impl Handler {
         self.service == Service::Leaving
     }
 
-    pub(crate) fn is_overloaded(&self) -> bool {
-        self.outbox.bytes() > OUTBOX_BYTES
-    }
-
     pub(crate) fn open(&mut self) {
         self.service = Service::Open;
     }
@@ -278,6 +280,7 @@ impl Handler {
         let ticket = |waiter| if let Waiter::Call(ticket) = waiter { Some(ticket) } else { None };
         let detached = |waiter| if let Waiter::Detachment(grant) = waiter { Some(grant) } else { None };
         let mut grants: Vec<_> = self.outbox.waiters().filter_map(detached).collect();
+        self.waiting_reports = Default::default();
         let in_doubt = self.outbox.abandon().into_iter().filter_map(ticket).collect();
         self.abandon_calls(&why, &in_doubt, state);
         for from in std::mem::take(&mut self.orders) {

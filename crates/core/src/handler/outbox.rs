@@ -21,9 +21,35 @@ const FULL_PARCEL_BYTES: usize = 64 << 10;
 pub(super) const FULL_PARCEL_STEPS: usize = 2048;
 /// How long a parcel may go unapplied before the leader is asked whether it has it.
 const REMIND_AFTER: Duration = Duration::from_millis(50);
+/// What commands cost the log: their bytes, and this much for each of their steps.
+const STEP_BYTES: usize = 32;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Weight {
+    /// Of participants' messages.
+    pub(super) reports: usize,
+    pub(super) others: usize,
+}
+
+/// A command that must wait, in a form that keeps nothing else in memory.
+pub(super) struct Encoded {
+    bytes: Box<[u8]>,
+    steps: usize,
+}
+
+impl Encoded {
+    pub(super) fn new(command: &Outgoing) -> Self {
+        Self { bytes: postcard::to_stdvec(command).expect("commands always encode").into(), steps: command.steps() }
+    }
+
+    pub(super) fn weight(&self) -> usize {
+        self.bytes.len() + self.steps * STEP_BYTES
+    }
+}
 
 struct Sealed {
     parcel: Parcel,
+    weight: Weight,
     waiters: Vec<Waiter>,
 }
 
@@ -33,6 +59,7 @@ struct Draft {
     waiters: Vec<Waiter>,
     operations: u32,
     steps: usize,
+    weight: Weight,
 }
 
 pub(super) struct Outbox {
@@ -40,8 +67,8 @@ pub(super) struct Outbox {
     draft: Draft,
     sealed: VecDeque<Sealed>,
     next_number: u64,
-    sealed_bytes: usize,
     sealed_at: Duration,
+    sealed_weight: Weight,
     /// How many of the sealed parcels are believed to be with the current epoch's leader.
     sent: usize,
     /// Parcels below this number have been sent in the current epoch, and may yet commit.
@@ -57,8 +84,8 @@ impl Outbox {
             draft: Draft::default(),
             sealed: VecDeque::new(),
             next_number: 0,
-            sealed_bytes: 0,
             sealed_at: Duration::ZERO,
+            sealed_weight: Weight::default(),
             sent: 0,
             in_doubt_below: 0,
             remind_at: Duration::ZERO,
@@ -66,8 +93,9 @@ impl Outbox {
         }
     }
 
-    pub(super) fn bytes(&self) -> usize {
-        self.sealed_bytes + self.draft.commands.len()
+    pub(super) fn weight(&self) -> Weight {
+        let (sealed, draft) = (self.sealed_weight, self.draft.weight);
+        Weight { reports: sealed.reports + draft.reports, others: sealed.others + draft.others }
     }
 
     pub(super) fn set_time(&mut self, now: Duration) {
@@ -75,13 +103,35 @@ impl Outbox {
     }
 
     pub(super) fn push(&mut self, command: &Outgoing, waiter: Waiter) {
-        let draft = &mut self.draft;
-        draft.commands =
-            postcard::to_extend(command, std::mem::take(&mut draft.commands)).expect("commands always encode");
-        draft.waiters.push(waiter);
-        draft.operations +=
+        self.draft.operations +=
             u32::from(matches!(command, Outgoing::Begin(..) | Outgoing::BeginFor(..) | Outgoing::Enqueue(..)));
-        draft.steps += command.steps();
+        self.draft.weight.others += self.encode(command);
+        self.end_command(command.steps(), waiter);
+    }
+
+    pub(super) fn push_report(&mut self, command: &Outgoing, waiter: Waiter) {
+        self.draft.weight.reports += self.encode(command);
+        self.end_command(command.steps(), waiter);
+    }
+
+    pub(super) fn push_encoded_report(&mut self, command: &Encoded, waiter: Waiter) {
+        self.draft.commands.extend_from_slice(&command.bytes);
+        self.draft.weight.reports += command.weight();
+        self.end_command(command.steps, waiter);
+    }
+
+    /// Returns the command's weight.
+    fn encode(&mut self, command: &Outgoing) -> usize {
+        let commands = std::mem::take(&mut self.draft.commands);
+        let start = commands.len();
+        self.draft.commands = postcard::to_extend(command, commands).expect("commands always encode");
+        self.draft.commands.len() - start + command.steps() * STEP_BYTES
+    }
+
+    fn end_command(&mut self, steps: usize, waiter: Waiter) {
+        let draft = &mut self.draft;
+        draft.waiters.push(waiter);
+        draft.steps += steps;
         if draft.commands.len() >= FULL_PARCEL_BYTES || draft.steps >= FULL_PARCEL_STEPS {
             self.seal();
         }
@@ -95,9 +145,10 @@ impl Outbox {
         let waiters = self.draft.waiters.drain(..).collect();
         let operations = std::mem::take(&mut self.draft.operations);
         let steps = std::mem::take(&mut self.draft.steps) as u32;
-        self.sealed_bytes += commands.len();
+        self.sealed_weight = self.weight();
+        let weight = std::mem::take(&mut self.draft.weight);
         let parcel = Parcel { origin: self.origin, number: self.next_number, operations, steps, commands };
-        self.sealed.push_back(Sealed { parcel, waiters });
+        self.sealed.push_back(Sealed { parcel, weight, waiters });
         self.next_number += 1;
         self.sealed_at = self.now;
     }
@@ -135,11 +186,14 @@ impl Outbox {
 
     /// Who waits for each command of a parcel that has been applied. Nobody does, if it was abandoned.
     pub(super) fn applied(&mut self, number: u64) -> Vec<Waiter> {
-        let Some(Sealed { parcel, waiters }) = self.sealed.pop_front_if(|sealed| sealed.parcel.number <= number) else {
+        let Some(Sealed { parcel, weight, waiters }) =
+            self.sealed.pop_front_if(|sealed| sealed.parcel.number <= number)
+        else {
             return Vec::new();
         };
         assert_eq!(parcel.number, number, "a handler's parcels are applied in order");
-        self.sealed_bytes -= parcel.commands.len();
+        self.sealed_weight.reports -= weight.reports;
+        self.sealed_weight.others -= weight.others;
         self.sent = self.sent.saturating_sub(1);
         self.remind_at = self.now + REMIND_AFTER;
         waiters

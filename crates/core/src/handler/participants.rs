@@ -14,6 +14,7 @@ use super::{
     line::{Line, PAGE_BYTES},
     links::Links,
     outbox::FULL_PARCEL_STEPS,
+    reports::Reporter,
 };
 use crate::{
     ClientKeyedMap, HashMap, HashSet, Names, Sequence, SessionId, StreamId,
@@ -46,7 +47,7 @@ pub(super) struct Participants {
     granted: VecDeque<(Address, Grant, Sequence)>,
     due: VecDeque<SessionId>,
     /// Those that are due, and wait for their link to take more.
-    stalled: BTreeMap<StreamId, VecDeque<SessionId>>,
+    pub(super) stalled: BTreeMap<StreamId, VecDeque<SessionId>>,
     sweep_at: Duration,
     tidy_at: Duration,
     messages_since_sweep: usize,
@@ -128,7 +129,13 @@ impl Participants {
             if links.takes_work(line.address.stream) {
                 return self.lines.get_mut(&session);
             }
-            self.stalled.entry(line.address.stream).or_default().push_back(session);
+            let stalled = self.stalled.entry(line.address.stream).or_default();
+            stalled.push_back(session);
+            // Each claim can add one, for as long as the link takes no work.
+            if stalled.len() > 2 * self.lines.len() {
+                let mut seen = HashSet::default();
+                stalled.retain(|session| self.lines.contains_key(session) && seen.insert(*session));
+            }
         }
     }
 }
@@ -138,27 +145,28 @@ impl Handler {
         self.participants.lines.keys().copied().collect()
     }
 
-    pub(super) fn take_shard_claim(&mut self, from: Address, open: OpenShard) {
-        self.links.add_participant(from);
-        self.outbox.push(&Outgoing::OpenShard(open), Waiter::Claim(from, Sequence(0)));
+    pub(super) fn take_shard_claim(&mut self, from: Reporter, open: OpenShard) {
+        self.links.add_participant(from.address);
+        self.report(from, &Outgoing::OpenShard(open), Waiter::Claim(from.address, Sequence(0)));
     }
 
-    pub(super) fn take_worker_claim(&mut self, from: Address, open: OpenWorker, received: Sequence, state: &State) {
+    pub(super) fn take_worker_claim(&mut self, from: Reporter, open: OpenWorker, received: Sequence, state: &State) {
         let resumed = if let Intent::Resume(session) = open.claim.intent { Some(session) } else { None };
         // Or any worker could keep a dead one's lease going.
         if let Some(session) = resumed.filter(|&session| state.worker_session(&open.claim.name) == Some(session)) {
-            self.participants.resuming.insert(from, session);
+            self.participants.resuming.insert(from.address, session);
             self.participants.alive.insert(session);
         }
-        self.links.add_participant(from);
+        self.links.add_participant(from.address);
         // Numbers begin again with each session.
         let received = resumed.map_or(Sequence(0), |_| received);
-        self.outbox.push(&Outgoing::OpenWorker(open), Waiter::Claim(from, received));
+        self.report(from, &Outgoing::OpenWorker(open), Waiter::Claim(from.address, received));
     }
 
     /// A report from a shard that is not attached is dropped: attaching repeats every question without an answer.
-    pub(super) fn take_shard_report(&mut self, from: Address, report: ShardReport) {
-        let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from) else {
+    pub(super) fn take_shard_report(&mut self, from: Reporter, report: ShardReport) {
+        let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from.address)
+        else {
             return;
         };
         // A report may acknowledge 65,536 parts, which is too much for one entry.
@@ -166,23 +174,24 @@ impl Handler {
         let first_chunk = applied.is_empty().then_some(&[][..]);
         for chunk in first_chunk.into_iter().chain(applied.chunks(FULL_PARCEL_STEPS)) {
             let report = ShardReport { position, votes: mem::take(&mut votes), applied: chunk.into() };
-            self.outbox.push(&Outgoing::ShardReport(shard, session, report), Waiter::Nobody);
+            self.report(from, &Outgoing::ShardReport(shard, session, report), Waiter::Nobody);
         }
     }
 
-    pub(super) fn take_inventory(&mut self, from: Address, inventory: Inventory) {
-        if let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from) {
-            self.outbox.push(&Outgoing::Inventory(shard, session, inventory), Waiter::Nobody);
+    pub(super) fn take_inventory(&mut self, from: Reporter, inventory: Inventory) {
+        if let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from.address)
+        {
+            self.report(from, &Outgoing::Inventory(shard, session, inventory), Waiter::Nobody);
         }
     }
 
     /// Likewise for a worker, which repeats its unsettled endings once it is attached.
-    pub(super) fn take_worker_report(&mut self, from: Address, report: WorkerReport) {
-        self.participants.alive.extend(self.participants.resuming.get(&from));
-        if let Some(Grant { participant: Participant::Worker, session, .. }) = self.participants.at(from) {
+    pub(super) fn take_worker_report(&mut self, from: Reporter, report: WorkerReport) {
+        self.participants.alive.extend(self.participants.resuming.get(&from.address));
+        if let Some(Grant { participant: Participant::Worker, session, .. }) = self.participants.at(from.address) {
             self.participants.alive.insert(session);
             if report.goodbye || !report.endings.is_empty() {
-                self.outbox.push(&Outgoing::WorkerReport(session, report), Waiter::Nobody);
+                self.report(from, &Outgoing::WorkerReport(session, report), Waiter::Nobody);
             }
         }
     }
@@ -243,10 +252,12 @@ impl Handler {
         }
     }
 
-    pub(super) fn take_departure(&mut self, Departure { session, serial, on_behalf_of }: Departure, state: &State) {
+    pub(super) fn take_departure(&mut self, from: Reporter, departure: Departure, state: &State) {
+        let Departure { session, serial, on_behalf_of } = departure;
         let is_allowed = |names: Names| state.worker_name(session).is_some_and(|name| names.include(name));
         if on_behalf_of.is_none_or(is_allowed) {
-            self.report_detached(Grant { participant: Participant::Worker, session, serial });
+            let grant = Grant { participant: Participant::Worker, session, serial };
+            self.report(from, &Outgoing::DetachWorker(session, serial), Waiter::Detachment(grant));
         }
     }
 

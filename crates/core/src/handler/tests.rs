@@ -3,9 +3,9 @@
 use super::*;
 use crate::{
     Epoch, Found, JobSpec, KeyId, Keyed, Kind, LogTime, LookUp, Milestone, PartSpec, Position, Record, Retries,
-    SessionId, TransactionSpec, UnixMillis,
+    SessionId, TransactionSpec, UnixMillis, Vote,
     consensus::Entry,
-    state::{Batch, Claim, Intent, OpenWorker, Parcel},
+    state::{Batch, Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Parcel, ShardReport, WorkerReport},
 };
 
 const BOOT: BootId = BootId(1);
@@ -363,16 +363,206 @@ fn a_submissions_look_up_waits_behind_few_reads_and_every_read_has_its_turn() {
     assert!(fixture.answer_to(read).is_some());
 }
 
+const SHARD: u64 = 2;
+const THIEF: CallerId = CallerId(7);
+
+fn ending(dispatch: u64, result_bytes: usize) -> Request {
+    let ending = (Sequence(dispatch), Ending::Succeeded(vec![0; result_bytes].into()));
+    Request::WorkerReport(WorkerReport { endings: [ending].into_iter().collect(), goodbye: false })
+}
+
+fn shard_claim(name: &str, serial: u64) -> Request {
+    let claim = Claim { name: name.into(), incarnation: 1, serial, intent: Intent::StartIfFree };
+    Request::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: false })
+}
+
+impl Fixture {
+    fn send_as(&mut self, caller: CallerId, id: u64, request: Request) {
+        self.handler.take_requests(LINK, vec![(id, Request::From(caller)), (id, request)], &self.state);
+    }
+
+    /// Commits only what has been sent to the leader.
+    fn commit(&mut self) {
+        let parcels = std::mem::take(&mut self.parcels);
+        self.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
+        self.flush();
+    }
+
+    /// The participants that have been told to connect again.
+    fn cut_off(&self) -> Vec<u64> {
+        let is_cut_off = |reply: &Reply| matches!(reply, Reply::Refused(why) if why.code == Code::OutcomeUnknown);
+        self.replies.iter().filter(|(_, reply)| is_cut_off(reply)).map(|(id, _)| *id).collect()
+    }
+}
+
 #[test]
-#[should_panic(expected = "one worker has filled the outbox")]
-fn known_issue_a_workers_reports_cannot_stop_its_replica() {
+fn no_flood_of_a_participants_messages_holds_up_calls_or_other_participants() {
+    const FLOODER: u64 = 3;
+    let report = |votes: Vec<_>, applied: Vec<_>| {
+        Request::ShardReport(ShardReport { position: Sequence(0), votes: votes.into(), applied: applied.into() })
+    };
+    let vote = (Sequence(9), Vote { yes: true, detail: (&bytes::Bytes::from(vec![0; 4096])).into() });
+    let held = Held { part: Sequence(1), key: "k".repeat(255).as_str().into(), voted_yes: true };
+    let claim = Claim { name: FLOODER.to_string().into(), incarnation: 1, serial: 0, intent: Intent::StartIfFree };
+    let queues = Vec::from_iter((0..1024).map(|n| format!("{n:x<128}").into()));
+    let floods = [
+        (false, 2200, ending(9, 64 << 10)),
+        (false, 900, Request::OpenWorker(OpenWorker { claim, queues, slots: 1 }, Sequence(0))),
+        (false, 500_000, Request::Departure(Departure { session: SessionId(2), serial: 0, on_behalf_of: None })),
+        (true, 550, report(vec![vote; 64], vec![])),
+        (true, 70, report(vec![], vec![Sequence(9); 1 << 16])),
+        (true, 500, Request::Inventory(Inventory { highest: Sequence(1), held: vec![held; 1024], total: 9999 })),
+        (true, 450_000, shard_claim("s", 0)),
+    ];
+    for (kind, (is_shard, count, message)) in floods.into_iter().enumerate() {
+        let mut fixture = Fixture::new(Settings::default());
+        fixture.claim_worker();
+        match is_shard {
+            true => fixture.send(FLOODER, shard_claim("s", 1)),
+            false => fixture.claim(FLOODER, Intent::StartIfFree, 0, 0),
+        }
+        let job = fixture.enqueue("j", 0, Milestone::Finished);
+        fixture.settle();
+
+        (0..count).for_each(|_| fixture.send(FLOODER, message.clone()));
+        assert!(fixture.handler.waiting_reports.bytes() <= reports::WAITING_BYTES);
+        fixture.send(WORKER, ending(1, 10));
+        let call = fixture.enqueue("other", 0, Milestone::Saved);
+        fixture.flush();
+        let ahead: usize = fixture.parcels.iter().map(|it| it.commands.len() + 32 * it.steps as usize).sum();
+        assert!(ahead < 5 << 20, "flood {kind} has put {ahead} bytes in the way");
+        assert_eq!(fixture.cut_off(), [FLOODER], "flood {kind}");
+
+        (0..3).for_each(|_| fixture.commit());
+        for call in [call, job] {
+            assert!(matches!(fixture.answer_to(call), Some(Reply::Status { .. })), "flood {kind}");
+        }
+    }
+}
+
+#[test]
+fn a_token_that_floods_under_many_names_has_no_other_cut_off() {
     let mut fixture = Fixture::new(Settings::default());
     fixture.claim_worker();
+    let job = fixture.enqueue("j", 0, Milestone::Finished);
     fixture.settle();
-    let ending = (Sequence(1), crate::state::Ending::Succeeded(vec![0; 64 << 10].into()));
-    for _ in 0..2100 {
-        let report = crate::state::WorkerReport { endings: [ending.clone()].into_iter().collect(), goodbye: false };
-        fixture.send(WORKER, Request::WorkerReport(report));
+    let mut flood = (1000..).map(|id| (id, shard_claim(&format!("{id:x<128}"), 1)));
+    flood.by_ref().take(50_000).for_each(|(id, claim)| fixture.send_as(THIEF, id, claim));
+    fixture.send(WORKER, ending(1, 64 << 10));
+    flood.take(250_000).for_each(|(id, claim)| fixture.send_as(THIEF, id, claim));
+    fixture.flush();
+    assert!(!fixture.cut_off().is_empty() && !fixture.cut_off().contains(&WORKER));
+    (0..2).for_each(|_| fixture.commit());
+    assert!(matches!(fixture.answer_to(job), Some(Reply::Status { .. })));
+}
+
+#[test]
+fn a_worker_whose_reports_wait_is_alive_and_loses_none_even_if_it_is_cut_off() {
+    const JOBS: u64 = 2500;
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.claim(WORKER, Intent::StartIfFree, JOBS as u32, 0);
+    (0..JOBS).for_each(|n| _ = fixture.enqueue(&n.to_string(), 0, Milestone::Saved));
+    fixture.settle();
+    (1..=1000).for_each(|dispatch| fixture.send(WORKER, ending(dispatch, 64 << 10)));
+    fixture.handler.participants.alive.clear();
+    fixture.send(WORKER, Request::WorkerReport(WorkerReport { endings: Default::default(), goodbye: false }));
+    assert!(fixture.handler.participants.alive.contains(&SessionId(1)));
+
+    (1001..=JOBS).for_each(|dispatch| fixture.send(WORKER, ending(dispatch, 64 << 10)));
+    fixture.settle();
+    assert_eq!(fixture.cut_off(), [WORKER]);
+    for is_last in [false, true] {
+        fixture.replies.clear();
+        fixture.claim(WORKER, Intent::Resume(SessionId(1)), JOBS as u32, JOBS);
+        fixture.settle();
+        let Some(Reply::Opened { running, .. }) = fixture.answer_to(WORKER).cloned() else {
+            panic!("it has no session")
+        };
+        assert!(running.len() < JOBS as usize && (running.len() < 500) == is_last, "{} remain", running.len());
+        // The log keeps up for a while.
+        for dispatches in running.chunks(2000).take(1) {
+            dispatches.iter().for_each(|dispatch| fixture.send(WORKER, ending(dispatch.0, 64 << 10)));
+        }
+        fixture.settle();
     }
-    assert!(!fixture.handler.is_overloaded(), "one worker has filled the outbox");
+    assert_eq!((fixture.state.open_jobs(), fixture.records.len()), (0, JOBS as usize));
+}
+
+#[test]
+fn ten_times_tallowbrooks_participants_can_all_report_while_the_log_stands_still() {
+    const SHARDS: u64 = 6000;
+    let mut fixture = Fixture::new(Settings::default());
+    (SHARD..SHARD + SHARDS).for_each(|id| fixture.send(id, shard_claim(&id.to_string(), 1)));
+    (10_000..30_000).for_each(|id| fixture.claim(id, Intent::StartIfFree, 1, 0));
+    fixture.settle();
+    // Of 200,000 calls in flight, two in three are transactions. Each vote and each ending comes by itself.
+    let votes = [(Sequence(1), Vote { yes: true, detail: Default::default() })].into_iter().collect();
+    let vote = Request::ShardReport(ShardReport { position: Sequence(1), votes, applied: Default::default() });
+    (0..266_000).for_each(|n| fixture.send(SHARD + n % SHARDS, vote.clone()));
+    (0..67_000).for_each(|n| fixture.send(10_000 + n % 20_000, ending(1, 100)));
+    fixture.settle();
+    assert!(fixture.cut_off().is_empty() && fixture.handler.waiting_reports.is_empty());
+}
+
+#[test]
+fn callers_that_hang_up_leave_only_so_much_behind() {
+    let is_refused = |fixture: &mut Fixture| {
+        let call = fixture.enqueue("probe", 0, Milestone::Saved);
+        fixture.flush();
+        matches!(fixture.answer_to(call), Some(Reply::Refused(why)) if why.code == Code::Overloaded)
+    };
+    let mut fixture = Fixture::new(Settings::default());
+    for n in 0..40 {
+        let call = fixture.enqueue(&n.to_string(), 1 << 20, Milestone::Saved);
+        fixture.flush();
+        fixture.send(call, Request::Release);
+    }
+    assert!(is_refused(&mut fixture), "commands pile up");
+    fixture.settle();
+    assert!(!is_refused(&mut fixture));
+
+    let mut fixture = Fixture::new(Settings { max_calls: 16, ..Settings::default() });
+    for n in 0..16 {
+        let call = fixture.enqueue(&n.to_string(), 0, Milestone::Saved);
+        fixture.send(call, Request::Release);
+    }
+    assert!(is_refused(&mut fixture), "look-ups pile up");
+    assert!(!is_refused(&mut fixture));
+}
+
+#[test]
+fn a_call_whose_look_up_is_declined_is_refused_only_if_it_has_had_no_effect() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.enqueue("open", 0, Milestone::Saved);
+    fixture.settle();
+    let read = fixture.call(Kind::Job, "absent", Action::Read, Milestone::Saved);
+    let cancellation = fixture.call(Kind::Job, "open", Action::Cancel, Milestone::Finished);
+    fixture.flush();
+    let parcels = std::mem::take(&mut fixture.parcels);
+    fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
+    let submission = fixture.enqueue("new", 0, Milestone::Saved);
+    for LookUp { ticket, .. } in fixture.handler.calls.take_look_ups(Duration::ZERO).unwrap() {
+        fixture.handler.take_declined(ticket);
+    }
+    fixture.settle();
+    for (call, code) in [(read, Code::Overloaded), (submission, Code::Overloaded), (cancellation, Code::OutcomeUnknown)]
+    {
+        assert!(matches!(fixture.answer_to(call), Some(Reply::Refused(why)) if why.code == code), "{code:?}");
+    }
+}
+
+#[test]
+fn claims_on_a_link_that_never_pings_leave_nothing_behind() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.claim_worker();
+    fixture.enqueue("j", 1 << 20, Milestone::Saved);
+    for _ in 0..100 {
+        fixture.settle();
+        fixture.claim(WORKER, Intent::Resume(SessionId(1)), 100, 0);
+    }
+    fixture.settle();
+    assert!(fixture.handler.participants.stalled[&LINK].len() <= 2);
+    assert_eq!(fixture.dispatched(), [1]);
+    fixture.ping();
+    assert_eq!(fixture.dispatched(), [1]);
 }

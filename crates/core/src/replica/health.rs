@@ -32,7 +32,6 @@ enum Trouble {
     NoLeader,
     Behind,
     SlowDisk,
-    Overloaded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +87,6 @@ impl Trouble {
             Self::NoLeader => (Code::NoQuorum, "no leader is committing entries; try again shortly".into()),
             Self::Behind => (Code::Recovering, "this replica is catching up; try another".into()),
             Self::SlowDisk => (Code::Recovering, "this replica's disk is not answering; try another".into()),
-            Self::Overloaded => (Code::Overloaded, "this replica has too much to pass on; try another".into()),
         };
         Refusal { code, detail }
     }
@@ -143,10 +141,7 @@ impl Replica {
         if self.health.fresh_at.is_none_or(|at| self.uptime >= at + hold) {
             return Some(if self.is_behind() { Trouble::Behind } else { Trouble::NoLeader });
         }
-        if self.handler.look_up_delay() > hold {
-            return Some(Trouble::SlowDisk);
-        }
-        self.handler.is_overloaded().then_some(Trouble::Overloaded)
+        (self.handler.look_up_delay() > hold).then_some(Trouble::SlowDisk)
     }
 
     pub(super) fn check_health(&mut self) {

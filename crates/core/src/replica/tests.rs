@@ -81,3 +81,14 @@ fn applying_pauses_while_large_records_wait_for_the_key_store() {
     alone.run(10);
     assert!(!alone.unstored.is_empty());
 }
+
+#[test]
+fn applying_pauses_while_many_records_wait_for_the_key_store() {
+    let mut alone = Alone::start();
+    for (unstored, applies) in [((1 << 19) - 1, true), (1 << 19, false)] {
+        let before = alone.replica.state.applied();
+        alone.replica.unstored_keys = unstored;
+        alone.run(500);
+        assert_eq!(alone.replica.state.applied() > before, applies);
+    }
+}

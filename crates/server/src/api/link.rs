@@ -9,7 +9,10 @@ use std::{
 };
 
 use foldhash::HashMap;
-use gavel_core::handler::{Action, GatewayId, Request};
+use gavel_core::{
+    CallerId,
+    handler::{Action, GatewayId, Request},
+};
 use gavel_proto::{
     self as proto, Code, EncodedRequest, LinkReplies, LinkReply, LinkRequest, Problem, RequestKind, link_request::Body,
     reply,
@@ -80,6 +83,8 @@ struct Participant {
 struct Batch {
     accepted: Vec<(u64, Request)>,
     refused: Vec<(u64, Problem)>,
+    /// Whose the latest accepted request is.
+    caller: CallerId,
 }
 
 fn closed() -> Status {
@@ -201,7 +206,7 @@ impl Reader {
 
     /// An error ends the link.
     async fn take(&mut self, items: Vec<LinkRequest>, bytes: usize) -> Result<(), Status> {
-        let mut batch = Batch { accepted: Vec::with_capacity(items.len()), refused: Vec::new() };
+        let mut batch = Batch { accepted: Vec::with_capacity(items.len()), ..Batch::default() };
         for LinkRequest { id, token, body, waited_ms } in items {
             if let Some(token) = token {
                 self.caller = self.policy.identify_token(Some(&token));
@@ -215,12 +220,25 @@ impl Reader {
                         self.place =
                             Some(self.service.links.take(hello.name.clone(), gateway.token(), &self.presence).await);
                     }
+                    let caller = self.caller_of(id, &request);
+                    if let Some(caller) = caller.filter(|&caller| caller != batch.caller) {
+                        batch.caller = caller;
+                        batch.accepted.push((id, Request::From(caller)));
+                    }
                     batch.accepted.push((id, request));
                 }
                 Err(problem) => batch.refused.push((id, problem)),
             }
         }
         self.pass_on(batch, bytes).await
+    }
+
+    /// Whose token an accepted request was judged by, if any.
+    fn caller_of(&self, id: u64, request: &Request) -> Option<CallerId> {
+        match request {
+            Request::Call(_) | Request::Departure(_) => self.caller.as_ref().ok().map(Caller::id),
+            _ => self.participants.get(&id).map(|participant| participant.caller.id()),
+        }
     }
 
     /// The outer error ends the link, and the inner one refuses this request.
@@ -305,7 +323,7 @@ impl Reader {
         self.pass_on(batch, 0).await
     }
 
-    async fn pass_on(&mut self, Batch { accepted, refused }: Batch, bytes: usize) -> Result<(), Status> {
+    async fn pass_on(&mut self, Batch { accepted, refused, .. }: Batch, bytes: usize) -> Result<(), Status> {
         if !accepted.is_empty() {
             self.stopwatches.start(&accepted, Instant::now());
             let share = self.stream.reserve(accepted.len(), bytes).await;
@@ -354,5 +372,21 @@ impl tokio_stream::Stream for Frames {
         frame.items.extend(items.into_iter().map(|(id, reply)| sender.link_reply(id, reply)));
         self.stopwatches.stop(frame.items.iter().filter_map(|item| item.reply.as_ref()));
         Poll::Ready(Some(Ok(frame)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_link_has_room_for_some_participants_and_all_share_the_rest() {
+        let (service, _events, _directory) = crate::api::tests::service();
+        let open = || connect(service.clone(), Policy::Insecure, Some(Caller::UNRESTRICTED)).0;
+        let fill = |link: &mut Reader| (1..600_000).take_while(|&id| link.participant(id).is_ok()).count();
+        let (mut first, mut second) = (open(), open());
+        assert_eq!([fill(&mut first), fill(&mut second)], [4096 + 524_288, 4096]);
+        drop(first);
+        assert_eq!(fill(&mut open()), 4096 + 524_288);
     }
 }

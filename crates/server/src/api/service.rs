@@ -3,25 +3,24 @@
 use std::{future::poll_fn, sync::Arc};
 
 use gavel_core::{
-    Index, Input, JobState, KeyId, Record, Replica, Role, Status,
+    CallerId, Input, JobState, Replica, Role, Status,
     consensus::Standing,
     handler::{Reply, Request},
     state::{Order, Wish},
 };
-use gavel_proto::{self as proto, Code, Membership, Problem, limits, reply, request::Body};
-use gavel_storage::{Attention, KeyStore, Page};
-use prost::Message;
+use gavel_proto::{self as proto, Code, Membership, Problem, reply, request::Body};
+use gavel_storage::KeyStore;
 use tokio::sync::Semaphore;
 
 use super::{access::Caller, link_places::LinkPlaces, monitor::gateways};
-use crate::{group::Group, handle::Handle, wire};
+use crate::{group::Group, handle::Handle, machine::random, wire};
 
 const DEFAULT_PAGE: u32 = 100;
 const LARGEST_PAGE: u32 = 1000;
 /// Each takes a thread.
 const DISK_READS_AT_ONCE: usize = 4;
-/// Each holds a job's payload, which its caller did not have to send.
-const RETRIES_AT_ONCE: usize = 64;
+/// Of retries, of histories, and of searches for failed jobs. Each holds a payload that its caller did not have to send.
+const HOLDERS_AT_ONCE: usize = 64;
 
 pub(crate) const MAY_LACK_LAST_WRITE: &str = "this replica's disk was slow when its machine stopped, so it cannot show \
     that it has the last write that it acknowledged; bring back the others, or run `gavel cluster trust-disk` with \
@@ -38,6 +37,8 @@ pub(super) struct Service {
     pub(super) backups: Arc<Semaphore>,
     disk_reads: Arc<Semaphore>,
     retries: Semaphore,
+    pub(super) histories: Semaphore,
+    pub(super) searches: Semaphore,
     pub(super) links: LinkPlaces,
     pub(super) group: Arc<Group>,
 }
@@ -55,6 +56,7 @@ impl Service {
     pub(super) fn new(core: Handle, keys: KeyStore, may_lack_last_write: bool, group: Arc<Group>) -> Self {
         let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.own.name.to_string() };
         let [backups, disk_reads] = [1, DISK_READS_AT_ONCE].map(|turns| Arc::new(Semaphore::new(turns)));
+        let [retries, histories, searches] = [HOLDERS_AT_ONCE; 3].map(Semaphore::new);
         Self {
             core,
             sender,
@@ -62,16 +64,19 @@ impl Service {
             may_lack_last_write,
             backups,
             disk_reads,
-            retries: Semaphore::new(RETRIES_AT_ONCE),
+            retries,
+            histories,
+            searches,
             links: LinkPlaces::default(),
             group,
         }
     }
 
-    /// Puts one request to the handler, on a stream of its own.
+    /// Puts one request to the handler, on a stream of its own. Those that read large records are few at a time, so each
+    /// counts as a caller by itself, and none is declined for another's sake.
     async fn ask(&self, request: Request, bytes: usize) -> Result<Reply> {
         let (stream, replies) = self.core.open_stream();
-        stream.send(vec![(0, request)], stream.reserve(1, bytes).await);
+        stream.send(vec![(0, Request::From(CallerId(random()))), (0, request)], stream.reserve(1, bytes).await);
         match poll_fn(|cx| replies.poll(cx)).await.and_then(|mut replies| replies.items.pop_front()) {
             Some((_, Reply::Refused(why))) => Err(wire::problem(why)),
             Some((_, reply)) => Ok(reply),
@@ -121,44 +126,6 @@ impl Service {
         };
         let bytes = original.spec.payload.len();
         Ok(self.as_job(self.ask(wire::retry(*original, &retry.new_key)?, bytes).await?))
-    }
-
-    pub(super) async fn list_jobs(&self, list: proto::ListJobsRequest) -> Result<proto::ListJobsResponse> {
-        let invalid = |detail| Problem::new(Code::Invalid, detail);
-        let kind = match list.state() {
-            proto::JobState::Failed => Attention::Failed,
-            proto::JobState::Lost => Attention::Lost,
-            _ => return Err(invalid("state must be failed or lost")),
-        };
-        let limit = page_size(list.limit)?;
-        let page = match list.page.as_str() {
-            "" => None,
-            text => Some(parse_page(text).ok_or_else(|| invalid("page must be the next_page of an earlier answer"))?),
-        };
-        self.catch_up().await?;
-        let horizon = self.inspect(|replica| replica.state().horizon()).await?;
-        self.read_keys(move |keys| {
-            let mut listed = proto::ListJobsResponse::default();
-            let (mut last, mut bytes) = (None, 0);
-            for entry in keys.needing_attention(kind, page) {
-                let (id, record) = entry?;
-                let at = (record.finished_at, id);
-                let wanted = |job: &proto::Job| list.queue.is_empty() || job.queue == list.queue;
-                let Some(job) =
-                    Some(record).filter(|record| !record.has_expired(horizon)).and_then(listing).filter(wanted)
-                else {
-                    continue;
-                };
-                if listed.jobs.len() == limit || bytes > limits::PAYLOAD_BYTES {
-                    listed.next_page = last.map(format_page).unwrap_or_default();
-                    break;
-                }
-                (last, bytes) = (Some(at), bytes + job.encoded_len());
-                listed.jobs.push(job);
-            }
-            Ok(listed)
-        })
-        .await
     }
 
     /// Returns once the key store holds everything that had finished before the call, which is what any read waits for.
@@ -241,22 +208,6 @@ impl Service {
         self.core.send(Input::TrustDisk);
         self.status().await
     }
-}
-
-fn listing(record: Record) -> Option<proto::Job> {
-    let Status::Job(job) = record.status else { return None };
-    let (JobState::Failed(original) | JobState::Lost(original)) = &job.state else { return None };
-    Some(wire::job(&original.key.clone(), job))
-}
-
-fn format_page((index, id): Page) -> String {
-    id.0.iter().fold(format!("{index}-"), |text, byte| format!("{text}{byte:02x}"))
-}
-
-fn parse_page(text: &str) -> Option<Page> {
-    let (index, id) = text.split_once('-')?;
-    let bytes = (0..id.len()).step_by(2).map(|at| u8::from_str_radix(id.get(at..at + 2)?, 16).ok());
-    Some((Index(index.parse().ok()?), KeyId(bytes.collect::<Option<Vec<_>>>()?.try_into().ok()?)))
 }
 
 fn describe(replica: &Replica, group: &Group) -> proto::Status {

@@ -1,9 +1,10 @@
 //! The threads that store and look up finished keys, save snapshots, and merge and sweep the keys' tables.
 
-use std::{thread, time::Duration};
+use std::{iter, thread, time::Duration};
 
 use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{Index, Input, KeyId, LookUp, Record, ReplicaId, Snapshot};
+use foldhash::HashMap;
+use gavel_core::{CallerId, Index, Input, KeyId, LookUp, Record, ReplicaId, Snapshot};
 use gavel_storage::{Folder, KeyStore, Result, snapshot};
 use tokio::sync::oneshot;
 
@@ -17,6 +18,12 @@ const TIDY_EVERY: Duration = Duration::from_millis(100);
 
 /// How much of what has been looked up may be waiting for the core.
 const ANSWER_BYTES: usize = 4 << 20;
+/// How much each caller may have read in one round of tasks. A small request can name a large record, and all others
+/// wait while that is read.
+const SHARE_BYTES: usize = 32 << 20;
+
+/// How much each caller has had read in this round.
+type Shares = HashMap<CallerId, usize>;
 
 enum Task {
     Store(Vec<(KeyId, Record)>),
@@ -81,24 +88,33 @@ impl KeyKeeper {
 
     fn serve(&self, tasks: Receiver<Task>, saves: &Sender<Save>, core: &Handle) -> Result<()> {
         hurry();
-        for task in tasks {
-            match task {
-                Task::Store(records) => {
-                    self.store.store(&records)?;
-                    core.send(Input::KeysStored(records.len()));
+        for first in &tasks {
+            // A round is all that was waiting when it began, so nothing waits for more than two.
+            let mut shares = Shares::default();
+            for task in iter::once(first).chain(tasks.try_iter().take(tasks.len())) {
+                match task {
+                    Task::Store(records) => {
+                        self.store.store(&records)?;
+                        core.send(Input::KeysStored(records.len()));
+                    }
+                    Task::LookUp(look_ups) => METERS.key_look_ups.time(|| self.answer(&look_ups, &mut shares, core))?,
+                    Task::Mark(reached) => _ = reached.send(()),
+                    Task::Save(save) => _ = saves.send(save),
                 }
-                Task::LookUp(look_ups) => METERS.key_look_ups.time(|| self.answer(&look_ups, core))?,
-                Task::Mark(reached) => _ = reached.send(()),
-                Task::Save(save) => _ = saves.send(save),
             }
         }
         Ok(())
     }
 
-    fn answer(&self, look_ups: &[LookUp], core: &Handle) -> Result<()> {
-        let (mut answers, mut bytes) = (Vec::with_capacity(look_ups.len()), 0);
+    fn answer(&self, look_ups: &[LookUp], shares: &mut Shares, core: &Handle) -> Result<()> {
+        let (mut answers, mut declined, mut bytes) = (Vec::with_capacity(look_ups.len()), Vec::new(), 0);
         for look_up in look_ups {
-            let found = self.store.look_up(look_up)?;
+            let bytes_read = shares.entry(look_up.caller).or_default();
+            if *bytes_read > SHARE_BYTES {
+                declined.push(look_up.ticket);
+                continue;
+            }
+            let found = self.store.look_up(look_up, bytes_read)?;
             bytes += found.record.as_ref().map_or(0, |record| record.status.bytes());
             answers.push(found);
             if bytes > ANSWER_BYTES {
@@ -108,6 +124,9 @@ impl KeyKeeper {
             }
         }
         core.send(Input::Found(answers));
+        if !declined.is_empty() {
+            core.send(Input::Declined(declined));
+        }
         Ok(())
     }
 

@@ -90,3 +90,21 @@ impl Drop for Dispatcher {
         self.open.values().filter_map(|unread| unread.end()).for_each(Waker::wake);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn when_all_links_together_leave_too_much_unread_the_fullest_is_closed() {
+        let (core, _events) = Handle::new();
+        let mut dispatcher = Dispatcher::start(core.clone());
+        // A frame counts as 16 KiB.
+        for (stream, mib) in (0..).map(StreamId).zip([100, 120, 100, 100, 100]) {
+            dispatcher.open(stream, Arc::new(Unread::new(core.unread.clone())));
+            (0..mib * 64).for_each(|_| dispatcher.send(stream, Frame::default()));
+            dispatcher.flush();
+        }
+        assert_eq!([0, 1, 2, 3, 4].map(|stream| dispatcher.is_open(StreamId(stream))), [true, false, true, true, true]);
+    }
+}

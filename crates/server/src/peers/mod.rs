@@ -198,3 +198,68 @@ fn send_all(mut link: Link, queued: &Receiver<Vec<Envelope>>, greeting_holds: im
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use gavel_core::Index;
+    use gavel_storage::{Folder, KeyStore};
+
+    use super::*;
+    use crate::group::{founders, member};
+
+    const PATIENCE: Duration = Duration::from_secs(20);
+
+    /// A replica's peer port, and a way to greet it under any name.
+    fn listen() -> (impl Sized, impl Fn(&str) -> Link) {
+        let (directory, (core, events)) = (tempfile::tempdir().unwrap(), Handle::new());
+        let store = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
+        let keys = KeyKeeper::start(store, Folder(directory.path().into()), None, &core);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let listening = member("a", &address.to_string());
+        let (id, roster) = (listening.id, founders(vec![listening.clone()]));
+        let group = move |own| Group::new("c".into(), own, roster.clone(), None);
+        let peers = Peers::start(listener, Arc::new(group(listening)), core, keys).unwrap();
+        let dial = move |name: &str| {
+            let (group, started) = (group(member(name, "127.0.0.1:1")), Instant::now());
+            // A greeting has only a second, which a busy machine can miss.
+            loop {
+                match Link::dial(&group, id, address.ip(), Purpose::Messages) {
+                    Ok(link) => return link,
+                    Err(error) => assert!(started.elapsed() < PATIENCE, "{error}"),
+                }
+            }
+        };
+        ((peers, events, directory), dial)
+    }
+
+    fn is_closed(link: &Link) -> bool {
+        link.socket().set_nonblocking(true).unwrap();
+        !link.socket().read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    }
+
+    fn until(is_so: impl Fn() -> bool) {
+        let started = Instant::now();
+        while !is_so() {
+            assert!(started.elapsed() < PATIENCE, "it is still open");
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    #[test]
+    fn only_so_many_replicas_stay_connected() {
+        let (_port, dial) = listen();
+        let links = Vec::from_iter((0..65).map(|n| dial(&n.to_string())));
+        until(|| links.iter().any(is_closed));
+    }
+
+    #[test]
+    fn a_frame_that_is_too_long_is_not_waited_for() {
+        let (_port, dial) = listen();
+        let link = dial("b");
+        link.socket().write_all(&[&(32u64 << 20).to_le_bytes()[..], &[0; 4]].concat()).unwrap();
+        until(|| is_closed(&link));
+    }
+}

@@ -211,6 +211,14 @@ impl KeyStore {
 
     /// A key's record, unless it has expired by [`KeyStore::horizon`].
     pub fn get(&self, id: KeyId) -> Result<Option<Record>> {
+        self.read(id, &mut 0)
+    }
+
+    fn read(&self, id: KeyId, bytes_read: &mut usize) -> Result<Option<Record>> {
+        let mut decode = |bytes: &[u8]| {
+            *bytes_read += bytes.len();
+            decode(bytes)
+        };
         let layers = self.layers.read().expect(POISONED);
         let record = if let Some(bytes) = layers.filling.get(id).or_else(|| layers.writing.get(id)) {
             Some(decode(bytes)?)
@@ -222,12 +230,16 @@ impl KeyStore {
         Ok(record.filter(|record| !record.has_expired(self.horizon())))
     }
 
-    pub fn look_up(&self, look_up: &LookUp) -> Result<Found> {
+    /// Adds the size of each record that it reads to `bytes_read`.
+    pub fn look_up(&self, look_up: &LookUp, bytes_read: &mut usize) -> Result<Found> {
         let mut taken_job = None;
-        for (position, &id) in look_up.job_keys.iter().enumerate().rev() {
-            taken_job = self.get(id)?.map(|_| position).or(taken_job);
+        for (position, &id) in look_up.job_keys.iter().enumerate() {
+            if self.read(id, bytes_read)?.is_some() {
+                taken_job = Some(position);
+                break;
+            }
         }
-        Ok(Found { ticket: look_up.ticket, record: self.get(look_up.key)?.map(Box::new), taken_job })
+        Ok(Found { ticket: look_up.ticket, record: self.read(look_up.key, bytes_read)?.map(Box::new), taken_job })
     }
 
     /// Every record that has been written, in the order of their ids.

@@ -100,3 +100,15 @@ async fn strangers_cannot_keep_replicas_apart() {
     cluster.client().enqueue(job("j")).await.unwrap();
     assert!(strangers.try_join_next().is_none());
 }
+
+#[tokio::test]
+async fn a_connection_has_only_so_many_calls_and_a_call_only_so_many_headers() {
+    let cluster = Cluster::start(hostile::ALONE).await;
+    for (bytes, is_served) in [(15_000, true), (17_000, false)] {
+        let (mut connection, mut probe) = (cluster.http2().await, hostile::request("GET", "/healthz", None));
+        probe.headers_mut().insert("x", "x".repeat(bytes).parse().unwrap());
+        let answer = connection.send_request(probe, true).unwrap().0.await;
+        assert_eq!(answer.is_ok_and(|answer| answer.status() == 200), is_served, "with {bytes} bytes");
+        assert!(!is_served || connection.current_max_send_streams() == 1024);
+    }
+}

@@ -252,3 +252,18 @@ async fn a_stranger_cannot_have_bad_tokens_judged_without_end_over_http_1() {
     let answered = String::from_utf8_lossy(&text).matches("HTTP/1.1 401").count();
     assert!((1..CALLS).contains(&answered), "{answered} were answered");
 }
+
+#[tokio::test]
+async fn workers_that_share_a_long_list_of_queues_make_no_huge_listing() {
+    const WORKERS: usize = 400;
+    let cluster = Cluster::start(&format!("{ALONE} -- --worker-lease 60s")).await;
+    let connection = cluster.connect_with(&cluster.token(Role::Worker, "*"));
+    let queues = Vec::from_iter((0..1024).map(|n| format!("{n:x<128}")));
+    let queues = Vec::from_iter(queues.iter().map(String::as_str));
+    let _workers = Vec::from_iter((0..WORKERS).map(|_| ManualWorker::start(&connection, &queues, 1)));
+    cluster.until_status("replica-1", "has them all", |status| status.workers == WORKERS as u64).await;
+
+    let (status, listing) = cluster.curl("GET", "/v1/workers", Some(&cluster.token(Role::Viewer, "ann")), "").await;
+    assert!(status == 200 && listing.len() < 32 << 20, "{status}, with {} bytes", listing.len());
+    assert_eq!(listing.matches("(500 more)").count(), WORKERS);
+}

@@ -354,3 +354,25 @@ async fn only_a_workers_own_token_and_latest_claim_say_that_it_has_gone() {
         assert_eq!(attempts, u32::from(!is_believed), "after item {id}");
     }
 }
+
+#[tokio::test]
+async fn a_token_that_repeats_the_key_of_a_large_record_has_only_its_share_of_the_key_store() {
+    const REPEATS: u64 = 100;
+    let cluster = Cluster::start(ALONE).await;
+    let mut worker = ManualWorker::start(&cluster.connect_with(&cluster.token(Role::Worker, "*")), &["default"], 1);
+    cluster.client().enqueue(JobSpec::new("default", vec![b'1'; 1_000_000]).key("big").at_most_once()).await.unwrap();
+    worker.next().await.fail("no");
+    cluster.client().wait_for_job("big", JobWait::Finished).await.unwrap();
+
+    let mut link = Link::greeted(&cluster, "replica-1").await;
+    let [greedy, honest] = ["greedy", "honest"].map(|name| cluster.token(Role::Client, name));
+    let repeats = (0..REPEATS).map(|n| relayed(2 + n, Some(&greedy), submit(job("big"))));
+    link.send(repeats.chain([relayed(2 + REPEATS, Some(&honest), submit(job("new")))]));
+    let mut answers = Vec::new();
+    for _ in 0..=REPEATS {
+        answers.push(if let reply::Body::Problem(why) = link.next().await.unwrap() { Some(why.code()) } else { None });
+    }
+    let count = |answer| answers.iter().filter(|&&it| it == answer).count();
+    assert_eq!([Some(Code::KeyReused), Some(Code::Overloaded), None].map(count), [34, 66, 1]);
+    assert_problem(&link.refusal(relayed(200, Some(&greedy), submit(job("big")))).await, Code::KeyReused, &[]);
+}

@@ -17,7 +17,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use gavel_core::{Names, handler};
+use gavel_core::{CallerId, Names, handler};
 use gavel_proto::{Code, Problem, limits, request};
 use gavel_trust::token::Role;
 
@@ -128,6 +128,10 @@ impl Caller {
 
     pub(super) fn why_lapsed(&self) -> Option<Problem> {
         self.0.as_ref()?.why_lapsed.get().cloned()
+    }
+
+    pub(super) fn id(&self) -> CallerId {
+        self.0.as_ref().map(|pass| pass.caller).unwrap_or_default()
     }
 
     /// What a gateway shows to a replica on the caller's behalf.

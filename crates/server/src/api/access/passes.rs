@@ -2,12 +2,15 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, Mutex, MutexGuard, OnceLock},
+    sync::{
+        Arc, Mutex, MutexGuard, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
 use foldhash::HashMap;
-use gavel_core::{Name, Names};
+use gavel_core::{CallerId, Name, Names};
 use gavel_proto::{Code, Problem};
 use gavel_trust::token::{self, Claims, PublicKey};
 use tokio::{sync::watch, time::timeout};
@@ -23,6 +26,7 @@ const SWEEP_EVERY: Duration = Duration::from_millis(500);
 /// A genuine token, shared by all who present it.
 pub(super) struct Pass {
     pub(super) token: Arc<str>,
+    pub(super) caller: CallerId,
     pub(super) claims: Claims,
     pub(super) names: Names,
     signed_by: PublicKey,
@@ -35,6 +39,7 @@ pub(crate) struct Passes {
     trust: Trust,
     revoked: watch::Receiver<BTreeSet<Name>>,
     known: Mutex<Known>,
+    last_caller: AtomicU64,
 }
 
 /// By a digest of the token, so that how long a look-up takes says nothing about any.
@@ -46,7 +51,13 @@ pub(super) fn unauthenticated(detail: impl Into<String>) -> Problem {
 
 impl Passes {
     pub(crate) fn start(cluster: String, trust: Trust, mut revoked: watch::Receiver<BTreeSet<Name>>) -> Arc<Self> {
-        let passes = Arc::new(Self { cluster, trust, revoked: revoked.clone(), known: Mutex::default() });
+        let passes = Arc::new(Self {
+            cluster,
+            trust,
+            revoked: revoked.clone(),
+            known: Mutex::default(),
+            last_caller: AtomicU64::default(),
+        });
         let swept = passes.clone();
         tokio::spawn(async move {
             while !matches!(timeout(SWEEP_EVERY, revoked.changed()).await, Ok(Err(_))) {
@@ -83,6 +94,7 @@ impl Passes {
         let names = Names(claims.name.as_str().into());
         Ok(Arc::new(Pass {
             token: text.into(),
+            caller: CallerId(self.last_caller.fetch_add(1, Ordering::Relaxed) + 1),
             claims,
             names,
             signed_by,

@@ -43,6 +43,7 @@ fn about_job(kind: &str, text: &str, key: &str) -> Event {
 
 impl Monitor {
     pub(in crate::api) async fn history(&self, kind: Kind, key: String) -> Result<History> {
+        let _turn = self.service.histories.acquire().await.expect("it is never closed");
         let known = self.find(kind, &key).await?;
         let status = Reply::Status {
             key: key.as_str().into(),

@@ -8,9 +8,20 @@ use gavel_core::{
     state::{OpenTransaction, QueueCounts, Reign, ShardReview, WorkerReview},
 };
 use gavel_proto::{self as proto, TransactionState, list_queues_response::Queue, list_shards_response::Shard};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until},
+};
 
 use super::{Monitor, bulletin::Heard, survey::Survey, words::owed_for_ms};
 use crate::api::service::{Result, page_size};
+
+/// Workers that share a list of queues take no room for it in the state, so a listing shares this out among them.
+const LISTED_QUEUE_BYTES: usize = 32 << 20;
+/// What a name in a list is taken to cost besides its own bytes.
+const NAME_BYTES: usize = 32;
+/// After a list has been built, none is for this many times as long. Encoding it takes about as long again.
+const REST_FACTOR: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Surveys {
@@ -19,6 +30,21 @@ pub(super) struct Surveys {
     workers: Survey<Vec<WorkerReview>>,
     transactions: Survey<(Vec<OpenTransaction>, UnixMillis), proto::ListTransactionsRequest>,
     epochs: Survey<Vec<Reign>>,
+    /// When the next list may be built.
+    rested_at: Mutex<Option<Instant>>,
+}
+
+impl Surveys {
+    /// A list can be long, and is built on a thread that also serves streams. So they are built one by one, with rests.
+    async fn in_turn<T>(&self, build: impl FnOnce() -> T) -> T {
+        let mut rested_at = self.rested_at.lock().await;
+        if let Some(at) = rested_at.filter(|&at| at > Instant::now()) {
+            sleep_until(at).await;
+        }
+        let (began, list) = (Instant::now(), build());
+        *rested_at = Some(Instant::now() + REST_FACTOR * began.elapsed());
+        list
+    }
 }
 
 #[derive(Default)]
@@ -31,6 +57,16 @@ pub(super) struct Shards {
 /// Puts shard-9 before shard-10.
 fn natural(name: &str) -> (usize, &str) {
     (name.len(), name)
+}
+
+/// As many as fit, and then how many do not.
+fn name_queues(queues: &[Name], mut room: usize) -> Vec<String> {
+    let fits = |name: &&Name| room.checked_sub(NAME_BYTES + name.len()).map(|left| room = left).is_some();
+    let mut names = Vec::from_iter(queues.iter().take_while(fits).map(Name::to_string));
+    if names.len() < queues.len() {
+        names.push(format!("({} more)", queues.len() - names.len()));
+    }
+    names
 }
 
 /// The name of the replica that each session is attached to.
@@ -47,14 +83,16 @@ impl Monitor {
     pub(in crate::api) async fn queues(&self) -> Result<Vec<Queue>> {
         let counts =
             self.listings.queues.take(&self.service.core, (), |replica| replica.state().count_queues()).await?;
-        let queues = counts.by_name().into_iter().map(|(name, queue)| Queue {
-            name: name.to_string(),
-            ready: queue.ready as u64,
-            delayed: queue.delayed as u64,
-            running: queue.running as u64,
-            workers: queue.workers as u64,
-        });
-        Ok(queues.collect())
+        let queues = || {
+            counts.by_name().into_iter().map(|(name, queue)| Queue {
+                name: name.to_string(),
+                ready: queue.ready as u64,
+                delayed: queue.delayed as u64,
+                running: queue.running as u64,
+                workers: queue.workers as u64,
+            })
+        };
+        Ok(self.listings.in_turn(|| queues().collect()).await)
     }
 
     pub(super) async fn survey_shards(&self) -> Result<Arc<Shards>> {
@@ -67,13 +105,9 @@ impl Monitor {
         self.listings.shards.take(&self.service.core, (), look).await
     }
 
-    async fn attachments(&self) -> Result<HashMap<u64, Name>> {
-        Ok(attachments(&self.bulletins(&*self.glance().await?)))
-    }
-
     pub(in crate::api) async fn shards(&self) -> Result<Vec<Shard>> {
-        let (surveyed, attachments) = tokio::try_join!(self.survey_shards(), self.attachments())?;
-        let shard = |shard: &ShardReview| Shard {
+        let (surveyed, glance) = tokio::try_join!(self.survey_shards(), self.glance())?;
+        let shard = |shard: &ShardReview, attachments: &HashMap<u64, Name>| Shard {
             name: shard.summary.name.to_string(),
             backlog: shard.summary.parts as u64,
             quarantined: shard.summary.quarantined,
@@ -82,25 +116,33 @@ impl Monitor {
             owed_for_ms: owed_for_ms(shard, surveyed.as_of),
             reported_ago_ms: shard.reported.map(|at| surveyed.as_of.0.saturating_sub(at.0)),
         };
-        let mut shards: Vec<_> = surveyed.reviews.iter().map(shard).collect();
-        shards.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
-        Ok(shards)
+        let build = || {
+            let attachments = attachments(&self.bulletins(&glance));
+            let mut shards: Vec<_> = surveyed.reviews.iter().map(|it| shard(it, &attachments)).collect();
+            shards.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
+            shards
+        };
+        Ok(self.listings.in_turn(build).await)
     }
 
     pub(in crate::api) async fn workers(&self) -> Result<proto::ListWorkersResponse> {
         let survey = self.listings.workers.take(&self.service.core, (), |replica| replica.state().review_workers());
-        let (reviews, attachments) = tokio::try_join!(survey, self.attachments())?;
-        let worker = |worker: &WorkerReview| proto::WorkerView {
+        let (reviews, glance) = tokio::try_join!(survey, self.glance())?;
+        let worker = |worker: &WorkerReview, attachments: &HashMap<u64, Name>| proto::WorkerView {
             name: worker.name.to_string(),
-            queues: worker.queues.iter().map(Name::to_string).collect(),
+            queues: name_queues(&worker.queues, LISTED_QUEUE_BYTES / reviews.len()),
             slots: worker.slots,
             running: worker.running as u64,
             started: worker.started,
             replica: attachments.get(&worker.session.0).map(Name::to_string),
         };
-        let mut workers: Vec<_> = reviews.iter().map(worker).collect();
-        workers.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
-        Ok(proto::ListWorkersResponse { workers })
+        let build = || {
+            let attachments = attachments(&self.bulletins(&glance));
+            let mut workers: Vec<_> = reviews.iter().map(|it| worker(it, &attachments)).collect();
+            workers.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
+            proto::ListWorkersResponse { workers }
+        };
+        Ok(self.listings.in_turn(build).await)
     }
 
     pub(in crate::api) async fn list_transactions(
@@ -143,5 +185,20 @@ impl Monitor {
             last_at_ms: reign.until.0,
         };
         Ok(proto::ListEpochsResponse { epochs: survey.await?.iter().rev().map(reign).collect() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{thread, time::Duration};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_list_is_followed_by_a_longer_rest() {
+        let (surveys, took) = (Surveys::default(), Duration::from_millis(20));
+        let build = || (Instant::now(), thread::sleep(took)).0;
+        let (first, second) = tokio::join!(surveys.in_turn(build), surveys.in_turn(build));
+        assert!(first.max(second) - first.min(second) >= 4 * took);
     }
 }

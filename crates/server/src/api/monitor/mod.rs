@@ -45,6 +45,7 @@ pub(super) struct Monitor {
     data: PathBuf,
     started_at_ms: u64,
     glance: Survey<Glance>,
+    status: Survey<proto::Status>,
     listings: listings::Surveys,
     memory: Mutex<Memory>,
 }
@@ -79,7 +80,17 @@ fn now_ms() -> u64 {
 impl Monitor {
     pub(super) fn new(service: Arc<Service>, gateway: GatewayHandle, address: String, data: PathBuf) -> Self {
         let (glance, listings, memory) = Default::default();
-        Self { service, gateway, address, data, started_at_ms: now_ms(), glance, listings, memory }
+        Self {
+            service,
+            gateway,
+            address,
+            data,
+            started_at_ms: now_ms(),
+            glance,
+            status: Survey::without_gap(),
+            listings,
+            memory,
+        }
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {
@@ -164,8 +175,8 @@ impl Monitor {
     }
 
     pub(super) async fn status(&self) -> Result<proto::Status> {
-        let status = self.service.status().await?;
-        Ok(proto::Status { gateways: self.all_gateways(&status.gateways), ..status })
+        let status = self.status.take(&self.service.core, (), self.service.describer()).await?;
+        Ok(proto::Status { gateways: self.all_gateways(&status.gateways), ..(*status).clone() })
     }
 
     pub(super) async fn cluster(&self) -> Result<proto::ClusterView> {

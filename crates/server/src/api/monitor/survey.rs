@@ -16,11 +16,21 @@ use crate::{
 /// However many are watching, the core is asked each kind of question no more often than this.
 const GAP: Duration = Duration::from_millis(100);
 
-pub(super) struct Survey<T, Query = ()>(Mutex<Option<(Query, Instant, Arc<T>)>>);
+pub(super) struct Survey<T, Query = ()> {
+    latest: Mutex<Option<(Query, Instant, Arc<T>)>>,
+    gap: Duration,
+}
+
+impl<T> Survey<T> {
+    /// For a question that is quick, and whose answer is wanted at once.
+    pub(super) fn without_gap() -> Self {
+        Self { gap: Duration::ZERO, ..Self::default() }
+    }
+}
 
 impl<T, Query> Default for Survey<T, Query> {
     fn default() -> Self {
-        Self(Mutex::default())
+        Self { latest: Mutex::default(), gap: GAP }
     }
 }
 
@@ -33,11 +43,11 @@ impl<T: Send + 'static, Query: PartialEq> Survey<T, Query> {
         look: impl FnOnce(&Replica) -> T + Send + 'static,
     ) -> Result<Arc<T>> {
         let asked = Instant::now();
-        let mut latest = self.0.lock().await;
+        let mut latest = self.latest.lock().await;
         match &*latest {
             Some((answered, began, answer)) if *answered == query && *began >= asked => return Ok(answer.clone()),
-            Some((_, began, _)) => sleep_until(*began + GAP).await,
-            None => {}
+            Some((_, began, _)) if began.elapsed() < self.gap => sleep_until(*began + self.gap).await,
+            _ => {}
         }
         let began = Instant::now();
         let answer = Arc::new(core.inspect(look).await.ok_or_else(stopped)?);

@@ -1,0 +1,159 @@
+//! What callers can make a gateway hold.
+
+use std::{task::Poll, time::Duration};
+
+use gavel_proto::{EncodedRequest, Job, LinkReplies, LinkRequest, LinkStatus, RequestKind};
+
+use super::*;
+use crate::Settings;
+
+const LARGE: usize = 1 << 20;
+
+/// A gateway whose home acknowledges each frame as the test takes it.
+struct Fixture {
+    gateway: Gateway,
+    link: LinkId,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut gateway = Gateway::new(Settings::default(), 1, Duration::ZERO);
+        let mut fixture = Self { link: gateway.open_link(), gateway };
+        fixture.frame();
+        fixture
+    }
+
+    fn send(&mut self, stream: StreamId, kind: RequestKind, bytes: usize) {
+        self.gateway.take_request(stream, EncodedRequest { id: 1, kind, bytes: vec![0; bytes].into() });
+    }
+
+    fn report(&mut self, stream: StreamId, bytes: usize) {
+        self.send(stream, RequestKind::ParticipantMessage, bytes);
+    }
+
+    /// Those of the next frame.
+    fn items(&mut self) -> Vec<LinkRequest> {
+        let items = self.gateway.poll_link(self.link).unwrap_or_default().items;
+        let ping = items.last().map_or(0, |ping| ping.id);
+        let status = Some(LinkStatus { ping, window_bytes: u32::MAX, ..LinkStatus::default() });
+        self.gateway.take_frame(self.link, LinkReplies { status, ..LinkReplies::default() });
+        items
+    }
+
+    /// The id and the size of each request in the next frame.
+    fn frame(&mut self) -> Vec<(u64, usize)> {
+        let request = |item: LinkRequest| match item.body? {
+            link_request::Body::Request(request) => Some((item.id, request.len())),
+            _ => None,
+        };
+        self.items().into_iter().filter_map(request).collect()
+    }
+
+    fn sizes_in(&mut self, frames: usize) -> Vec<usize> {
+        (0..frames).flat_map(|_| self.frame()).map(|(_, bytes)| bytes).collect()
+    }
+
+    fn has_ended(&mut self, stream: StreamId) -> bool {
+        matches!(self.gateway.poll_stream(stream), Poll::Ready(Err(why)) if why.code() == Code::OutcomeUnknown)
+    }
+}
+
+#[test]
+fn a_flood_of_reports_holds_up_no_heartbeat_and_no_call() {
+    let mut fixture = Fixture::new();
+    let [flooder, worker, client] = [(); 3].map(|()| fixture.gateway.open_stream(None));
+    (0..50).for_each(|_| fixture.report(flooder, LARGE));
+    fixture.report(worker, 2);
+    fixture.send(client, RequestKind::Write, 100);
+    assert_eq!(fixture.sizes_in(2), [2, LARGE, 100, LARGE]);
+    assert_eq!(fixture.sizes_in(48), [LARGE; 48]);
+}
+
+#[test]
+fn the_token_that_has_most_waiting_loses_its_streams_however_many_it_has() {
+    let mut fixture = Fixture::new();
+    let honest = fixture.gateway.open_stream(Some("honest".into()));
+    let flooders = Vec::from_iter((0..100).map(|_| fixture.gateway.open_stream(Some("thief".into()))));
+    flooders.iter().for_each(|&flooder| fixture.report(flooder, LARGE));
+    fixture.report(honest, 3 * LARGE);
+    assert!(!fixture.has_ended(honest));
+    assert_eq!(flooders.into_iter().filter(|&flooder| fixture.has_ended(flooder)).count(), 40);
+    assert!(fixture.sizes_in(4).contains(&(3 * LARGE)));
+}
+
+#[test]
+fn nothing_that_waits_outlives_its_stream_or_its_home() {
+    let mut fixture = Fixture::new();
+    let [closed, open] = [(); 2].map(|()| fixture.gateway.open_stream(None));
+    [closed, open].into_iter().for_each(|stream| fixture.report(stream, LARGE));
+    fixture.gateway.close_stream(closed);
+    assert_eq!(fixture.gateway.backlog.messages.bytes() / LARGE, 1);
+    fixture.gateway.close_link(fixture.link);
+    assert!(fixture.gateway.backlog.messages.is_empty());
+}
+
+/// Any problem that reached the participant would stop it for good.
+#[test]
+fn a_participant_whose_reports_the_replica_has_dropped_loses_its_stream() {
+    let mut fixture = Fixture::new();
+    let worker = fixture.gateway.open_stream(None);
+    fixture.report(worker, 2);
+    let body = Some(reply::Body::Problem(Problem::new(Code::OutcomeUnknown, "dropped")));
+    let item = LinkReply { reply: Some(Reply { id: fixture.frame()[0].0, body }), ..LinkReply::default() };
+    fixture.gateway.take_frame(fixture.link, LinkReplies { items: vec![item], ..LinkReplies::default() });
+    assert!(fixture.has_ended(worker));
+}
+
+#[test]
+fn calls_hold_only_so_much_and_reads_a_quarter_of_that() {
+    let mut fixture = Fixture::new();
+    let client = fixture.gateway.open_stream(None);
+    for (kind, room) in [(RequestKind::Read, 63), (RequestKind::Write, 192)] {
+        (0..room + 5).for_each(|_| fixture.send(client, kind.clone(), LARGE));
+        let refusals = Vec::from_iter(fixture.gateway.take_refusals().map(|why| why.code()));
+        assert_eq!(refusals, [Code::Overloaded; 5], "{kind:?}");
+    }
+}
+
+#[test]
+fn one_stream_may_leave_only_so_many_replies_unread() {
+    static ZEROS: [u8; LARGE] = [0; LARGE];
+    let mut fixture = Fixture::new();
+    let client = fixture.gateway.open_stream(None);
+    let answer = reply::Body::Job(Job { result: ZEROS[..].into(), ..Job::default() });
+    let is_ended = |_: &usize| {
+        fixture.gateway.streams.send(client, 1, answer.clone());
+        fixture.gateway.streams.live(client).is_none()
+    };
+    assert_eq!((1..300).find(is_ended), Some(258));
+}
+
+#[test]
+fn the_token_that_has_most_participants_loses_a_stream_however_few_each_has() {
+    let mut fixture = Fixture::new();
+    let mut open = |token: &str, participants: u64| {
+        let stream = fixture.gateway.open_stream(Some(token.into()));
+        (0..participants).for_each(|id| fixture.gateway.relay_participant_message(stream, id, Bytes::new()));
+        stream
+    };
+    let honest = open("honest", 100);
+    let hoard = Vec::from_iter((0..MOST_PARTICIPANTS / 4).map(|_| open("thief", 4)));
+    assert!(!fixture.has_ended(honest));
+    assert_eq!(hoard.into_iter().filter(|&stream| fixture.has_ended(stream)).count(), 25);
+}
+
+#[test]
+fn a_new_home_is_told_of_only_so_many_departures_and_only_of_recent_ones() {
+    let mut fixture = Fixture::new();
+    let sessions_told = |fixture: &mut Fixture| {
+        fixture.gateway.tell_departures(0);
+        let session = |item: LinkRequest| {
+            if let Some(link_request::Body::Departure(it)) = item.body { Some(it.session) } else { None }
+        };
+        Vec::from_iter((0..20).flat_map(|_| fixture.items()).filter_map(session))
+    };
+    (0..40_000).for_each(|session| fixture.gateway.note_departure(Departure { session, serial: 1 }, None, true));
+    assert!(sessions_told(&mut fixture).into_iter().eq(40_000 - 32_768..40_000));
+    fixture.gateway.departures.age(Duration::from_millis(3001));
+    assert!(sessions_told(&mut fixture).is_empty());
+}
