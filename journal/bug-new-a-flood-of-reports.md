@@ -5,7 +5,7 @@
 One worker's token sent about 4 GB of endings, for a dispatch that it never had, in 12 s. Its replica failed a third of the writes, and another saved nothing for 6.9 s.
 
 Every kind of message did it. Two streams flooded one of three replicas for 4 s, on a busy machine, while a client submitted jobs there one by one, with no retries, and waited for an honest worker to finish each.
-These are the longest gaps between two jobs, from one run each. Before the fix some calls failed in every case, and after it none did.
+These are the longest gaps between two jobs, from one run each. Before the fix some calls failed in every case, and after it none did. Only in the earlier runs did the client connect during the flood.
 
 | flood | before | after |
 | --- | --- | --- |
