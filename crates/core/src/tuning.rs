@@ -45,7 +45,7 @@ pub(crate) const DISK_HUNG: Duration = Duration::from_secs(3);
 pub(crate) const COMMIT_STALL: Duration = Duration::from_millis(2500);
 
 /// Commands gather while earlier ones are on their way, but for no longer than this at a handler or at the leader.
-/// Otherwise, on slow disks, they would miss the next sync. Metric: `gavel_log_sync_duration_seconds`.
+/// Otherwise, on slow disks, they would miss the next sync. Metric: `gavel_log_sync_duration_seconds_bucket`.
 pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(100);
 
 /// How long requests are held while nothing commits, as during an election, before they get errors. While there is a
