@@ -6,24 +6,26 @@
 
 ## Cause
 
-[P3's fix](bug-p3-slow-search.md) has each waiting caller try every address every 3 s. So 1,200 callers made about 6,500 attempts in an outage of 4 s, and their packets overflowed the gateways' queues.
+[P3's fix](bug-p3-slow-search.md) has each waiting caller try every address every 3 s. So 1,200 callers made about 6,000 attempts in an outage of 4 s, at over 20 packets each, and those overflowed the gateways' queues.
+A caller that looks alone has no choice: it cannot tell an outage from a split, and in a split it has 5 s.
 
 ## Fix
 
-The Rust SDK's attempts take fewer packets (`connection/trial.rs`). An attempt's first words leave together, and one that comes to nothing is reset.
+A crowd [shares its search](../docs/protocol.md#looking-for-another-gateway). A gateway that cannot serve spaces its streams' attempts so that they make 40 a second between them. The first that finds service says so as it leaves, and only then do the rest hurry.
 
-| | runs that passed |
+| tried first | why not |
 | --- | --- |
-| ignoring dials sooner, which ignored the callers that were owed an error too; not kept | 0 of 8 |
-| the reset alone | 1 of 4 |
-| both | 6 of 6 |
-
-**The margin is thin, and the number of attempts is unchanged.** The Go and Python SDKs leave their sockets to gRPC, and have not had this fix. It is part of P3's known issue.
+| ignoring dials sooner | it ignored the callers that were owed an error too, and passed 0 runs of 8 |
+| corking and resetting the Rust SDK's attempts | it halved their packets and passed, narrowly. Python's gRPC cannot do it. It has been removed |
+| a shared search at the old search's pace, for callers alone | 3,400 attempts, and one run of five failed. Even the old search kept the queues full |
 
 ## Test
 
-That test, unchanged, and `a_connection_is_reset_unless_it_is_kept`.
+That test, unchanged. In the simulator, `searching.rs` counts a crowd's dials, and has it find the one gateway of ten that serves. The conformance suite has `test_a_shared_search_is_slow_until_the_gateway_has_news` and `test_one_that_finds_a_gateway_in_a_shared_search_says_so`.
 
 ## Cost
 
-A stream's greeting comes about 2 ms later, and an attempt holds a second file descriptor until it ends.
+- Two new fields and a new item in the protocol.
+- In a split a crowd's callers wait for the news, 0.2 s on average if one address in nine serves, and 0.25 s more on embedded gateways.
+- A caller that can reach a gateway which the rest of its crowd cannot gets no news, and tries an address every 0.8 to 8 s.
+- Any client can send `Moved`, and so make the crowd on its own gateway hurry, as it always did before.

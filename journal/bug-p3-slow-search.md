@@ -28,14 +28,14 @@ A participant made one in 0.75 s, and now makes *n* - 1 in about 1.3 s. These fi
 
 With more than ten addresses, or a longer keepalive timeout, the worst cases grow by one head start for each.
 
-## What is left
+## Under load
 
 Those dials need processor time. With 990 Go clients and five replicas on three cores, as an outage ended for three replicas, the longest wait was 3.6 to 3.9 s in four runs. The report of the bug had 7.7 s.
 With other work on the same cores, three runs of five missed the 5 s, and in two of them some clients were not served in 15 s.
 
 ## Attack
 
-**It is worse than before, and open.** 990 Go clients in one process shared two cores with five replicas and two busy loops, as an outage ended for three replicas. Both SDKs had the same server.
+**It was worse than before.** That has [since been fixed](bug-new-attempts-starve-each-other.md), and so have [the dials in an outage](bug-new-dials-fill-an-outage.md). 990 Go clients in one process shared two cores with five replicas and two busy loops, as an outage ended for three replicas. Both SDKs had the same server.
 
 | in the next 12 s | dials | calls that ended, until 2 s later | longest wait |
 | --- | --: | --: | --- |
@@ -43,7 +43,6 @@ With other work on the same cores, three runs of five missed the 5 s, and in two
 | this one | 16,541 | 8 | all 12 s |
 
 Rounds come at a fixed pace, whether or not attempts finish. Once they are slow, they pass for dark, more are made, and all are ended at 2 s. A crowd that starts at once can fall into the same state.
-`known_issue_a_crowd_that_is_short_of_processor_time_finds_no_gateway` shows it with the real planner. There, a keepalive timeout of 2 s avoids it, since attempts then do not overlap.
 
 These cures were tried in Go, once or twice each, on cores that other work also used. None was kept.
 
@@ -55,6 +54,6 @@ These cures were tried in Go, once or twice each, on cores that other work also 
 | that head start, and a new one whenever the timer is late | no better at the start. A starved Go process mostly runs its timers on time |
 | that head start, and 30 s for the oldest attempt; also with no send queue until the greeting | no better |
 
-To stop overlapping after a round with no answer should cure it, but a caller would then wait 2 s for each dark address after a blackout. The fix stays, because the old search cost healthy workers their jobs with no overload at all.
+To stop overlapping after a round with no answer should cure it, but a caller would then wait 2 s for each dark address after a blackout.
 
 The planner's unit tests use its new interface, so they cannot run against the old code. The conformance tests are the evidence that it failed.

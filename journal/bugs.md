@@ -94,7 +94,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H21 | [the Python worker took jobs and never ran them](bug-h21-python-handlers-threads.md) | fixed |
 | H22 | [Python's `transact` deadlocked on a generator](bug-h22-python-transact-deadlocks.md) | fixed |
 | H23 | [a fork in a Python handler stopped the worker, or aborted the child](bug-h23-forks-in-a-python-handler.md) | fixed |
-| H24 | [a slow transfer's buffers were bounded in number, and not in size](bug-h24-a-slow-transfer-pinned-buffers.md); [one entry could outlast the failure timeout](bug-h24-long-entries.md); [what the journal admitted](bug-h24-what-the-journal-admitted.md) | partly fixed |
+| H24 | [a slow transfer's buffers were bounded in number, and not in size](bug-h24-a-slow-transfer-pinned-buffers.md); [one entry could outlast the failure timeout](bug-h24-long-entries.md); [a program whose only address was cut off](bug-h24-the-only-address.md); [what the journal admitted](bug-h24-what-the-journal-admitted.md) | partly fixed |
 | new | [a Python worker whose queues were an enum did not start](bug-new-a-python-workers-own-types.md) | fixed |
 
 ## P. Another promise is broken
@@ -103,9 +103,10 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | --- | --- | --- |
 | P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | open for embedded gateways |
 | P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | much rarer, but a known issue |
-| new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | eased for Rust; part of P3's known issue |
+| new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | fixed |
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
-| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for a known issue |
+| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed |
+| new | [overlapping attempts starved each other](bug-new-attempts-starve-each-other.md) | fixed |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
 | P5 | [`retry-storm` fails at full size](bug-p5-retry-storm-at-full-size.md) | open |
 | P6 | [a follower that could not send to the leader said that it was ready](bug-p6-a-follower-that-the-leader-cannot-hear.md) | fixed |

@@ -1,6 +1,7 @@
 """One process of the crowd, and its stream: "The stream" in docs/protocol.md.
 
 It does not learn addresses. Its frames are small, so it opens no second stream to prolong its patience.
+It stands for a process with one connection, so no address is ever busy. It keeps no straggler.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ PING_S, LONGEST_PING_S, KEEPALIVE_S, GIVE_UP_S = 0.125, 1, 0.25, 1.9
 PROVISIONAL_S, LATE_PING_S = 0.75, 2
 FIRST_PATIENCE_S, LONGEST_PATIENCE_S, PATIENCE_LASTS_S = 1.5 * KEEPALIVE_S, 1.75, 10
 ATTEMPT_S, FIRST_BACKOFF_S, LONGEST_BACKOFF_S, PARTICIPANTS_ROUND_S, LONGEST_ROUND_S = 2, 0.05, 0.5, 1.5, 3
+LONGEST_SPACING_S, URGENT_ROUND_S, NEWS_TAKES_S = 8, 0.9, 0.75
 IDLE_BACKOFF_S, TIMED_OUT_BACKOFF_S, LONGEST_IDLE_BACKOFF_S = 2, 8, 32
 
 
@@ -26,10 +28,11 @@ class Member:
         self.endpoint = self.stream = self.search = self.timer = None
         self.serving, self.wanted = asyncio.Event(), asyncio.Event()
         self.held_calls, self.running = 0, False
-        self.hello, self.has_failed = {}, defaultdict(bool)
+        self.hello, self.has_failed = {"shares_search": True}, defaultdict(bool)
+        self.spacing_s, self.is_hurried = 0, False
         self.attempts, self.opened_at, self.listed = 0, 0, []
         self.ping_s, self.round_trip_s = PING_S, 0
-        self.slack_s = self.timeouts = self.round_began_at = 0
+        self.slack_s = self.timeouts = self.round_began_at = self.offset = 0
         self.patience_s = self.patient_until = 0
         self.stays_until = None
         self.waiting_since = self.unavailable_since = self.unserved_since = None
@@ -160,6 +163,7 @@ class Member:
         must_stay = self.stream and self.stream.unavailable and now < (self.stays_until or 0)
         due = min(due, self.stays_until) if must_stay else due
         must_look = not (self.serving.is_set() or must_stay) or self.stream.go_away_at or self._is_silent
+        self._follow_spacing()
         if must_look and not self.search:
             self.search = asyncio.create_task(self._look())
         elif self.search and not must_look:
@@ -170,6 +174,16 @@ class Member:
                 self.timer.cancel()
             self.timer = asyncio.get_running_loop().call_later(due - now, self._on_timer)
             self.due = due
+
+    def _follow_spacing(self):
+        """A search begins again whenever its gateway changes the spacing."""
+        asked_ms = self.stream.unavailable["search_spacing_ms"] if self._spread_s() and not self._is_silent else 0
+        if (spacing_s := min(asked_ms / 1000, LONGEST_SPACING_S)) == self.spacing_s:
+            return
+        self.spacing_s, self.is_hurried = spacing_s, bool(self._spread_s() and not spacing_s)
+        if self.search:
+            self.search.cancel()
+            self.search = None
 
     def _set_serving(self, now):
         if self.stream and self.stream.welcome:
@@ -221,8 +235,16 @@ class Member:
         if self.attempts >= count:
             period_s = min(self._backoff_s() * count, longest_s) * random.uniform(0.75, 1)
             return self.round_began_at + period_s - time.time()
-        limit_s = min(self._spread_s() or self.slack_s, longest_s - KEEPALIVE_S * (count - 1))
+        limit_s = min(
+            self._spread_s() or self.slack_s, longest_s - NEWS_TAKES_S * self.is_hurried - KEEPALIVE_S * (count - 1)
+        )
         return 0 if self.worker else random.uniform(0, limit_s)
+
+    def _shared_wait_s(self):
+        if self.worker and self.attempts < len(self.round):
+            gap_s = URGENT_ROUND_S / len(self.round)
+            return self.round_began_at + gap_s * (self.attempts + self.offset) - time.time()
+        return random.uniform(0, self.spacing_s * (2 if self.attempts else 1))
 
     def _idle_limit_s(self):
         if self.timeouts:
@@ -253,10 +275,11 @@ class Member:
         """Goes on until `_step` cancels it, which closes the attempts that are open."""
         if time.time() - self.opened_at >= 1:
             self.attempts = 0
+        self.offset = random.random()
         self.timeouts, try_first = 0, self.stream and self.stream.try_first
         async with asyncio.TaskGroup() as group:
             while True:
-                await asyncio.sleep(self._wait_before_round_s() if self._is_waiting else 0)
+                await asyncio.sleep(self._wait_before_round_s() if self._is_waiting and not self.spacing_s else 0)
                 self.round_began_at = time.time()
                 for endpoint in self._order(try_first):
                     if not (endpoint == self.endpoint and self.stream and self._is_listed(endpoint)):
@@ -265,7 +288,9 @@ class Member:
                 self.attempts, try_first = max(self.attempts, len(self.round)), None
 
     async def _take_turn(self, group, endpoint):
-        if not self._is_waiting:
+        if self.spacing_s:
+            await asyncio.sleep(self._shared_wait_s())
+        elif not self._is_waiting:
             await self._until_wanted(timeout=random.uniform(0, self._idle_limit_s()))
         self.attempts += 1
         self.round.remove(endpoint)
@@ -321,7 +346,9 @@ class Member:
         stream, self.stream = self.stream, None
         stream.on_change = None
         stream.stop_sending()
-        if why == "moved" and stream.has_calls:
+        if has_news := why == "moved" and self.spacing_s:
+            stream.call.send({"items": [{"id": GREETING, "moved": {}}]})
+        if why == "moved" and (stream.has_calls or has_news):
             asyncio.get_running_loop().call_later(LAST_ANSWERS_S, stream.close)
             return
         stream.abandon_calls()

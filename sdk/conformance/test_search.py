@@ -73,6 +73,67 @@ def test_a_slow_greeting_is_taken_and_the_other_attempts_are_closed(sdk: Sdk, pr
     proxy.streams[1].until_cut()
 
 
+def test_a_greeting_is_taken_however_slow_all_of_them_are(sdk: Sdk, proxy: Proxy) -> None:
+    sdk.keepalive_timeout = None
+
+    def greet_late(stream: Stream, request: pb.Request) -> bool:
+        time.sleep(2.5 if request.HasField("hello") else 0)
+        return True
+
+    proxy.on_request = greet_late
+    assert sdk.client().call("get_job", key="k")["code"] == "not_found"
+
+
+def test_a_process_overlaps_few_attempts_at_one_address(sdk: Sdk, proxy: Proxy) -> None:
+    sdk.keepalive_timeout = None
+    proxy.on_request = lambda stream, request: False
+    process = sdk.client(proxy.endpoints[:2])
+    began = time.monotonic()
+    for client in range(40):
+        process.send("get_job", key="k", client=client)
+    until("each has made an attempt", lambda: len(proxy.streams) >= 40)
+    time.sleep(0.7)
+    # None can have run out of time yet. Overlapping would make 80, and ends once each address has 16.
+    assert sum(stream.opened_at < began + 2 for stream in proxy.streams) <= 40 + 16
+
+
+def test_a_shared_search_is_slow_until_the_gateway_has_news(sdk: Sdk, proxy: Proxy) -> None:
+    sdk.learns = False
+    shared = unavailable(search_spacing_ms=8000)
+    proxy.on_reply = lambda stream, reply: [shared if reply.HasField("welcome") else reply]
+    sdk.client().send("get_job", key="k")
+    own = proxy.until_stream_with("welcome")
+    assert own.sent("hello")[0].shares_search
+    time.sleep(1.5)
+    assert len(proxy.streams) < 9
+    began, streams = time.monotonic(), len(proxy.streams)
+    for stream in proxy.streams:
+        stream.inject(unavailable())
+    assert time_a_round(proxy, streams) - began < 2.25 + 1.5
+
+
+@pytest.mark.parametrize("role", ["worker", "client"])
+def test_one_that_finds_a_gateway_in_a_shared_search_says_so(sdk: Sdk, proxy: Proxy, role: str) -> None:
+    if role == "worker":
+        sdk.worker()
+    else:
+        sdk.client().call("get_job", key="k")
+    old = proxy.until_stream_with("session_opened" if role == "worker" else "problem")
+    other = pb.Reply(welcome=pb.Welcome(cluster=old.replies[0].welcome.cluster, gateway="another"))
+    proxy.on_reply = lambda stream, reply: [other if reply.HasField("welcome") else reply]
+    old.inject(unavailable(search_spacing_ms=100))
+    old.until_cut()
+    assert old.sent("moved")
+
+
+def test_it_learns_addresses_from_a_gateway_that_cannot_serve(sdk: Sdk, proxy: Proxy) -> None:
+    given, listing = proxy.endpoints[0], unavailable()
+    listing.unavailable.addresses.extend(proxy.endpoints[:2])
+    proxy.on_reply = lambda stream, reply: [listing if stream.endpoint == given else reply]
+    sdk.learns = True
+    assert sdk.client([given]).call("get_job", key="k")["code"] == "not_found"
+
+
 def test_a_call_in_flight_is_given_up_in_time_though_pings_have_slowed(sdk: Sdk, proxy: Proxy, name: str) -> None:
     sdk.keepalive_timeout = None
     process = sdk.client()

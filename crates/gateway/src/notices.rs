@@ -14,6 +14,7 @@ use crate::{
 const SEARCH_SPACING: Duration = MOVE_SPACING.saturating_mul(20);
 /// With the time to notice, this is what the promised 5 s leave for finding another gateway. A worker's lease leaves less.
 const LONGEST_SEARCH_SPREAD: Duration = Duration::from_secs(3);
+const EMBEDDED_NEWS_WAITS_FOR: Duration = Duration::from_millis(250);
 
 /// Sends streams away a few at a time, so that the other gateways see no storm of connections.
 pub(crate) struct Drain {
@@ -55,9 +56,13 @@ impl Gateway {
         // What the newcomer is told must have been announced, or its end would not be.
         self.announce_state(false);
         let Some(stream) = self.streams.live(from) else { return };
-        stream.greeting = Some(Greeting { leader_only: hello.leader_only, told: Told::Unavailable });
+        stream.greeting =
+            Some(Greeting { leader_only: hello.leader_only, told: Told::Unavailable, search_spacing: Duration::ZERO });
         let is_new = self.streams.greeted.insert(from);
         self.streams.never_welcomed.insert(from);
+        if hello.shares_search {
+            self.streams.sharing_search.insert(from);
+        }
         // In an outage, streams would otherwise all move to whichever gateway is the last to give its links up.
         let silence = self.is_home_silent().then(crate::unreachable);
         let recovery =
@@ -113,10 +118,10 @@ impl Gateway {
     }
 
     fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>, within: Duration) {
-        let told = self.what_to_tell(unavailable.is_some());
+        let (told, search_spacing) = (self.what_to_tell(unavailable.is_some()), self.search_spacing_of(to));
         let Some(stream) = self.streams.live(to) else { return };
         let Some(greeting) = stream.greeting.as_mut() else { return };
-        greeting.told = told;
+        (greeting.told, greeting.search_spacing) = (told, search_spacing);
         if told == Told::Welcome {
             self.streams.never_welcomed.remove(&to);
         }
@@ -132,9 +137,12 @@ impl Gateway {
                 let longest = if has_participants { MOVE_AFTER } else { LONGEST_SEARCH_SPREAD };
                 let spread = (RETRY_AFTER + SEARCH_SPACING * rivals as u32).min(longest);
                 let problem = Problem { retry_after_ms: spread.as_millis() as u32, ..problem };
+                let is_newcomer = self.streams.never_welcomed.contains(&to);
                 Body::Unavailable(Unavailable {
                     problem: Some(problem),
                     is_provisional: told == Told::ProvisionallyUnavailable,
+                    search_spacing_ms: search_spacing.as_millis() as u32,
+                    addresses: if is_newcomer { self.addresses.clone() } else { Vec::new() },
                 })
             }
         };
@@ -146,9 +154,10 @@ impl Gateway {
     pub(crate) fn announce_state(&mut self, has_new_home: bool) {
         let is_serving = self.unavailable().is_none();
         self.availability.note(is_serving, self.settling_time(is_serving), self.now);
+        let has_new_spacing = self.shared_search.review(is_serving, self.streams.sharing_search.len(), self.now);
         let is_home_silent = self.is_home_silent();
         let state = [is_serving, self.home_follows(), is_home_silent, self.is_settling()];
-        if std::mem::replace(&mut self.announced, state) == state && !has_new_home {
+        if std::mem::replace(&mut self.announced, state) == state && !has_new_home && !has_new_spacing {
             return;
         }
         let ids = self.streams.greeted.clone();
@@ -158,11 +167,12 @@ impl Gateway {
             let Some(stream) = self.streams.live(id) else { continue };
             let has_participants = stream.has_participants;
             let must_claim = has_new_home && has_participants;
-            let &Greeting { leader_only, told } = stream.greeting.as_ref().expect("it has said hello");
+            let &Greeting { leader_only, told, search_spacing } = stream.greeting.as_ref().expect("it has said hello");
             let unavailable = self.unavailable_to(leader_only);
             let is_news = match unavailable {
                 None if told != Told::Welcome => !is_home_silent,
                 None => must_claim,
+                Some(_) if search_spacing != self.search_spacing_of(id) => true,
                 Some(_) => told != Told::Unavailable && told != self.what_to_tell(true),
             };
             if is_news {
@@ -170,6 +180,17 @@ impl Gateway {
                 self.tell_state(id, 0, unavailable, if can_wait { stagger * place as u32 } else { Duration::ZERO });
             }
         }
+    }
+
+    /// As an outage ends this gateway may only be a little later than another, and its streams should then stay.
+    /// One that is not embedded need not wait, since the other has welcomed nobody for a while.
+    pub(crate) fn note_move(&mut self) {
+        let wait = if self.settings.is_embedded { EMBEDDED_NEWS_WAITS_FOR } else { Duration::ZERO };
+        self.shared_search.hurry_from(self.now + wait);
+    }
+
+    fn search_spacing_of(&self, stream: StreamId) -> Duration {
+        if self.streams.sharing_search.contains(&stream) { self.shared_search.spacing() } else { Duration::ZERO }
     }
 
     /// Streams learn only of gateways like this one, so that those that were pointed away from the replicas stay away.
@@ -242,7 +263,7 @@ impl Gateway {
 mod tests {
     use std::task::Poll;
 
-    use gavel_proto::{LinkReplies, LinkStatus};
+    use gavel_proto::{LinkReplies, LinkStatus, Moved, Request, request};
 
     use super::*;
     use crate::{LinkId, Settings, tuning::FAILOVER_DELAY};
@@ -278,7 +299,8 @@ mod tests {
 
         fn connect(&mut self) -> StreamId {
             let stream = self.gateway.open_stream(None);
-            self.gateway.greet(stream, 0, Hello { protocol_version: PROTOCOL_VERSION, ..Hello::default() });
+            let hello = Hello { protocol_version: PROTOCOL_VERSION, shares_search: true, ..Hello::default() };
+            self.gateway.greet(stream, 0, hello);
             stream
         }
 
@@ -288,6 +310,7 @@ mod tests {
             let name = |body| match body {
                 Body::Welcome(_) => "welcome",
                 Body::Unavailable(notice) if notice.is_provisional => "provisionally unavailable",
+                Body::Unavailable(notice) if notice.search_spacing_ms > 0 => "look slowly",
                 _ => "unavailable",
             };
             frame.items.into_iter().filter_map(|reply| reply.body).map(name).collect()
@@ -307,6 +330,39 @@ mod tests {
         assert_eq!(fixture.news(stream), ["provisionally unavailable"]);
         fixture.wait(MOVE_AFTER);
         assert_eq!(fixture.news(stream), ["unavailable"]);
+    }
+
+    /// A gateway that has been cut off for a while, and so many streams that have been told.
+    fn cut_off_with(streams: usize) -> (Fixture, Vec<StreamId>) {
+        let mut fixture = Fixture::serving();
+        let streams = Vec::from_iter((0..streams).map(|_| fixture.connect()));
+        fixture.hear(Some(crate::unreachable()));
+        fixture.wait(2 * MOVE_AFTER);
+        for &stream in &streams {
+            let last = if streams.len() < 32 { "unavailable" } else { "look slowly" };
+            assert_eq!(fixture.news(stream).last(), Some(&last));
+        }
+        (fixture, streams)
+    }
+
+    #[test]
+    fn a_crowd_looks_slowly_except_just_after_one_of_it_has_moved() {
+        let (mut fixture, streams) = cut_off_with(100);
+        let moved = Request { id: 0, body: Some(request::Body::Moved(Moved {})) };
+        fixture.gateway.take_request(streams[0], moved);
+        for (millis, news) in [(20, &["unavailable"][..]), (3900, &[]), (200, &["look slowly"])] {
+            fixture.wait(Duration::from_millis(millis));
+            assert_eq!(fixture.news(streams[99]), news);
+        }
+    }
+
+    #[test]
+    fn a_few_streams_look_for_themselves() {
+        cut_off_with(31);
+        let (mut fixture, streams) = cut_off_with(32);
+        streams[15..].iter().for_each(|&stream| fixture.gateway.close_stream(stream));
+        fixture.wait(2 * TICK);
+        assert_eq!(fixture.news(streams[0]), ["unavailable"]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ pub struct EncodedRequest {
 #[derive(Clone, Debug, PartialEq)]
 pub enum RequestKind {
     Hello(Box<Hello>),
+    Moved,
     /// A call that changes nothing.
     Read,
     /// Any other call, which may be of a kind that this version does not know.
@@ -31,7 +32,7 @@ pub enum RequestKind {
 struct Outline {
     #[prost(uint64, tag = 1)]
     id: u64,
-    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12")]
+    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
     body: Option<Body>,
 }
 
@@ -59,6 +60,8 @@ enum Body {
     WorkerReport(Bytes),
     #[prost(bytes = "bytes", tag = 12)]
     Inventory(Bytes),
+    #[prost(bytes = "bytes", tag = 13)]
+    Moved(Bytes),
 }
 
 impl EncodedRequest {
@@ -66,6 +69,7 @@ impl EncodedRequest {
         let Outline { id, body } = Outline::decode(bytes.clone())?;
         let kind = match body {
             Some(Body::Hello(hello)) => RequestKind::Hello(Box::new(Hello::decode(hello)?)),
+            Some(Body::Moved(_)) => RequestKind::Moved,
             Some(Body::GetTransaction(_) | Body::GetJob(_)) => RequestKind::Read,
             Some(Body::SubmitTransaction(_) | Body::SubmitJob(_) | Body::CancelJob(_)) | None => RequestKind::Write,
             Some(
@@ -98,6 +102,7 @@ mod tests {
                 Bytes::from(if tag < 16 { vec![8, 7, tag << 3 | 2, 0] } else { vec![8, 7, tag << 3 | 2, 1, 0] });
             let expected = match Request::decode(bytes.clone()).unwrap().body {
                 Some(request::Body::Hello(hello)) => RequestKind::Hello(Box::new(hello)),
+                Some(request::Body::Moved(_)) => RequestKind::Moved,
                 Some(request::Body::GetJob(_) | request::Body::GetTransaction(_)) => RequestKind::Read,
                 Some(
                     request::Body::SubmitTransaction(_) | request::Body::SubmitJob(_) | request::Body::CancelJob(_),

@@ -20,9 +20,10 @@ _CHANNEL_OPTIONS = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_p
 GO_AWAY = pb.Reply(go_away=pb.GoAway(reason="says the proxy"))
 
 
-def unavailable(retry_after_ms: int = 100, is_provisional: bool = False) -> pb.Reply:
+def unavailable(retry_after_ms: int = 100, is_provisional: bool = False, search_spacing_ms: int = 0) -> pb.Reply:
     problem = types.Problem(code=types.CODE_RECOVERING, detail="says the proxy", retry_after_ms=retry_after_ms)
-    return pb.Reply(unavailable=pb.Unavailable(problem=problem, is_provisional=is_provisional))
+    notice = pb.Unavailable(problem=problem, is_provisional=is_provisional, search_spacing_ms=search_spacing_ms)
+    return pb.Reply(unavailable=notice)
 
 
 class Stream:

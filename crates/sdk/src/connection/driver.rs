@@ -1,8 +1,14 @@
 //! The task behind a connection: it opens and reads streams, as the [`Planner`] directs.
 
-use std::{future::poll_fn, pin::Pin, sync::Arc, task::Poll, time::Duration};
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    sync::{Arc, LazyLock},
+    task::Poll,
+    time::Duration,
+};
 
-use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, Request, reply};
+use gavel_proto::{Code, Hello, Moved, PROTOCOL_VERSION, Problem, Replies, Request, reply, request};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until, timeout},
@@ -12,7 +18,7 @@ use tokio_util::{sync::WaitForCancellationFutureOwned, task::AbortOnDropHandle};
 use super::{
     Options, StreamEvent,
     multiplexer::{Multiplexer, moving},
-    planner::{Action, AttemptId, Need, Planner},
+    planner::{Action, AttemptId, Dials, Need, Planner},
     stream::{Greeted, Incoming, connect},
 };
 
@@ -20,6 +26,8 @@ use super::{
 const LINGER: Duration = Duration::from_secs(30);
 /// How long the calls on any other stream that was left may take to finish there.
 const FINISH_CALLS_WITHIN: Duration = Duration::from_secs(1);
+
+static DIALS: LazyLock<Dials> = LazyLock::new(Dials::default);
 
 type Attempt = Pin<Box<dyn Future<Output = Result<Greeted, Problem>> + Send>>;
 
@@ -41,7 +49,8 @@ impl Driver {
         if given.is_empty() {
             return Err(Problem::new(Code::Invalid, "no endpoints were given; name at least one gateway or replica"));
         }
-        let planner = Planner::new(given, !options.fixed_endpoints, options.keepalive_timeout, fastrand::u64(..));
+        let planner = Planner::new(given, !options.fixed_endpoints, options.keepalive_timeout, fastrand::u64(..))
+            .sharing(DIALS.clone());
         let multiplexer = Arc::new(Multiplexer::new(&planner));
         Ok(Self {
             options,
@@ -113,16 +122,16 @@ impl Driver {
     fn end_attempt(&mut self, id: AttemptId, outcome: Result<Greeted, Problem>) {
         self.attempts.retain(|&(other, _)| other != id);
         self.advance();
-        let Ok((requests, mut replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(id, why)) else {
-            return;
-        };
-        let was_silent = self.planner.is_silent();
+        let Ok((requests, replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(id, why)) else { return };
+        let (was_silent, shared_search) = (self.planner.is_silent(), self.planner.shares_search());
         if !self.planner.take_greeting(id, &frame) {
             return;
         }
-        replies.trial.keep();
         self.options.report(StreamEvent::Adopted);
-        self.leave(Some(requests), was_silent);
+        if shared_search {
+            self.multiplexer.send(0, Some(request::Body::Moved(Moved {})));
+        }
+        self.leave(Some(requests), was_silent, shared_search);
         self.retirement = Some(Box::pin(replies.retired.clone().cancelled_owned()));
         self.replies = Some(replies);
         self.take_frame(frame);
@@ -132,7 +141,7 @@ impl Driver {
         tracing::debug!(%why, "lost the stream");
         self.planner.lose_stream(why);
         self.replies = None;
-        self.leave(None, true);
+        self.leave(None, true, false);
     }
 
     fn perform(&mut self, action: Action) {
@@ -145,17 +154,18 @@ impl Driver {
                     protocol_version: PROTOCOL_VERSION,
                     cluster: self.options.cluster.clone().unwrap_or_default(),
                     leader_only: self.options.leader_only,
+                    shares_search: self.planner.can_share_search(),
                 };
                 self.attempts.push((id, Box::pin(connect(self.options.endpoint(&address), hello))));
             }
-            Action::GiveUp => self.leave(None, true),
+            Action::GiveUp => self.leave(None, true, false),
         }
     }
 
     /// Sends on `next` from now on, and reads the old stream for a while. A gateway that is well answers its calls,
     /// which then need not be in doubt. A silent one may only have been paused, and what it sends is committed work.
     /// If its replica has been deposed meanwhile, the participant's fence rejects that, and counts it.
-    fn leave(&mut self, next: Option<mpsc::Sender<Request>>, is_silent: bool) {
+    fn leave(&mut self, next: Option<mpsc::Sender<Request>>, is_silent: bool, has_last_word: bool) {
         let multiplexer = self.multiplexer.clone();
         if let Some(old) = self.replies.as_ref().filter(|_| is_silent) {
             old.stop_sending();
@@ -165,7 +175,7 @@ impl Driver {
             multiplexer.fail_calls(&calls);
         }
         let is_wanted = if is_silent { multiplexer.need() == Need::Deliveries } else { multiplexer.has_calls(&calls) };
-        let Some(mut old) = self.replies.take().filter(|_| is_wanted) else { return };
+        let Some(mut old) = self.replies.take().filter(|_| is_wanted || has_last_word) else { return };
         let options = self.options.clone();
         let linger = tokio::spawn(async move {
             let read = async {

@@ -15,7 +15,7 @@ use tonic::{
 };
 use tower::{ServiceExt, service_fn, util::BoxService};
 
-use super::{tls::Tls, trial::SocketSlot};
+use super::tls::Tls;
 use crate::{Credentials, Options};
 
 const WINDOW_BYTES: u32 = 4 << 20;
@@ -66,8 +66,8 @@ impl Endpoint {
     }
 
     /// `retired` is cancelled if a CA leaves its file, and the connection is then about to end.
-    pub(super) async fn connect(&self, retired: CancellationToken, slot: SocketSlot) -> Result<Grpc, transport::Error> {
-        let channel = self.transport.connect_with_connector(self.connector(Some(retired), slot)).await?;
+    pub(super) async fn connect(&self, retired: CancellationToken) -> Result<Grpc, transport::Error> {
+        let channel = self.transport.connect_with_connector(self.connector(Some(retired))).await?;
         Ok(GavelClient::with_interceptor(channel, self.credentials.clone()))
     }
 
@@ -81,11 +81,11 @@ impl Endpoint {
             .clone()
             .connect_timeout(timeout)
             .timeout(timeout)
-            .connect_with_connector_lazy(self.connector(None, SocketSlot::default()))
+            .connect_with_connector_lazy(self.connector(None))
     }
 
     /// Tonic's own would build the TLS settings anew for each endpoint, and never read the CA file again.
-    fn connector(&self, retired: Option<CancellationToken>, slot: SocketSlot) -> Connector {
+    fn connector(&self, retired: Option<CancellationToken>) -> Connector {
         let Self { local_address, configure_socket, credentials, .. } = self.clone();
         let mut tcp = HttpConnector::new();
         tcp.set_nodelay(true);
@@ -95,16 +95,14 @@ impl Endpoint {
         tcp.set_keepalive_retries(Some(PROBES));
         BoxService::new(service_fn(move |uri| {
             let connecting = tcp.clone().oneshot(uri);
-            let (trust, retired, slot) = (credentials.trust(), retired.clone(), slot.clone());
+            let (trust, retired) = (credentials.trust(), retired.clone());
             async move {
                 let socket = connecting.await?.into_inner();
                 configure_socket(&socket);
-                slot.fill(&socket);
                 let io: Box<dyn Io> = match trust {
                     Some(trust) => Box::new(Tls::connect(socket, trust, retired).await?),
                     None => Box::new(socket),
                 };
-                slot.cork();
                 Ok(TokioIo::new(io))
             }
         }))

@@ -49,6 +49,17 @@ impl Endpoints {
         }
     }
 
+    /// Takes the list of a gateway that cannot serve, which may be older than any other.
+    pub(super) fn learn_if_ignorant(&mut self, listed: &[String], random: &mut fastrand::Rng) {
+        if !self.known.iter().any(|known| known.is_listed) {
+            self.learn(listed, random);
+        }
+    }
+
+    pub(super) fn may_have_several(&self) -> bool {
+        self.learns || self.known.len() > 1
+    }
+
     /// Whether any address could lead to another gateway than the one at `current`.
     pub(super) fn may_lead_elsewhere(&self, current: &str) -> bool {
         self.known.iter().any(|known| known.address != current || !known.is_exclusive)

@@ -11,7 +11,6 @@ mod options;
 pub mod planner;
 mod stream;
 mod tls;
-mod trial;
 
 use std::{fmt, sync::Arc};
 

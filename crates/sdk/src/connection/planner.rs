@@ -1,6 +1,7 @@
 //! Decides when a connection pings, when it looks for another gateway, and where. Nothing here does I/O, so the
 //! simulator runs it too. docs/protocol.md states the same rules for other SDKs.
 
+mod dials;
 mod search;
 
 use std::time::Duration;
@@ -9,6 +10,8 @@ use gavel_proto::{Code, Problem, Replies, reply::Body};
 use prost::Message;
 
 use super::endpoints::Endpoints;
+use dials::Dial;
+pub use dials::Dials;
 pub use search::AttemptId;
 use search::{Attempt, Search};
 
@@ -31,6 +34,7 @@ const BLIND_PATIENCE: Duration = Duration::from_millis(1750);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 /// How long that time is still given after it was last needed.
 const PATIENCE_LASTS: Duration = Duration::from_secs(10);
+const LONGEST_SEARCH_SPACING: Duration = Duration::from_secs(8);
 const LARGE_FRAME_BYTES: usize = 64 << 10;
 
 /// What the connection's users need of it.
@@ -61,6 +65,10 @@ struct Stream {
     unavailable: Option<Problem>,
     /// Until then, that is provisional.
     stay_until: Duration,
+    /// The mean time between attempts while its gateway's other streams are looking too, and otherwise zero.
+    search_spacing: Duration,
+    /// That has ended, as it does when one of them has found a gateway.
+    is_hurried: bool,
     /// A silence that begins before then may be the large frame that silenced the last stream, sent again.
     young_until: Duration,
     is_told_to_go: bool,
@@ -101,7 +109,10 @@ pub struct Planner {
     opened_at: Duration,
     search: Option<Search>,
     /// Those that are open, oldest first.
-    attempts: Vec<Attempt>,
+    attempts: Vec<(Attempt, Dial)>,
+    /// One that has run out of time and holds nothing up, but is still listened to.
+    straggler: Option<Attempt>,
+    dials: Dials,
     last_attempt: AttemptId,
     /// How many have been made since the backoff was reset.
     attempts_made: u32,
@@ -131,6 +142,8 @@ impl Planner {
             opened_at: Duration::ZERO,
             search: None,
             attempts: Vec::new(),
+            straggler: None,
+            dials: Dials::default(),
             last_attempt: AttemptId::default(),
             attempts_made: 0,
             round_began_at: Duration::ZERO,
@@ -139,6 +152,11 @@ impl Planner {
             slack: Duration::ZERO,
             last_failure: "no gateway has answered yet; check the endpoints".into(),
         }
+    }
+
+    /// Has it count its attempts together with those of the process's other planners.
+    pub fn sharing(self, dials: Dials) -> Self {
+        Self { dials, ..self }
     }
 
     /// Comes before anything else, each time that the caller wakes.
@@ -193,6 +211,13 @@ impl Planner {
                 Body::Addresses(notice) => self.endpoints.learn(&notice.addresses, &mut self.random),
                 Body::Unavailable(notice) => {
                     let was_serving = stream.unavailable.replace(notice.problem.clone().unwrap_or_default()).is_none();
+                    let spacing = Duration::from_millis(notice.search_spacing_ms.into()).min(LONGEST_SEARCH_SPACING);
+                    stream.is_hurried = !was_serving && !stream.search_spacing.is_zero() && spacing.is_zero();
+                    stream.search_spacing = spacing;
+                    if stream.is_hurried {
+                        (self.search, self.attempts_made) = (None, 0);
+                    }
+                    self.endpoints.learn_if_ignorant(&notice.addresses, &mut self.random);
                     if !notice.is_provisional {
                         stream.stay_until = self.now;
                     } else if was_serving {
@@ -326,9 +351,9 @@ impl Planner {
         let stay_until = self.stream.as_ref().map(|stream| stream.stay_until);
         let changes =
             [self.silent_at(), self.overdue_at(), stay_until].into_iter().flatten().filter(|&at| at > self.now);
-        let steps =
-            [self.ping_at(), self.give_up_at(), self.probe_at(), self.attempt_expires_at(), self.next_attempt_at()];
-        steps.into_iter().flatten().chain(changes).min()
+        let steps = [self.ping_at(), self.give_up_at(), self.probe_at()];
+        let of_search = [self.attempt_expires_at(), self.straggler_expires_at(), self.next_attempt_at()];
+        steps.into_iter().chain(of_search).flatten().chain(changes).min()
     }
 
     /// Why calls cannot be sent now, if they cannot. A problem that is not retryable is final.
@@ -337,6 +362,11 @@ impl Planner {
             Some(stream) => stream.unavailable.clone(),
             None => self.endpoints.final_refusal().or_else(|| Some(Problem::new(Code::NoQuorum, &self.last_failure))),
         }
+    }
+
+    /// Whether to offer, in a `Hello`, to take part in a shared search.
+    pub fn can_share_search(&self) -> bool {
+        self.endpoints.may_have_several()
     }
 
     /// Every address that it knows.

@@ -20,7 +20,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, Streaming};
 
-use super::{Endpoint, multiplexer::MAX_CALLS, trial::Trial};
+use super::{Endpoint, multiplexer::MAX_CALLS};
 
 const LONGEST_FRAME_SPACING_MS: u32 = 1000;
 
@@ -29,8 +29,6 @@ pub(super) type Greeted = (mpsc::Sender<Request>, Incoming, Replies);
 
 /// The frames that a gateway sends on a stream.
 pub(super) struct Incoming {
-    /// First, so that it is dropped before anything can begin a polite close.
-    pub(super) trial: Trial,
     replies: Streaming<Replies>,
     sending: Arc<Sending>,
     /// Its connection is about to end, because a CA has been retired.
@@ -78,17 +76,15 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     };
 
     let retired = CancellationToken::new();
-    let (trial, slot) = Trial::new();
-    let client = endpoint.connect(retired.clone(), slot).await.map_err(|error| unreachable(&error))?;
+    let client = endpoint.connect(retired.clone()).await.map_err(|error| unreachable(&error))?;
     let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
     requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
     let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
     let sending = Arc::new(Sending::default());
     let frames =
         Frames { queued, items: Vec::new(), bytes: 0, owes_ping: false, sending: sending.clone(), pause: None };
-    let (replies, ()) = tokio::join!(client.exchange(frames), trial.uncork_soon());
-    let replies = replies.map_err(refused)?.into_inner();
-    let mut incoming = Incoming { trial, replies, sending, retired };
+    let replies = client.exchange(frames).await.map_err(refused)?.into_inner();
+    let mut incoming = Incoming { replies, sending, retired };
     let first = incoming.next().await.map_err(refused)?;
     Ok((requests, incoming, first))
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_proto::{Code, Hello, PROTOCOL_VERSION, Problem, Replies, Request, reply, request};
+use gavel_proto::{Code, Hello, Moved, PROTOCOL_VERSION, Problem, Replies, Request, reply, request};
 use gavel_sdk::planner::{Action, AttemptId, Need, Planner};
 
 use super::{News, outgoing::Outgoing};
@@ -180,11 +180,15 @@ impl Streams {
         news: &mut Vec<News>,
         env: &mut Env,
     ) {
-        let was_silent = self.planner.is_silent();
+        let (was_silent, shared_search) = (self.planner.is_silent(), self.planner.shares_search());
         if !self.planner.take_greeting(id, &frame) {
             return close(Some(from), env);
         }
         env.referee.count("streams taken up");
+        if let Some(old) = self.current_connection().filter(|_| shared_search) {
+            let moved = Request { id: 0, body: Some(request::Body::Moved(Moved {})) };
+            env.send(old, Direction::FromCaller, Payload::Requests(vec![moved]));
+        }
         self.leave(was_silent, news, env);
         self.current = Some((Outgoing::new(from), env.connection(from).node));
         self.take_frame(frame, news, env);
@@ -246,7 +250,9 @@ impl Streams {
         env.referee.count("connection attempts");
         let connection = env.connect(Caller::Party(self.party), node);
         self.attempts.insert(id, connection);
-        let hello = request::Body::Hello(Hello { protocol_version: PROTOCOL_VERSION, ..Hello::default() });
+        let shares_search = self.planner.can_share_search();
+        let hello =
+            request::Body::Hello(Hello { protocol_version: PROTOCOL_VERSION, shares_search, ..Hello::default() });
         env.send(connection, Direction::FromCaller, Payload::Requests(vec![Request { id: 0, body: Some(hello) }]));
     }
 }

@@ -31,6 +31,7 @@ type greeting struct {
 
 func (d *driver) run(ctx context.Context) {
 	defer d.publish(noStream, pb.Problemf(pb.Code_CODE_INVALID, "the client has been closed; make a new one"))
+	defer d.forgetAttempts()
 	started := time.Now()
 	advance := func() {
 		need, hasCallsInFlight := d.currentNeed()
@@ -72,7 +73,7 @@ func (d *driver) perform(ctx context.Context, action action, a *attempt) {
 		if d.events != nil && d.current == noStream && a.target.failures == warnAfterFailures {
 			d.options.Logger.Warn("gavel: still looking for a gateway", "why", d.lastFailure)
 		}
-		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster}
+		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, SharesSearch: d.endpoints.mayHaveSeveral()}
 		d.dialled[a] = dial(ctx, a.target.address, d.creds, hello)
 		go awaitGreeting(a, d.dialled[a], d.greetings)
 	case doCancelAttempt:
@@ -96,14 +97,17 @@ func (d *driver) endAttempt(ctx context.Context, a *attempt, frame *pb.Replies) 
 		return
 	}
 	delete(d.dialled, a)
-	wasSilent := d.isSilent()
+	wasSilent, sharedSearch := d.isSilent(), d.sharesSearch()
 	if frame == nil {
 		d.failAttempt(a, s.ending)
 	} else if d.takeGreeting(a, frame) {
 		old := d.current
 		d.current = s
 		d.takeFrame(ctx, frame)
-		if need, _ := d.currentNeed(); old != noStream && !wasSilent && need == needsAnswers {
+		if sharedSearch {
+			trySend(old.requests, &pb.Request{Body: &pb.Request_Moved{Moved: &pb.Moved{}}})
+		}
+		if need, _ := d.currentNeed(); sharedSearch || (old != noStream && !wasSilent && need == needsAnswers) {
 			go d.finishCalls(old)
 		} else {
 			old.close()

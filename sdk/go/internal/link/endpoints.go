@@ -55,6 +55,15 @@ func (e *endpoints) learn(listed []string) {
 	}
 }
 
+// learnIfIgnorant takes the list of a gateway that cannot serve, which may be older than any other.
+func (e *endpoints) learnIfIgnorant(listed []string) {
+	if !slices.ContainsFunc(e.known, func(known *endpoint) bool { return known.isListed }) {
+		e.learn(listed)
+	}
+}
+
+func (e *endpoints) mayHaveSeveral() bool { return e.learns || len(e.known) > 1 }
+
 // mayLeadElsewhere reports whether any address could lead to another gateway than the one at current.
 func (e *endpoints) mayLeadElsewhere(current string) bool {
 	return slices.ContainsFunc(e.known, func(known *endpoint) bool {

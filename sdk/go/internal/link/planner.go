@@ -27,8 +27,9 @@ const (
 	blindPatience = 1750 * time.Millisecond
 	probeEvery    = 500 * time.Millisecond
 	// How long that time is still given after it was last needed.
-	patienceLasts   = 10 * time.Second
-	largeFrameBytes = 64 << 10
+	patienceLasts        = 10 * time.Second
+	largeFrameBytes      = 64 << 10
+	longestSearchSpacing = 8 * time.Second
 	// The most that a congested gateway can add to timeouts and backoffs.
 	mostSlack = time.Second
 	// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
@@ -71,6 +72,7 @@ type planner struct {
 	openedAt     time.Duration
 	search       *search
 	attempts     []*attempt // those that are open, oldest first
+	straggler    *attempt   // one that has run out of time and holds nothing up, but is still listened to
 	attemptsMade int        // how many since the backoff was reset
 	roundBeganAt time.Duration
 	// The least time that a ping has for its answer, and until when. Only a thin link makes it more than zero.
@@ -84,6 +86,9 @@ type streamState struct {
 	gateway     string
 	unavailable *pb.Problem
 	stayUntil   time.Duration // until then, that is provisional
+	// The mean time between attempts while its gateway's other streams are looking too, and otherwise zero.
+	searchSpacing time.Duration
+	isHurried     bool // that has ended, as it does when one of them has found a gateway
 	// A silence that begins before then may be the large frame that silenced the last stream, sent again.
 	youngUntil time.Duration
 	isToldToGo bool
@@ -154,7 +159,12 @@ func (p *planner) hear(frame *pb.Replies) {
 			} else if s.unavailable == nil {
 				s.stayUntil = p.now + provisionalFor
 			}
-			s.unavailable = problemIn(body.Unavailable)
+			spacing := min(time.Duration(body.Unavailable.SearchSpacingMs)*time.Millisecond, longestSearchSpacing)
+			if s.isHurried = s.unavailable != nil && s.searchSpacing > 0 && spacing == 0; s.isHurried {
+				p.search, p.attemptsMade = nil, 0
+			}
+			s.unavailable, s.searchSpacing = problemIn(body.Unavailable), spacing
+			p.endpoints.learnIfIgnorant(body.Unavailable.Addresses)
 		case *pb.Reply_GoAway:
 			s.isToldToGo = true
 			s.tryFirst = body.GoAway.TryFirst
@@ -269,7 +279,7 @@ func (p *planner) poll() (action, *attempt) {
 
 // wakeAt is when poll will next have something to do, if nothing happens meanwhile.
 func (p *planner) wakeAt() time.Duration {
-	at := min(p.pingAt(), p.giveUpAt(), p.probeAt(), p.attemptExpiresAt(), p.nextAttemptAt())
+	at := min(p.pingAt(), p.giveUpAt(), p.probeAt(), p.attemptExpiresAt(), p.stragglerExpiresAt(), p.nextAttemptAt())
 	for _, change := range []time.Duration{p.silentAt(), p.overdueAt(), p.stream.stayUntil} {
 		if change > p.now {
 			at = min(at, change)

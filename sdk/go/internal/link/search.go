@@ -23,6 +23,14 @@ const (
 	// Its range once that link's attempts time out. Thousands that kept their pace would keep the network full.
 	firstStormBackoff   = 8 * time.Second
 	longestStormBackoff = 32 * time.Second
+	// A participant's first round in a shared search takes as long as it would among ten dark addresses.
+	urgentRound = 900 * time.Millisecond
+	// What is allowed for a shared search to find a gateway, out of the round that follows.
+	newsTakes = 750 * time.Millisecond
+	// The least wait, and half the longest, before looking again for an address that is not busy.
+	busyWait = 100 * time.Millisecond
+	// How long a straggler is kept. If attempts are only slow, ending every one in time would let none succeed.
+	stragglerTimeout = 16 * time.Second
 )
 
 type attempt struct {
@@ -92,18 +100,37 @@ func (p *planner) failAttempt(a *attempt, why *pb.Problem) {
 }
 
 func (p *planner) forgetAttempt(a *attempt) {
-	p.attempts = slices.DeleteFunc(p.attempts, func(open *attempt) bool { return open == a })
+	if place := slices.Index(p.attempts, a); place >= 0 {
+		p.attempts = slices.Delete(p.attempts, place, place+1)
+		dials.add(a.target.address, -1)
+	} else if p.straggler == a {
+		p.straggler = nil
+	}
 	if p.search != nil && p.search.latest == a {
 		p.search.steppedAt, p.search.latest = p.now, nil
 	}
 }
 
+// forgetAttempts is for when the link is closed.
+func (p *planner) forgetAttempts() {
+	for len(p.attempts) > 0 {
+		p.forgetAttempt(p.attempts[0])
+	}
+}
+
 func (p *planner) tendAttempts() (action, *attempt) {
-	if p.now >= p.attemptExpiresAt() {
+	if late := p.straggler; late != nil && (p.now >= p.stragglerExpiresAt() || !p.wantsAnotherGateway()) {
+		p.straggler = nil
+		return doCancelAttempt, late
+	} else if p.now >= p.attemptExpiresAt() {
 		oldest := p.attempts[0]
 		p.failAttempt(oldest, unreachable(oldest.target.address, "it does not answer"))
 		if p.search != nil {
 			p.search.timeouts++
+			if p.straggler == nil && p.need != needsNothing {
+				p.straggler = oldest
+				return p.tendAttempts()
+			}
 		}
 		return doCancelAttempt, oldest
 	} else if p.wantsAnotherGateway() {
@@ -124,6 +151,7 @@ func (p *planner) tendAttempts() (action, *attempt) {
 func (p *planner) connect(target *endpoint) *attempt {
 	a := &attempt{target: target, since: p.now}
 	p.attempts = append(p.attempts, a)
+	dials.add(target.address, 1)
 	return a
 }
 
@@ -136,21 +164,48 @@ func (p *planner) goOnSearching() (action, *attempt) {
 		p.search = &search{steppedAt: p.now, fraction: rand.Float64()}
 	}
 	if p.now >= p.nextAttemptAt() {
-		return doConnect, p.beginAttempt()
+		return p.beginAttempt()
 	}
 	return doNothing, nil
 }
 
-func (p *planner) beginAttempt() *attempt {
+// beginAttempt leaves busy addresses for last, and overlaps no attempt with one of them.
+func (p *planner) beginAttempt() (action, *attempt) {
 	s := p.search
-	if len(s.round) == 0 {
+	isFree := func(known *endpoint) bool { return !dials.isBusy(known.address) }
+	if len(s.round) == 0 || (p.now >= p.roundBeganAt+p.longestRound() && !slices.ContainsFunc(s.round, isFree)) {
 		s.round, p.roundBeganAt = p.round(), p.now
 	}
-	a := p.connect(s.round[0])
-	s.round, s.steppedAt, s.latest, s.fraction = s.round[1:], p.now, a, rand.Float64()
+	place := slices.IndexFunc(s.round, isFree)
+	if place < 0 && len(p.attempts) > 0 {
+		s.steppedAt, s.latest = p.now+busyWait+rand.N(busyWait), nil
+		return doNothing, nil
+	}
+	place = max(place, 0)
+	a := p.connect(s.round[place])
+	s.round, s.steppedAt, s.latest, s.fraction = slices.Delete(s.round, place, place+1), p.now, a, rand.Float64()
 	p.endpoints.putLast(func(known *endpoint) bool { return known == a.target })
 	p.attemptsMade++
-	return a
+	return doConnect, a
+}
+
+func (p *planner) longestRound() time.Duration {
+	if p.need == needsDeliveries {
+		return participantsRound
+	}
+	return callersRound
+}
+
+// sharesSearch reports whether the gateway is owed a Moved, if its stream is left now.
+func (p *planner) sharesSearch() bool {
+	return p.stream.searchSpacing > 0 && p.outageSpread() > 0 && !p.isSilent()
+}
+
+func (p *planner) stragglerExpiresAt() time.Duration {
+	if p.straggler == nil {
+		return never
+	}
+	return p.straggler.since + stragglerTimeout
 }
 
 func (p *planner) round() []*endpoint { return p.endpoints.round(p.address, p.stream.isOpen) }
@@ -164,19 +219,46 @@ func (p *planner) attemptExpiresAt() time.Duration {
 
 func (p *planner) nextAttemptAt() time.Duration {
 	s := p.search
-	if s == nil || (p.need == needsNothing && len(p.attempts) > 0) {
+	if s == nil {
+		return never
+	}
+	aloneAt := p.nextAttemptAloneAt()
+	if !p.sharesSearch() {
+		return aloneAt
+	}
+	// A worker's lease leaves no time to wait for news, so its first round is only spread out.
+	spacing, isUrgent := p.stream.searchSpacing, p.need == needsDeliveries && p.backoff() == 0
+	if isUrgent {
+		spacing = urgentRound / time.Duration(len(p.round()))
+	}
+	turnAt := s.steppedAt + scaled(spacing, 2*s.fraction)
+	if p.attemptsMade == 0 {
+		turnAt = s.steppedAt + scaled(spacing, s.fraction)
+	} else if isUrgent {
+		turnAt = p.roundBeganAt + spacing*time.Duration(p.attemptsMade)
+	}
+	// A gateway that has stopped answering will pass on no news.
+	doubtedAt := p.stream.pingSentAt + giveUpAfter - slowestPing + p.slack
+	return min(max(doubtedAt, aloneAt), max(turnAt, p.headStartEndsAt()))
+}
+
+func (p *planner) headStartEndsAt() time.Duration {
+	if p.search.latest == nil {
+		return p.search.steppedAt
+	} else if p.need == needsDeliveries {
+		return p.search.steppedAt + p.options.KeepaliveTimeout*2/5
+	}
+	return p.search.steppedAt + p.options.KeepaliveTimeout + p.slack
+}
+
+func (p *planner) nextAttemptAloneAt() time.Duration {
+	s := p.search
+	if p.need == needsNothing && len(p.attempts) > 0 {
 		return never
 	} else if p.need == needsNothing {
 		return s.steppedAt + scaled(p.idleBackoff(), s.fraction)
 	}
-	headStart, longestRound := p.options.KeepaliveTimeout+p.slack, callersRound
-	if p.need == needsDeliveries {
-		headStart, longestRound = p.options.KeepaliveTimeout*2/5, participantsRound
-	}
-	earliest := s.steppedAt
-	if s.latest != nil {
-		earliest += headStart
-	}
+	earliest, longestRound := p.headStartEndsAt(), p.longestRound()
 	if len(s.round) > 0 {
 		return earliest
 	}
@@ -188,6 +270,9 @@ func (p *planner) nextAttemptAt() time.Duration {
 	}
 	// The spread must leave time to reach the last address, if all the others are dark.
 	room := longestRound - p.options.KeepaliveTimeout*(addresses-1)
+	if p.stream.isHurried {
+		room -= newsTakes
+	}
 	return max(earliest, s.steppedAt+scaled(min(cmp.Or(p.outageSpread(), p.slack), room), s.fraction))
 }
 

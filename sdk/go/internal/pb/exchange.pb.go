@@ -83,7 +83,7 @@ func (x SessionRefused_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionRefused_Reason.Descriptor instead.
 func (SessionRefused_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{13, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Requests struct {
@@ -212,6 +212,7 @@ type Request struct {
 	//	*Request_OpenWorker
 	//	*Request_WorkerReport
 	//	*Request_Inventory
+	//	*Request_Moved
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -360,6 +361,15 @@ func (x *Request) GetInventory() *Inventory {
 	return nil
 }
 
+func (x *Request) GetMoved() *Moved {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Moved); ok {
+			return x.Moved
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -408,6 +418,10 @@ type Request_Inventory struct {
 	Inventory *Inventory `protobuf:"bytes,12,opt,name=inventory,proto3,oneof"`
 }
 
+type Request_Moved struct {
+	Moved *Moved `protobuf:"bytes,13,opt,name=moved,proto3,oneof"`
+}
+
 func (*Request_Hello) isRequest_Body() {}
 
 func (*Request_SubmitTransaction) isRequest_Body() {}
@@ -429,6 +443,8 @@ func (*Request_OpenWorker) isRequest_Body() {}
 func (*Request_WorkerReport) isRequest_Body() {}
 
 func (*Request_Inventory) isRequest_Body() {}
+
+func (*Request_Moved) isRequest_Body() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -671,7 +687,9 @@ type Hello struct {
 	// If set, a gateway of any other cluster refuses the stream.
 	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Hear Unavailable from any gateway whose home replica follows another. For measurements.
-	LeaderOnly    bool `protobuf:"varint,3,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
+	LeaderOnly bool `protobuf:"varint,3,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
+	// The sender has other addresses to try, and takes part in a shared search: see Unavailable.
+	SharesSearch  bool `protobuf:"varint,5,opt,name=shares_search,json=sharesSearch,proto3" json:"shares_search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +741,13 @@ func (x *Hello) GetCluster() string {
 func (x *Hello) GetLeaderOnly() bool {
 	if x != nil {
 		return x.LeaderOnly
+	}
+	return false
+}
+
+func (x *Hello) GetSharesSearch() bool {
+	if x != nil {
+		return x.SharesSearch
 	}
 	return false
 }
@@ -843,6 +868,11 @@ type Unavailable struct {
 	Problem *Problem `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The other gateways may only be later to notice, so look for none until this is said again without the flag.
 	IsProvisional bool `protobuf:"varint,2,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	// So many of its streams are looking that each need only make an attempt this often, on average. Send Moved if you find
+	// a gateway that serves. Once somebody has, this is said again with zero, which means that you look for yourself.
+	SearchSpacingMs uint32 `protobuf:"varint,3,opt,name=search_spacing_ms,json=searchSpacingMs,proto3" json:"search_spacing_ms,omitempty"`
+	// As in Welcome, for a stream that has had none. The list may be old.
+	Addresses     []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +921,57 @@ func (x *Unavailable) GetIsProvisional() bool {
 	return false
 }
 
+func (x *Unavailable) GetSearchSpacingMs() uint32 {
+	if x != nil {
+		return x.SearchSpacingMs
+	}
+	return 0
+}
+
+func (x *Unavailable) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+// The last item on a stream that was given a search spacing, and is being left for a gateway that serves. It has no answer.
+type Moved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moved) Reset() {
+	*x = Moved{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moved) ProtoMessage() {}
+
+func (x *Moved) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moved.ProtoReflect.Descriptor instead.
+func (*Moved) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{8}
+}
+
 // The gateway is stopping, or is slow. It goes on serving while you find another.
 type GoAway struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -903,7 +984,7 @@ type GoAway struct {
 
 func (x *GoAway) Reset() {
 	*x = GoAway{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +996,7 @@ func (x *GoAway) String() string {
 func (*GoAway) ProtoMessage() {}
 
 func (x *GoAway) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1009,7 @@ func (x *GoAway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoAway.ProtoReflect.Descriptor instead.
 func (*GoAway) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{8}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GoAway) GetReason() string {
@@ -964,7 +1045,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1057,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1070,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{9}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Claim) GetName() string {
@@ -1071,7 +1152,7 @@ type OpenShard struct {
 
 func (x *OpenShard) Reset() {
 	*x = OpenShard{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1164,7 @@ func (x *OpenShard) String() string {
 func (*OpenShard) ProtoMessage() {}
 
 func (x *OpenShard) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1177,7 @@ func (x *OpenShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShard.ProtoReflect.Descriptor instead.
 func (*OpenShard) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{10}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OpenShard) GetClaim() *Claim {
@@ -1141,7 +1222,7 @@ type OpenWorker struct {
 
 func (x *OpenWorker) Reset() {
 	*x = OpenWorker{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1234,7 @@ func (x *OpenWorker) String() string {
 func (*OpenWorker) ProtoMessage() {}
 
 func (x *OpenWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1247,7 @@ func (x *OpenWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenWorker.ProtoReflect.Descriptor instead.
 func (*OpenWorker) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{11}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenWorker) GetClaim() *Claim {
@@ -1218,7 +1299,7 @@ type SessionOpened struct {
 
 func (x *SessionOpened) Reset() {
 	*x = SessionOpened{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1311,7 @@ func (x *SessionOpened) String() string {
 func (*SessionOpened) ProtoMessage() {}
 
 func (x *SessionOpened) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1324,7 @@ func (x *SessionOpened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOpened.ProtoReflect.Descriptor instead.
 func (*SessionOpened) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{12}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SessionOpened) GetCluster() string {
@@ -1315,7 +1396,7 @@ type SessionRefused struct {
 
 func (x *SessionRefused) Reset() {
 	*x = SessionRefused{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1408,7 @@ func (x *SessionRefused) String() string {
 func (*SessionRefused) ProtoMessage() {}
 
 func (x *SessionRefused) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1421,7 @@ func (x *SessionRefused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefused.ProtoReflect.Descriptor instead.
 func (*SessionRefused) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{13}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SessionRefused) GetReason() SessionRefused_Reason {
@@ -1378,7 +1459,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1471,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1484,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{14}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Deliveries) GetCluster() string {
@@ -1455,7 +1536,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1548,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1561,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -1583,7 +1664,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1676,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1689,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardReport) GetPosition() uint64 {
@@ -1648,7 +1729,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1741,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1754,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inventory) GetHighest() uint64 {
@@ -1714,7 +1795,7 @@ type Assignments struct {
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1807,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1820,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Assignments) GetCluster() string {
@@ -1803,7 +1884,7 @@ type Dispatch struct {
 
 func (x *Dispatch) Reset() {
 	*x = Dispatch{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1896,7 @@ func (x *Dispatch) String() string {
 func (*Dispatch) ProtoMessage() {}
 
 func (x *Dispatch) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1909,7 @@ func (x *Dispatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispatch.ProtoReflect.Descriptor instead.
 func (*Dispatch) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Dispatch) GetNumber() uint64 {
@@ -1892,7 +1973,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1985,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1998,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WorkerReport) GetEndings() []*WorkerReport_Ending {
@@ -1942,7 +2023,7 @@ type Delivery_Skip struct {
 
 func (x *Delivery_Skip) Reset() {
 	*x = Delivery_Skip{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2035,7 @@ func (x *Delivery_Skip) String() string {
 func (*Delivery_Skip) ProtoMessage() {}
 
 func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2048,7 @@ func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery_Skip.ProtoReflect.Descriptor instead.
 func (*Delivery_Skip) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type ShardReport_PartVote struct {
@@ -1980,7 +2061,7 @@ type ShardReport_PartVote struct {
 
 func (x *ShardReport_PartVote) Reset() {
 	*x = ShardReport_PartVote{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2073,7 @@ func (x *ShardReport_PartVote) String() string {
 func (*ShardReport_PartVote) ProtoMessage() {}
 
 func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2086,7 @@ func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport_PartVote.ProtoReflect.Descriptor instead.
 func (*ShardReport_PartVote) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *ShardReport_PartVote) GetPart() uint64 {
@@ -2034,7 +2115,7 @@ type Inventory_Held struct {
 
 func (x *Inventory_Held) Reset() {
 	*x = Inventory_Held{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2127,7 @@ func (x *Inventory_Held) String() string {
 func (*Inventory_Held) ProtoMessage() {}
 
 func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2140,7 @@ func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory_Held.ProtoReflect.Descriptor instead.
 func (*Inventory_Held) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Inventory_Held) GetPart() uint64 {
@@ -2098,7 +2179,7 @@ type WorkerReport_Ending struct {
 
 func (x *WorkerReport_Ending) Reset() {
 	*x = WorkerReport_Ending{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2191,7 @@ func (x *WorkerReport_Ending) String() string {
 func (*WorkerReport_Ending) ProtoMessage() {}
 
 func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2204,7 @@ func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport_Ending.ProtoReflect.Descriptor instead.
 func (*WorkerReport_Ending) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *WorkerReport_Ending) GetDispatch() uint64 {
@@ -2201,7 +2282,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\aReplies\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.gavel.v1.ReplyR\x05items\x12\"\n" +
 	"\rping_after_ms\x18\x06 \x01(\rR\vpingAfterMs\x12(\n" +
-	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMsJ\x04\b\x02\x10\x06\"\xb8\x05\n" +
+	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMsJ\x04\b\x02\x10\x06\"\xe1\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +
@@ -2219,7 +2300,8 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	" \x01(\v2\x14.gavel.v1.OpenWorkerH\x00R\n" +
 	"openWorker\x12=\n" +
 	"\rworker_report\x18\v \x01(\v2\x16.gavel.v1.WorkerReportH\x00R\fworkerReport\x123\n" +
-	"\tinventory\x18\f \x01(\v2\x13.gavel.v1.InventoryH\x00R\tinventoryB\x06\n" +
+	"\tinventory\x18\f \x01(\v2\x13.gavel.v1.InventoryH\x00R\tinventory\x12'\n" +
+	"\x05moved\x18\r \x01(\v2\x0f.gavel.v1.MovedH\x00R\x05movedB\x06\n" +
 	"\x04body\"\xf8\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
@@ -2237,21 +2319,25 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\vunavailable\x18\v \x01(\v2\x15.gavel.v1.UnavailableH\x00R\vunavailable\x12+\n" +
 	"\ago_away\x18\f \x01(\v2\x10.gavel.v1.GoAwayH\x00R\x06goAway\x123\n" +
 	"\taddresses\x18\r \x01(\v2\x13.gavel.v1.AddressesH\x00R\taddressesB\x06\n" +
-	"\x04bodyJ\x04\b\x03\x10\x04\"s\n" +
+	"\x04bodyJ\x04\b\x03\x10\x04\"\x98\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1f\n" +
 	"\vleader_only\x18\x03 \x01(\bR\n" +
-	"leaderOnlyJ\x04\b\x04\x10\x05\"[\n" +
+	"leaderOnly\x12#\n" +
+	"\rshares_search\x18\x05 \x01(\bR\fsharesSearchJ\x04\b\x04\x10\x05\"[\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\")\n" +
 	"\tAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"a\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xab\x01\n" +
 	"\vUnavailable\x12+\n" +
 	"\aproblem\x18\x01 \x01(\v2\x11.gavel.v1.ProblemR\aproblem\x12%\n" +
-	"\x0eis_provisional\x18\x02 \x01(\bR\risProvisional\"=\n" +
+	"\x0eis_provisional\x18\x02 \x01(\bR\risProvisional\x12*\n" +
+	"\x11search_spacing_ms\x18\x03 \x01(\rR\x0fsearchSpacingMs\x12\x1c\n" +
+	"\taddresses\x18\x04 \x03(\tR\taddresses\"\a\n" +
+	"\x05Moved\"=\n" +
 	"\x06GoAway\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1b\n" +
 	"\ttry_first\x18\x02 \x01(\tR\btryFirst\"\x95\x01\n" +
@@ -2364,7 +2450,7 @@ func file_gavel_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_gavel_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_gavel_v1_exchange_proto_goTypes = []any{
 	(SessionRefused_Reason)(0),       // 0: gavel.v1.SessionRefused.Reason
 	(*Requests)(nil),                 // 1: gavel.v1.Requests
@@ -2375,74 +2461,76 @@ var file_gavel_v1_exchange_proto_goTypes = []any{
 	(*Welcome)(nil),                  // 6: gavel.v1.Welcome
 	(*Addresses)(nil),                // 7: gavel.v1.Addresses
 	(*Unavailable)(nil),              // 8: gavel.v1.Unavailable
-	(*GoAway)(nil),                   // 9: gavel.v1.GoAway
-	(*Claim)(nil),                    // 10: gavel.v1.Claim
-	(*OpenShard)(nil),                // 11: gavel.v1.OpenShard
-	(*OpenWorker)(nil),               // 12: gavel.v1.OpenWorker
-	(*SessionOpened)(nil),            // 13: gavel.v1.SessionOpened
-	(*SessionRefused)(nil),           // 14: gavel.v1.SessionRefused
-	(*Deliveries)(nil),               // 15: gavel.v1.Deliveries
-	(*Delivery)(nil),                 // 16: gavel.v1.Delivery
-	(*ShardReport)(nil),              // 17: gavel.v1.ShardReport
-	(*Inventory)(nil),                // 18: gavel.v1.Inventory
-	(*Assignments)(nil),              // 19: gavel.v1.Assignments
-	(*Dispatch)(nil),                 // 20: gavel.v1.Dispatch
-	(*WorkerReport)(nil),             // 21: gavel.v1.WorkerReport
-	(*Delivery_Skip)(nil),            // 22: gavel.v1.Delivery.Skip
-	(*ShardReport_PartVote)(nil),     // 23: gavel.v1.ShardReport.PartVote
-	(*Inventory_Held)(nil),           // 24: gavel.v1.Inventory.Held
-	(*WorkerReport_Ending)(nil),      // 25: gavel.v1.WorkerReport.Ending
-	(*SubmitTransactionRequest)(nil), // 26: gavel.v1.SubmitTransactionRequest
-	(*GetTransactionRequest)(nil),    // 27: gavel.v1.GetTransactionRequest
-	(*SubmitJobRequest)(nil),         // 28: gavel.v1.SubmitJobRequest
-	(*GetJobRequest)(nil),            // 29: gavel.v1.GetJobRequest
-	(*CancelJobRequest)(nil),         // 30: gavel.v1.CancelJobRequest
-	(*Problem)(nil),                  // 31: gavel.v1.Problem
-	(*Transaction)(nil),              // 32: gavel.v1.Transaction
-	(*Job)(nil),                      // 33: gavel.v1.Job
-	(*Vote)(nil),                     // 34: gavel.v1.Vote
+	(*Moved)(nil),                    // 9: gavel.v1.Moved
+	(*GoAway)(nil),                   // 10: gavel.v1.GoAway
+	(*Claim)(nil),                    // 11: gavel.v1.Claim
+	(*OpenShard)(nil),                // 12: gavel.v1.OpenShard
+	(*OpenWorker)(nil),               // 13: gavel.v1.OpenWorker
+	(*SessionOpened)(nil),            // 14: gavel.v1.SessionOpened
+	(*SessionRefused)(nil),           // 15: gavel.v1.SessionRefused
+	(*Deliveries)(nil),               // 16: gavel.v1.Deliveries
+	(*Delivery)(nil),                 // 17: gavel.v1.Delivery
+	(*ShardReport)(nil),              // 18: gavel.v1.ShardReport
+	(*Inventory)(nil),                // 19: gavel.v1.Inventory
+	(*Assignments)(nil),              // 20: gavel.v1.Assignments
+	(*Dispatch)(nil),                 // 21: gavel.v1.Dispatch
+	(*WorkerReport)(nil),             // 22: gavel.v1.WorkerReport
+	(*Delivery_Skip)(nil),            // 23: gavel.v1.Delivery.Skip
+	(*ShardReport_PartVote)(nil),     // 24: gavel.v1.ShardReport.PartVote
+	(*Inventory_Held)(nil),           // 25: gavel.v1.Inventory.Held
+	(*WorkerReport_Ending)(nil),      // 26: gavel.v1.WorkerReport.Ending
+	(*SubmitTransactionRequest)(nil), // 27: gavel.v1.SubmitTransactionRequest
+	(*GetTransactionRequest)(nil),    // 28: gavel.v1.GetTransactionRequest
+	(*SubmitJobRequest)(nil),         // 29: gavel.v1.SubmitJobRequest
+	(*GetJobRequest)(nil),            // 30: gavel.v1.GetJobRequest
+	(*CancelJobRequest)(nil),         // 31: gavel.v1.CancelJobRequest
+	(*Problem)(nil),                  // 32: gavel.v1.Problem
+	(*Transaction)(nil),              // 33: gavel.v1.Transaction
+	(*Job)(nil),                      // 34: gavel.v1.Job
+	(*Vote)(nil),                     // 35: gavel.v1.Vote
 }
 var file_gavel_v1_exchange_proto_depIdxs = []int32{
 	3,  // 0: gavel.v1.Requests.items:type_name -> gavel.v1.Request
 	4,  // 1: gavel.v1.Replies.items:type_name -> gavel.v1.Reply
 	5,  // 2: gavel.v1.Request.hello:type_name -> gavel.v1.Hello
-	26, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
-	27, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
-	28, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
-	29, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
-	30, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
-	11, // 8: gavel.v1.Request.open_shard:type_name -> gavel.v1.OpenShard
-	17, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
-	12, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
-	21, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
-	18, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
-	6,  // 13: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
-	31, // 14: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
-	32, // 15: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
-	33, // 16: gavel.v1.Reply.job:type_name -> gavel.v1.Job
-	13, // 17: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
-	14, // 18: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
-	15, // 19: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
-	19, // 20: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
-	8,  // 21: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
-	9,  // 22: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
-	7,  // 23: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
-	31, // 24: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
-	10, // 25: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
-	10, // 26: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
-	0,  // 27: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
-	16, // 28: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
-	22, // 29: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
-	23, // 30: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
-	24, // 31: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
-	20, // 32: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
-	25, // 33: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
-	34, // 34: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	27, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
+	28, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
+	29, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
+	30, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
+	31, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
+	12, // 8: gavel.v1.Request.open_shard:type_name -> gavel.v1.OpenShard
+	18, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
+	13, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
+	22, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
+	19, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
+	9,  // 13: gavel.v1.Request.moved:type_name -> gavel.v1.Moved
+	6,  // 14: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
+	32, // 15: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
+	33, // 16: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
+	34, // 17: gavel.v1.Reply.job:type_name -> gavel.v1.Job
+	14, // 18: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
+	15, // 19: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
+	16, // 20: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
+	20, // 21: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
+	8,  // 22: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
+	10, // 23: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
+	7,  // 24: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
+	32, // 25: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
+	11, // 26: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
+	11, // 27: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
+	0,  // 28: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
+	17, // 29: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
+	23, // 30: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
+	24, // 31: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
+	25, // 32: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
+	21, // 33: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
+	26, // 34: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
+	35, // 35: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_gavel_v1_exchange_proto_init() }
@@ -2463,6 +2551,7 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Request_OpenWorker)(nil),
 		(*Request_WorkerReport)(nil),
 		(*Request_Inventory)(nil),
+		(*Request_Moved)(nil),
 	}
 	file_gavel_v1_exchange_proto_msgTypes[3].OneofWrappers = []any{
 		(*Reply_Welcome)(nil),
@@ -2477,16 +2566,16 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Reply_GoAway)(nil),
 		(*Reply_Addresses)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[9].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[10].OneofWrappers = []any{
 		(*Claim_Resume)(nil),
 		(*Claim_Replace)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[15].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[16].OneofWrappers = []any{
 		(*Delivery_Prepare)(nil),
 		(*Delivery_Commit)(nil),
 		(*Delivery_Skip_)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[24].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[25].OneofWrappers = []any{
 		(*WorkerReport_Ending_Result)(nil),
 		(*WorkerReport_Ending_Error)(nil),
 		(*WorkerReport_Ending_PermanentError)(nil),
@@ -2497,7 +2586,7 @@ func file_gavel_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gavel_v1_exchange_proto_rawDesc), len(file_gavel_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use gavel_proto::{Code, Problem, Replies, reply::Body};
 
-use super::{Action, Need, Planner, STABLE_AFTER, Stream, doubled, no_answer};
+use super::{Action, GIVE_UP_AFTER, Need, Planner, SLOWEST_PING, STABLE_AFTER, Stream, doubled, no_answer};
 
 /// The range of the time between attempts, averaged over a round. It doubles with each round.
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
@@ -17,10 +17,19 @@ const IDLE_BACKOFF: Duration = Duration::from_secs(2);
 /// Its range once that connection's attempts time out. Thousands that kept their pace would keep the network full.
 const FIRST_STORM_BACKOFF: Duration = Duration::from_secs(8);
 const LONGEST_STORM_BACKOFF: Duration = Duration::from_secs(32);
+/// A participant's first round in a shared search takes as long as it would among ten dark addresses.
+const URGENT_ROUND: Duration = Duration::from_millis(900);
+/// What is allowed for a shared search to find a gateway, out of the round that follows.
+const NEWS_TAKES: Duration = Duration::from_millis(750);
+/// The least wait, and half the longest, before looking again for an address that is not busy.
+const BUSY_WAIT: Duration = Duration::from_millis(100);
+/// How long a straggler is kept. If attempts are only slow, ending every one in time would let none succeed.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(16);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AttemptId(u64);
 
+#[derive(Clone)]
 pub(super) struct Attempt {
     id: AttemptId,
     address: String,
@@ -91,8 +100,10 @@ impl Planner {
 
     /// Returns its address, unless it had been cancelled.
     fn end_attempt(&mut self, id: AttemptId, failure: Option<&Problem>) -> Option<String> {
-        let place = self.attempts.iter().position(|attempt| attempt.id == id)?;
-        let Attempt { address, .. } = self.attempts.remove(place);
+        let Attempt { address, .. } = match self.attempts.iter().position(|(attempt, _)| attempt.id == id) {
+            Some(place) => self.attempts.remove(place).0,
+            None => self.straggler.take_if(|attempt| attempt.id == id)?,
+        };
         self.endpoints.note(&address, failure);
         if let Some(search) = self.search.as_mut().filter(|_| id == self.last_attempt) {
             (search.stepped_at, search.has_head_start) = (self.now, false);
@@ -101,18 +112,25 @@ impl Planner {
     }
 
     pub(super) fn tend_attempts(&mut self) -> Option<Action> {
+        if self.straggler.is_some() && (self.is_due(self.straggler_expires_at()) || !self.wants_another_gateway()) {
+            return self.straggler.take().map(|attempt| Action::CancelAttempt(attempt.id));
+        }
         if self.is_due(self.attempt_expires_at()) {
-            let Attempt { id, ref address, .. } = self.attempts[0];
-            self.fail_attempt(id, no_answer(address));
+            let oldest = self.attempts[0].0.clone();
+            self.fail_attempt(oldest.id, no_answer(&oldest.address));
             self.search.iter_mut().for_each(|search| search.timeouts += 1);
-            return Some(Action::CancelAttempt(id));
+            if self.search.is_some() && self.straggler.is_none() && self.need != Need::Nothing {
+                self.straggler = Some(oldest);
+                return self.tend_attempts();
+            }
+            return Some(Action::CancelAttempt(oldest.id));
         }
         if self.wants_another_gateway() {
             return self.go_on_searching();
         }
         self.search = None;
         match self.probe_at() {
-            None => self.attempts.pop().map(|attempt| Action::CancelAttempt(attempt.id)),
+            None => self.attempts.pop().map(|(attempt, _)| Action::CancelAttempt(attempt.id)),
             Some(at) if at > self.now => None,
             Some(_) => {
                 self.stream.as_mut()?.probed_at = self.now;
@@ -133,14 +151,22 @@ impl Planner {
         if self.is_due(self.next_attempt_at()) { self.begin_attempt() } else { None }
     }
 
+    /// Leaves busy addresses for last, and overlaps no attempt with one of them.
     fn begin_attempt(&mut self) -> Option<Action> {
-        if self.search.as_ref()?.round.is_empty() {
+        let first_free = |round: &VecDeque<String>| round.iter().position(|address| !self.dials.is_busy(address));
+        let round = &self.search.as_ref()?.round;
+        if round.is_empty() || (self.now >= self.round_began_at + self.longest_round() && first_free(round).is_none()) {
             self.search.as_mut()?.round = self.endpoints.round(self.current_address());
             self.round_began_at = self.now;
         }
         let search = self.search.as_mut()?;
-        let address = search.round.pop_front()?;
-        (search.stepped_at, search.has_head_start, search.fraction) = (self.now, true, self.random.f64());
+        search.fraction = self.random.f64();
+        let Some(place) = first_free(&search.round).or(self.attempts.is_empty().then_some(0)) else {
+            (search.stepped_at, search.has_head_start) = (self.now + BUSY_WAIT.mul_f64(1.0 + search.fraction), false);
+            return None;
+        };
+        let address = search.round.remove(place)?;
+        (search.stepped_at, search.has_head_start) = (self.now, true);
         self.endpoints.put_last(&address);
         self.attempts_made = self.attempts_made.saturating_add(1);
         Some(self.connect(address))
@@ -148,7 +174,8 @@ impl Planner {
 
     fn connect(&mut self, address: String) -> Action {
         self.last_attempt.0 += 1;
-        self.attempts.push(Attempt { id: self.last_attempt, address: address.clone(), since: self.now });
+        let attempt = Attempt { id: self.last_attempt, address: address.clone(), since: self.now };
+        self.attempts.push((attempt, self.dials.begin(&address)));
         Action::Connect(self.last_attempt, address)
     }
 
@@ -157,31 +184,72 @@ impl Planner {
     }
 
     pub(super) fn attempt_expires_at(&self) -> Option<Duration> {
-        Some(self.attempts.first()?.since + self.longest_timeout())
+        Some(self.attempts.first()?.0.since + self.longest_timeout())
+    }
+
+    pub(super) fn straggler_expires_at(&self) -> Option<Duration> {
+        Some(self.straggler.as_ref()?.since + STRAGGLER_TIMEOUT)
+    }
+
+    fn longest_round(&self) -> Duration {
+        if self.need == Need::Deliveries { PARTICIPANTS_ROUND } else { CALLERS_ROUND }
+    }
+
+    /// Whether the gateway is owed a `Moved`, if its stream is left now.
+    pub fn shares_search(&self) -> bool {
+        self.search_spacing().is_some()
+    }
+
+    fn search_spacing(&self) -> Option<Duration> {
+        let stream = self.stream.as_ref().filter(|_| self.outage_spread().is_some() && !self.is_silent())?;
+        Some(stream.search_spacing).filter(|spacing| !spacing.is_zero())
     }
 
     pub(super) fn next_attempt_at(&self) -> Option<Duration> {
         let search = self.search.as_ref()?;
+        let alone_at = self.next_attempt_alone_at(search);
+        let Some(spacing) = self.search_spacing() else { return alone_at };
+        // A worker's lease leaves no time to wait for news, so its first round is only spread out.
+        let is_urgent = self.need == Need::Deliveries && self.backoff().is_none();
+        let spacing = if is_urgent { URGENT_ROUND / self.round_length() } else { spacing };
+        let turn_at = match self.attempts_made {
+            0 => search.stepped_at + spacing.mul_f64(search.fraction),
+            made if is_urgent => self.round_began_at + spacing * made,
+            _ => search.stepped_at + spacing.mul_f64(2.0 * search.fraction),
+        };
+        // A gateway that has stopped answering will pass on no news.
+        let doubted_at = self.stream.as_ref()?.ping_sent_at.map(|at| at + GIVE_UP_AFTER - SLOWEST_PING + self.slack);
+        let sooner_at = doubted_at.zip(alone_at).map(|(doubted_at, alone_at)| doubted_at.max(alone_at));
+        Some(sooner_at.unwrap_or(Duration::MAX).min(turn_at.max(self.head_start_ends_at(search))))
+    }
+
+    fn head_start_ends_at(&self, search: &Search) -> Duration {
+        let head_start = match self.need {
+            Need::Deliveries => self.keepalive_timeout * 2 / 5,
+            _ => self.keepalive_timeout + self.slack,
+        };
+        search.stepped_at + if search.has_head_start { head_start } else { Duration::ZERO }
+    }
+
+    fn next_attempt_alone_at(&self, search: &Search) -> Option<Duration> {
         if self.need == Need::Nothing {
             let wait = self.idle_backoff(search.timeouts).mul_f64(search.fraction);
             return self.attempts.is_empty().then_some(search.stepped_at + wait);
         }
-        let (head_start, longest_round) = match self.need {
-            Need::Deliveries => (self.keepalive_timeout * 2 / 5, PARTICIPANTS_ROUND),
-            _ => (self.keepalive_timeout + self.slack, CALLERS_ROUND),
-        };
-        let earliest = search.stepped_at + if search.has_head_start { head_start } else { Duration::ZERO };
+        let earliest = self.head_start_ends_at(search);
         if !search.round.is_empty() {
             return Some(earliest);
         }
-        let addresses = self.round_length();
+        let (addresses, longest_round) = (self.round_length(), self.longest_round());
         let round_at = if let Some(backoff) = self.backoff() {
             self.round_began_at + (backoff * addresses).min(longest_round).mul_f64(1.0 - search.fraction / 4.0)
         } else if self.need == Need::Deliveries {
             search.stepped_at
         } else {
             // The spread must leave time to reach the last address, if all the others are dark.
-            let room = longest_round.saturating_sub(self.keepalive_timeout * (addresses - 1));
+            let is_hurried = self.stream.as_ref().is_some_and(|stream| stream.is_hurried);
+            let spent = if is_hurried { NEWS_TAKES } else { Duration::ZERO };
+            let room = longest_round.saturating_sub(spent + self.keepalive_timeout * (addresses - 1));
             search.stepped_at + self.outage_spread().unwrap_or(self.slack).min(room).mul_f64(search.fraction)
         };
         Some(round_at.max(earliest))

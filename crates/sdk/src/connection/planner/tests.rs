@@ -1,3 +1,4 @@
+mod crowds;
 mod known_issues;
 mod worst_cases;
 
@@ -20,11 +21,16 @@ fn welcome(gateway: &str, listed: &[&str]) -> Replies {
 
 fn unavailable(retry_after_ms: u32) -> Replies {
     let problem = Problem { retry_after_ms, ..Problem::new(Code::NoQuorum, "no quorum") };
-    frame(Body::Unavailable(Unavailable { problem: Some(problem), is_provisional: false }))
+    frame(Body::Unavailable(Unavailable { problem: Some(problem), ..Unavailable::default() }))
+}
+
+fn shared_search(search_spacing_ms: u32) -> Replies {
+    let problem = Some(Problem { retry_after_ms: u32::MAX, ..broken() });
+    frame(Body::Unavailable(Unavailable { problem, search_spacing_ms, ..Unavailable::default() }))
 }
 
 fn provisional() -> Replies {
-    frame(Body::Unavailable(Unavailable { problem: Some(broken()), is_provisional: true }))
+    frame(Body::Unavailable(Unavailable { problem: Some(broken()), is_provisional: true, ..Unavailable::default() }))
 }
 
 fn congested(frame_spacing_ms: u32) -> Replies {
@@ -162,7 +168,7 @@ fn a_silent_gateway_is_left_after_the_keepalive_timeout() {
 #[test]
 fn a_silent_gateway_is_not_left_for_one_that_is_recovering_until_it_is_given_up() {
     let problem = Some(Problem::new(Code::Recovering, ""));
-    let recovering = frame(Body::Unavailable(Unavailable { problem, is_provisional: false }));
+    let recovering = frame(Body::Unavailable(Unavailable { problem, ..Unavailable::default() }));
     let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
     rig.next();
     rig.next_attempt();
@@ -287,9 +293,12 @@ fn attempts_that_are_never_answered_do_not_pile_up() {
     for _ in 0..200 {
         match rig.next().1 {
             Action::Connect(id, _) => _ = open.insert(id, rig.now),
-            Action::CancelAttempt(id) => assert_eq!(open.remove(&id), Some(rig.now - ms(2000))),
+            Action::CancelAttempt(id) => {
+                assert!([ms(2000), ms(16_000)].contains(&(rig.now - open.remove(&id).unwrap())))
+            }
             other => panic!("{other:?}"),
         }
+        assert!(open.values().filter(|&&since| rig.now > since + ms(2000)).count() <= 1, "one may straggle");
         assert!(open.len() <= 10);
     }
 }
@@ -416,6 +425,20 @@ fn learned_addresses_come_and_go_and_only_one_goes_before_the_given_one() {
         tried.sort();
         assert_eq!(tried, ["given", "x", "y", "z"]);
     }
+}
+
+#[test]
+fn a_gateway_that_cannot_serve_is_learned_from_only_until_there_is_a_list() {
+    let listing = |address: &str| {
+        let addresses = vec!["a".into(), address.into()];
+        frame(Body::Unavailable(Unavailable { problem: Some(broken()), addresses, ..Unavailable::default() }))
+    };
+    let mut rig = Rig::new(&["a"], Need::Deliveries, 0);
+    rig.next_attempt();
+    assert!(rig.greet(&listing("b")));
+    rig.planner.hear(&listing("old"));
+    assert_eq!(rig.next_attempt().1, "b");
+    assert_eq!(rig.planner.addresses().len(), 2);
 }
 
 #[test]

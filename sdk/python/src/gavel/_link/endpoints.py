@@ -48,6 +48,14 @@ class Endpoints:
             known.is_listed = known.address in listed
             known.is_exclusive = list(listed).count(known.address) == 1 and len(listed) > 1
 
+    def learn_if_ignorant(self, listed: Sequence[str]) -> None:
+        """Takes the list of a gateway that cannot serve, which may be older than any other."""
+        if not any(known.is_listed for known in self._known):
+            self.learn(listed)
+
+    def may_have_several(self) -> bool:
+        return self._learns or len(self._known) > 1
+
     def may_lead_elsewhere(self, current: str) -> bool:
         """Whether any address could lead to another gateway than the one at `current`."""
         return any(known.address != current or not known.is_exclusive for known in self._known)

@@ -86,6 +86,7 @@ class Link:
         self._is_closed = True
         self._is_settled.set()
         self._cancel_timer()
+        self._planner.close()
         while self._attempts:
             self._attempts.popitem()[0].close()
         self._replace_stream(None)
@@ -157,6 +158,7 @@ class Link:
                 if self._participant and not self._stream and target.failures == _WARN_AFTER_FAILURES:
                     _log.warning("still looking for a gateway: %s", self._planner.problem())
                 hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self.onward.cluster)
+                hello.shares_search = self._planner.endpoints.may_have_several()
                 self._attempts[Stream(target.address, self.onward.credentials, hello, self._on_news)] = action
             case Cancel(attempt):
                 stream = next(stream for stream, each in self._attempts.items() if each is attempt)
@@ -187,11 +189,14 @@ class Link:
         self.poll()
 
     def _end_attempt(self, attempt: Attempt, stream: Stream, news: pb.Replies | Error) -> None:
-        was_silent = self._planner.is_silent()
+        was_silent, shared_search = self._planner.is_silent(), self._planner.shares_search()
         if isinstance(news, Error):
             self._planner.fail_attempt(attempt, news)
         elif self._planner.take_greeting(attempt, news):
-            self._replace_stream(stream, lets_calls_finish=not was_silent)
+            old = self._stream
+            if old and shared_search:
+                old.send(pb.Request(moved=pb.Moved()))
+            self._replace_stream(stream, lingers=shared_search or bool(old and old.calls and not was_silent))
             return
         stream.close()
 
@@ -223,8 +228,8 @@ class Link:
         if self._timer:
             self._timer.cancel()
 
-    def _replace_stream(self, stream: Stream | None, lets_calls_finish: bool = False) -> None:
-        if self._stream and self._stream.calls and lets_calls_finish:
+    def _replace_stream(self, stream: Stream | None, lingers: bool = False) -> None:
+        if self._stream and lingers:
             self._finishing.add(self._stream)
             asyncio.get_running_loop().call_later(_FINISH_CALLS_WITHIN, self._stop_reading, self._stream)
         elif self._stream:

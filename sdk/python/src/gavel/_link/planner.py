@@ -10,6 +10,7 @@ from math import inf
 from .. import _wire
 from ..errors import Error, Unavailable
 from ..v1 import exchange_pb2 as pb
+from . import dials
 from .endpoints import RANDOM, Endpoint, Endpoints
 from .options import Options
 
@@ -42,6 +43,15 @@ _IDLE_BACKOFF = 2.0
 _FIRST_STORM_BACKOFF = 8.0
 _LONGEST_STORM_BACKOFF = 32.0
 """Its range once that link's attempts time out. Thousands that kept their pace would keep the network full."""
+_LONGEST_SEARCH_SPACING = 8.0
+_URGENT_ROUND = 0.9
+"""A worker's first round in a shared search takes as long as it would among ten dark addresses."""
+_NEWS_TAKES = 0.75
+"""What is allowed for a shared search to find a gateway, out of the round that follows."""
+_BUSY_WAIT = 0.1
+"""The least wait, and half the longest, before looking again for an address that is not busy."""
+_STRAGGLER_TIMEOUT = 16.0
+"""How long a straggler is kept. If attempts are only slow, ending every one in time would let none succeed."""
 _MOST_SLACK = 1.0
 _STABLE_AFTER = 1.0
 """How long a stream must last to reset the backoff, or gateways that drop each one would be called in a tight loop."""
@@ -73,6 +83,10 @@ class _Stream:
     unavailable: Error | None = None
     stay_until: float = -inf
     """Until then, that is provisional."""
+    search_spacing: float = 0.0
+    """The mean time between attempts while its gateway's other streams are looking too, and otherwise zero."""
+    is_hurried: bool = False
+    """That has ended, as it does when one of them has found a gateway."""
     young_until: float = -inf
     """A silence that begins before then may be the large frame that silenced the last stream, sent again."""
     is_told_to_go: bool = False
@@ -138,6 +152,8 @@ class Planner:
         self.endpoints = Endpoints(options.endpoints, learns=not options.fixed_endpoints)
         self._attempts: list[Attempt] = []
         """Those that are open, oldest first."""
+        self._straggler: Attempt | None = None
+        """One that has run out of time and holds nothing up, but is still listened to."""
         self._attempts_made = 0
         """How many since the backoff was reset."""
         self._round_began_at = 0.0
@@ -208,7 +224,12 @@ class Planner:
                         stream.stay_until = self._now
                     elif stream.unavailable is None:
                         stream.stay_until = self._now + _PROVISIONAL_FOR
-                    stream.unavailable = _wire.error(notice.unavailable.problem)
+                    spacing = min(notice.unavailable.search_spacing_ms / 1000, _LONGEST_SEARCH_SPACING)
+                    stream.is_hurried = bool(stream.unavailable and stream.search_spacing and not spacing)
+                    if stream.is_hurried:
+                        self._search, self._attempts_made = None, 0
+                    stream.unavailable, stream.search_spacing = _wire.error(notice.unavailable.problem), spacing
+                    self.endpoints.learn_if_ignorant(notice.unavailable.addresses)
                 case "go_away":
                     stream.is_told_to_go = True
                     stream.try_first = notice.go_away.try_first
@@ -254,6 +275,14 @@ class Planner:
         self._end_attempt(attempt, why)
         self._last_failure = why.detail
 
+    def close(self) -> None:
+        for attempt in self._attempts:
+            dials.end(attempt.target.address, attempt)
+
+    def shares_search(self) -> bool:
+        """Whether the gateway is owed a `Moved`, if its stream is left now."""
+        return bool(self._stream and self._stream.search_spacing and self._outage_spread() and not self.is_silent())
+
     def poll(self) -> Action | Attempt | Cancel | None:
         """The next thing to do. Call it until there is none."""
         if self._stream and self._need is not Need.NOTHING:
@@ -281,6 +310,7 @@ class Planner:
             self._give_up_at(),
             self._probe_at(),
             self._attempt_expires_at(),
+            self._straggler_expires_at(),
             self._next_attempt_at(),
         )
         return min(*steps, *(at for at in changes if at > self._now))
@@ -300,11 +330,19 @@ class Planner:
         return stream.is_told_to_go or self.is_silent() or may_serve_elsewhere
 
     def _tend_attempts(self) -> Attempt | Cancel | None:
+        if (late := self._straggler) and (
+            self._now >= self._straggler_expires_at() or not self._wants_another_gateway()
+        ):
+            self._straggler = None
+            return Cancel(late)
         if self._now >= self._attempt_expires_at():
             oldest = self._attempts[0]
             self.fail_attempt(oldest, unreachable(oldest.target.address))
             if self._search:
                 self._search.timeouts += 1
+                if not self._straggler and self._need is not Need.NOTHING:
+                    self._straggler = oldest
+                    return self._tend_attempts()
             return Cancel(oldest)
         if self._wants_another_gateway():
             return self._go_on_searching()
@@ -312,10 +350,15 @@ class Planner:
         if self._stream and self._now >= self._probe_at():
             self._stream.probed_at = self._now
             return self._connect(self._stream.own)
-        return Cancel(self._attempts.pop()) if self._attempts and self._probe_at() == inf else None
+        if self._attempts and self._probe_at() == inf:
+            unwanted = self._attempts.pop()
+            dials.end(unwanted.target.address, unwanted)
+            return Cancel(unwanted)
+        return None
 
     def _connect(self, target: Endpoint) -> Attempt:
         self._attempts.append(Attempt(target, self._now))
+        dials.begin(target.address, self._attempts[-1])
         return self._attempts[-1]
 
     def _go_on_searching(self) -> Attempt | None:
@@ -326,17 +369,29 @@ class Planner:
             self._search = _Search(self._now)
         return self._begin_attempt(self._search) if self._now >= self._next_attempt_at() else None
 
-    def _begin_attempt(self, search: _Search) -> Attempt:
-        if not search.round:
+    def _begin_attempt(self, search: _Search) -> Attempt | None:
+        """Leaves busy addresses for last, and overlaps no attempt with one of them."""
+
+        def first_free() -> int | None:
+            return next((place for place, known in enumerate(search.round) if not dials.is_busy(known.address)), None)
+
+        if not search.round or (self._now >= self._round_began_at + self._longest_round() and first_free() is None):
             search.round, self._round_began_at = self._round(), self._now
-        attempt = self._connect(search.round.pop(0))
+        if (place := first_free()) is None and self._attempts:
+            search.stepped_at, search.latest = self._now + _BUSY_WAIT * (1 + RANDOM.random()), None
+            return None
+        attempt = self._connect(search.round.pop(place or 0))
         search.stepped_at, search.latest, search.fraction = self._now, attempt, RANDOM.random()
         self.endpoints.put_last(attempt.target)
         self._attempts_made += 1
         return attempt
 
     def _end_attempt(self, attempt: Attempt, failure: Error | None) -> None:
-        self._attempts.remove(attempt)
+        if attempt is self._straggler:
+            self._straggler = None
+        else:
+            self._attempts.remove(attempt)
+            dials.end(attempt.target.address, attempt)
         self.endpoints.note(attempt.target, failure)
         if self._search and self._search.latest is attempt:
             self._search.stepped_at, self._search.latest = self._now, None
@@ -347,15 +402,42 @@ class Planner:
     def _attempt_expires_at(self) -> float:
         return self._attempts[0].since + self._longest_timeout if self._attempts else inf
 
+    def _straggler_expires_at(self) -> float:
+        return self._straggler.since + _STRAGGLER_TIMEOUT if self._straggler else inf
+
+    def _longest_round(self) -> float:
+        return _PARTICIPANTS_ROUND if self._need is Need.DELIVERIES else _CALLERS_ROUND
+
     def _next_attempt_at(self) -> float:
         if (search := self._search) is None:
             return inf
+        alone_at = self._next_attempt_alone_at(search)
+        if not (self._stream and self.shares_search()):
+            return alone_at
+        # A worker's lease leaves no time to wait for news, so its first round is only spread out.
+        is_urgent = self._need is Need.DELIVERIES and not self._backoff()
+        spacing = _URGENT_ROUND / len(self._round()) if is_urgent else self._stream.search_spacing
+        if not self._attempts_made:
+            turn_at = search.stepped_at + spacing * search.fraction
+        elif is_urgent:
+            turn_at = self._round_began_at + spacing * self._attempts_made
+        else:
+            turn_at = search.stepped_at + spacing * 2 * search.fraction
+        # A gateway that has stopped answering will pass on no news.
+        doubted_at = self._stream.ping_sent_at + _GIVE_UP_AFTER - _SLOWEST_PING + self._slack
+        return min(max(doubted_at, alone_at), max(turn_at, self._head_start_ends_at(search)))
+
+    def _head_start_ends_at(self, search: _Search) -> float:
+        if not search.latest:
+            return search.stepped_at
+        if self._need is Need.DELIVERIES:
+            return search.stepped_at + self._keepalive_timeout * 2 / 5
+        return search.stepped_at + self._keepalive_timeout + self._slack
+
+    def _next_attempt_alone_at(self, search: _Search) -> float:
         if self._need is Need.NOTHING:
             return inf if self._attempts else search.stepped_at + search.fraction * self._idle_backoff(search.timeouts)
-        head_start, longest_round = self._keepalive_timeout + self._slack, _CALLERS_ROUND
-        if self._need is Need.DELIVERIES:
-            head_start, longest_round = self._keepalive_timeout * 2 / 5, _PARTICIPANTS_ROUND
-        earliest = search.stepped_at + (head_start if search.latest else 0)
+        earliest, longest_round = self._head_start_ends_at(search), self._longest_round()
         if search.round:
             return earliest
         addresses = len(self._round())
@@ -365,7 +447,8 @@ class Planner:
         if self._need is Need.DELIVERIES:
             return earliest
         # The spread must leave time to reach the last address, if all the others are dark.
-        room = longest_round - self._keepalive_timeout * (addresses - 1)
+        spent = _NEWS_TAKES if self._stream and self._stream.is_hurried else 0
+        room = longest_round - spent - self._keepalive_timeout * (addresses - 1)
         return max(earliest, search.stepped_at + search.fraction * min(self._outage_spread() or self._slack, room))
 
     def _outage_spread(self) -> float | None:

@@ -24,7 +24,7 @@ class Replies(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., ping_after_ms: _Optional[int] = ..., frame_spacing_ms: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory")
+    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory", "moved")
     ID_FIELD_NUMBER: _ClassVar[int]
     HELLO_FIELD_NUMBER: _ClassVar[int]
     SUBMIT_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
@@ -37,6 +37,7 @@ class Request(_message.Message):
     OPEN_WORKER_FIELD_NUMBER: _ClassVar[int]
     WORKER_REPORT_FIELD_NUMBER: _ClassVar[int]
     INVENTORY_FIELD_NUMBER: _ClassVar[int]
+    MOVED_FIELD_NUMBER: _ClassVar[int]
     id: int
     hello: Hello
     submit_transaction: _types_pb2.SubmitTransactionRequest
@@ -49,7 +50,8 @@ class Request(_message.Message):
     open_worker: OpenWorker
     worker_report: WorkerReport
     inventory: Inventory
-    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ..., inventory: _Optional[_Union[Inventory, _Mapping]] = ...) -> None: ...
+    moved: Moved
+    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ..., inventory: _Optional[_Union[Inventory, _Mapping]] = ..., moved: _Optional[_Union[Moved, _Mapping]] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("id", "welcome", "problem", "transaction", "job", "session_opened", "session_refused", "deliveries", "assignments", "unavailable", "go_away", "addresses")
@@ -80,14 +82,16 @@ class Reply(_message.Message):
     def __init__(self, id: _Optional[int] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., transaction: _Optional[_Union[_types_pb2.Transaction, _Mapping]] = ..., job: _Optional[_Union[_types_pb2.Job, _Mapping]] = ..., session_opened: _Optional[_Union[SessionOpened, _Mapping]] = ..., session_refused: _Optional[_Union[SessionRefused, _Mapping]] = ..., deliveries: _Optional[_Union[Deliveries, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., unavailable: _Optional[_Union[Unavailable, _Mapping]] = ..., go_away: _Optional[_Union[GoAway, _Mapping]] = ..., addresses: _Optional[_Union[Addresses, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("protocol_version", "cluster", "leader_only")
+    __slots__ = ("protocol_version", "cluster", "leader_only", "shares_search")
     PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     LEADER_ONLY_FIELD_NUMBER: _ClassVar[int]
+    SHARES_SEARCH_FIELD_NUMBER: _ClassVar[int]
     protocol_version: int
     cluster: str
     leader_only: bool
-    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ...) -> None: ...
+    shares_search: bool
+    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., shares_search: bool = ...) -> None: ...
 
 class Welcome(_message.Message):
     __slots__ = ("cluster", "gateway", "addresses")
@@ -106,12 +110,20 @@ class Addresses(_message.Message):
     def __init__(self, addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Unavailable(_message.Message):
-    __slots__ = ("problem", "is_provisional")
+    __slots__ = ("problem", "is_provisional", "search_spacing_ms", "addresses")
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     IS_PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
+    SEARCH_SPACING_MS_FIELD_NUMBER: _ClassVar[int]
+    ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     problem: _types_pb2.Problem
     is_provisional: bool
-    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., is_provisional: bool = ...) -> None: ...
+    search_spacing_ms: int
+    addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., is_provisional: bool = ..., search_spacing_ms: _Optional[int] = ..., addresses: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class Moved(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
 
 class GoAway(_message.Message):
     __slots__ = ("reason", "try_first")

@@ -36,7 +36,11 @@ impl Scene {
                 }
                 Action::Connect(_, address) if self.cut_off.contains(&&*address) => {
                     let problem = Some(Problem { retry_after_ms: u32::MAX, ..broken() });
-                    answers |= self.rig.greet(&frame(Body::Unavailable(Unavailable { problem, is_provisional: true })));
+                    answers |= self.rig.greet(&frame(Body::Unavailable(Unavailable {
+                        problem,
+                        is_provisional: true,
+                        ..Unavailable::default()
+                    })));
                 }
                 Action::Ping if answers => self.rig.planner.hear(&Replies::default()),
                 _ => {}
@@ -74,7 +78,11 @@ fn after_a_closed_connection() {
 fn after_a_provisional_notice_whether_or_not_the_gateway_then_freezes() {
     let story = |mut scene: Scene, seed| {
         let problem = Some(Problem { retry_after_ms: u32::MAX, ..broken() });
-        scene.rig.planner.hear(&frame(Body::Unavailable(Unavailable { problem, is_provisional: true })));
+        scene.rig.planner.hear(&frame(Body::Unavailable(Unavailable {
+            problem,
+            is_provisional: true,
+            ..Unavailable::default()
+        })));
         scene.search(Duration::ZERO, seed % 2 == 0)
     };
     assert_eq!(worst(Need::Deliveries, story), 750 + 800);
@@ -89,4 +97,25 @@ fn after_a_long_outage() {
     };
     let (participant, caller) = (worst(Need::Deliveries, story), worst(Need::Answers, story));
     assert!(participant <= 1500 && caller <= 3000, "{participant} and {caller} ms");
+}
+
+#[test]
+fn in_a_shared_search_after_the_news_or_with_none() {
+    let shared = |mut scene: Scene| {
+        scene.rig.planner.hear(&shared_search(u32::MAX));
+        scene
+    };
+    assert!(worst(Need::Deliveries, |scene, _| shared(scene).search(Duration::ZERO, true)) <= 900);
+    assert!(worst(Need::Answers, |scene, _| shared(scene).search(Duration::ZERO, false)) <= 1900 + 2000);
+
+    let told = |scene, seed| {
+        let mut scene = shared(scene);
+        for _ in 0..seed % 20 {
+            scene.rig.next_attempt();
+        }
+        scene.rig.planner.hear(&shared_search(0));
+        scene.search(Duration::ZERO, true)
+    };
+    let (participant, caller) = (worst(Need::Deliveries, told), worst(Need::Answers, told));
+    assert!(participant <= 900 && caller <= 2250, "{participant} and {caller} ms");
 }
