@@ -10,26 +10,38 @@ The newcomer becomes a member at once, and a roll call asks every member.
 
 ## Fix
 
-None: it is open. One was made, and undone. The leader called on a newcomer, and made it a member only once it had answered. That ended the wait, and lost saved work.
+`AddReplica` first greets the newcomer on its peer port, and is refused as `recovering` unless that succeeds. Nothing is then in the log, so no roll call asks for it.
+`gavel cluster add` and `replace` try again until their timeout, so the newcomer can still be started a little later. An order that repeats a saved one is not held to this.
 
-**Why any fix would.** Take `a`, `b` and `c`, and add `d`, which is not running. In one run all three now lose power. In another, the disks of `a` and `b` are copied and `c` is cut off;
-`d` comes, `e` is added, and X is saved; then `a` and `b` reboot on their copies beside `c`, out of reach of `d` and `e`. That is two lost disks, which five must survive.
-The three have the same bytes and the same messages in both runs, so if they serve in the first, they serve without X in the second. Only an updated `--peers` would tell the runs apart.
+**Why it is safe.** Consensus is unchanged. A refused `add` is the same as none, and one that is accepted goes on as before. So every run that is now possible was possible before.
 
-The second run can be ruled out only by never letting that `add` finish: by refusing a newcomer that does not answer, or by demanding that all of `a`, `b` and `c` see it join.
-The first would make `add` another command, and was not tried. The second would forbid replacing a dead replica, and would still fail once the group is of seven.
+**What is left.** A newcomer that answers, and dies before it votes, still holds up the start after a power cut, as any missing member does. No fix is possible while old disks are survived.
+Take `a`, `b` and `c`, and add `d`, which then stops. In one run all three now lose power. In another, the disks of `a` and `b` are copied and `c` is cut off;
+`d` returns, `e` is added, and X is saved; then `a` and `b` reboot on their copies beside `c`, out of reach of `d` and `e`. That is two lost disks, which five must survive.
+The three have the same bytes and the same messages in both runs, so if they serve in the first, they serve without X in the second.
 
 The refusal names the newcomer. Starting it on an empty directory ends the wait. So does `trust-disk` on a majority, after which it can be removed.
 
 ## Test
 
-In `scenarios/membership.rs`, `known_issue_a_newcomer_that_never_came...` is expected to fail, and the two after it take the two ways out. `a_roll_call_names_the_newcomer_that_never_came` uses real processes.
+`adding_a_replica_that_is_not_running_changes_nothing_and_holds_up_no_reboot`, which failed before, and `the_command_to_add_a_replica_waits_for_it_to_start`. The original script holds.
+In `scenarios/membership.rs`, `known_issue_a_newcomer_that_died_before_it_joined...` is expected to fail, and the two after it take the two ways out.
+
+Five tests added a replica that was not running, to have a member that is missing. They now add one that answers and cannot reply, and kill it (`add_in_vain`). Their assertions are the same.
 
 ## Cost
 
-None.
+A change can no longer be saved ahead of the newcomer's start. The replica that is asked must be able to reach it. The peers' greeting has one more purpose.
 
-## Attack
+## Attack on an earlier fix
 
-The second run above is now the scenario `disks_from_before_a_newcomer_came_do_not_pass_for_the_smaller_group`. With the fix, two entries were committed at one index. Without it, the three wait, and X is kept.
-The old bug is a wait with a way out, so the fix went.
+That one saved the wish at once, and made the newcomer a member only when it had answered. In the second run above, two entries were then committed at one index, so it was undone.
+That run is the scenario `disks_from_before_a_newcomer_came_do_not_pass_for_the_smaller_group`.
+
+## Review of the four scenarios
+
+By somebody who did not write them. All four are sound, and three were made stricter.
+
+- The `known_issue_` fails in `await_service`, and for the stated reason: the next one differs only in starting the newcomer, and serves.
+- The two ways out never showed that there was a wait to end, and would have passed if the `add` had been lost. They now demand a fourth member, and three seconds of refusals first.
+- `disks_from_before_a_newcomer_came...` loses two disks of five, which is within the promise, and demands both the refusals and X. It covers only copies made after the `add`. Older ones are [L2](bug-l2-a-disk-from-a-smaller-group.md).

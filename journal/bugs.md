@@ -85,7 +85,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a gateway gave a frame 10 s, however steadily it came](bug-new-ten-seconds-for-a-frame.md) | fixed |
 | new | [replicas that were cut off from a living leader were slow to replace it](bug-new-backoff-beside-a-living-leader.md) | fixed |
 | H14 | [a full queue never drained if its jobs finished by enqueueing another](bug-h14-full-queue-never-drains.md) | fixed |
-| H15 | [a reboot waited for a newcomer that never came](bug-h15-a-newcomer-that-never-came.md) | open: its fix lost saved work, and was undone |
+| H15 | [a reboot waited for a newcomer that never came](bug-h15-a-newcomer-that-never-came.md) | fixed, but for a known issue |
 | H16 | [a rotten table of keys that a compaction met stopped the replica at every start](bug-h16-a-rotten-table-stopped-every-start.md) | fixed |
 | H17 | [rot in log that the leader no longer needed made it discard its whole disk](bug-h17-rot-in-spare-log.md) | fixed |
 | H18 | [listing failed jobs in a loop rewrote the whole key store](bug-h18-listing-rewrote-the-store.md) | fixed |
@@ -104,6 +104,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | open for embedded gateways |
 | P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | much rarer, but a known issue |
 | new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | fixed |
+| new | [a trusted disk was taken for stale](bug-new-a-trusted-disk-under-a-slow-clock.md) | open |
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
 | P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed |
 | new | [overlapping attempts starved each other](bug-new-attempts-starve-each-other.md) | fixed |

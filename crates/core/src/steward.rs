@@ -18,7 +18,7 @@ pub(crate) fn next_roster(consensus: &Consensus, state: &State) -> Option<Roster
         return None;
     }
     let step = |(&id, wish): (&ReplicaId, &Wish)| match wish {
-        // Even if it never comes: on a disk that goes back to this moment, it is the only trace of the larger group.
+        // Even if it has gone since it answered: on a disk that goes back to this moment, it is the only trace of the larger group.
         Wish::Join { newcomer, .. } if roster.member(id).is_none() => Some(roster.with(newcomer.clone())),
         Wish::Join { newcomer, .. } => {
             consensus.is_ready(id).then(|| roster.with(Member { votes: true, ..newcomer.clone() }))

@@ -2,7 +2,8 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{RwLock, RwLockReadGuard, RwLockWriteGuard},
+    net::IpAddr,
+    sync::{OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard},
 };
 
 use gavel_core::{
@@ -42,6 +43,8 @@ pub(crate) struct Group {
     pub(crate) listed: Roster,
     /// Absent if it runs without security.
     pub(crate) trust: Option<Trust>,
+    /// Connections are made from the address that is listened on, so that a firewall sees one address for a replica.
+    pub(crate) source: OnceLock<IpAddr>,
     learned: RwLock<Learned>,
 }
 
@@ -56,7 +59,7 @@ struct Learned {
 
 impl Group {
     pub(crate) fn new(cluster: String, own: Member, listed: Roster, trust: Option<Trust>) -> Self {
-        Self { cluster, own, listed, trust, learned: RwLock::default() }
+        Self { cluster, own, listed, trust, source: OnceLock::new(), learned: RwLock::default() }
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Learned> {

@@ -20,7 +20,8 @@ const ASK_TO_LEAD_EVERY: Duration = Duration::from_secs(1);
 pub enum Command {
     /// Add a replica, and wait until it has caught up and votes
     ///
-    /// Start it with `gavel server` on an empty directory, before or after this, and without `gavel cluster init`.
+    /// Start it with `gavel server` on an empty directory, and without `gavel cluster init`. Nothing changes until it
+    /// answers, for which this waits as long as --timeout.
     Add {
         /// A name that this cluster has never used, and the address at which the other replicas reach it
         #[arg(value_name = "NAME=HOST:PORT")]
@@ -72,9 +73,21 @@ fn membership(status: &Status, name: &str) -> Option<Membership> {
 }
 
 async fn add(Peer { name, address }: Peer, replaces: String, common: &Common) -> anyhow::Result<Exit> {
-    let request = AddReplicaRequest { name: name.clone(), peer_address: address.clone(), replaces: replaces.clone() };
-    let ordered = common.admin().await?.add_replica(request).await?;
-    output::warn(format_args!("waiting for {name} to catch up; it must be running, and listening at {address}"));
+    let request = AddReplicaRequest { name: name.clone(), peer_address: address, replaces: replaces.clone() };
+    let (give_up_at, mut has_warned) = (Instant::now() + common.timeout(), false);
+    let ordered = loop {
+        match common.admin().await?.add_replica(request.clone()).await {
+            // It may still be starting.
+            Err(problem) if problem.code() == Code::Recovering && Instant::now() < give_up_at => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    output::warn(format_args!("trying again: {}", problem.detail));
+                }
+                sleep(ASK_EVERY).await;
+            }
+            answer => break answer?,
+        }
+    };
+    output::warn(format_args!("waiting for {name} to catch up"));
     let is_done = |status: &Status| {
         membership(status, &name) == Some(Membership::Voting) && membership(status, &replaces).is_none()
     };

@@ -1,9 +1,12 @@
 //! The console, in a real browser.
 
-use gavel_sdk::{JobSpec, JobState, JobWait, TransactionWait, proto::AddReplicaRequest};
+use gavel_sdk::{JobSpec, JobState, JobWait, TransactionWait};
 use nix::sys::signal::Signal::SIGTERM;
 
-use crate::{harness::*, members::start_newcomer};
+use crate::{
+    harness::*,
+    members::{add_in_vain, start_newcomer},
+};
 
 const HOSTILE: &str = r#"<img src=x onerror="window.hacked=1">/#?%"#;
 
@@ -109,9 +112,7 @@ async fn it_shows_a_replica_being_replaced_and_another_restarted() {
     let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
     let mut page = open(&cluster, "replica-1").await;
     page.sees("#banner", &["3 of 3"]).await;
-    let add =
-        AddReplicaRequest { name: "new".into(), peer_address: cluster.site.address(51), replaces: "replica-3".into() };
-    cluster.admin("replica-1").add_replica(add).await.unwrap();
+    add_in_vain(&cluster, "new", 50, "replica-3").await;
     page.sees(".replicas tr", &["new", "silent", "to join"]).await;
 
     let _newcomer = start_newcomer(&cluster, "new", 50).await;

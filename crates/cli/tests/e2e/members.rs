@@ -4,7 +4,7 @@ use std::{fs, process::Command, time::Duration};
 
 use gavel_sdk::{
     Admin, Client, Code, Connection, JobState, JobWait, TransactionState,
-    proto::{Role, Status},
+    proto::{AddReplicaRequest, Role, Status},
 };
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 
@@ -16,13 +16,36 @@ pub async fn start_newcomer(cluster: &Cluster, name: &str, port: u16) -> (Proces
 }
 
 fn start_alone(site: &Site, id: &str, name: &str, port: u16) -> (Process, String, Admin) {
-    let (data, witness) = (site.arg(name), site.arg(&format!("{name}.witness")));
+    start_in(name, site, id, name, port, "")
+}
+
+/// Starts a newcomer that answers, and so can be added, but never joins: it has wrong addresses for the voters.
+fn start_mute(site: &Site, id: &str, name: &str, port: u16, voters: &[&str]) -> (Process, String, Admin) {
+    let wrong: String = (1..).zip(voters).map(|(port, voter)| format!(",{voter}=127.0.0.1:{port}")).collect();
+    start_in(&format!("{name}-mute-to-{}", voters[0]), site, id, name, port, &wrong)
+}
+
+fn start_in(folder: &str, site: &Site, id: &str, name: &str, port: u16, others: &str) -> (Process, String, Admin) {
+    let (data, witness) = (site.arg(folder), site.arg(&format!("{folder}.witness")));
     let (listen, peer) = (site.address(port), format!("{name}={}", site.address(port + 1)));
     let line = format!(
-        "server --name {name} --cluster {id} --data {data} --witness {witness} --listen {listen} --peers {peer}"
+        "server --name {name} --cluster {id} --data {data} --witness {witness} --listen {listen} --peers {peer}{others}"
     );
-    let process = Process::start(gavel(line.split_whitespace()), site.path(&format!("{name}.log")));
+    let process = Process::start(gavel(line.split_whitespace()), site.path(&format!("{folder}.log")));
     (process, peer, Admin::new(&listen, PATIENCE).unwrap())
+}
+
+/// Adds a replica that dies before it has joined. Its address is the one that a newcomer started at `port` would have.
+pub async fn add_in_vain(cluster: &Cluster, name: &str, port: u16, replaces: &str) {
+    let status = cluster.until_serving("replica-1").await;
+    let voters = Vec::from_iter(status.replicas.iter().map(String::as_str));
+    let _mute = start_mute(&cluster.site, &status.cluster, name, port, &voters);
+    insist_on_adding(&cluster.admin("replica-1"), name, cluster.site.address(port + 1), replaces).await;
+}
+
+async fn insist_on_adding(admin: &Admin, name: &str, peer_address: String, replaces: &str) {
+    let add = AddReplicaRequest { name: name.into(), peer_address, replaces: replaces.into() };
+    until("the newcomer is added", async || admin.add_replica(add.clone()).await.is_ok()).await;
 }
 
 #[tokio::test]
@@ -74,6 +97,7 @@ async fn a_change_that_would_lose_the_majority_is_refused_and_a_stuck_one_can_be
     cluster.cli("cluster remove nobody").await.complains(2, &["no such replica"]);
     cluster.cli("cluster lead nobody").await.complains(2, &["votes"]);
 
+    add_in_vain(&cluster, "absent", 59, "").await;
     let absent = format!("cluster add absent={} --timeout 1s", cluster.site.address(60));
     assert_mentions(&cluster.cli(&absent).await.stderr, &["has not finished"]);
     cluster.kill("replica-3").await;
@@ -142,10 +166,34 @@ async fn a_replica_that_is_told_that_it_is_alone_does_not_serve() {
 }
 
 #[tokio::test]
-async fn a_roll_call_names_the_newcomer_that_never_came() {
+async fn adding_a_replica_that_is_not_running_changes_nothing_and_holds_up_no_reboot() {
+    let mut cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let refused = cluster.cli(&format!("cluster add absent={} --timeout 1s", cluster.site.address(51))).await;
+    cluster.client().enqueue(job("before")).await.unwrap();
+    cluster.kill("replica-1").await;
+    cluster.lose_witness("replica-1");
+    cluster.restart("replica-1");
+    assert_eq!(cluster.until_serving("replica-1").await.members.len(), 1);
+    assert_mentions(&refused.exits(6).stderr, &["absent", "does not answer", "nothing has changed"]);
+}
+
+#[tokio::test]
+async fn the_command_to_add_a_replica_waits_for_it_to_start() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let add = format!("cluster add late={}", cluster.site.address(51));
+    let start_late = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        start_newcomer(&cluster, "late", 50).await
+    };
+    let (added, _newcomer) = tokio::join!(cluster.cli(&add), start_late);
+    assert_mentions(&added.exits(0).stdout, &["late, replica-1\n"]);
+}
+
+#[tokio::test]
+async fn a_roll_call_names_the_newcomer_that_died_before_it_joined() {
     let mut cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
     let id = cluster.until_serving("replica-1").await.cluster;
-    cluster.cli(&format!("cluster add forgotten={} --timeout 500ms", cluster.site.address(51))).await;
+    add_in_vain(&cluster, "forgotten", 50, "").await;
     cluster.client().enqueue(job("before")).await.unwrap();
     cluster.kill("replica-1").await;
     cluster.lose_witness("replica-1");
@@ -171,6 +219,11 @@ async fn an_empty_replica_follows_only_one_of_two_histories_that_have_its_cluste
         let (newcomer, endpoint) = (site.address(51), site.address(port));
         until("it serves", async || founders.last().unwrap().2.status().await.is_ok_and(|it| it.unavailable.is_none()))
             .await;
+        // The stand-in would keep to the first founder's history, if that one could call on it.
+        let earlier = &founders[..founders.len() - 1];
+        earlier.iter().for_each(|(process, ..)| process.signal(SIGSTOP));
+        let _mute = start_mute(&site, "twins", "new", 50, &[name]);
+        insist_on_adding(&founders.last().unwrap().2, "new", newcomer.clone(), "").await;
         let add = format!("cluster add new={newcomer} --timeout 500ms --endpoints {endpoint}");
         assert_mentions(&run(gavel(add.split_whitespace())).await.stderr, &["has not finished"]);
     }

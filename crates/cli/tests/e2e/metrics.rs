@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, path::Path, process::Command};
 
-use gavel_sdk::{JobSpec, JobWait, TransactionWait, proto::AddReplicaRequest};
+use gavel_sdk::{JobSpec, JobWait, TransactionWait};
 
-use crate::harness::*;
+use crate::{harness::*, members::add_in_vain};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana.json");
@@ -73,9 +73,7 @@ async fn they_count_and_time_what_happens_and_include_all_that_the_rules_dashboa
     }
 
     // Some metrics need a peer, and one is only a gateway's.
-    let newcomer =
-        AddReplicaRequest { name: "new".into(), peer_address: cluster.site.address(60), ..Default::default() };
-    cluster.admin("replica-1").add_replica(newcomer).await.unwrap();
+    add_in_vain(&cluster, "new", 59, "").await;
     let has_peer = async || Some(scrape(&cluster, "replica-1").await).filter(|it| it.contains(r#"peer="new""#));
     let page = page + &until_some("it has a peer", has_peer).await + &scrape(&cluster, "gateway-1").await;
     let samples: String = page.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();

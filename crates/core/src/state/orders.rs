@@ -66,8 +66,10 @@ impl State {
         self.settled_roster().has_voter(id) && !self.is_leaving(id)
     }
 
-    fn wish_to_add(&mut self, newcomer: Member, replaces: Option<ReplicaId>) -> Result<(), String> {
-        let (roster, Member { id, name, address, .. }) = (self.settled_roster(), &newcomer);
+    /// Why an order to add this replica would be refused.
+    pub fn check_addition(&self, newcomer: &Member, replaces: Option<ReplicaId>) -> Result<(), String> {
+        // The order would wait for the first roster, and be checked then.
+        let (Some(roster), Member { id, name, address, .. }) = (self.roster(), newcomer) else { return Ok(()) };
         let others: Vec<_> = self.members().filter(|member| member.id != *id).collect();
         let known = self.members().find(|member| member.id == *id);
         if roster.removed.contains(id) || self.is_leaving(*id) {
@@ -80,10 +82,16 @@ impl State {
             return Err(format!("a cluster has at most {MOST_MEMBERS} replicas; remove one first"));
         } else if replaces.is_some_and(|old| old == *id || !(roster.has_voter(old) || roster.removed.contains(&old))) {
             return Err("only another replica, and one that votes, can be replaced; see `gavel cluster status`".into());
-        } else if roster.has_voter(*id) {
+        }
+        Ok(())
+    }
+
+    fn wish_to_add(&mut self, newcomer: Member, replaces: Option<ReplicaId>) -> Result<(), String> {
+        self.check_addition(&newcomer, replaces)?;
+        if self.settled_roster().has_voter(newcomer.id) {
             return replaces.map_or(Ok(()), |old| self.wish_to_remove(old));
         }
-        self.head.orders.wishes.insert(*id, Wish::join(newcomer, replaces));
+        self.head.orders.wishes.insert(newcomer.id, Wish::join(newcomer, replaces));
         Ok(())
     }
 

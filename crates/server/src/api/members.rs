@@ -1,13 +1,13 @@
 //! Operators' changes to the group.
 
-use gavel_core::{Replica, state::Order};
+use gavel_core::{Replica, ReplicaId, consensus::Member, state::Order};
 use gavel_proto::{self as proto, Code, Problem};
 
-use super::service::{Result, Service};
+use super::service::{Result, Service, stopped};
 use crate::{
     config::Peer,
     group::{id_of, member},
-    wire,
+    peers, wire,
 };
 
 impl Service {
@@ -23,8 +23,33 @@ impl Service {
         };
         self.check_ready().await?;
         self.inspect(removal).await?.map_err(wire::problem)?;
+        self.check_newcomer(newcomer.clone(), replaces).await?;
         self.order(Order::Add { newcomer, replaces }).await?;
         self.status().await
+    }
+
+    /// Every roll call waits for a newcomer from the moment that it is added, so one that does not answer is not.
+    async fn check_newcomer(&self, newcomer: Member, replaces: Option<ReplicaId>) -> Result<()> {
+        let asked = newcomer.clone();
+        let is_known = move |replica: &Replica| {
+            let state = replica.state();
+            state.check_addition(&asked, replaces).map(|()| state.members().any(|member| member.id == asked.id))
+        };
+        if self.inspect(is_known).await?.map_err(|why| Problem::new(Code::Invalid, why))? {
+            return Ok(());
+        }
+        let (group, turn) = (self.group.clone(), self.probes.clone().acquire_owned().await);
+        let probe = move || {
+            let (_turn, Member { name, address, .. }) = (turn, &newcomer);
+            peers::probe(&group, &newcomer).map_err(|error| {
+                let detail = format!(
+                    "{name} does not answer at {address} as a newcomer ({error}), so nothing has changed; start it \
+                     there with `gavel server`, on an empty directory"
+                );
+                Problem::new(Code::Recovering, detail)
+            })
+        };
+        tokio::task::spawn_blocking(probe).await.map_err(|_| stopped())?
     }
 
     pub(super) async fn remove_replica(&self, name: &str) -> Result<proto::Status> {

@@ -35,6 +35,7 @@ pub(super) struct Service {
     /// As of the start.
     may_lack_last_write: bool,
     pub(super) backups: Arc<Semaphore>,
+    pub(super) probes: Arc<Semaphore>,
     disk_reads: Arc<Semaphore>,
     retries: Semaphore,
     pub(super) histories: Semaphore,
@@ -55,7 +56,7 @@ pub(super) fn page_size(limit: Option<u32>) -> Result<usize> {
 impl Service {
     pub(super) fn new(core: Handle, keys: KeyStore, may_lack_last_write: bool, group: Arc<Group>) -> Self {
         let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.own.name.to_string() };
-        let [backups, disk_reads] = [1, DISK_READS_AT_ONCE].map(|turns| Arc::new(Semaphore::new(turns)));
+        let [backups, probes, disk_reads] = [1, 1, DISK_READS_AT_ONCE].map(|turns| Arc::new(Semaphore::new(turns)));
         let [retries, histories, searches] = [HOLDERS_AT_ONCE; 3].map(Semaphore::new);
         Self {
             core,
@@ -63,6 +64,7 @@ impl Service {
             keys,
             may_lack_last_write,
             backups,
+            probes,
             disk_reads,
             retries,
             histories,

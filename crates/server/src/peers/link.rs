@@ -6,12 +6,12 @@
 
 use std::{
     io::{self, Read},
-    net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs},
+    net::{Ipv4Addr, SocketAddr, TcpStream, ToSocketAddrs},
     ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
-use gavel_core::{Lineage, ReplicaId};
+use gavel_core::{Lineage, ReplicaId, consensus::Member};
 use gavel_storage::frame;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -38,6 +38,8 @@ const TRANSFER_STALL: Duration = Duration::from_secs(10);
 pub(super) enum Purpose {
     Messages,
     Snapshot(Wanted),
+    /// Only the greeting.
+    Probe,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,8 +65,12 @@ impl Link {
     }
 
     /// Fails with [`io::ErrorKind::InvalidInput`] if the two replicas are not set up to work together.
-    pub(super) fn dial(group: &Group, to: ReplicaId, source: IpAddr, purpose: Purpose) -> io::Result<Self> {
-        let member = group.member(to).ok_or(io::ErrorKind::AddrNotAvailable)?;
+    pub(super) fn dial(group: &Group, to: ReplicaId, purpose: Purpose) -> io::Result<Self> {
+        Self::dial_member(group, &group.member(to).ok_or(io::ErrorKind::AddrNotAvailable)?, purpose)
+    }
+
+    pub(super) fn dial_member(group: &Group, member: &Member, purpose: Purpose) -> io::Result<Self> {
+        let (to, source) = (member.id, group.source.get().copied().unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
         let addresses: Vec<_> = member.address.to_socket_addrs()?.collect();
         let same_family = addresses.iter().find(|address| address.is_ipv4() == source.is_ipv4());
         let address = *same_family.or(addresses.first()).ok_or(io::ErrorKind::AddrNotAvailable)?;

@@ -8,7 +8,7 @@ mod transfer;
 use std::{
     collections::BTreeMap,
     io,
-    net::{IpAddr, Shutdown, SocketAddr, TcpListener, TcpStream},
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender, TrySendError};
-use gavel_core::{Envelope, Input, ReplicaId};
+use gavel_core::{Envelope, Input, ReplicaId, consensus::Member};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -49,10 +49,13 @@ pub(crate) fn bind(address: Option<SocketAddr>, group: &Group) -> anyhow::Result
         .with_context(|| format!("cannot listen for replicas on {address}; free that port, or set --peer-listen"))
 }
 
+/// Whether a replica of that name is running at that address, and would work with this one. It blocks.
+pub(crate) fn probe(group: &Group, member: &Member) -> io::Result<()> {
+    Link::dial_member(group, member, Purpose::Probe).map(drop)
+}
+
 struct Shared {
     group: Arc<Group>,
-    /// Connections are made from the address that is listened on, so that a firewall sees one address for a replica.
-    source: IpAddr,
     core: Handle,
     keys: KeyKeeper,
     /// Each peer's latest connection to us.
@@ -66,8 +69,8 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub(crate) fn start(listener: TcpListener, group: Arc<Group>, core: Handle, keys: KeyKeeper) -> io::Result<Self> {
-        let shared =
-            Arc::new(Shared { source: listener.local_addr()?.ip(), group, core, keys, inbound: Mutex::default() });
+        let _ = group.source.set(listener.local_addr()?.ip());
+        let shared = Arc::new(Shared { group, core, keys, inbound: Mutex::default() });
         let acceptor = shared.clone();
         spawn("peer-accept", move || acceptor.accept(&listener));
         Ok(Self { shared, queues: BTreeMap::new() })
@@ -87,8 +90,8 @@ impl Peers {
     pub(crate) fn fetch_snapshot(&self, from: ReplicaId, wanted: Wanted) {
         let shared = self.shared.clone();
         spawn("snapshot-fetch", move || {
-            let Shared { group, source, core, keys, .. } = &*shared;
-            let link = Link::dial(group, from, *source, Purpose::Snapshot(wanted));
+            let Shared { group, core, keys, .. } = &*shared;
+            let link = Link::dial(group, from, Purpose::Snapshot(wanted));
             match link.and_then(|link| transfer::receive(link, keys, core)) {
                 Ok(snapshot) => keys.save(snapshot, Some(from)),
                 Err(error) => {
@@ -107,7 +110,7 @@ impl Shared {
         let (mut wanted_at, mut pause) = (Instant::now(), Duration::ZERO);
         while wanted_at.elapsed() < IDLE_FOR {
             let lineage = self.group.lineage();
-            let dialled = Link::dial(&self.group, peer, self.source, Purpose::Messages);
+            let dialled = Link::dial(&self.group, peer, Purpose::Messages);
             // What waited for a connection is out of date.
             if queued.try_iter().take(queued.len()).count() > 0 {
                 wanted_at = Instant::now();
@@ -154,6 +157,7 @@ impl Shared {
         match answered {
             (link, peer, Purpose::Messages) => self.receive_all(link, peer),
             (link, _, Purpose::Snapshot(wanted)) => transfer::send(link, wanted, &self.keys, &self.core),
+            (_, _, Purpose::Probe) => Ok(()),
         }
     }
 
@@ -226,7 +230,7 @@ mod tests {
             let (group, started) = (group(member(name, "127.0.0.1:1")), Instant::now());
             // A greeting has only a second, which a busy machine can miss.
             loop {
-                match Link::dial(&group, id, address.ip(), Purpose::Messages) {
+                match Link::dial(&group, id, Purpose::Messages) {
                     Ok(link) => return link,
                     Err(error) => assert!(started.elapsed() < PATIENCE, "{error}"),
                 }

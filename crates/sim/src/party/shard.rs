@@ -136,6 +136,11 @@ impl ShardHost {
         self.put_by.is_some()
     }
 
+    /// Whether the cluster has told this run that its data is current.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.ledger.get("").is_ok()
+    }
+
     /// The process must be restarted next.
     pub(crate) fn swap_in_current_disk(&mut self) {
         if let Some(current) = self.put_by.take() {

@@ -206,17 +206,19 @@ fn a_newcomer_does_not_vote_before_its_disk_says_that_it_is_confirmed() {
     });
 }
 
-/// Machine 5 is added, and never started. Then every voter loses power, and returns.
+/// Machine 5 is added, and is gone before it is sent anything. Then every voter loses power, and returns.
 fn blackout_after_a_vain_add(world: &mut World, founders: &[usize]) {
     world.inject(Order(founders[0], Add(5)));
     world.run(ms(1000));
+    assert_eq!(world.replica(founders[0]).unwrap().roster().members.len(), 4, "it must be a member");
     world.all(founders.iter().flat_map(|&machine| [Crash(machine, Loss::Power), Start(machine)]));
     world.run(ms(100));
 }
 
+/// H15. `disks_from_before_a_newcomer_came...` shows what serving here would cost.
 #[test]
 #[should_panic(expected = "service must resume within 5 s")]
-fn known_issue_a_newcomer_that_never_came_holds_up_the_start_after_a_blackout() {
+fn known_issue_a_newcomer_that_died_before_it_joined_holds_up_the_start_after_a_blackout() {
     story(3, |world, founders| {
         blackout_after_a_vain_add(world, founders);
         world.await_service(founders[0]);
@@ -227,6 +229,7 @@ fn known_issue_a_newcomer_that_never_came_holds_up_the_start_after_a_blackout() 
 fn starting_the_newcomer_ends_the_wait_after_a_blackout() {
     story(3, |world, founders| {
         blackout_after_a_vain_add(world, founders);
+        world.expect_no_service(founders);
         world.inject(Start(5));
         world.await_service(founders[0]);
         assert!(world.run_until(ms(2000), |world| world.voters().contains(&5)), "it must join when it does come");
@@ -237,6 +240,7 @@ fn starting_the_newcomer_ends_the_wait_after_a_blackout() {
 fn trusting_a_majoritys_disks_lets_a_newcomer_that_never_came_be_removed() {
     story(3, |world, founders| {
         blackout_after_a_vain_add(world, founders);
+        world.expect_no_service(founders);
         world.all([TrustDisk(founders[0]), TrustDisk(founders[1])]);
         founders.iter().for_each(|&machine| world.await_service(machine));
         world.inject(Order(founders[0], Remove(5)));

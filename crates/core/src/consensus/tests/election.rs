@@ -292,3 +292,21 @@ fn a_vote_that_came_early_is_dropped_if_its_voter_restarts() {
     cluster.run(1);
     assert!(cluster[B].is_candidate());
 }
+
+/// P16. A disk that has just been formatted cannot be told from a copy of it, while the missing replica may know more.
+#[test]
+#[should_panic(expected = "a majority of the founders must elect a leader")]
+fn known_issue_a_first_start_waits_for_every_founder() {
+    let mut cluster = Cluster::formatted(3, Settings::default());
+    cluster.partition(&[C]);
+    cluster.run(5000);
+    assert!(cluster.leader().is_some(), "a majority of the founders must elect a leader");
+}
+
+#[test]
+fn a_majority_of_founders_whose_disks_are_trusted_starts_without_the_rest() {
+    let mut cluster = Cluster::formatted(3, Settings::default());
+    cluster.partition(&[C]);
+    [A, B].into_iter().for_each(|id| _ = cluster[id].confirm());
+    cluster.run_until(|cluster| cluster.leader().is_some());
+}
