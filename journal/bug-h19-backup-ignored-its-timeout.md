@@ -23,5 +23,6 @@ A script that gave a backup a `--timeout` shorter than the backup takes used to 
 
 ## Attack
 
-The original reproduction holds. **Still open:** the timeout cannot end a write to a *destination* that hangs, as on a dead network mount, since the write is on the task that keeps the time.
-A sync that hangs does end in time. `backup_to_a_hung_disk` shows both, and is expected to fail. No fix was tried.
+The original reproduction holds. The timeout could not end a write to a *destination* that hangs, as on a dead network mount, since the write was on the task that kept the time.
+Every use of that disk is now on another thread, from the lock to the rename, and the draft's removal gets one second. `backup_to_a_hung_disk` failed before, and passes.
+It hangs writes and syncs, but no open or rename. A thread that the kernel will not let die still keeps any process from ending.

@@ -1,10 +1,13 @@
 //! Copies a backup from a replica to a file, which keeps its old contents until the new ones are whole and durable.
+//!
+//! A disk can hang, so every use of it is on another thread than the one that keeps the time.
 
 use std::{
     fs::{self, File, TryLockError},
     io::Write,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, anyhow};
@@ -15,26 +18,42 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 use super::Common;
 
+/// How long a backup that has failed waits for its draft to be removed. The next backup removes one that is left.
+const TIDY_WITHIN: Duration = Duration::from_secs(1);
+
 pub(super) async fn take(path: &Path, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
-    let draft = Draft::claim(path)?;
-    let copying = copy(&draft.path, replica, common);
-    let contents = match common.timeout {
-        Some(limit) => timeout(limit, copying).await.map_err(|_| gave_up("the backup outlasted --timeout"))??,
-        None => copying.await?,
+    let (mut draft, mut is_whole) = (None, false);
+    let backing_up = async {
+        let (path, claimed) = (path.to_owned(), path.to_owned());
+        let draft_path = draft.insert(spawn_blocking(move || Draft::claim(&claimed)).await??).path.clone();
+        let contents = copy(&draft_path, replica, common).await?;
+        is_whole = true;
+        let whole = draft.take().expect("it has been claimed");
+        spawn_blocking(move || whole.publish(&path)).await??;
+        Ok(contents)
     };
-    fs::rename(&draft.path, path)?;
-    File::open(std::path::absolute(path)?.parent().context("a file is in a directory")?)?.sync_all()?;
-    Ok(contents)
+    let taken = timeout(common.timeout.unwrap_or(Duration::MAX), backing_up).await;
+    let _ = timeout(TIDY_WITHIN, spawn_blocking(move || drop(draft))).await;
+    match taken {
+        Ok(taken) => taken,
+        Err(_) if is_whole => {
+            let why = "the backup outlasted --timeout as it was being renamed; the file is the last one or this one";
+            Err(Problem::new(Code::OutcomeUnknown, why).into())
+        }
+        Err(_) => Err(gave_up("the backup outlasted --timeout").into()),
+    }
 }
 
 async fn copy(to: &Path, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
     let admin = if let Some(name) = &replica { common.admin_of(name).await? } else { common.admin().await? };
     let mut chunks = admin.backup(replica.is_some()).await?;
-    let mut file =
-        File::options().write(true).create_new(true).mode(0o600).open(to).with_context(|| cannot_write(to))?;
+    let path = to.to_owned();
+    let creating = spawn_blocking(move || File::options().write(true).create_new(true).mode(0o600).open(path));
+    let mut file = creating.await?.with_context(|| cannot_write(to))?;
     let silent = |_| gave_up("the replica fell silent in the middle of the backup");
     while let Some(bytes) = timeout(common.timeout(), chunks.next()).await.map_err(silent)?? {
-        file.write_all(&bytes).with_context(|| cannot_write(to))?;
+        let writing = spawn_blocking(move || file.write_all(&bytes).map(|()| file));
+        file = writing.await?.with_context(|| cannot_write(to))?;
     }
     let to = to.to_owned();
     spawn_blocking(move || {
@@ -76,6 +95,11 @@ impl Draft {
         // Whatever is there was left by a backup that was killed, or is a link to somebody else's file.
         let _ = fs::remove_file(&path);
         Ok(Self { path, _lock: lock })
+    }
+
+    fn publish(self, backup: &Path) -> anyhow::Result<()> {
+        fs::rename(&self.path, backup)?;
+        Ok(File::open(std::path::absolute(backup)?.parent().context("a file is in a directory")?)?.sync_all()?)
     }
 }
 
