@@ -32,7 +32,15 @@ A supervisor that got SIGKILL left processes outside the group, while its job wa
 It spares the children that it had when it started, but cannot tell their orphans from a program's. `what_a_killed_supervisor_leaves_ends_before_its_attempt_does_and_nothing_else` failed before.
 With 43 supervisors killed at random among 80 jobs, no failed job had its effect, and no other job failed.
 
-**Still open:** the worker and the supervisor are both killed. One more watcher could be killed with them, so only the kernel can close this, by a cgroup or a PID namespace, and neither is open to every user.
-Test: `known_issue_a_process_outside_the_group_outlives_a_worker_and_a_supervisor_that_are_killed_together`.
+If the worker and the supervisor were both killed, only the program's group went. A second shell now kills whatever has inherited the attempt's mark in its environment (`guards.rs`), at the cost of one more process for each attempt.
+`a_process_outside_the_group_ends_with_a_worker_and_a_supervisor_that_are_killed_together` failed before.
 
-The worker's adoption of orphans was read by somebody else. It kills them only when a running attempt finds its supervisor dead. So one that is killed just after its attempt was cancelled leaves them until the next such death. That was not run.
+**Still open:** both are killed, and the process has left the group and also cleared or hidden its environment, or is another user's; or the shells are killed too. Any watcher can be killed with the rest, so only the kernel can close this.
+
+| means | why it is not used |
+| --- | --- |
+| a PID namespace for each attempt | tried, with `unshare --pid --fork --kill-child --mount-proc` around the program. The escaped process died. But every attempt has the same process id, so of two jobs that used `tmp.$$`, one succeeded with the other's result; and a program cannot signal anything outside |
+| a cgroup | it kills nothing when its owner dies, so it needs a watcher that outlives the worker, and rights. That is what systemd or a container provides |
+| tracing, with `PTRACE_O_EXITKILL` | not tried: setuid programs would lose their rights, and debuggers and sanitizers could not attach |
+
+Test: `known_issue_a_process_with_no_group_or_environment_outlives_a_worker_and_a_supervisor`.

@@ -238,10 +238,32 @@ async fn what_a_killed_supervisor_leaves_ends_before_its_attempt_does_and_nothin
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has outlived its attempt")]
-async fn known_issue_a_process_outside_the_group_outlives_a_worker_and_a_supervisor_that_are_killed_together() {
+async fn a_process_outside_the_group_ends_with_a_worker_and_a_supervisor_that_are_killed_together() {
     let cluster = Cluster::start(NO_WORKERS).await;
+    let _neighbour = {
+        let script = "echo $$ > grandchild-2; exec sleep 100";
+        let mut command = cluster.command(["worker", "--queue", "next-door", "--", "sh", "-c", script]);
+        command.current_dir(cluster.site.path(""));
+        Process::start(command, cluster.site.path("neighbour.log"))
+    };
+    cluster.client().enqueue(JobSpec::new("next-door", "")).await.unwrap();
+    let bystander = grandchild(&cluster, 2).await;
+
     let doomed = worker(&cluster, ESCAPES);
+    cluster.client().enqueue(job("j")).await.unwrap();
+    let (escaped, supervisor) = (grandchild(&cluster, 1).await, Pid::from_raw(grandchild(&cluster, 0).await));
+    doomed.signal(SIGSTOP);
+    kill(supervisor, SIGKILL).unwrap();
+    doomed.signal(SIGKILL);
+    until("it is gone", async || !is_running(escaped)).await;
+    assert!(is_running(bystander));
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has outlived its attempt")]
+async fn known_issue_a_process_with_no_group_or_environment_outlives_a_worker_and_a_supervisor() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let doomed = worker(&cluster, &ESCAPES.replace("setsid", "env -i setsid"));
     cluster.client().enqueue(job("j")).await.unwrap();
     let (escaped, supervisor) = (grandchild(&cluster, 1).await, Pid::from_raw(grandchild(&cluster, 0).await));
     kill(supervisor, SIGSTOP).unwrap();

@@ -6,10 +6,10 @@ use std::{
     fs, io,
     os::unix::{
         fs::{FileTypeExt, MetadataExt},
-        process::{CommandExt, ExitStatusExt},
+        process::ExitStatusExt,
     },
     path::Path,
-    process::{ChildStdin, Command, ExitStatus, Stdio},
+    process::{Command, ExitStatus},
     time::Duration,
 };
 
@@ -19,6 +19,8 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use super::guards::Guards;
+
 /// A process that has become another user's, or is stuck in the kernel, may never die.
 pub const KILL_WITHIN: Duration = Duration::from_secs(5);
 pub const KILL_AGAIN_AFTER: Duration = Duration::from_millis(20);
@@ -27,23 +29,15 @@ pub struct Family {
     program: Pid,
     status: Option<ExitStatus>,
     exits: unix::Signal,
-    /// In case the supervisor itself is killed, a shell in the program's group kills that group when this closes.
-    _guard: Option<ChildStdin>,
+    _guards: Guards,
 }
 
 impl Family {
     pub fn start(program: &mut Command) -> io::Result<Self> {
         set_child_subreaper(Some(getpid()))?;
         let exits = unix::signal(SignalKind::child())?;
-        let mut guard = Command::new("/bin/sh")
-            .args(["-c", "trap '' HUP INT TERM; read -r _; kill -s KILL 0"])
-            .process_group(0)
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()?;
-        let child = program.process_group(guard.id().cast_signed()).spawn()?;
-        Ok(Self { program: Pid::from_child(&child), status: None, exits, _guard: guard.stdin.take() })
+        let guards = Guards::start(program)?;
+        Ok(Self { program: Pid::from_child(&program.spawn()?), status: None, exits, _guards: guards })
     }
 
     /// Waits for the program itself.

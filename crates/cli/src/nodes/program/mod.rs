@@ -2,9 +2,10 @@
 //!
 //! Each attempt has a `supervisor`: a process that starts the program, and ends it even if the worker has been killed.
 //! This file is the worker's side of that. `family` is how a supervisor finds all that the program has started, and
-//! `output` how it collects what they print. `orphans` is for a supervisor that is killed.
+//! `output` how it collects what they print. `orphans` and `guards` are for a supervisor that is killed.
 
 mod family;
+mod guards;
 mod orphans;
 mod output;
 pub mod supervisor;
