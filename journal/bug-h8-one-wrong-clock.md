@@ -18,16 +18,20 @@ outvote a wrong clock even while one is down. A late heartbeat looks like a slow
 **Nothing lasting is fixed by that time until a client's clock has agreed with it,** that is, until the first timed key is accepted. Before then there is nothing to forget, so the horizon may fall or jump,
 and storage is given none. That mends a group of one as well.
 
-What remains: if *most* clocks go fast later, the horizon gains an eighth on real time while they do. After eight retention periods, new keys are refused. That costs availability, and never a second effect.
+If *most* clocks went fast later, the horizon gained an eighth on real time, and after eight retention periods new keys were refused. It now gains only up to the latest time that a client's key has confirmed, and otherwise keeps pace with the log.
+
+What remains: most replicas *and* a client are fast together, as on one machine. That is just what a long outage looks like, after which keys must expire again. So the horizon follows them, and it cannot fall, since records behind it may be gone.
+That costs availability, and never a second effect. Tracking the newest key that has really been forgotten would let right keys in again if the clocks were set within a retention period. That was not tried.
 
 ## Test
 
 `a_leader_with_a_wrong_clock_stamps_entries_with_the_others_time` in the simulator's scenarios, `a_wrong_clock_at_a_clusters_start_leaves_no_trace_once_it_is_set` in `crates/core/src/state/tests/clocks.rs`, and the tests in `clocks.rs`.
 The simulator's slow clock now strikes every replica at once, since one alone no longer reaches the state.
+`new_keys_are_taken_however_long_the_replicas_clocks_are_fast` failed before its fix, and what remains has a test there that is expected to fail.
 
 ## Cost
 
-Six bytes in each heartbeat. Times in listings may step by up to a second at a failover, as before.
+Six bytes in each heartbeat. Times in listings may step by up to a second at a failover, as before. After an outage, the horizon makes up the lost time only once a new timed key has been accepted.
 
 ## Attack
 

@@ -13,16 +13,20 @@ A token for `s-*` registered a million shards. After it was revoked and every re
 There are at most 16,384 shards. A bare limit would let one flood keep new shards out for good. So when the table is full, a new name takes the row of a shard that has never had a delivery, and has
 not been claimed for ten minutes. Such a row holds nothing that matters. If its process is alive, it is challenged, and joins again as new. The ten minutes keep shards from displacing each other in a loop.
 
+A shard that has had work makes way too, after 30 days without a claim or a report, if it has no unfinished part (`state/shards/forgetting.rs`). One that is merely idle is challenged after a day, and so stays.
+
+Its row is what shows that a disk has gone back, so its last number is kept, under one of 2^20 hashes of its name. Names that share a hash keep the highest. An unknown name starts from that number, by the usual rules.
+No disk of that name can be past it, so one that has reached it is the latest. One that is short of it is refused until a person accepts the loss, and then skips to it. So no number is issued twice, and no old disk is believed.
+
 ## Test
 
-`there_are_only_so_many_shards_and_one_that_never_had_work_gives_up_its_place`, in `crates/core/src/state/tests/names.rs`, which failed before the fix.
+`there_are_only_so_many_shards_and_one_that_never_had_work_gives_up_its_place`, in `crates/core/src/state/tests/names.rs`, which failed before the fix. So did the three that follow it, for shards that have had work.
 
 ## Cost
 
-Shards that have had work still stay for good, so somebody with both a shard's token for many names and a client's token can fill the table.
+A new or intact shard whose name shares a hash with a busier, forgotten one needs `--accept-data-loss` once: at most one name in 64 after 16,384 have been forgotten. No bounded memory can tell every name from every other.
+A shard that is owed a decision keeps its place, so somebody with both a shard's token for many names and a client's token can still fill the table. Starting an empty shard under such a name, with `--accept-data-loss`, ends its work.
 
 ## Attack
 
 Both original scripts hold. The one that times writes first failed, with 20% of its time in writes over 40 ms, while the machine's load rose to 380; the second run had 0%.
-
-Shards that have had work stay, and no fix was tried. Their rows are what shows that a disk has gone back, so only a person could say that one may go, and there is no command for that. It is now a known issue, with a test.

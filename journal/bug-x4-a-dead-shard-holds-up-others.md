@@ -1,6 +1,6 @@
 # X4: a dead shard delays transactions that need rows which its own have locked
 
-Open. It cannot be removed, though it could be made rarer.
+Open. It cannot be removed, and has been made rarer.
 
 ## How it showed
 
@@ -23,12 +23,17 @@ Some shard votes first, and the last one can die just after that. Until a timeou
 
 A shorter `vote_timeout_ms` shortens the wait, and aborts more transactions of shards that are merely slow. No value removes both.
 
-## What that argument does not cover
+## What has been fixed
 
-It is about a shard that dies with a transaction under way. A transaction that begins when its shard is *already known* to be gone takes locks too, and need not.
-It could be refused, but then each restart of a shard would refuse work that now only waits a moment. Or its other prepares could be held back, but shards that lock in order
-avoid deadlock because every shard gets its prepares in the log's order. Neither was tried. So as long as clients keep naming a dead shard, each such transaction holds its rows for its own timeout.
+That argument is about a shard that dies with a transaction under way. One that began when its shard was *already known* to be gone took locks too, for as long as clients kept naming that shard.
+
+The state now has a circuit breaker. A shard that lets a transaction time out is sent the abort. If it neither reports nor claims in the next 5 s of service, a new transaction that names it and another shard gets `shard_unavailable`.
+Any report or claim ends that. A closed connection is not taken as evidence, since each restart of a shard would then refuse work that only has to wait a moment.
+Holding the other prepares back instead would break the order by which shards that lock avoid deadlock.
+
+The cost: such a transaction is refused, where it used to wait and might have committed had the shard come back in time. The SDKs try it again.
 
 ## Test
 
 `regressions/cases/dead_shard_holds_up_others.py`, which is expected to fail. Its shard is paused, and so still seems to be there.
+`a_shard_that_is_known_to_be_gone_makes_no_other_shard_prepare_until_it_is_back`, in `crates/core/src/state/tests/transactions.rs`, failed before the fix.

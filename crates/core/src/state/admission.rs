@@ -42,9 +42,13 @@ impl State {
         let guaranteed = limit / 4 / self.shards.rows.len().max(1);
         let has_room = |held| (free > limit / 4 && held <= free / 2) || held + voting_bytes(transaction) <= guaranteed;
 
+        let spans_shards = transaction.parts.windows(2).any(|pair| pair[0].shard != pair[1].shard);
         for shard in transaction.parts.iter().filter_map(|part| self.shard(&part.shard)) {
             let trouble = if shard.quarantined {
                 "is quarantined, because its disk has lost what it acknowledged; see that shard's log"
+            } else if spans_shards && self.is_shard_gone(&shard.name) {
+                // The other shards would hold their locks until the vote timeout, for nothing.
+                "has been silent since it let a transaction time out; check that it is running"
             } else if shard.parts == 0 && !has_room(0) {
                 return Err(Refusal::overloaded("too many transactions are waiting for other shards"));
             } else if shard.parts >= self.head.settings.shard_backlog || !has_room(shard.bytes) {

@@ -91,7 +91,7 @@ impl State {
     /// cluster's time before then, so even a lone replica can have a wrong clock put right.
     pub(super) fn note_accepted(&mut self, id: KeyId) {
         if let Some(made) = id.time() {
-            self.head.retention.start(made.min(self.head.wall), self.head.settings.key_retention);
+            self.head.retention.confirm(made.min(self.head.wall), self.head.settings.key_retention);
             self.fix_restore_cut_off();
         }
     }

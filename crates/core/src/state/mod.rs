@@ -82,6 +82,7 @@ struct Head {
     restoration: Option<Arc<Restoration>>,
     /// The shards whose recovery is due work, in the order in which it began.
     recovering_shards: VecDeque<ShardId>,
+    forgotten_shards: shards::Tombstones,
     counters: Counters,
     annals: annals::Annals,
 }
@@ -147,6 +148,7 @@ impl State {
         }
         self.head.retention.advance(before, self.head.time, batch.wall, self.head.settings.key_retention);
 
+        self.watch_idle_shards();
         self.decision_budget = budget::Budget::new(self.head.settings.steps_per_entry);
         for parcel in batch.parcels {
             self.out.steps += parcel.steps as usize;

@@ -7,6 +7,8 @@
 //! runs faster than real time. The horizon moves at a bounded rate. And it does not pass the expiry of any key that
 //! finished less than a retention period ago.
 //!
+//! It gains on log time only up to a time that a client's clock has confirmed, so fast replicas cannot take it past new keys.
+//!
 //! Until the first timed key is accepted there is nothing to forget, so the horizon can still be corrected.
 
 use std::{collections::VecDeque, time::Duration};
@@ -24,8 +26,9 @@ const CATCH_UP_DIVISOR: u32 = 8;
 pub(super) struct Retention {
     /// Since 1970, and finer than a millisecond so that short steps add up. Unset until the first batch.
     horizon: Option<Duration>,
-    /// A timed key has been accepted, and the horizon never falls again.
-    has_started: bool,
+    /// The latest time on which a client's clock has agreed with the cluster's, carried forward by log time. Once there
+    /// is one, the horizon never falls again.
+    agreed: Option<Duration>,
     /// A sliding-window minimum over the expiries of the last retention period: both fields rise from front to back.
     recent: VecDeque<Finish>,
 }
@@ -48,7 +51,7 @@ fn in_millis(time: Duration) -> UnixMillis {
 impl Retention {
     /// What storage may sweep up to, at any later time. So it never falls.
     pub(super) fn horizon(&self) -> UnixMillis {
-        if self.has_started { self.oldest_key() } else { UnixMillis(0) }
+        if self.agreed.is_some() { self.oldest_key() } else { UnixMillis(0) }
     }
 
     /// The time before which unknown keys are refused.
@@ -57,10 +60,11 @@ impl Retention {
     }
 
     /// It is at least this late, by both a client's clock and the cluster's.
-    pub(super) fn start(&mut self, agreed: UnixMillis, period: Duration) {
-        if !std::mem::replace(&mut self.has_started, true) {
+    pub(super) fn confirm(&mut self, agreed: UnixMillis, period: Duration) {
+        if self.agreed.is_none() {
             self.horizon = self.horizon.max(Some(since_1970(agreed).saturating_sub(period)));
         }
+        self.agreed = self.agreed.max(Some(since_1970(agreed)));
     }
 
     /// Moves the horizon for a batch that takes the log's time from `before` to `now`.
@@ -73,8 +77,11 @@ impl Retention {
         let wanted = self.recent.front().map_or(by_clock, |finish| by_clock.min(since_1970(finish.expires)));
         let elapsed = now.since(before);
         let horizon = self.horizon.get_or_insert(wanted);
-        let lowest = if self.has_started { *horizon } else { Duration::ZERO };
-        *horizon = wanted.clamp(lowest, *horizon + elapsed + elapsed / CATCH_UP_DIVISOR);
+        self.agreed = self.agreed.map(|agreed| agreed + elapsed);
+        let lowest = if self.agreed.is_some() { *horizon } else { Duration::ZERO };
+        let steady = *horizon + elapsed;
+        let confirmed = self.agreed.unwrap_or_default().saturating_sub(period);
+        *horizon = wanted.clamp(lowest, confirmed.clamp(steady, steady + elapsed / CATCH_UP_DIVISOR));
     }
 
     /// Accounts for keys that were swept from the disk while a backup was being taken.

@@ -1,24 +1,31 @@
 //! Shards: their sessions, the numbering of their deliveries, and what each still owes.
 
+mod forgetting;
 mod inventory;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     iter, mem,
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 
+pub(super) use forgetting::Tombstones;
 use inventory::Listing;
 
 use super::{
     Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
     budget::Budget,
+    deadline::Deadline,
     limits,
     session::{Holder, Ruling, judge},
     transactions::PartRef,
 };
 use crate::{ClientKeyedMap, Code, Epoch, LogTime, Name, Refusal, Sequence, SessionId, UnixMillis};
+
+/// A shard that misses a vote is sent the abort. If it stays silent for this long too, it is taken to be gone.
+const GONE_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Shard {
@@ -26,6 +33,10 @@ pub(super) struct Shard {
     holder: Holder,
     /// When a claim was last granted.
     claimed: LogTime,
+    /// When it last claimed or reported.
+    last_seen: LogTime,
+    /// It has let a transaction time out since then, and is taken to be gone once this has passed.
+    gone_at: Option<Deadline>,
     /// The number of its latest delivery.
     issued: Sequence,
     /// The furthest that it has said its disk had got.
@@ -84,6 +95,8 @@ pub(super) struct Shards {
     owing_inventories: BTreeSet<ShardId>,
     /// Those that are known never to have had a delivery, by when they were last claimed.
     unused: BTreeSet<(LogTime, ShardId)>,
+    /// How many rows this entry has searched for one to forget.
+    searched: usize,
     /// How many parts all the inventories in hand list.
     pub(super) listed_parts: usize,
     /// The epoch of the entry being applied.
@@ -100,6 +113,11 @@ pub struct ShardSummary {
 }
 
 impl Shard {
+    fn note_seen(&mut self, now: LogTime) {
+        self.last_seen = now;
+        self.gone_at = None;
+    }
+
     /// Whether it may be neither sent work nor believed, until the state has caught up with what its disk holds.
     fn is_recovering(&self) -> bool {
         self.inventory.is_some() || self.write_off.is_some()
@@ -113,15 +131,6 @@ impl Shards {
             shards.put(ShardId(shards.rows.len()), shard);
         }
         shards
-    }
-
-    /// The place for a new shard: after the last or, if there is no more room, that of one which has never been used.
-    fn vacancy(&self, now: LogTime) -> Option<ShardId> {
-        if self.rows.len() < limits::SHARDS {
-            return Some(ShardId(self.rows.len()));
-        }
-        let &(claimed, id) = self.unused.first()?;
-        (now.since(claimed) >= limits::UNUSED_SHARD_KEPT_FOR).then_some(id)
     }
 
     /// Fills a vacancy. Returns the shard that was there.
@@ -156,6 +165,7 @@ impl Shards {
         self.unused.remove(&(shard.claimed, id));
         shard.holder = holder;
         shard.claimed = now;
+        shard.note_seen(now);
         shard.quarantined = false;
         self.note_if_unused(id);
     }
@@ -274,17 +284,22 @@ impl Shards {
 }
 
 /// What is wrong with a disk that has got as far as the request says.
-fn doubt(open: &OpenShard, issued: Sequence, acknowledged: Sequence) -> Option<Dismissal> {
+fn doubt(open: &OpenShard, is_known: bool, issued: Sequence, acknowledged: Sequence) -> Option<Dismissal> {
     let (name, found) = (&open.claim.name, open.position);
     let why = if found > issued {
         format!("{name} has seen {found} deliveries, and this cluster has made only {issued}; check its data directory")
-    } else if found < acknowledged && !open.accept_data_loss {
+    } else if found >= acknowledged || open.accept_data_loss {
+        return None;
+    } else if is_known {
         format!(
             "{name} had acknowledged {acknowledged} deliveries, and its disk now has {found}; start it on its current \
              disk, or accept the loss with --accept-data-loss"
         )
     } else {
-        return None;
+        format!(
+            "{name} may be a forgotten shard that had {acknowledged} deliveries, and its disk has {found}; start it on \
+             its current disk or, if this is that or the name is new, once with --accept-data-loss"
+        )
     };
     Some(Dismissal::Quarantined(why))
 }
@@ -292,11 +307,13 @@ fn doubt(open: &OpenShard, issued: Sequence, acknowledged: Sequence) -> Option<D
 impl State {
     pub(super) fn open_shard(&mut self, open: OpenShard) -> Verdict {
         let known = self.shards.named(&open.claim.name);
-        let Some(id) = known.or_else(|| self.shards.vacancy(self.time())) else {
+        let Some(id) = known.or_else(|| self.shards.vacancy(self.head.time)) else {
             let detail = format!(
-                "a cluster has at most {} shards; use a name that it knows, or wait {} minutes in case some never get work",
+                "a cluster has at most {} shards; use a name that it knows, or wait until one makes way, which takes {} \
+                 minutes if it has never had work, and otherwise {} days away with nothing unfinished",
                 limits::SHARDS,
-                limits::UNUSED_SHARD_KEPT_FOR.as_secs() / 60
+                limits::UNUSED_SHARD_KEPT_FOR.as_secs() / 60,
+                limits::SILENT_SHARD_KEPT_FOR.as_secs() / 86_400
             );
             return Verdict::Refused(Refusal::new(Code::Overloaded, detail));
         };
@@ -314,12 +331,15 @@ impl State {
             Err(verdict) => return verdict,
         };
         if known.is_none() {
+            let last_number = self.head.forgotten_shards.last_number(&open.claim.name);
             let shard = Shard {
                 name: open.claim.name,
                 holder,
                 claimed: self.time(),
-                issued: Sequence(0),
-                position: Sequence(0),
+                last_seen: self.time(),
+                gone_at: None,
+                issued: last_number,
+                position: last_number,
                 quarantined: false,
                 // It may have joined the lost cluster after the backup.
                 inventory: self.restoration().map(|_| Listing::default()),
@@ -328,6 +348,7 @@ impl State {
                 heard: Heard::default(),
             };
             if let Some(forgotten) = self.shards.put(id, shard) {
+                self.head.forgotten_shards.bury(&forgotten.name, forgotten.issued);
                 self.out.effects.push(Effect::Dismiss(forgotten.holder.session, Dismissal::Challenged));
             }
         }
@@ -338,8 +359,9 @@ impl State {
     fn start_shard(&mut self, known: Option<ShardId>, open: &OpenShard) -> Result<Holder, Verdict> {
         let may_know_more = known.map_or(self.restoration().is_some(), |id| self.shards.lacks_inventory(id));
         let shard = known.map(|id| &mut self.shards.rows[id.0]);
-        let (issued, acknowledged) = shard.as_ref().map(|shard| (shard.issued, shard.position)).unwrap_or_default();
-        let doubt = doubt(open, if may_know_more { open.position } else { issued }, acknowledged);
+        let buried = self.head.forgotten_shards.last_number(&open.claim.name);
+        let (issued, acknowledged) = shard.as_ref().map_or((buried, buried), |shard| (shard.issued, shard.position));
+        let doubt = doubt(open, shard.is_some(), if may_know_more { open.position } else { issued }, acknowledged);
         if let Some(shard) = shard {
             // A doubtful newcomer displaces nobody. If the holder is alive, it lifts the quarantine by claiming again.
             shard.quarantined = doubt.is_some();
@@ -407,6 +429,7 @@ impl State {
             return;
         }
         shard.position = shard.position.max(report.position.min(shard.issued));
+        shard.note_seen(self.head.time);
         shard.heard.at = Some(self.head.wall);
         if shard.position > shard.heard.issued_earlier {
             shard.heard.fence = shard.heard.fence.max(shard.heard.issued_in);
@@ -421,6 +444,16 @@ impl State {
                 self.take_acknowledgement(part);
             }
         }
+    }
+
+    pub(super) fn note_missed_vote(&mut self, id: ShardId) {
+        let gone_at = self.head.outages.deadline(self.time() + GONE_AFTER);
+        self.shards.rows[id.0].gone_at.get_or_insert(gone_at);
+    }
+
+    pub(super) fn is_shard_gone(&self, name: &str) -> bool {
+        let gone_at = self.shards.named(name).and_then(|id| self.shards.rows[id.0].gone_at);
+        gone_at.is_some_and(|due| self.head.outages.put_back(due, GONE_AFTER).unwrap_or(due).at <= self.time())
     }
 
     /// The numbers issued to the shard for its unfinished parts, in order, from `first` on. Each comes with its

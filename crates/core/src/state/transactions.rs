@@ -495,6 +495,10 @@ impl State {
             } else if let Some(later) = self.head.outages.put_back(voting.deadline, voting.timeout) {
                 self.transactions.change_voting(slot, |voting| voting.deadline = later);
             } else {
+                let silent = transaction.parts.iter().filter(|part| part.vote.is_none());
+                for shard in Few::from_iter(silent.map(|part| part.shard)) {
+                    self.note_missed_vote(shard);
+                }
                 self.decide(slot, Decision::Abort(AbortCause::TimedOut));
             }
         }

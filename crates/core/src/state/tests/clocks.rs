@@ -81,6 +81,28 @@ fn a_backup_whose_time_is_ahead_makes_a_cluster_that_takes_new_keys() {
     assert_eq!(submit(&mut log, START.0 + 2000), Verdict::Accepted);
 }
 
+#[test]
+fn new_keys_are_taken_however_long_the_replicas_clocks_are_fast() {
+    let mut log = Log::new();
+    log.wall.0 += MONTH;
+    log.wait(seconds(1));
+    for _ in 0..100 {
+        let right_clock = log.wall.0 - MONTH;
+        assert_eq!(submit(&mut log, right_clock), Verdict::Accepted);
+        log.wait(RETENTION / 2);
+    }
+}
+
+#[test]
+fn the_horizon_makes_up_for_an_outage_once_a_client_has_confirmed_the_time() {
+    let mut log = Log::new();
+    submit(&mut log, START.0);
+    log.wall.0 += 60_000;
+    submit(&mut log, START.0 + 60_000);
+    log.wait(seconds(480));
+    assert_eq!(log.state.horizon().0, log.wall.0 - RETENTION.as_millis() as u64);
+}
+
 fn next_token(log: &mut Log) -> Token {
     let worker = log.worker("w", &["q"], 1);
     log.enqueue(&key_made_at(log.wall), job_in("q"));
@@ -161,4 +183,31 @@ fn known_issue_a_key_from_a_lost_cluster_whose_time_was_fast_runs_again_when_its
     assert_eq!(refused(submit(&mut log, START.0 + 3_600_000)), Code::Conflict);
     log.wait(seconds(3000));
     assert_ne!(submit(&mut log, START.0 + 3_600_000), Verdict::Accepted, "the key must not run again");
+}
+
+/// H8. Nothing tells this from a month's outage, after which one client's clock is a month slow.
+#[test]
+#[should_panic(expected = "a new key from a right clock must be taken")]
+fn known_issue_fast_replicas_and_a_client_that_agrees_with_them_get_right_keys_refused() {
+    let mut log = Log::new();
+    log.wall.0 += MONTH;
+    assert_eq!(submit(&mut log, START.0 + MONTH), Verdict::Accepted);
+    assert_eq!(submit(&mut log, START.0), Verdict::Accepted, "a new key from a right clock must be taken");
+}
+
+/// H9. The first epoch is chosen before any other clock can be asked.
+#[test]
+#[should_panic(expected = "shards must not ignore the new epoch")]
+fn known_issue_a_backup_that_is_restored_again_under_a_slow_clock_gets_too_low_an_epoch() {
+    let mut log = Log::new();
+    let (backup, slow_clock) = (log.backup(), plan(&log));
+    log.wait(seconds(3600));
+    log.restore(RestorePlan { now: log.wall, ..plan(&log) });
+    let (fence, right_clock) = (log.state.epoch(), log.wall);
+
+    log.restore_from(backup, slow_clock);
+    log.wall = right_clock;
+    log.wait(seconds(1));
+    log.elect();
+    assert!(log.state.epoch() > fence, "shards must not ignore the new epoch");
 }

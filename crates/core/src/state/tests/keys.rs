@@ -88,6 +88,7 @@ fn a_key_that_finishes_under_a_wrong_clock_is_remembered_for_the_whole_period() 
         let record = log.disk[&KeyId::new(Kind::Job, &key)].clone();
 
         log.wall.0 = log.wall.0.strict_add_signed(error_after - error_before);
+        log.enqueue(&format!("{}.job-0", key_made_at(log.wall)), job_in("q"));
         for _ in 0..100 {
             log.wait(RETENTION / 100);
             assert!(!record.has_expired(log.state.horizon()), "clock errors: {error_before}, then {error_after}");
@@ -115,6 +116,7 @@ fn a_wild_clock_moves_the_horizon_slowly_and_never_back() {
     log.enqueue(&key_made_at(START), job_in("q"));
     let before = log.state.horizon();
     log.wall.0 *= 2;
+    log.enqueue(&key_made_at(log.wall), job_in("q"));
     log.wait(seconds(8));
     assert_eq!(log.state.horizon().0, before.0 + 9000);
     log.wall = UnixMillis(0);
@@ -168,6 +170,7 @@ fn a_later_finish_does_not_expose_an_earlier_one_to_a_fast_clock() {
     log.wait(RETENTION / 2);
     finish_a_timed_key(&mut log);
     log.wall.0 *= 2;
+    log.enqueue(&key_made_at(log.wall), job_in("q"));
     log.wait(RETENTION / 2);
     assert!(!earlier.has_expired(log.state.horizon()));
 }

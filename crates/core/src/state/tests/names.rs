@@ -79,22 +79,78 @@ fn there_are_only_so_many_shards_and_one_that_never_had_work_gives_up_its_place(
     assert_eq!(log.owed(newcomer), [(1, 1, prepare())], "the forgotten shard does not speak for it");
 }
 
-/// S11. A row is all that shows whether a shard's disk has gone back, so only a person could say that it may go.
-#[test]
-#[should_panic(expected = "a new shard must find room")]
-fn known_issue_shards_that_have_had_work_keep_their_places_for_good() {
+const DAY: u64 = 86_400;
+
+/// Every place is taken, by a shard that has applied one transaction, and so has had two deliveries.
+fn full_of_used_shards() -> (Log, Vec<Grant>) {
     let mut log = Log::new();
-    let names = Vec::from_iter((0..limits::SHARDS).map(|number| format!("s-{number}")));
-    let check = log.check(&[]);
-    let work = |name: &String| {
-        let begin = Command::Begin(Keyed::new(Kind::Transaction, name.as_str().into(), across(&[name])), check);
-        [open_shard(claim(name, 1, 1, Intent::StartIfFree), 0), begin]
-    };
     log.keeps_restoring = false;
-    log.entry(Vec::new(), &Vec::from_iter(names.iter().flat_map(work)));
-    log.stall(seconds(365 * 86_400));
-    let verdict = log.run(open_shard(claim("newcomer", 1, 1, Intent::StartIfFree), 0));
-    assert!(matches!(verdict, Verdict::Opened(_)), "a new shard must find room");
+    log.configure(|settings| (settings.steps_per_entry, settings.recent_keys) = (usize::MAX, limits::SHARDS));
+    let names = Vec::from_iter((0..limits::SHARDS).map(|number| format!("s-{number}")));
+    let joins = Vec::from_iter(names.iter().map(|name| open_shard(claim(name, 1, 1, Intent::StartIfFree), 0)));
+    let grants = Vec::from_iter(log.entry(Vec::new(), &joins).into_iter().map(granted));
+    let check = log.check(&[]);
+    let work = |(name, &grant): (&String, &Grant)| {
+        let begin = Command::Begin(Keyed::new(Kind::Transaction, name.as_str().into(), across(&[name])), check);
+        let votes = smallvec![(Sequence(1), Vote { yes: true, detail: Default::default() })];
+        let report = ShardReport { position: Sequence(2), votes, applied: smallvec![Sequence(1)] };
+        [begin, Command::ShardReport(shard_id(grant), grant.session, report)]
+    };
+    log.entry(Vec::new(), &Vec::from_iter(names.iter().zip(&grants).flat_map(work)));
+    assert_eq!(log.disk.len(), limits::SHARDS);
+    (log, grants)
+}
+
+#[test]
+fn a_shard_that_has_had_work_gives_up_its_place_after_a_month_away_unless_it_is_owed_something() {
+    let (mut log, grants) = full_of_used_shards();
+    log.begin("owed", across(&["s-0"]));
+    log.stall(seconds(29 * DAY));
+    assert_eq!(refused(log.run(open_shard(claim("newcomer", 1, 1, Intent::StartIfFree), 0))), Code::Overloaded);
+    granted(log.run(open_shard(claim("s-1", 1, 2, Intent::Resume(grants[1].session)), 2)));
+
+    log.stall(seconds(DAY));
+    let newcomer = log.shard("newcomer");
+    assert_eq!(["s-0", "s-1", "s-2"].map(|name| log.state.shard(name).is_some()), [true, true, false]);
+    log.begin("new", across(&["newcomer"]));
+    log.vote(grants[2], 1, true);
+    assert_eq!(log.owed(newcomer), [(1, 1, prepare())], "the forgotten shard does not speak for it");
+}
+
+#[test]
+fn a_forgotten_shard_carries_on_from_its_last_number_and_its_old_disks_are_still_found_out() {
+    let (mut log, _) = full_of_used_shards();
+    log.stall(seconds(30 * DAY));
+    log.shard("newcomer");
+    log.keeps_restoring = true;
+    log.shard("another");
+    log.keeps_restoring = false;
+    for position in [0, 1, 3] {
+        let verdict = log.run(open_shard(claim("s-0", 2, 1, Intent::StartIfFree), position));
+        assert!(matches!(verdict, Verdict::Dismissed(Dismissal::Quarantined(_))), "{position}: {verdict:?}");
+    }
+    let intact = granted(log.run(open_shard(claim("s-0", 2, 1, Intent::StartIfFree), 2)));
+    let claim = claim("s-1", 2, 1, Intent::StartIfFree);
+    let emptied =
+        granted(log.run(Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: true })));
+    log.begin("again", across(&["s-0", "s-1"]));
+    for shard in [intact, emptied] {
+        assert_eq!(
+            (log.state.shard_position(shard_id(shard)), log.owed(shard)),
+            (Sequence(2), vec![(3, 3, prepare())])
+        );
+    }
+}
+
+#[test]
+fn a_shard_that_is_idle_is_asked_to_show_that_it_is_there_long_before_it_could_be_forgotten() {
+    let mut log = Log::new();
+    let shard = log.shard("idle");
+    log.wait(seconds(DAY));
+    assert_eq!(log.effects, [Effect::Dismiss(shard.session, Dismissal::Challenged)]);
+    granted(log.run(open_shard(claim("idle", 1, 2, Intent::Resume(shard.session)), 0)));
+    log.wait(seconds(DAY - 1));
+    assert_eq!(log.effects, []);
 }
 
 #[test]

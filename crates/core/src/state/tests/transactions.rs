@@ -122,3 +122,42 @@ fn a_vote_decides_it_before_the_next_command_of_the_entry() {
     let verdicts = log.entry(Vec::new(), &[Command::ShardReport(shard_id(a), a.session, report), reuse]);
     assert_eq!(verdicts[1], Verdict::Accepted);
 }
+
+#[test]
+fn a_shard_that_is_known_to_be_gone_makes_no_other_shard_prepare_until_it_is_back() {
+    for comes_back_with_a_claim in [false, true] {
+        let mut log = Log::new();
+        let [healthy, gone] = ["healthy", "gone"].map(|name| log.shard(name));
+        log.begin("first", across(&["healthy", "gone"]));
+        log.vote(healthy, 1, true);
+        log.wait(VOTE_TIMEOUT);
+        log.wait(seconds(5));
+        assert_eq!(refused(log.begin("second", across(&["healthy", "gone"]))), Code::ShardUnavailable);
+        assert_eq!(log.begin("first", across(&["healthy", "gone"])), Verdict::Duplicate);
+        for name in ["healthy", "gone"] {
+            assert_eq!(log.begin(name, across(&[name, name])), Verdict::Accepted, "it holds up no other shard");
+        }
+
+        if comes_back_with_a_claim {
+            granted(log.run(open_shard(claim("gone", 1, 2, Intent::Resume(gone.session)), 0)));
+        } else {
+            log.acknowledge(gone, 1);
+        }
+        assert_eq!(log.begin("second", across(&["healthy", "gone"])), Verdict::Accepted);
+    }
+}
+
+#[test]
+fn neither_a_short_vote_timeout_nor_an_outage_makes_a_shard_pass_for_gone() {
+    let mut log = Log::new();
+    let _ = ["a", "b"].map(|name| log.shard(name));
+    log.wait(seconds(3600));
+    log.begin("hasty", TransactionSpec { vote_timeout: Duration::from_millis(1), ..across(&["a", "b"]) });
+    log.wait(Duration::from_millis(1));
+    log.wait(seconds(4));
+    assert_eq!(log.begin("soon after", across(&["a", "b"])), Verdict::Accepted);
+    log.stall(seconds(60));
+    log.elect();
+    log.wait(seconds(4));
+    assert_eq!(log.begin("after an outage", across(&["a", "b"])), Verdict::Accepted);
+}
