@@ -11,7 +11,7 @@ Tokens began at a thousand times the restoring machine's time. A restored cluste
 ## Fix
 
 Tokens are raised to the new cluster's time as soon as every planned replica has joined, and no job starts before. A fixed gap for each restore was rejected: going back to an earlier backup would then lower the tokens, with every clock right.
-A group of one or two still [cannot outvote a slow clock](bug-w4-fast-clients-key-runs-again.md). `--epoch-above` covers that.
+A group of one still [cannot outvote a slow clock](bug-w4-fast-clients-key-runs-again.md). `--epoch-above` covers that.
 
 ## Test
 

@@ -18,6 +18,12 @@ pub(crate) struct Clocks {
     peers: BTreeMap<ReplicaId, Reading>,
 }
 
+/// Chooses between the middle two of an even number of clocks.
+pub(crate) enum TieBreak {
+    NearerTo(UnixMillis),
+    Later,
+}
+
 /// How many milliseconds a peer's wall clock is ahead of this machine's monotonic clock.
 struct Reading {
     this_period: i128,
@@ -44,8 +50,7 @@ impl Clocks {
         self.peers.retain(|&peer, _| is_member(peer));
     }
 
-    /// `by_log` is the last entry's time, carried forward. It chooses between the middle two of an even number.
-    pub(crate) fn cluster_time(&self, now: Now, by_log: UnixMillis) -> UnixMillis {
+    pub(crate) fn cluster_time(&self, now: Now, tie_break: TieBreak) -> UnixMillis {
         let read = |reading: &Reading| {
             let millis = now.monotonic.as_millis() as i128 + reading.this_period.max(reading.last_period);
             UnixMillis(millis.try_into().unwrap_or_default())
@@ -53,8 +58,11 @@ impl Clocks {
         let mut clocks: Vec<_> = self.peers.values().map(read).chain([now.wall]).collect();
         clocks.sort_unstable();
 
-        let middle = [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]];
-        let median = middle.into_iter().min_by_key(|clock| clock.0.abs_diff(by_log.0)).expect("there are two");
+        let (earlier, later) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        let median = match tie_break {
+            TieBreak::NearerTo(time) if earlier.0.abs_diff(time.0) <= later.0.abs_diff(time.0) => earlier,
+            TieBreak::NearerTo(_) | TieBreak::Later => later,
+        };
         let is_close = u128::from(median.0.abs_diff(now.wall.0)) <= self.tolerance.as_millis();
         if is_close { now.wall } else { median }
     }
@@ -76,7 +84,7 @@ mod tests {
         for (peer, &wall) in (1..).map(ReplicaId).zip(others) {
             clocks.hear(peer, UnixMillis(wall), at(0, own), Duration::ZERO);
         }
-        clocks.cluster_time(at(0, own), UnixMillis(by_log)).0
+        clocks.cluster_time(at(0, own), TieBreak::NearerTo(UnixMillis(by_log))).0
     }
 
     #[test]
@@ -97,7 +105,7 @@ mod tests {
             clocks.hear(peer, UnixMillis(NOON), at(0, NOON), Duration::ZERO);
             clocks.hear(peer, UnixMillis(NOON + 20), awake, PERIOD);
         }
-        assert_eq!(clocks.cluster_time(awake, UnixMillis(NOON)), awake.wall);
+        assert_eq!(clocks.cluster_time(awake, TieBreak::NearerTo(UnixMillis(NOON))), awake.wall);
     }
 
     #[test]
@@ -108,6 +116,6 @@ mod tests {
                 clocks.hear(peer, UnixMillis(wall), at(0, NOON), PERIOD * period as u32);
             }
         }
-        assert_eq!(clocks.cluster_time(at(0, NOON), UnixMillis(NOON + HOUR)).0, NOON);
+        assert_eq!(clocks.cluster_time(at(0, NOON), TieBreak::NearerTo(UnixMillis(NOON + HOUR))).0, NOON);
     }
 }

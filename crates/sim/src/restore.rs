@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_core::{Index, KeyId, Record, Snapshot, state::RestorePlan};
+use gavel_core::{Index, KeyId, Record, Snapshot, UnixMillis, state::RestorePlan};
 use gavel_storage::snapshot;
 
 use crate::{
@@ -42,8 +42,18 @@ impl World {
             self.lose_cluster();
             let outage = backup.wait_before_restore + self.env.up_to(ms(500));
             self.run(outage);
-            self.restore(backup);
+            let slow_by = if self.env.random.bool() { self.env.up_to(ms(5000)) } else { Duration::ZERO };
+            self.restore(backup, slow_by);
         }
+    }
+
+    /// Loses the cluster, and what happens `meanwhile`. It is restored on a machine whose clock may be slow.
+    pub fn back_up_and_restore(&mut self, meanwhile: impl FnOnce(&mut Self), slow_by: Duration) {
+        let backup = self.back_up(0).expect("a calm replica gives a backup");
+        meanwhile(self);
+        self.lose_cluster();
+        self.run(backup.wait_before_restore);
+        self.restore(&backup, slow_by);
     }
 
     /// Runs for a random time. If the seed has bursts, the time often ends in the middle of one.
@@ -107,13 +117,17 @@ impl World {
         }
     }
 
-    fn restore(&mut self, backup: &Backup) {
+    fn restore(&mut self, backup: &Backup, slow_by: Duration) {
+        let right_clock = true_wall(self.env.now).0;
+        // A clock that is behind an earlier restore gives too low an epoch.
+        let earliest = (self.env.referee.log.latest_epoch().0 + 1).min(right_clock);
+        let now = UnixMillis((right_clock - slow_by.as_millis() as u64).max(earliest));
         let Snapshot { image, .. } = snapshot::decode(&backup.encoded_snapshot).expect("a backup is readable");
         let replicas = self.env.profile.replicas;
         let first = self.env.random.usize(..replicas);
         let others: Vec<_> = (0..replicas).filter(|&machine| machine != first).collect();
         let plan = RestorePlan {
-            now: true_wall(self.env.now),
+            now,
             first: group::member(first),
             others: others.iter().copied().map(group::member).collect(),
             horizon: image.horizon(),
@@ -131,6 +145,7 @@ impl World {
 
         self.machines[first] = Machine::restored(first, &snapshot, [&backup.records[..], &lost_jobs].concat());
         self.machines[first].lists_only_itself = self.env.random.bool();
+        self.machines[first].wall_error_ms = -(right_clock - now.0).cast_signed();
         self.restored_first = Some(first);
         self.machines[first].start(&mut self.env);
         for machine in others {

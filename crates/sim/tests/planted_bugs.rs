@@ -180,6 +180,27 @@ const BUGS: &[Bug] = &[
         caught_by: Tests { filter: "restoring_a_backup", ..SEEDS },
     },
     Bug {
+        name: "a restore that does not wait for fast clients' keys",
+        file: "core/src/state/restoration.rs",
+        sound: "self.settings().key_lead + 2",
+        broken: "self.settings().key_lead * u32::from(!PLANTED) + 2",
+        caught_by: Tests { filter: "restoring_a_backup", ..SEEDS },
+    },
+    Bug {
+        name: "a cut-off for keys by the restoring machine's clock",
+        file: "core/src/state/restoration.rs",
+        sound: "resumed_wall: None,",
+        broken: "resumed_wall: Some(plan.now).filter(|_| PLANTED),",
+        caught_by: Tests { filter: "restoring_a_backup", ..SEEDS },
+    },
+    Bug {
+        name: "a cut-off for keys that is too late",
+        file: "core/src/state/restoration.rs",
+        sound: "saturating_sub(elapsed)",
+        broken: "saturating_sub(if PLANTED { elapsed / 2 } else { elapsed })",
+        caught_by: Tests { filter: "restoring_a_backup", ..SEEDS },
+    },
+    Bug {
         name: "a leader that is not judged by its commits",
         file: "core/src/consensus/election.rs",
         sound: "if waited <= HOLD {",

@@ -56,11 +56,14 @@ pub(super) fn completing(completion: Completion, env: &mut Env) -> Order {
 }
 
 /// Half of all keys carry their time. Some of those are nearly too old to be accepted, and so finish older than that.
+/// Where there are restores, some are from a client whose clock is fast.
 pub(crate) fn new_origin(env: &mut Env) -> Origin {
     let mut time = true_wall(env.now).0;
     if env.chance(0.2) {
         let retention = KEY_RETENTIONS[env.random.usize(..KEY_RETENTIONS.len())];
         time -= (retention - env.up_to(ms(500))).as_millis() as u64;
+    } else if env.profile.restores > 0 && env.chance(0.2) {
+        time += env.up_to(env.profile.settings.key_lead).as_millis() as u64;
     }
     let unique = env.random.u64(..1 << 48);
     let timed = format!("{:08x}-{:04x}-7000-8000-{unique:012x}", time >> 16, time & 0xffff);

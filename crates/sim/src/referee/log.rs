@@ -56,7 +56,7 @@ impl LogReferee {
         *self.synced.entry(entry).or_default() |= 1 << machine;
     }
 
-    pub(super) fn latest_epoch(&self) -> Epoch {
+    pub(crate) fn latest_epoch(&self) -> Epoch {
         self.leaders.last_key_value().map(|(&epoch, _)| epoch).unwrap_or_default()
     }
 

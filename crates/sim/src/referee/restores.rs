@@ -18,14 +18,21 @@ use super::{
     keys::{SAVED, Story},
     log::AppliedBatch,
 };
-use crate::work::Origin;
+use crate::{
+    clock::{ms, true_wall},
+    work::Origin,
+};
+
+/// A clock that is only a little slow is not outvoted.
+const CUT_OFF_MAY_BE_EARLY_BY: Duration = ms(100);
 
 #[derive(Default)]
 pub(crate) struct RestoreReferee {
     /// The highest numbers of the clusters that have been lost, and of all clusters.
     lost: Numbers,
     issued: Numbers,
-    /// The keys that were used after a backup and carry no earlier time than its restore. They would run again.
+    /// The keys that were used after a backup and that its restore need not refuse: those with no time, which
+    /// would run again, and those from about the time of the restore that the lost cluster never took.
     unsafe_keys: BTreeSet<String>,
     /// The transactions that were undecided in a backup that has been restored.
     doubts: BTreeSet<String>,
@@ -107,24 +114,28 @@ impl Referee {
         self.restores.lost = self.restores.issued;
         let backup = State::restore(backup);
         self.cancellations.note_restore(backup.applied());
-        self.retention.note_restore(&finished, |id| backup.open(id).is_some(), now);
+        self.retention.note_restore(&backup, &finished, now);
 
         let transactions = self.keys.stories.keys().map(|key| KeyId::new(Kind::Transaction, key));
         let saved: Vec<_> = transactions.filter(|&id| self.log.has(id)).collect();
         self.log.lost_keys.extend(saved);
+        let was_saved =
+            |key: &&String| [Kind::Transaction, Kind::Job].iter().any(|&kind| self.log.has(KeyId::new(kind, key)));
+        let taken = BTreeSet::from_iter(self.keys.stories.keys().filter(was_saved).cloned());
         self.log.continue_from(restored.image.clone(), finished);
 
         for submission in self.keys.by_origin.values_mut() {
             submission.is_lost |= !self.log.has(submission.order.key_id());
         }
         for key in Vec::from_iter(self.keys.stories.keys().cloned()) {
-            self.take_story_back(key, &backup, plan);
+            let was_taken = taken.contains(&key);
+            self.take_story_back(key, was_taken, &backup, plan, now);
         }
         self.keys.submissions.retain(|order| self.restores.is_safe_to_send(order.key()));
     }
 
     /// Forgets what became of a key after the backup.
-    fn take_story_back(&mut self, key: String, backup: &State, plan: &RestorePlan) {
+    fn take_story_back(&mut self, key: String, was_taken: bool, backup: &State, plan: &RestorePlan, now: Duration) {
         let transaction = KeyId::new(Kind::Transaction, &key);
         let job = KeyId::new(Kind::Job, &key);
         let story = self.keys.story(&key);
@@ -145,8 +156,10 @@ impl Referee {
             None if self.log.has(transaction) || self.log.has(job) => {}
             None => {
                 *story = Story::default();
-                if job.time().is_none_or(|made| made >= plan.now) {
-                    self.restores.unsafe_keys.insert(key);
+                match job.time() {
+                    Some(made) if was_taken => self.retention.note_lost_key(made),
+                    Some(made) if made < true_wall(now - CUT_OFF_MAY_BE_EARLY_BY) => {}
+                    _ => _ = self.restores.unsafe_keys.insert(key),
                 }
             }
         }

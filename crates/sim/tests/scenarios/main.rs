@@ -9,6 +9,7 @@ mod membership;
 mod overload;
 mod participants;
 mod relaying;
+mod restores;
 mod searching;
 mod sick_disks;
 mod slowness;
