@@ -32,6 +32,7 @@ Such a disk is now merely unvouched.
 **What cannot be fixed.** `trust-disk` makes a disk count *without* a majority of the others, which is its purpose. Let `d` and `e` be away while a copy of `c` is trusted, and commits with `a` and `b`.
 Then start the old `c`, with its witness, beside `d` and `e`. Those three have the same bytes, and get the same messages, as if `c` had only been killed, when they must serve.
 The gap closes as soon as a majority of the others has heard one heartbeat from the copy. Likewise, `--trust-disk` on an old directory that has *lost* its witness is a false statement, and is believed.
+`trust-disk` could refuse a copy, but a copy of a whole volume cannot be told from the original on a new machine. And with `a`, `b` and a refused copy, all that is left is a restore, beside which [the same three serve](bug-x2-what-a-restore-cannot-know.md).
 
 ## Test
 

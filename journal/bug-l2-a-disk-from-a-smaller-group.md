@@ -21,6 +21,7 @@ A roll call is safe if it asks every replica that can have voted since the copy.
 
 **What cannot be fixed.** Let a majority of a smaller group's disks go back to that time, or have missed all since; let their `--peers` list only that group; and let no later member reach them. They have the bytes
 and the messages of a group that never grew, which must serve. For a group of one that is one disk, so bring `--peers` up to date when the group grows.
+To refuse here is to refuse every group that comes back whole from a power cut, since any of them may once have been larger. Refusing to grow until every `--peers` lists the newcomer would not close it either: an old image of a machine brings back its old settings.
 
 ## Test
 

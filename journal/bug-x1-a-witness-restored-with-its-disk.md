@@ -13,6 +13,9 @@ The second run is a pause and a minority's crash, in which the brief demands ser
 [Generations](bug-l1-a-directory-that-was-left.md) do not help, since `c` never started anew, and had nothing to tell anybody. The evidence must be something that is not reverted, and is written with each acknowledgement.
 If it is other replicas, a commit needs four of five, and two crashes stop service. Otherwise it is a device outside the machine's snapshot, which Gavel cannot assume.
 
+Refusing whenever in doubt does not help, because nothing marks the doubt. `c` could stop counting whenever it finds that its monotonic clock has lost time to the others'. But a hypervisor may bring that clock
+up to date, the others may have rebooted, and the revert may go back by less than a message's delay. A virtual machine's generation id shows a revert only where the hypervisor offers one, and never files that were copied back.
+
 ## Test
 
 `witness_restored_with_its_disk`, in `regressions/`, is expected to fail.

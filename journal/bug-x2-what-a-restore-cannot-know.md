@@ -11,6 +11,7 @@ A restore is for when a majority is gone, and with it the only record of what ca
 **A key with no time.** In one history, job `order-1` is submitted after the backup, runs, and its answer is lost. Its worker keeps nothing on disk, and restarts. In the other, the request is lost on its way.
 Then the cluster is lost and restored, and the client resends the same bytes. The backup, the shards, the workers and the request are identical. To run the job is a second effect in the first history; to refuse it
 refuses a key that was never used, and by the same argument every untimed key, for ever. A timed key escapes only because it carries the evidence.
+A caller that stays up could bring evidence too, by remembering which cluster it first asked. That would spare an SDK's own retries across a restore, and no request from a new process or over HTTP. It needs a change to the protocol, and was not tried.
 
 **`committed`, and then aborted.** In one history, every shard votes yes, the cluster commits and tells the client, and is lost before any shard hears. In the other, the last vote is too late, and the client is told `aborted`.
 Every shard holds the same prepared part in both. So the restore decides neither: the transaction is in doubt, and only a person, who can ask the client, settles it. A wrong verdict cannot be noticed, since nothing is left to check it against.

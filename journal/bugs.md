@@ -54,7 +54,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | S8 | [unread answers piled up](bug-s8-unread-answers.md) | fixed |
 | S9 | [calls that only waited got all other work refused](bug-s9-waits-refuse-all-work.md) | fixed |
 | S10 | [with very many queues, each read of `/metrics` cost an election](bug-s10-many-queues-stall-a-scrape.md) | fixed |
-| S11 | [shards' names were unbounded, and kept for good](bug-s11-shards-for-ever.md) | fixed, but for a known issue |
+| S11 | [shards' names were unbounded, and kept for good](bug-s11-shards-for-ever.md) | fixed |
 | S12 | [a stranger's handshakes stopped service on open streams](bug-s12-a-strangers-handshakes.md) | fixed |
 | new | [any token could hold many times the memory that was counted](bug-new-uncounted-memory.md) | fixed |
 | new | [a viewer's reads of a large record held up every write](bug-new-reads-hold-up-writes.md) | fixed |
@@ -89,7 +89,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H16 | [a rotten table of keys that a compaction met stopped the replica at every start](bug-h16-a-rotten-table-stopped-every-start.md) | fixed |
 | H17 | [rot in log that the leader no longer needed made it discard its whole disk](bug-h17-rot-in-spare-log.md) | fixed |
 | H18 | [listing failed jobs in a loop rewrote the whole key store](bug-h18-listing-rewrote-the-store.md) | fixed |
-| H19 | [a backup ignored `--timeout`](bug-h19-backup-ignored-its-timeout.md) | fixed, but for a known issue |
+| H19 | [a backup ignored `--timeout`](bug-h19-backup-ignored-its-timeout.md) | fixed |
 | H20 | [stuck confirms, or a slow deferred trigger, stopped the PostgreSQL shard](bug-h20-stuck-confirms.md) | fixed |
 | H21 | [the Python worker took jobs and never ran them](bug-h21-python-handlers-threads.md) | fixed |
 | H22 | [Python's `transact` deadlocked on a generator](bug-h22-python-transact-deadlocks.md) | fixed |
@@ -131,7 +131,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | X1 | [a witness that is restored together with its disk](bug-x1-a-witness-restored-with-its-disk.md) | open |
 | X2 | [what a restore cannot know](bug-x2-what-a-restore-cannot-know.md) | open |
 | X3 | [after a restore, a delayed job starts late by the backup's age](bug-x3-a-delayed-job-is-late-after-a-restore.md) | open |
-| X4 | [a dead shard delays transactions that need rows which its own have locked](bug-x4-a-dead-shard-holds-up-others.md) | open |
+| X4 | [a dead shard delays transactions that need rows which its own have locked](bug-x4-a-dead-shard-holds-up-others.md) | open, and made rarer |
 
 ## T. Tests that were eased, fail now and then, or are missing
 
