@@ -197,7 +197,7 @@ fn known_issue_fast_replicas_and_a_client_that_agrees_with_them_get_right_keys_r
 
 /// H9. The first epoch is chosen before any other clock can be asked.
 #[test]
-#[should_panic(expected = "shards must not ignore the new epoch")]
+#[should_panic(expected = "the new epoch must pass the fence")]
 fn known_issue_a_backup_that_is_restored_again_under_a_slow_clock_gets_too_low_an_epoch() {
     let mut log = Log::new();
     let (backup, slow_clock) = (log.backup(), plan(&log));
@@ -209,5 +209,5 @@ fn known_issue_a_backup_that_is_restored_again_under_a_slow_clock_gets_too_low_a
     log.wall = right_clock;
     log.wait(seconds(1));
     log.elect();
-    assert!(log.state.epoch() > fence, "shards must not ignore the new epoch");
+    assert!(log.state.epoch() > fence, "the new epoch must pass the fence");
 }
