@@ -57,17 +57,17 @@ impl<O: Ord + Clone, L: Ord + Clone, T> FairQueue<O, L, T> {
         })
     }
 
-    /// Drops all that a lane holds.
-    pub fn remove(&mut self, owner: O, lane: L) {
-        self.0.change(owner, false, |lanes| lanes.change(lane, false, |lane| *lane = Lane::default()));
+    /// Empties a lane, and returns only its oldest item.
+    pub fn remove(&mut self, owner: O, lane: L) -> Option<T> {
+        let mut lane = self.0.change(owner, false, |lanes| lanes.change(lane, false, std::mem::take));
+        lane.items.pop_front().map(|(_, item)| item)
     }
 
-    /// Drops the fullest lane of the owner that holds most, and says which that was.
-    pub fn remove_fullest(&mut self) -> Option<L> {
+    /// Likewise for the fullest lane of the owner that holds most.
+    pub fn remove_fullest(&mut self) -> Option<(L, T)> {
         let (_, owner) = self.0.by_bytes.last()?.clone();
         let (_, lane) = self.0.members[&owner].1.by_bytes.last()?.clone();
-        self.remove(owner, lane.clone());
-        Some(lane)
+        Some((lane.clone(), self.remove(owner, lane)?))
     }
 }
 
@@ -159,7 +159,7 @@ mod tests {
         queue.push("honest", 0, 5000, ());
         (1..=1000).for_each(|lane| queue.push("greedy", lane, 100, ()));
         queue.push("greedy", 777, 100, ());
-        assert_eq!(queue.remove_fullest(), Some(777));
+        assert_eq!(queue.remove_fullest(), Some((777, ())));
         assert_eq!(queue.bytes(), 5000 + 999 * 100);
         assert_eq!(iter::from_fn(|| queue.pop()).position(|(lane, ())| lane == 0), Some(50));
     }

@@ -35,10 +35,15 @@ impl Gateway {
             return self.relay_participant_message(from, own_id, message);
         }
 
+        let has_idle_link = link.urgent_bytes < DIRECT_BYTES;
         let Some(stream) = self.streams.live(from) else { return };
         self.backlog.messages.push(stream.token.clone(), from, OVERHEAD_BYTES + message.len(), (own_id, message));
         while self.backlog.messages.bytes() > BACKLOG_BYTES {
-            let fullest = self.backlog.messages.remove_fullest().expect("there is too much");
+            let (fullest, (own_id, oldest)) = self.backlog.messages.remove_fullest().expect("there is too much");
+            // Or a burst that always outruns the link would be repeated for ever, and leave the link idle.
+            if self.backlog.messages.is_empty() && has_idle_link {
+                self.relay_participant_message(fullest, own_id, oldest);
+            }
             let detail = "this gateway has too much to pass on, and this stream has most; try again with the same keys";
             self.streams.end(fullest, Problem::new(Code::OutcomeUnknown, detail));
         }

@@ -45,6 +45,7 @@ enum Waiter {
     Claim(Address, Sequence),
     /// Nobody, but the command must reach the log even if the replica stops serving for a while.
     Detachment(Grant),
+    Inventory(Address),
     Order(Address),
 }
 
@@ -172,6 +173,11 @@ impl Handler {
                     }
                     Waiter::Call(ticket) => self.take_call_verdict(ticket, verdict, state),
                     Waiter::Claim(from, received) => self.take_claim_verdict(from, received, verdict),
+                    Waiter::Inventory(from) => {
+                        if let Verdict::Refused(why) = verdict {
+                            self.links.send(from, Reply::Refused(why));
+                        }
+                    }
                     Waiter::Order(from) => self.answer_order(from, verdict),
                 }
             }

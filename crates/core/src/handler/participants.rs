@@ -181,7 +181,7 @@ impl Handler {
     pub(super) fn take_inventory(&mut self, from: Reporter, inventory: Inventory) {
         if let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.at(from.address)
         {
-            self.report(from, &Outgoing::Inventory(shard, session, inventory), Waiter::Nobody);
+            self.report(from, &Outgoing::Inventory(shard, session, inventory), Waiter::Inventory(from.address));
         }
     }
 

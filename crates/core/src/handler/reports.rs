@@ -39,7 +39,7 @@ impl Handler {
     /// Must not come between the commands that one message makes.
     pub(super) fn limit_waiting_reports(&mut self) {
         while self.waiting_reports.bytes() > WAITING_BYTES {
-            let fullest = self.waiting_reports.remove_fullest().expect("there is too much");
+            let (fullest, _) = self.waiting_reports.remove_fullest().expect("there is too much");
             self.release(fullest);
             let detail = "shards and workers report faster than the log takes it, and this one has most; connect again";
             self.links.send(fullest, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));

@@ -191,7 +191,7 @@ impl State {
             Command::Cancel(job) => return self.cancel(job),
             Command::Barrier => {}
             Command::ShardReport(shard, session, report) => self.take_shard_report(shard, session, report),
-            Command::Inventory(shard, session, inventory) => self.take_inventory(shard, session, inventory),
+            Command::Inventory(shard, session, inventory) => return self.take_inventory(shard, session, inventory),
             Command::WorkerReport(session, report) => self.take_worker_report(session, report),
             Command::DetachWorker(session, serial) => self.detach_worker(session, serial),
         }

@@ -82,6 +82,17 @@ fn the_token_that_has_most_waiting_loses_its_streams_however_many_it_has() {
 }
 
 #[test]
+fn a_stream_that_is_ended_for_one_burst_gets_some_of_it_through() {
+    let mut fixture = Fixture::new();
+    for _ in 0..2 {
+        let worker = fixture.gateway.open_stream(None);
+        (0..70).for_each(|_| fixture.report(worker, LARGE));
+        assert!(fixture.has_ended(worker));
+    }
+    assert_eq!(fixture.sizes_in(3), [LARGE]);
+}
+
+#[test]
 fn nothing_that_waits_outlives_its_stream_or_its_home() {
     let mut fixture = Fixture::new();
     let [closed, open] = [(); 2].map(|()| fixture.gateway.open_stream(None));

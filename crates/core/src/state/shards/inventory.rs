@@ -4,12 +4,18 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Name, Sequence, SessionId,
-    state::{Dismissal, Effect, Held, Inventory, ShardId, State, transactions::Finding},
+    Code, Name, Refusal, Sequence, SessionId,
+    state::{Dismissal, Effect, Held, Inventory, ShardId, State, Verdict, transactions::Finding},
 };
 
 /// Adopting a part adds to several large trees, which takes about as long as this many ordinary steps.
 const STEPS_PER_STRAY: usize = 4;
+/// Parts are listed only while transactions take less than this many backlogs. The backup's and the lost cluster's are two.
+const BACKLOGS: usize = 3;
+/// The lost cluster may have had the default backlog, whatever this one has.
+const LEAST_BACKLOG_BYTES: usize = 512 << 20;
+/// What is kept of a listed key for good.
+const VERDICT_BYTES: usize = 128;
 
 /// A shard's inventory, from the restore until all of it has been taken into the state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -100,9 +106,21 @@ impl State {
         }
     }
 
-    pub(in crate::state) fn take_inventory(&mut self, id: ShardId, session: SessionId, inventory: Inventory) {
+    pub(in crate::state) fn take_inventory(
+        &mut self,
+        id: ShardId,
+        session: SessionId,
+        inventory: Inventory,
+    ) -> Verdict {
         if self.shards.holder(id).session != session || !self.shards.is_collecting_inventory(id) {
-            return;
+            return Verdict::Done;
+        }
+        let verdicts = self.restoration().map_or(0, |restoration| restoration.verdicts.size());
+        let room = self.head.settings.backlog_bytes.max(LEAST_BACKLOG_BYTES).saturating_mul(BACKLOGS);
+        if !inventory.held.is_empty() && self.transaction_bytes() + verdicts * VERDICT_BYTES >= room {
+            let detail = "shards have listed more parts than the lost cluster can have had open; look for a shard that \
+                          lies, or raise --backlog-mib, and start this one again";
+            return Verdict::Refused(Refusal::new(Code::Overloaded, detail));
         }
         let collect = |listing: &mut Listing| {
             for held in inventory.held {
@@ -116,7 +134,7 @@ impl State {
             listing.stage = Stage::Comparing { next: Sequence(0), highest };
             Some(highest)
         };
-        let Some(highest) = self.shards.change_listing(id, collect).flatten() else { return };
+        let Some(highest) = self.shards.change_listing(id, collect).flatten() else { return Verdict::Done };
 
         let shard = &mut self.shards.rows[id.0];
         shard.lost_deliveries = highest.0.saturating_sub(shard.issued.0);
@@ -125,6 +143,7 @@ impl State {
         shard.position = highest;
         shard.heard.issued_earlier = highest;
         self.head.recovering_shards.push_back(id);
+        Verdict::Done
     }
 
     /// Deals with one part of a complete or abandoned list. Returns how many steps that took, or `None` if there is none.

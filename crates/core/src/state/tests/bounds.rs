@@ -482,3 +482,25 @@ fn a_restore_in_the_middle_of_a_write_off_does_not_leave_the_shard_recovering() 
     log.finish_due_work();
     assert_eq!(log.effects, [Effect::Dismiss(shard.session, Dismissal::Challenged)]);
 }
+
+#[test]
+fn shards_can_list_only_so_many_parts_between_them() {
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    let [liar, empty] = ["liar", "empty"].map(|name| log.shard(name));
+    // As if others had listed all but one.
+    log.state.shards.listed_parts += (3 << 20) - 1;
+    let mut send = |shard: Grant, parts: &[u64], total| {
+        let held = parts.iter().map(|&part| Held { part: Sequence(part), key: "k".into(), voted_yes: true }).collect();
+        log.state.execute(Command::Inventory(
+            shard_id(shard),
+            shard.session,
+            Inventory { highest: Sequence(9), held, total },
+        ))
+    };
+    assert_eq!(send(liar, &[1], 9), Verdict::Done);
+    assert_eq!(refused(send(liar, &[2], 9)), Code::Overloaded);
+    assert_eq!(send(empty, &[], 0), Verdict::Done);
+    assert_eq!(log.state.shards.listed_parts, 3 << 20);
+    assert!(!log.state.wants_inventory(shard_id(empty)));
+}
