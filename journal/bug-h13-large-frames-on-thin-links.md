@@ -25,9 +25,8 @@ So patience now lasts over 1.75 s only while the same address greets new streams
 - The first large payload is sent in part several times, over about 3 s, and again after each 10 s with none.
 - After two new streams in a row have fallen silent, a further failure within 10 s is noticed up to 1.5 s later.
 - A connection that loses its packets, to a gateway that greets new ones, is borne for as long as the patience has grown.
-- A link that takes over 96 s for a frame, or about 1.5 s for a greeting beside it, still cannot carry it.
 
-## What is left
+## What that left
 
 The promise check's `largest_payload_on_a_thin_link` (3 Mbit/s, with a queue of 40 packets) failed in one run, and passed when that was repeated. In the failure, a Go client had no answer in 12 s, and a Python worker lost its lease while it downloaded.
 The causes are below.
@@ -37,8 +36,21 @@ The causes are below.
 That incident was run nine times more, several at once on busy cores, and failed in six. Each time it was Python's worker that had no job in 12 s. Its traces show two causes, and reading showed a third.
 
 - It lost its lease during a download. That is [a bug of its own](bug-new-a-download-held-up-heartbeats.md), and is fixed.
-- Beside the frame, a greeting takes 0.2 to 0.7 s, or over 1.6 s in some cases. So the patience took about 5 s to grow, and one late probe then began the frame again. **This is open:** `known_issue_a_large_frame_is_begun_again_whenever_greetings_are_late`.
-  The Go client's failure was not seen again. The cure is for the gateway to send large items in pieces, and to acknowledge the pieces that it reads, so that progress counts as life. That changes the protocol, and was not tried.
+- Beside the frame, a greeting takes 0.2 to 0.7 s, or over 1.6 s in some cases. So the patience took about 5 s to grow, and one late probe then began the frame again.
+  The Go client's failure was not seen again. The cure is [below](#the-second-fix).
 - The 96 s above were untrue of uploads: [the gateway allowed a frame 10 s](bug-new-ten-seconds-for-a-frame.md). That is fixed.
 
 After those two fixes, the incident was run four times on busy cores. No lease was lost. In three runs a worker still had no job in 12 s: Python's twice, and Go's once.
+
+## The second fix
+
+[Progress now counts as life](../docs/protocol.md#large-frames), in a way that Python's gRPC can see. The gateway answers the parts of a slow upload as it would pings, and sends large frames in pieces of 8 KiB to a connection that has met silence.
+The patience above remains, for a link that stalls for over 0.75 s.
+
+`test_a_payload_gets_through_though_new_streams_are_slow_to_open` failed for each SDK before. The test that was expected to fail is now in `planner/tests/large_frames.rs`, with the same late greetings, and with the signs of progress that a gateway now sends.
+
+Its costs:
+
+- Three new fields. A connection's first slow download is still begun twice.
+- Once a connection has met silence, its frames of over 16 KiB are copied once more at each end. That was not measured. The gateway's copy counts against the connection's bound.
+- A gateway that fails in the middle of a slow frame is noticed up to 0.6 s later.

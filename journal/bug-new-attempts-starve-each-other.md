@@ -21,6 +21,14 @@ In all three SDKs:
 `planner/tests/crowds.rs` has the test that was expected to fail, and two more. For each SDK there are `test_a_process_overlaps_few_attempts_at_one_address` and `test_a_greeting_is_taken_however_slow_all_of_them_are`.
 `attempts_that_are_never_answered_do_not_pile_up` now lets one attempt at a time last 16 s.
 
+The first case was run again, with the busy loops there from the start, and one server for all three SDKs:
+
+| Go SDK | to serve every client twice | dials in an outage of 8 s | longest wait after it |
+| --- | --- | --: | --- |
+| e58a434's | 11.1 s, and 6,358 dials | 3,595 | 8.2 s |
+| overlapping | not in 30 s | | |
+| as it stands, twice | 4.9 and 5.0 s; 1,039 and 1,080 dials | 1,712 and 1,752 | 3.1 and 3.2 s |
+
 ## Cost
 
 - One more socket for each search that meets silence.

@@ -26,7 +26,7 @@ Tests of the old timeouts' doubling were removed with it.
 More dials in an outage. To find the one of *n* that serves within the promise, all must be tried in that time. A waiting caller in a crowd made one dial in 3 s on average, and now makes *n* - 1 in about 2.6 s.
 A participant made one in 0.75 s, and now makes *n* - 1 in about 1.3 s. These figures are calculated. A congested gateway's slack still slows callers, and not participants.
 
-With more than ten addresses, or a longer keepalive timeout, the worst cases grow by one head start for each.
+With more than ten addresses, or a longer keepalive timeout, the worst cases grow by one head start for each. That is a known issue. Shorter head starts would cure it, and overlap more of the attempts that are only slow.
 
 ## Under load
 

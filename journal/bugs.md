@@ -80,7 +80,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H10 | [a gateway that lost its large packets held calls for good](bug-h10-a-gateway-that-loses-large-packets.md) | fixed |
 | H11 | [a gateway forgot the majority's addresses](bug-h11-forgotten-replicas.md) | fixed |
 | H12 | [a paused gateway made its home refuse everybody's large answers](bug-h12-a-paused-gateway-takes-all-large-answers.md) | fixed |
-| H13 | [a large payload on a thin link was sent again for ever](bug-h13-large-frames-on-thin-links.md) | fixed, but for a known issue |
+| H13 | [a large payload on a thin link was sent again for ever](bug-h13-large-frames-on-thin-links.md) | fixed |
 | new | [a slow download held up a Python worker's heartbeats](bug-new-a-download-held-up-heartbeats.md) | fixed |
 | new | [a stranger's slow handshakes shut out new connections](bug-new-slow-handshakes-shut-the-door.md) | fixed |
 | new | [a gateway gave a frame 10 s, however steadily it came](bug-new-ten-seconds-for-a-frame.md) | fixed |
@@ -107,7 +107,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | fixed |
 | new | [a trusted disk was taken for stale](bug-new-a-trusted-disk-under-a-slow-clock.md) | open |
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
-| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed |
+| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for two known issues |
 | new | [overlapping attempts starved each other](bug-new-attempts-starve-each-other.md) | fixed |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
 | P5 | [`retry-storm` fails at full size](bug-p5-retry-storm-at-full-size.md) | open |

@@ -153,10 +153,11 @@ def test_a_call_in_flight_is_given_up_in_time_though_pings_have_slowed(sdk: Sdk,
 
 
 @contextlib.contextmanager
-def thin_link(endpoint: str, bytes_per_second: int) -> Iterator[str]:
+def thin_link(endpoint: str, bytes_per_second: int, first_words_take: float = 0) -> Iterator[str]:
     """An address that leads to the endpoint, at this rate in each direction of each connection."""
 
     def pump(source: socket.socket, sink: socket.socket) -> None:
+        time.sleep(first_words_take)
         with source, contextlib.suppress(OSError):
             while data := source.recv(bytes_per_second // 50):
                 time.sleep(len(data) / bytes_per_second)
@@ -189,6 +190,19 @@ def test_a_payload_that_takes_longer_than_any_timeout_gets_through(
     sdk.learns = False
     payload = {"text": "", "padding": "x" * 900_000}
     with thin_link(cluster.endpoints[0], 300_000) as endpoint:
+        worker, client = sdk.worker(endpoints=[endpoint]), sdk.client([endpoint])
+        upwards = client.send("enqueue", queue=f"{name}-unserved", payload=payload)
+        worker.until_said("started", control.enqueue(name, payload).key)
+        assert client.answer(upwards).get("state") == "waiting"
+
+
+def test_a_payload_gets_through_though_new_streams_are_slow_to_open(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    """Only its own progress can show that the gateway is alive."""
+    sdk.learns = False
+    payload = {"text": "", "padding": "x" * 900_000}
+    with thin_link(cluster.endpoints[0], 180_000, first_words_take=1.8) as endpoint:
         worker, client = sdk.worker(endpoints=[endpoint]), sdk.client([endpoint])
         upwards = client.send("enqueue", queue=f"{name}-unserved", payload=payload)
         worker.until_said("started", control.enqueue(name, payload).key)

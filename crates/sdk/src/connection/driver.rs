@@ -154,6 +154,7 @@ impl Driver {
                     protocol_version: PROTOCOL_VERSION,
                     cluster: self.options.cluster.clone().unwrap_or_default(),
                     leader_only: self.options.leader_only,
+                    wants_pieces: self.planner.has_met_silence(),
                     shares_search: self.planner.can_share_search(),
                 };
                 self.attempts.push((id, Box::pin(connect(self.options.endpoint(&address), hello))));

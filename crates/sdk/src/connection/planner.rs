@@ -35,6 +35,8 @@ const PROBE_EVERY: Duration = Duration::from_millis(500);
 /// How long that time is still given after it was last needed.
 const PATIENCE_LASTS: Duration = Duration::from_secs(10);
 const LONGEST_SEARCH_SPACING: Duration = Duration::from_secs(8);
+/// A large frame fills a thin link's queue, so TCP may have to send a packet twice more.
+const MID_FRAME_PATIENCE: Duration = Duration::from_millis(750);
 const LARGE_FRAME_BYTES: usize = 64 << 10;
 
 /// What the connection's users need of it.
@@ -71,6 +73,8 @@ struct Stream {
     is_hurried: bool,
     /// A silence that begins before then may be the large frame that silenced the last stream, sent again.
     young_until: Duration,
+    /// Its last frame said that a large one is getting through.
+    is_mid_frame: bool,
     is_told_to_go: bool,
     try_first: String,
     /// When somebody first waited after the last frame. It outlasts the wait, so that short deadlines hide no silence.
@@ -120,6 +124,7 @@ pub struct Planner {
     /// The least time that a ping has for its answer, and until when. Only a thin link makes it more than zero.
     patience: Duration,
     patient_until: Duration,
+    has_met_silence: bool,
     /// What is added to timeouts and backoffs, because the last frame came from a congested gateway.
     slack: Duration,
     /// Why the latest stream or attempt was of no use.
@@ -149,6 +154,7 @@ impl Planner {
             round_began_at: Duration::ZERO,
             patience: Duration::ZERO,
             patient_until: Duration::ZERO,
+            has_met_silence: false,
             slack: Duration::ZERO,
             last_failure: "no gateway has answered yet; check the endpoints".into(),
         }
@@ -185,7 +191,8 @@ impl Planner {
     /// Takes a frame from the current stream.
     pub fn hear(&mut self, frame: &Replies) {
         let Some(stream) = &mut self.stream else { return };
-        if stream.is_young() && frame.encoded_len() >= LARGE_FRAME_BYTES {
+        stream.is_mid_frame = frame.is_mid_frame;
+        if frame.is_mid_frame || (stream.is_young() && frame.encoded_len() >= LARGE_FRAME_BYTES) {
             stream.young_until = self.now + STABLE_AFTER;
         }
         stream.waiting_since = None;
@@ -247,8 +254,8 @@ impl Planner {
         self.last_failure = why.detail;
     }
 
-    /// The current stream is being left for its silence. No frame arrives in parts, so a large one on a thin link looks
-    /// the same, and would be sent again for ever. So the timeout backs off, as TCP's does.
+    /// The current stream is being left for its silence. A large frame on a thin link can look the same,
+    /// and would be sent again for ever. So the timeout backs off, as TCP's does.
     fn note_silence(&mut self) {
         if self.stream.as_ref().is_some_and(|stream| stream.is_young() && stream.unavailable.is_none()) {
             self.patience = (4 * self.patience).max(self.keepalive_timeout * 3 / 2).min(MOST_PATIENCE);
@@ -282,7 +289,8 @@ impl Planner {
         let stream = self.stream.as_ref()?;
         let sent_at = stream.ping_sent_at?;
         let patient_until = (sent_at + self.patience).min(sent_at.max(stream.alive_at) + BLIND_PATIENCE);
-        Some(patient_until.max(sent_at + timeout))
+        let least = if stream.is_mid_frame { MID_FRAME_PATIENCE } else { Duration::ZERO };
+        Some(patient_until.max(sent_at + timeout.max(least)))
     }
 
     fn probe_at(&self) -> Option<Duration> {
@@ -326,6 +334,7 @@ impl Planner {
         if let Some(stream) = self.stream.as_mut().filter(|_| self.need != Need::Nothing) {
             stream.waiting_since.get_or_insert(self.now);
         }
+        self.has_met_silence |= self.is_silent();
         if self.is_due(self.give_up_at()) {
             self.note_silence();
             self.lose_stream(no_answer(&self.address));
@@ -362,6 +371,11 @@ impl Planner {
             Some(stream) => stream.unavailable.clone(),
             None => self.endpoints.final_refusal().or_else(|| Some(Problem::new(Code::NoQuorum, &self.last_failure))),
         }
+    }
+
+    /// Whether to ask, in a `Hello`, for large frames in pieces. One of them may have been that silence.
+    pub fn has_met_silence(&self) -> bool {
+        self.has_met_silence
     }
 
     /// Whether to offer, in a `Hello`, to take part in a shared search.

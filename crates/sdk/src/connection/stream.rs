@@ -23,6 +23,7 @@ use tonic::{Status, Streaming};
 use super::{Endpoint, multiplexer::MAX_CALLS};
 
 const LONGEST_FRAME_SPACING_MS: u32 = 1000;
+const LARGEST_FRAME_BYTES: usize = 2 * limits::FRAME_BYTES;
 
 /// A stream, with its first frame.
 pub(super) type Greeted = (mpsc::Sender<Request>, Incoming, Replies);
@@ -30,6 +31,8 @@ pub(super) type Greeted = (mpsc::Sender<Request>, Incoming, Replies);
 /// The frames that a gateway sends on a stream.
 pub(super) struct Incoming {
     replies: Streaming<Replies>,
+    /// Those of a large frame that have come so far.
+    pieces: Vec<u8>,
     sending: Arc<Sending>,
     /// Its connection is about to end, because a CA has been retired.
     pub(super) retired: CancellationToken,
@@ -48,7 +51,17 @@ impl Incoming {
         let frame = self.replies.message().await?;
         let frame = frame.ok_or_else(|| Problem::new(Code::NoQuorum, "the gateway closed the stream"))?;
         self.sending.frame_spacing_ms.store(frame.frame_spacing_ms.min(LONGEST_FRAME_SPACING_MS), Relaxed);
-        Ok(frame)
+        if frame.piece.is_empty() {
+            return Ok(frame);
+        }
+        self.pieces.extend_from_slice(&frame.piece);
+        if self.pieces.len() > LARGEST_FRAME_BYTES {
+            Err(Status::unavailable("the gateway's frame is too large"))
+        } else if frame.is_mid_frame {
+            Ok(frame)
+        } else {
+            Replies::decode(&*std::mem::take(&mut self.pieces)).map_err(|why| Status::unavailable(why.to_string()))
+        }
     }
 
     /// Discards what is still queued. Its callers are about to send it elsewhere, or to report a failure.
@@ -79,12 +92,12 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     let client = endpoint.connect(retired.clone()).await.map_err(|error| unreachable(&error))?;
     let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
     requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
-    let mut client = client.max_decoding_message_size(2 * limits::FRAME_BYTES);
+    let mut client = client.max_decoding_message_size(LARGEST_FRAME_BYTES);
     let sending = Arc::new(Sending::default());
     let frames =
         Frames { queued, items: Vec::new(), bytes: 0, owes_ping: false, sending: sending.clone(), pause: None };
     let replies = client.exchange(frames).await.map_err(refused)?.into_inner();
-    let mut incoming = Incoming { replies, sending, retired };
+    let mut incoming = Incoming { replies, pieces: Vec::new(), sending, retired };
     let first = incoming.next().await.map_err(refused)?;
     Ok((requests, incoming, first))
 }

@@ -2,6 +2,7 @@
 
 use std::{
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
@@ -12,25 +13,30 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
 
-use super::{access::Caller, decode::Frame};
+use super::{
+    access::{Caller, Charge},
+    decode::Frame,
+    progress::{Cutter, Progress},
+};
 use crate::gateway::{GatewayHandle, Stream};
 
 /// How long a stream may go on sending requests while it leaves its replies unread.
 const READ_WITHIN: Duration = Duration::from_secs(5);
 
-pub(super) fn open(gateway: GatewayHandle, caller: Caller, requests: Streaming<Frame>) -> Frames {
+pub(super) fn open(gateway: GatewayHandle, caller: Caller, buffer: Charge, requests: Streaming<Frame>) -> Frames {
     let stream = gateway.open_stream(caller.token());
-    let id = stream.id;
+    let (id, progress) = (stream.id, Arc::new(Progress::default()));
+    let cutter = Cutter::new(progress.clone(), buffer);
     let reader = tokio::spawn(async move {
         let why = tokio::select! {
             biased;
             why = caller.lapse() => why,
             // Without an error, the sender has no more to say, but may be waiting for answers.
-            Err(status) = read(&gateway, id, &caller, requests) => garbled(status),
+            Err(status) = read(&gateway, id, &caller, &progress, requests) => garbled(status),
         };
         gateway.with(|gateway| gateway.end_stream(id, why));
     });
-    Frames { stream, _reader: AbortOnDropHandle::new(reader) }
+    Frames { stream, cutter, _reader: AbortOnDropHandle::new(reader) }
 }
 
 /// Why a stream could not be read, as a problem for its sender.
@@ -46,16 +52,21 @@ async fn read(
     gateway: &GatewayHandle,
     stream: StreamId,
     caller: &Caller,
+    progress: &Progress,
     mut requests: Streaming<Frame>,
 ) -> Result<(), Status> {
-    while let Some(mut frame) = requests.message().await? {
+    let answer = || gateway.with(|gateway| gateway.take_ping(stream));
+    while let Some(mut frame) = progress.read(requests.message(), answer).await? {
         if frame.items() == 0 {
-            gateway.with(|gateway| gateway.take_ping(stream));
+            answer();
         }
         while frame.items() > 0 {
             let requests = frame.take_batch()?.read_items(EncodedRequest::read)?;
             let is_backlogged = gateway.with(|gateway| {
                 for request in requests {
+                    if let RequestKind::Hello(hello) = &request.kind {
+                        progress.want_pieces(hello.wants_pieces);
+                    }
                     // The replica checks this too, but by then the gateway has given the participant a place.
                     if request.kind == RequestKind::ParticipantMessage
                         && let Err(why) = caller.check_participant()
@@ -89,13 +100,17 @@ async fn wait_until_read(gateway: &GatewayHandle, stream: StreamId) -> Result<()
 
 pub(super) struct Frames {
     stream: Stream,
+    cutter: Cutter,
     _reader: AbortOnDropHandle<()>,
 }
 
 impl tokio_stream::Stream for Frames {
     type Item = Result<Replies, Status>;
 
-    fn poll_next(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.stream.poll_frame(cx).map(|frame| Some(frame.map_err(Status::from)))
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if let Some(piece) = self.cutter.next_piece() {
+            return Poll::Ready(Some(Ok(piece)));
+        }
+        self.stream.poll_frame(cx).map(|frame| Some(frame.map(|frame| self.cutter.begin(frame)).map_err(Status::from)))
     }
 }

@@ -7,7 +7,7 @@ use gavel_proto::{request::Body, *};
 use tonic::{Request, Response, Streaming};
 
 use super::{
-    access::{Caller, Policy},
+    access::{Caller, Policy, Visit},
     backup,
     decode::Frame,
     exchange, link,
@@ -65,7 +65,8 @@ impl gavel_server::Gavel for Grpc {
     type BackupStream = backup::Chunks;
 
     async fn exchange(&self, request: Request<Streaming<Frame>>) -> Answer<exchange::Frames> {
-        answer(Ok(exchange::open(self.gateway.clone(), caller(&request), request.into_inner())))
+        let buffer = request.extensions().get::<Visit>().expect("the gate adds it").open_buffer();
+        answer(Ok(exchange::open(self.gateway.clone(), caller(&request), buffer, request.into_inner())))
     }
 
     async fn link(&self, request: Request<Streaming<Frame>>) -> Answer<link::Frames> {

@@ -30,6 +30,8 @@ const (
 	patienceLasts        = 10 * time.Second
 	largeFrameBytes      = 64 << 10
 	longestSearchSpacing = 8 * time.Second
+	// A large frame fills a thin link's queue, so TCP may have to send a packet twice more.
+	midFramePatience = 750 * time.Millisecond
 	// The most that a congested gateway can add to timeouts and backoffs.
 	mostSlack = time.Second
 	// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
@@ -77,6 +79,7 @@ type planner struct {
 	roundBeganAt time.Duration
 	// The least time that a ping has for its answer, and until when. Only a thin link makes it more than zero.
 	patience, patientUntil time.Duration
+	hasMetSilence          bool          // which may have been a large frame, so those are now wanted in pieces
 	slack                  time.Duration // added to timeouts and backoffs, because the last frame came from a congested gateway
 	lastFailure            string        // why the latest stream or attempt was of no use
 }
@@ -91,6 +94,7 @@ type streamState struct {
 	isHurried     bool // that has ended, as it does when one of them has found a gateway
 	// A silence that begins before then may be the large frame that silenced the last stream, sent again.
 	youngUntil time.Duration
+	isMidFrame bool // its last frame said that a large one is getting through
 	isToldToGo bool
 	tryFirst   string
 	// When somebody first waited after the last frame. It outlasts the wait, so that short deadlines hide no silence.
@@ -134,7 +138,8 @@ func (p *planner) hear(frame *pb.Replies) {
 			p.patientUntil = p.now + patienceLasts
 		}
 	}
-	if s.isYoung() && proto.Size(frame) >= largeFrameBytes {
+	s.isMidFrame = frame.IsMidFrame
+	if s.isMidFrame || (s.isYoung() && proto.Size(frame) >= largeFrameBytes) {
 		s.youngUntil = p.now + stableAfter
 	}
 	s.waitingSince = never
@@ -181,8 +186,8 @@ func (p *planner) loseStream(why *pb.Problem) {
 	p.lastFailure = why.Detail
 }
 
-// noteSilence is for when the current stream is being left for its silence. No frame arrives in parts, so a large one
-// on a thin link looks the same, and would be sent again for ever. So the timeout backs off, as TCP's does.
+// noteSilence is for when the current stream is being left for its silence. A large frame
+// on a thin link can look the same, and would be sent again for ever. So the timeout backs off, as TCP's does.
 func (p *planner) noteSilence() {
 	if p.stream.isYoung() && p.stream.unavailable == nil {
 		p.patience = min(max(4*p.patience, p.options.KeepaliveTimeout*3/2), mostPatience)
@@ -218,6 +223,9 @@ func (p *planner) silentAt() time.Duration {
 // pingDueAt is when the ping has had this timeout for its answer, and any patience.
 func (p *planner) pingDueAt(timeout time.Duration) time.Duration {
 	sentAt := p.stream.pingSentAt
+	if p.stream.isMidFrame {
+		timeout = max(timeout, midFramePatience)
+	}
 	return max(sentAt+timeout, min(sentAt+p.patience, max(sentAt, p.stream.aliveAt)+blindPatience))
 }
 
@@ -259,6 +267,7 @@ func (p *planner) poll() (action, *attempt) {
 	if p.stream.isOpen && p.need != needsNothing {
 		p.stream.waitingSince = min(p.stream.waitingSince, p.now)
 	}
+	p.hasMetSilence = p.hasMetSilence || p.isSilent()
 	switch {
 	case p.now >= p.giveUpAt():
 		p.noteSilence()

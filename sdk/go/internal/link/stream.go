@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ const (
 	exchangeMethod = "/gavel.v1.Gavel/Exchange"
 	// A frame is closed once it is this big.
 	frameTargetBytes    = 256 << 10
+	largestFrameBytes   = 2 * pb.FrameBytes
 	maxUnsent           = 1 << 14
 	longestFrameSpacing = time.Second
 )
@@ -72,7 +74,7 @@ func (s *stream) run(ctx context.Context, address string, security []grpc.DialOp
 		grpc.WithNoProxy(),
 		// An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Minute, Timeout: 20 * time.Second}),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*pb.FrameBytes)))...)
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(largestFrameBytes)))...)
 	if err != nil {
 		return err
 	}
@@ -82,10 +84,19 @@ func (s *stream) run(ctx context.Context, address string, security []grpc.DialOp
 		return err
 	}
 	go s.write(ctx, call)
+	var pieces []byte // those of a large frame that have come so far
 	for {
 		frame := new(pb.Replies)
 		if err := call.RecvMsg(frame); err != nil {
 			return err
+		}
+		if pieces = append(pieces, frame.Piece...); len(pieces) > largestFrameBytes {
+			return errors.New("its frame is too large")
+		} else if len(frame.Piece) > 0 && !frame.IsMidFrame {
+			if err := proto.Unmarshal(pieces, frame); err != nil {
+				return err
+			}
+			pieces = nil
 		}
 		s.frameSpacingMs.Store(frame.FrameSpacingMs)
 		select {

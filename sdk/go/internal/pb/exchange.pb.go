@@ -140,8 +140,12 @@ type Replies struct {
 	// The gateway's network is full. Let this long pass between two frames of requests, so that they are fewer and larger,
 	// and add twice as much to timeouts and backoffs, so that late answers do not bring more traffic.
 	FrameSpacingMs uint32 `protobuf:"varint,7,opt,name=frame_spacing_ms,json=frameSpacingMs,proto3" json:"frame_spacing_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A large frame is on its way, in one direction or the other, and is getting through.
+	IsMidFrame bool `protobuf:"varint,8,opt,name=is_mid_frame,json=isMidFrame,proto3" json:"is_mid_frame,omitempty"`
+	// Only if the Hello asked for pieces: the next bytes of a large Replies. The last piece is the one that is not mid-frame.
+	Piece         []byte `protobuf:"bytes,9,opt,name=piece,proto3" json:"piece,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replies) Reset() {
@@ -193,6 +197,20 @@ func (x *Replies) GetFrameSpacingMs() uint32 {
 		return x.FrameSpacingMs
 	}
 	return 0
+}
+
+func (x *Replies) GetIsMidFrame() bool {
+	if x != nil {
+		return x.IsMidFrame
+	}
+	return false
+}
+
+func (x *Replies) GetPiece() []byte {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
 }
 
 type Request struct {
@@ -689,7 +707,9 @@ type Hello struct {
 	// Hear Unavailable from any gateway whose home replica follows another. For measurements.
 	LeaderOnly bool `protobuf:"varint,3,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
 	// The sender has other addresses to try, and takes part in a shared search: see Unavailable.
-	SharesSearch  bool `protobuf:"varint,5,opt,name=shares_search,json=sharesSearch,proto3" json:"shares_search,omitempty"`
+	SharesSearch bool `protobuf:"varint,5,opt,name=shares_search,json=sharesSearch,proto3" json:"shares_search,omitempty"`
+	// Send large frames in pieces, so that one on a thin link is not taken for silence.
+	WantsPieces   bool `protobuf:"varint,6,opt,name=wants_pieces,json=wantsPieces,proto3" json:"wants_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +768,13 @@ func (x *Hello) GetLeaderOnly() bool {
 func (x *Hello) GetSharesSearch() bool {
 	if x != nil {
 		return x.SharesSearch
+	}
+	return false
+}
+
+func (x *Hello) GetWantsPieces() bool {
+	if x != nil {
+		return x.WantsPieces
 	}
 	return false
 }
@@ -2278,11 +2305,14 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\n" +
 	"\x17gavel/v1/exchange.proto\x12\bgavel.v1\x1a\x14gavel/v1/types.proto\"3\n" +
 	"\bRequests\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.gavel.v1.RequestR\x05items\"\x84\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.gavel.v1.RequestR\x05items\"\xbc\x01\n" +
 	"\aReplies\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.gavel.v1.ReplyR\x05items\x12\"\n" +
 	"\rping_after_ms\x18\x06 \x01(\rR\vpingAfterMs\x12(\n" +
-	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMsJ\x04\b\x02\x10\x06\"\xe1\x05\n" +
+	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMs\x12 \n" +
+	"\fis_mid_frame\x18\b \x01(\bR\n" +
+	"isMidFrame\x12\x14\n" +
+	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xe1\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +
@@ -2319,13 +2349,14 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\vunavailable\x18\v \x01(\v2\x15.gavel.v1.UnavailableH\x00R\vunavailable\x12+\n" +
 	"\ago_away\x18\f \x01(\v2\x10.gavel.v1.GoAwayH\x00R\x06goAway\x123\n" +
 	"\taddresses\x18\r \x01(\v2\x13.gavel.v1.AddressesH\x00R\taddressesB\x06\n" +
-	"\x04bodyJ\x04\b\x03\x10\x04\"\x98\x01\n" +
+	"\x04bodyJ\x04\b\x03\x10\x04\"\xbb\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1f\n" +
 	"\vleader_only\x18\x03 \x01(\bR\n" +
 	"leaderOnly\x12#\n" +
-	"\rshares_search\x18\x05 \x01(\bR\fsharesSearchJ\x04\b\x04\x10\x05\"[\n" +
+	"\rshares_search\x18\x05 \x01(\bR\fsharesSearch\x12!\n" +
+	"\fwants_pieces\x18\x06 \x01(\bR\vwantsPiecesJ\x04\b\x04\x10\x05\"[\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +

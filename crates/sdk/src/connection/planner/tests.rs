@@ -1,5 +1,6 @@
 mod crowds;
 mod known_issues;
+mod large_frames;
 mod worst_cases;
 
 use gavel_proto::{GoAway, Reply, Unavailable, Welcome};

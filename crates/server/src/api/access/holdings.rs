@@ -59,7 +59,7 @@ pub(super) struct Owner {
 }
 
 /// Counts against its account until it is dropped.
-pub(super) struct Charge {
+pub(crate) struct Charge {
     account: Arc<Account>,
     bytes: usize,
 }
@@ -155,7 +155,7 @@ impl Charge {
         }
     }
 
-    pub(super) fn set_to(&mut self, bytes: usize) {
+    pub(crate) fn set_to(&mut self, bytes: usize) {
         if let less @ 1.. = self.bytes.saturating_sub(bytes) {
             self.bytes = bytes;
             self.account.bytes.fetch_sub(less, Relaxed);

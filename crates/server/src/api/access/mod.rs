@@ -21,7 +21,7 @@ use gavel_core::{CallerId, Names, handler};
 use gavel_proto::{Code, Problem, limits, request};
 use gavel_trust::token::Role;
 
-use holdings::Charge;
+pub(super) use holdings::Charge;
 pub(super) use intake::Intake;
 pub(super) use passes::Passes;
 use passes::{Pass, unauthenticated};

@@ -11,7 +11,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use super::{
     Caller,
-    holdings::{Account, Holdings, Owner},
+    holdings::{Account, Charge, Holdings, Owner},
 };
 use crate::meters::METERS;
 
@@ -79,6 +79,10 @@ impl Visitor {
 }
 
 impl Visit {
+    pub(crate) fn open_buffer(&self) -> Charge {
+        self.0.account.open_buffer()
+    }
+
     /// A stranger's calls can be left open side by side, and each takes a serving thread's time to judge.
     pub(super) fn count_call(&self) {
         let Visitor { room, standing, must_close, .. } = &*self.0;

@@ -159,6 +159,7 @@ class Link:
                     _log.warning("still looking for a gateway: %s", self._planner.problem())
                 hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self.onward.cluster)
                 hello.shares_search = self._planner.endpoints.may_have_several()
+                hello.wants_pieces = self._planner.has_met_silence
                 self._attempts[Stream(target.address, self.onward.credentials, hello, self._on_news)] = action
             case Cancel(attempt):
                 stream = next(stream for stream, each in self._attempts.items() if each is attempt)

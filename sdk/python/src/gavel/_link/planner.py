@@ -31,6 +31,8 @@ _PROBE_EVERY = 0.5
 """Beyond that, the gateway must show that it is alive by greeting new streams, which are opened this often."""
 _PATIENCE_LASTS = 10.0
 """How long that time is still given after it was last needed."""
+_MID_FRAME_PATIENCE = 0.75
+"""A large frame fills a thin link's queue, so TCP may have to send a packet twice more."""
 _LARGE_FRAME_BYTES = 64 << 10
 _FIRST_BACKOFF = 0.05
 _LONGEST_BACKOFF = 0.5
@@ -89,6 +91,8 @@ class _Stream:
     """That has ended, as it does when one of them has found a gateway."""
     young_until: float = -inf
     """A silence that begins before then may be the large frame that silenced the last stream, sent again."""
+    is_mid_frame: bool = False
+    """Its last frame said that a large one is getting through."""
     is_told_to_go: bool = False
     try_first: str = ""
     waiting_since: float = inf
@@ -150,6 +154,8 @@ def _doubled(first: float, times: int, most: float) -> float:
 class Planner:
     def __init__(self, options: Options) -> None:
         self.endpoints = Endpoints(options.endpoints, learns=not options.fixed_endpoints)
+        self.has_met_silence = False
+        """Which may have been a large frame, so those are now wanted in pieces."""
         self._attempts: list[Attempt] = []
         """Those that are open, oldest first."""
         self._straggler: Attempt | None = None
@@ -202,7 +208,8 @@ class Planner:
             stream.smoothed_round_trip = (3 * stream.smoothed_round_trip + took) / 4
             if took > self._patience / 8:
                 self._patient_until = self._now + _PATIENCE_LASTS
-        if stream.is_young() and frame.ByteSize() >= _LARGE_FRAME_BYTES:
+        stream.is_mid_frame = frame.is_mid_frame
+        if frame.is_mid_frame or (stream.is_young() and frame.ByteSize() >= _LARGE_FRAME_BYTES):
             stream.young_until = self._now + _STABLE_AFTER
         stream.waiting_since = inf
         stream.ping_sent_at = inf
@@ -287,6 +294,7 @@ class Planner:
         """The next thing to do. Call it until there is none."""
         if self._stream and self._need is not Need.NOTHING:
             self._stream.waiting_since = min(self._stream.waiting_since, self._now)
+        self.has_met_silence |= self.is_silent()
         if self._now >= self._give_up_at():
             self._note_silence()
             self.lose_stream(unreachable(self._address))
@@ -476,7 +484,7 @@ class Planner:
     def _note_silence(self) -> None:
         """The current stream is being left for its silence.
 
-        No frame arrives in parts, so a large one on a thin link looks the same, and would be sent again for ever.
+        A large frame on a thin link can look the same, and would be sent again for ever.
         So the timeout backs off, as TCP's does.
         """
         if self._stream and self._stream.is_young() and self._stream.unavailable is None:
@@ -502,6 +510,8 @@ class Planner:
     def _ping_due_at(self, stream: _Stream, timeout: float) -> float:
         """When the ping has had this timeout for its answer, and any patience."""
         sent_at = stream.ping_sent_at
+        if stream.is_mid_frame:
+            timeout = max(timeout, _MID_FRAME_PATIENCE)
         return max(sent_at + timeout, min(sent_at + self._patience, max(sent_at, stream.alive_at) + _BLIND_PATIENCE))
 
     def _probe_at(self) -> float:

@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable
 
 import grpc
+from google.protobuf.message import DecodeError
 
 from .. import _thread, _wire
 from ..credentials import Credentials
@@ -13,6 +14,7 @@ from ..v1 import exchange_pb2 as pb
 from .planner import unreachable
 
 _FRAME_TARGET_BYTES = 256 << 10
+_LARGEST_FRAME_BYTES = 2 * _wire.FRAME_BYTES
 _WINDOW_BYTES = 4 << 20
 _MAX_UNSENT = 1 << 14
 _LONGEST_FRAME_SPACING = 1.0
@@ -23,7 +25,7 @@ LARGEST_REQUEST = _wire.FRAME_BYTES - 2 * _FRAME_TARGET_BYTES
 
 def _connect(endpoint: str, ca: bytes | None) -> grpc.aio.Channel:
     options: list[tuple[str, int | str]] = [
-        ("grpc.max_receive_message_length", 2 * _wire.FRAME_BYTES),
+        ("grpc.max_receive_message_length", _LARGEST_FRAME_BYTES),
         ("grpc.enable_http_proxy", 0),
         # An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
         ("grpc.keepalive_time_ms", 60_000),
@@ -107,10 +109,18 @@ class Stream:
 
     async def _read(self) -> None:
         ending: Error = unreachable(self.address, "it closed the stream")
+        pieces = bytearray()
         try:
             while isinstance(frame := await self._call.read(), pb.Replies):
+                pieces += frame.piece
+                if len(pieces) > _LARGEST_FRAME_BYTES:
+                    raise DecodeError("its frame is too large")
+                if frame.piece and not frame.is_mid_frame:
+                    frame, pieces = pb.Replies.FromString(bytes(pieces)), bytearray()
                 self._frame_spacing = min(frame.frame_spacing_ms / 1000, _LONGEST_FRAME_SPACING)
                 self._on_news(self, frame)
+        except DecodeError as error:
+            ending = unreachable(self.address, str(error))
         except grpc.aio.AioRpcError as error:
             ending = unreachable(self.address, error.details())
             if error.code() == grpc.StatusCode.UNAUTHENTICATED:

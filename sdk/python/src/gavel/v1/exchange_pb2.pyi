@@ -14,14 +14,18 @@ class Requests(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ("items", "ping_after_ms", "frame_spacing_ms")
+    __slots__ = ("items", "ping_after_ms", "frame_spacing_ms", "is_mid_frame", "piece")
     ITEMS_FIELD_NUMBER: _ClassVar[int]
     PING_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     FRAME_SPACING_MS_FIELD_NUMBER: _ClassVar[int]
+    IS_MID_FRAME_FIELD_NUMBER: _ClassVar[int]
+    PIECE_FIELD_NUMBER: _ClassVar[int]
     items: _containers.RepeatedCompositeFieldContainer[Reply]
     ping_after_ms: int
     frame_spacing_ms: int
-    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., ping_after_ms: _Optional[int] = ..., frame_spacing_ms: _Optional[int] = ...) -> None: ...
+    is_mid_frame: bool
+    piece: bytes
+    def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., ping_after_ms: _Optional[int] = ..., frame_spacing_ms: _Optional[int] = ..., is_mid_frame: bool = ..., piece: _Optional[bytes] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory", "moved")
@@ -82,16 +86,18 @@ class Reply(_message.Message):
     def __init__(self, id: _Optional[int] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., transaction: _Optional[_Union[_types_pb2.Transaction, _Mapping]] = ..., job: _Optional[_Union[_types_pb2.Job, _Mapping]] = ..., session_opened: _Optional[_Union[SessionOpened, _Mapping]] = ..., session_refused: _Optional[_Union[SessionRefused, _Mapping]] = ..., deliveries: _Optional[_Union[Deliveries, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., unavailable: _Optional[_Union[Unavailable, _Mapping]] = ..., go_away: _Optional[_Union[GoAway, _Mapping]] = ..., addresses: _Optional[_Union[Addresses, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("protocol_version", "cluster", "leader_only", "shares_search")
+    __slots__ = ("protocol_version", "cluster", "leader_only", "shares_search", "wants_pieces")
     PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     LEADER_ONLY_FIELD_NUMBER: _ClassVar[int]
     SHARES_SEARCH_FIELD_NUMBER: _ClassVar[int]
+    WANTS_PIECES_FIELD_NUMBER: _ClassVar[int]
     protocol_version: int
     cluster: str
     leader_only: bool
     shares_search: bool
-    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., shares_search: bool = ...) -> None: ...
+    wants_pieces: bool
+    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., shares_search: bool = ..., wants_pieces: bool = ...) -> None: ...
 
 class Welcome(_message.Message):
     __slots__ = ("cluster", "gateway", "addresses")

@@ -1,31 +1,32 @@
 //! What the README's known issues say of the search.
 
-use std::collections::VecDeque;
-
 use super::*;
 
-/// Whether a frame that takes 6 s on each new stream arrives within a minute, if greetings take so long beside it.
-fn large_frame_arrives(greeting_takes: Duration) -> bool {
-    let (mut rig, _) = Rig::connected(&["a"], Need::Deliveries, 0);
-    let (mut began, mut greetings) = (rig.now, VecDeque::new());
-    while rig.now < began + ms(6000) && rig.now < ms(60_000) {
-        while let Some(action) = rig.poll() {
-            greetings.extend(matches!(action, Action::Connect(..)).then_some((rig.now + greeting_takes, rig.latest)));
-        }
-        if let Some((_, id)) = greetings.pop_front_if(|(at, _)| *at <= rig.now)
-            && rig.planner.take_greeting(id, &welcome("a", &[]))
-        {
-            began = rig.now;
-        }
-        rig.pass(ms(5));
-    }
-    rig.now < ms(60_000)
+/// The longest that a caller takes to try every other address, after its gateway has said this.
+fn longest_search(addresses: usize, notice: &Replies) -> Duration {
+    let names = Vec::from_iter((0..addresses).map(|number| number.to_string()));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let search = |seed| {
+        let (mut rig, own) = Rig::connected(&names, Need::Answers, seed);
+        rig.planner.hear(&welcome(&own, &names));
+        rig.planner.hear(notice);
+        (1..addresses).map(|_| rig.next_attempt().0).sum()
+    };
+    (0..100).map(search).max().unwrap()
 }
 
-/// H13. The frame fills the link's queue, which then drops the packets of the probes.
+/// P3. The rest of its crowd find nothing, so there is no news.
 #[test]
-#[should_panic(expected = "a frame that is arriving must not be begun again")]
-fn known_issue_a_large_frame_is_begun_again_whenever_greetings_are_late() {
-    assert!(large_frame_arrives(ms(500)), "prompt greetings are the control");
-    assert!(large_frame_arrives(ms(1800)), "a frame that is arriving must not be begun again");
+#[should_panic(expected = "a caller must find the gateway in 5 s")]
+fn known_issue_a_caller_that_alone_can_reach_a_gateway_waits_for_its_turns() {
+    assert!(longest_search(5, &shared_search(0)) <= ms(3000), "a caller that looks alone is the control");
+    assert!(longest_search(5, &shared_search(2500)) <= ms(5000), "a caller must find the gateway in 5 s");
+}
+
+/// P3. Each dark address takes a head start.
+#[test]
+#[should_panic(expected = "a caller must find the gateway in 5 s")]
+fn known_issue_dozens_of_dark_addresses_take_over_five_seconds() {
+    assert!(longest_search(10, &unavailable(100)) <= ms(3000), "ten are the control");
+    assert!(longest_search(24, &unavailable(100)) <= ms(5000), "a caller must find the gateway in 5 s");
 }
