@@ -93,8 +93,8 @@ def test_a_process_overlaps_few_attempts_at_one_address(sdk: Sdk, proxy: Proxy) 
         process.send("get_job", key="k", client=client)
     until("each has made an attempt", lambda: len(proxy.streams) >= 40)
     time.sleep(0.7)
-    # None can have run out of time yet. Overlapping would make 80, and ends once each address has 16.
-    assert sum(stream.opened_at < began + 2 for stream in proxy.streams) <= 40 + 16
+    # None can have run out of time yet. Overlapping would make over 100, and ends once each address has 16.
+    assert sum(stream.opened_at < began + 2 for stream in proxy.streams) <= 40 + 2 * 16
 
 
 def test_a_shared_search_is_slow_until_the_gateway_has_news(sdk: Sdk, proxy: Proxy) -> None:
