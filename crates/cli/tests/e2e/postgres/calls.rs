@@ -92,7 +92,7 @@ async fn declared_conflicts_wait_even_across_a_restart_and_undeclared_ones_are_r
 
 #[tokio::test]
 async fn a_dead_shard_keeps_a_row_locked_until_the_vote_timeout_unless_the_row_is_only_reserved() {
-    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
     let (client, bank) = (cluster.client(), Bank::create(&cluster, "bank", 0, SETTINGS).await);
     let state = async |key| client.get_transaction(key).await.unwrap().state();
     let adapter = bank.adapter(&cluster, "").await;
@@ -102,6 +102,10 @@ async fn a_dead_shard_keeps_a_row_locked_until_the_vote_timeout_unless_the_row_i
     cluster.commit(alone("behind-the-lock", add(0, 1))).await;
     assert_eq!(state("locking").await, TransactionState::Aborted);
 
+    // A shard that is known to be gone would get the next transaction refused.
+    cluster.restart("shard-0");
+    assert!(client.wait_for_transaction("locking", TransactionWait::Applied).await.unwrap().applied);
+    cluster.kill("shard-0").await;
     drop(adapter);
     let _adapter = bank.adapter(&cluster, "--mode reserve").await;
     begin_undecided(&cluster, "reserving", add(0, 1)).await;
