@@ -48,6 +48,7 @@ After those two fixes, the incident was run four times on busy cores. No lease w
 The patience above remains, for a link that stalls for over 0.75 s.
 
 `test_a_payload_gets_through_though_new_streams_are_slow_to_open` failed for each SDK before. The test that was expected to fail is now in `planner/tests/large_frames.rs`, with the same late greetings, and with the signs of progress that a gateway now sends.
+`largest_payload_on_a_thin_link` passed on five seeds of five, through both kinds of gateway.
 
 Its costs:
 

@@ -23,6 +23,18 @@ A crowd [shares its search](../docs/protocol.md#looking-for-another-gateway). A 
 
 That test, unchanged. In the simulator, `searching.rs` counts a crowd's dials, and has it find the one gateway of ten that serves. The conformance suite has `test_a_shared_search_is_slow_until_the_gateway_has_news` and `test_one_that_finds_a_gateway_in_a_shared_search_says_so`.
 
+The two in the simulator fail with the sharing switched off (54,144 dials), and with the news switched off. The other two fail with the Go SDK from before.
+
+These runs of the lab's workload had three cores each, on a busy machine, and all passed:
+
+| | runs | attempts | slowest error on a new connection, s |
+| --- | --: | --- | --- |
+| e58a434 | 4 | 2,456 to 2,723 | 1.25 to 1.68 |
+| overlapping, with the Rust SDK's cork | 6 | 5,354 to 6,166 | 1.59 to 2.62 |
+| as it stands | 8 | 1,320 to 1,430 | 0.20 to 0.26 in six; 1.04 and 1.12 |
+
+The limit is 2 s, for calls whose first 2 s fall within the outage. The figure also counts later ones. The queues still overflow twice, briefly, as the gateways tell every stream of the outage. A dial that is lost then costs a second.
+
 ## Cost
 
 - Two new fields and a new item in the protocol.
