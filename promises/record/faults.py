@@ -13,13 +13,15 @@ from .site import command, sleep_until
 
 # How often a victim's role is looked at, and the least time between the last look and its fault.
 AIM_S = 0.1
+# The least time that a shard works on after its disk is copied. A copy that lacks nothing is rightly accepted.
+OLD_S = 1
 
 
 class Faults:
     def __init__(self, site, client, nodes, disk):
         self.site, self.client, self.nodes, self.disk = site, client, nodes, disk
         # On a slow disk, a copy can still be under way when it is due to be put back.
-        self.copying = asyncio.Lock()
+        self.copying, self.copied_at = asyncio.Lock(), 0
 
     async def perform(self, step, index, start):
         acts = [
@@ -125,6 +127,7 @@ class Faults:
             async with self.pause(node):
                 await asyncio.sleep(0.05)
                 await command("cp", "-a", "--sparse=always", node.data, self._copy_of(node))
+            self.copied_at = time.time()
         yield
 
     async def _replace_data(self, node, empty):
@@ -148,10 +151,12 @@ class Faults:
     async def swap_disk(self, shard, empty=False):
         """Runs a shard on an old or empty disk until it stops, or for ten seconds, and then gives it back its own."""
         own = shard.data.with_suffix(".own")
-        async with self.copying, self.kill(shard):
-            shard.data.rename(own)
-            await self._replace_data(shard, empty)
-            shard.may_exit = True
+        async with self.copying:
+            await sleep_until(0 if empty else self.copied_at + OLD_S)
+            async with self.kill(shard):
+                shard.data.rename(own)
+                await self._replace_data(shard, empty)
+                shard.may_exit = True
         await asyncio.wait([shard.watcher], timeout=10)
         yield
         async with self.kill(shard):
