@@ -10,7 +10,7 @@ From reading: the test waited until the leader knew the gateway's home, and then
 
 ## Fix
 
-It waits for the view that it reads, and then asserts the same. Nobody else has reviewed this yet.
+It waits for the view that it reads, and then asserts the same. Somebody else [has reviewed it](review-of-the-changed-checks.md).
 
 ## Test
 

@@ -145,11 +145,12 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | T3 | [a fault that began late was shorter](bug-t3-late-faults-were-shorter.md) | fixed |
 | T3 | [an orphan test could have no orphans](bug-t3-no-orphans.md) | fixed |
 | T3 | [a failed run's logs could be lost](bug-t3-a-failed-run-lost-its-logs.md) | fixed; the laggard that did not serve is unexplained |
-| new | [a test read one replica's view after waiting for another's](bug-new-a-test-waits-for-the-wrong-view.md) | replaced; not yet reviewed |
+| new | [a test read one replica's view after waiting for another's](bug-new-a-test-waits-for-the-wrong-view.md) | fixed |
+| new | [the promise check could take a shard's current disk for its old one](bug-new-the-check-swaps-in-a-current-disk.md) | fixed |
 | new | [a test's listener outlived its step, now and then](bug-new-a-test-keeps-a-port.md) | fixed, by inference |
 | new | [two lab runs that began together shared their witnesses](bug-new-two-runs-with-one-name.md) | fixed, by inference |
 | T4 | fixes with no test, and modules that were never mutated | open |
 | T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
-| T6 | dependencies were not checked against advisories; a late command and two lost leases were never explained | open |
+| T6 | [dependencies were not checked against advisories](bug-t6-advisories.md); a late command and two lost leases were never explained | checked up to August 2026; the rest is open |
 
 [What the fixes cost together, and the runs at full size](cost-of-the-fixes.md).

@@ -98,3 +98,32 @@ A debug build, seed 2704 unless another is given. Three runs went side by side, 
 - **The one code 2** is a wipe that became a kill. Each victim's machine first asks whether every replica is up, and the other victim's had begun its wipe 13 ms before this one could ask. So it seems to be a race in the check.
 - **The late errors in `members` (D23) did not return.** Seed 2704 strands nobody there while they can answer, so seed 2703, which first showed them, was run once as well. All 571 errors came within 0.34 s.
   In `faults`, which also cuts a gateway off, all 14,027 came within 0.46 s. That points to the load on the earlier run, though the commit differs too.
+
+### The first round of fixes, on 334717c
+
+A debug build, seed 2801. [The original scripts](original-scripts.md) were run on it too, and [the changes to the check](review-of-the-changed-checks.md) were reviewed.
+**The machine was shared again,** with a load average of up to 144. Scenarios ran two at a time, on three cores each, which was too few: **every one had faults that began late, so none is a pass.** `crowd` was not run.
+
+Each cell gives the exit code, the faults that were not as planned, the longest time with no save, and the recorders' longest stall.
+
+| what | standalone | embedded |
+| --- | --- | --- |
+| `faults` | 2 (4); 1.05 s; 1.76 s | 2 (7); 1.09 s; 2.07 s |
+| `members` | **1** (18); 0.67 s; 4.35 s | 2 (14); 0.61 s; 2.95 s |
+| `members`, with the recorder mended, on six cores | 2 (8); 1.08 s; 1.56 s | not run |
+| `restore` | 2 (2); 1.40 s; 3.17 s | 2 (1); 1.67 s; 1.79 s |
+| `overload` | 2 (29); 0.85 s; 3.69 s | 2 (8); 0.26 s; 1.53 s |
+| `fences` | 0 | 0 |
+| 40 incidents, six at a time | **3.** `all_disks_slow` failed | 0 |
+
+- **The code 1 was [a race in the recorder](bug-new-the-check-swaps-in-a-current-disk.md),** which left a shard on an old disk for good. That shard was never read back, so the run says nothing about it. In the other runs, no scenario's check of safety or of timing failed.
+- **B13 was broken in `all_disks_slow`,** as before. One of 210 submissions, through Python, took 5.12 s. The recorder stalled for 0.09 s at most, so load does not explain it.
+
+As a control, these ran on e58a434 with the same seed. The incidents used 334717c's SDKs.
+
+| what | route | result |
+| --- | --- | --- |
+| `faults` | standalone | **3.** Nothing was saved for 5.72 s in the storm. Every fault was as planned, and the longest stall was 0.60 s. The cause was not traced |
+| `old_directory_with_its_witness`, `copy_from_a_smaller_group`, `copy_from_just_after_a_restore`, `flipped_bit_in_the_log` | both | **1** in all eight: saved work was lost |
+| `postgres_is_reloaded`, `postgres_fails_over` | both | **1** in all four: a transaction was applied on one shard alone |
+| `overlapping_backups`, `lost_job_outlives_its_retention` | both | **1** in all four: a backup or a record was lost |
