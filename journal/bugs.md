@@ -153,4 +153,4 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
 | T6 | [dependencies were not checked against advisories](bug-t6-advisories.md); a late command and two lost leases were never explained | checked up to August 2026; the rest is open |
 
-[What the fixes cost together, and the runs at full size](cost-of-the-fixes.md).
+[What the fixes cost together, and the runs at full size](cost-of-the-fixes.md). [The original scripts, run again](original-scripts.md).

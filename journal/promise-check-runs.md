@@ -127,3 +127,7 @@ As a control, these ran on e58a434 with the same seed. The incidents used 334717
 | `old_directory_with_its_witness`, `copy_from_a_smaller_group`, `copy_from_just_after_a_restore`, `flipped_bit_in_the_log` | both | **1** in all eight: saved work was lost |
 | `postgres_is_reloaded`, `postgres_fails_over` | both | **1** in all four: a transaction was applied on one shard alone |
 | `overlapping_backups`, `lost_job_outlives_its_retention` | both | **1** in all four: a backup or a record was lost |
+
+### Part of the second round, on d4faa0b
+
+A debug build, seed 2801. All 40 incidents exited with 0 by both routes, and the longest wait in `all_disks_slow` was 2.89 s.
