@@ -18,6 +18,14 @@ At 5 Mbit/s a job of 1 MB cost an election in 18 runs of 18, and `large_job_on_v
 In the one whose logs were read, every follower lost the leader at once; why was not found. The case that must pass therefore has the 100 Mbit/s at which the bug was first seen.
 There it failed 3 runs of 3 before the fix, and passed 24 of 24 after it, beside busy loops.
 
+A second look found three causes, in the logs of failed runs:
+
+- At 5 Mbit/s the job takes 7 s to commit, and the leader steps down after 2.5 s. Excusing it while its message arrives was rejected: a leader whose link alone is thin would then stop all writes for as long as it liked.
+- Parts of the message can come more than the failure timeout apart, so followers give the leader up.
+- At 20 Mbit/s, which failed 1 run of 18 on idle cores, the leader is found slow and hands over. Leaving out the round trips of heartbeats that had waited behind the message did not cure that: 7 runs of 36 failed, beside other load. It was not kept.
+
+Heartbeats share the leader's queue with all four copies, so a cure probably needs them paced, and sent in pieces.
+
 ## Test
 
 `large_job_deposes_the_leader`, in `regressions/`, and `a_leader_whose_long_message_is_still_arriving_is_not_replaced`.

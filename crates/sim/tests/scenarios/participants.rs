@@ -1,7 +1,7 @@
 //! Shards and workers that pause, restart and forget.
 
-use gavel_proto::{Code, JobState};
-use gavel_sim::{Fault::*, Loss, Order, ms};
+use gavel_proto::{Code, JobState, TransactionState, reply::Body};
+use gavel_sim::{Fault::*, Loss, Order, World, ms};
 
 use crate::{REPLICAS, SHARD, Script, WORKER, progress, story};
 
@@ -89,4 +89,27 @@ fn a_lease_runs_out_while_commits_are_slow() {
         }
         assert_eq!(world.count("leases expired"), 1, "a lease must end while entries commit");
     });
+}
+
+/// The shards' pings are lost with the power. They keep those silent streams, and dial only the empty replica.
+#[test]
+#[should_panic(expected = "a shard must find the gateway that is back")]
+fn known_issue_a_shard_does_not_dial_the_gateway_whose_silent_stream_it_keeps() {
+    let commits_after = |loss| {
+        (0..10).all(|seed| {
+            let mut world = World::calm_with_spares(1, 1, seed);
+            world.inject(Start(1));
+            world.commit(0, "before");
+            world.run(ms(500));
+            world.inject(Crash(0, loss));
+            world.run(ms(1000));
+            world.inject(Start(0));
+            world.await_service(0);
+            let client = world.send(0, Order::transaction("x"));
+            world.run(ms(5000));
+            matches!(world.answer(client), Some(Body::Transaction(it)) if it.state() == TransactionState::Committed)
+        })
+    };
+    assert!(commits_after(Loss::Nothing), "the control must commit");
+    assert!(commits_after(Loss::Power), "a shard must find the gateway that is back within 5 s");
 }
