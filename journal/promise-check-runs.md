@@ -131,3 +131,4 @@ As a control, these ran on e58a434 with the same seed. The incidents used 334717
 ### Part of the second round, on d4faa0b
 
 A debug build, seed 2801. All 40 incidents exited with 0 by both routes, and the longest wait in `all_disks_slow` was 2.89 s.
+`faults` ran once, through embedded gateways on six cores, and exited with 2: one fault began late. No check of safety or timing failed, the longest gap was 1.06 s, and the longest stall 0.59 s. No other scenario was run.
