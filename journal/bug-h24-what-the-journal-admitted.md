@@ -8,6 +8,8 @@ Earlier reviews left these under "found and not fixed", most of them from readin
 - **Entries that outlasted the failure timeout.** See [its own page](bug-h24-long-entries.md).
 - **Buffers of keys that were bounded in number, and not in size.** See [that fix](bug-h24-a-slow-transfer-pinned-buffers.md).
 - **A new worker whose only address was cut off found no other.** See [its own page](bug-h24-the-only-address.md).
+- **A follower whose link stayed slow came to pass for a distant one.** See [its own page](bug-h24-a-slow-link-passed-for-distance.md).
+- **A stopping gateway did not ask its streams for slack.** It now goes on controlling congestion: see [P2](bug-p2-congested-seeds.md).
 - **A removed replica that returned at another address ran on, refusing,** since its peers answered at the address that they knew. One that has been removed is now answered at the address in its greeting. Test: `removed_replica_is_never_told`.
 - **A newcomer whose connection had closed could be given its vote,** for 200 ms. A replica that is known to be lost now gets no vote, and is not counted on in any change. Test: `a_newcomer_whose_connection_has_closed_gets_no_vote`, which failed before.
 
@@ -15,13 +17,12 @@ Earlier reviews left these under "found and not fixed", most of them from readin
 
 | how it shows | cause | a fix would be | test |
 | --- | --- | --- | --- |
-| A follower whose packets are 20 ms late sends new streams away at first. After 100 s it keeps them. | The least round trip rises by 1 ms a second, since a route can get longer for good. From outside, a steady queue and a longer route look alike. | to be told which replicas are distant | `known_issue_a_follower_whose_link…` |
+| A follower whose packets have been 20 ms late since it started keeps its streams. | It has never been seen quick, and a follower's distance is not held against it. | to be told which replicas are distant | `known_issue_a_shard_waits_for_a_follower_whose_link…` |
 | A newcomer that lost power within the failure timeout is given its vote. | To the leader it is the same as one that dies just after. The new majority must [have stored the last entry](bug-h1-a-hung-disk-counted-as-present.md), so the step still commits. | none: one more round trip would only move the moment | `known_issue_a_newcomer_that_has_only_just_lost_power…` |
 | A shard on an embedded gateway waits for that replica while its packets are 4 ms late. | A replica is found slow only 10 ms beyond twice the usual delay. Less would move streams for noise. | gateways of their own | `known_issue_a_shard_waits_for_its_own_gateways_replica…` |
 
 ## With no test
 
-- **A stopping gateway does not ask its streams for slack.** That is from reading.
 - **A restarted laggard once served nothing for 24 s** ([lab-findings.md](lab-findings.md)). Its logs were not kept, and the cause is unknown. `retry_storm` fails if it happens again.
 
 ## Review of the changed test

@@ -1,6 +1,6 @@
 # P1: a crowd collapsed gateways that were short of packets
 
-**Fixed for gateways of their own. Still open for embedded ones.**
+**Fixed for gateways of their own. Embedded ones no longer collapse, but do not pass the whole check.**
 
 ## How it showed
 
@@ -23,7 +23,7 @@ Several things each added packets to a queue that was already full, and the loss
 | A window frees slowly across a full network, so calls were shed with no overload | The admission queue allows for that, by up to 0.4 s |
 | Heartbeats were lost with everything else | Leases last four times as long while any gateway is congested |
 
-[The earlier filter on dials](ignoring-dials.md) needed a privilege. This one opens further listeners on the same port that ask for an impossible time to live, so the kernel drops their share. That needs none.
+[The earlier filter on dials](ignoring-dials.md) needed a privilege. This one opens a second listener on the same port that asks for an impossible time to live, and has the kernel give that its share. That needs none.
 
 ## Runs
 
@@ -43,25 +43,55 @@ All are of seed 1, with debug builds, on a machine that was also compiling. The 
 One more had five gateways, seed 2711, and the doorman as it is since [its own bug](bug-new-slow-handshakes-shut-the-door.md). Its longest gap was 0.32 s, and no check of a promise failed, though 16 of 6,626 searches took over 5 s (5.42 at worst).
 It exited with 2, because one gateway was not short enough of packets. So there are not yet three clean runs on seeds that were named beforehand. Embedded gateways were not run again after that change.
 
+## Embedded gateways
+
+The packets that left each replica were counted by kind, second by second. The collapse was a cycle:
+
+| cause | fix |
+| --- | --- |
+| The two survivors of an outage took in the streams of the dead, at 60 dials a second or more, until each held more than it could carry | A congested embedded gateway that cannot serve ignores nearly every dial. A crowded one takes about 100 streams a second, and hardly any once it can space frames no further |
+| Every stream was told of each change at once, and each welcome brought a frame of calls. The queue overflowed, the log's connection fell to 30 or 40 packets a second, commits stopped, and that was the next change | [News is paced](bug-p2-congested-seeds.md#a-second-cause), and welcomes slow down while a queue stands |
+| The fullest replica, if it led, handed over for being slow. In a bare majority the election took 3 s | A leader stays while its own gateway and another are congested, unless its disk is the slow one |
+| The spacing doubled every 100 ms, though streams hear of it only with their next frame, so it always overshot | Beyond 200 ms it grows by 15%, unless the queue is over 100 ms |
+| Operators', HTTP clients' and links' dials were ignored with the rest | Hosts that mostly make such connections are spared (`spared.rs`) |
+
+These runs were of seed 1, on seven cores of a machine with a load average of 30 to 130. The recorders stalled for a second or more in each, which makes calls late.
+
+| code | longest gap, s | longest stall, s | checks that failed |
+| --- | --: | --: | --- |
+| 334717c | 6.10 | 4.3 | the 5 s, the 2 s, most calls over 1 s, streams slow to leave a minority, faults that missed the leader |
+| paced news, and any host that had used HTTP spared, the crowd's too | 7.09 | 1.8 | the same. A second run, to count packets, collapsed too |
+| only hosts that mostly do | 7.33 | over 1.4 | the same, but for the 2 s |
+| no least number of dials for a crowded gateway | at most 3.95 | over 1.1 | most calls over 1 s, faults that missed the leader |
+| no hand-over, and the slower growth | 1.25 | 1.3 | the same |
+| and [the shared search](bug-new-dials-fill-an-outage.md) | 0.31 | 1.4 | most calls over 1 s, streams slow to leave a minority; one queue never overflowed |
+FINAL
+
+The stricter doorman is only for embedded gateways. With five of their own, it kept streams in a minority too long, in one run, and `short_of_packets_and_replicas` had four new connections get no error.
+
 ## What is still open
 
-When only a bare majority of embedded gateways is left, each holds about 700 streams. Their pings alone nearly fill its network. As service resumes, the welcomes and the calls that they bring overflow the queue,
-the replicas lose each other, and every stream is told so, again and again. An operator's dials are ignored with the rest.
+Three replicas cannot carry 2,100 streams at a spacing much under 750 ms. A call then waits for its stream's next frame, and its answer for the one after, so more than half take over 1 s.
+For the same reason the doorman keeps some streams out until the others return, and few over half leave a minority in 5 s, or few under. No run has passed every check.
 
-Next to try: keep a survivor from taking more streams than it has carried; and let operators, shards and links dial with a time to live of 255, which the deaf listeners could accept.
+Not tried: delayed acknowledgements between replicas, whose bare ones are a tenth of a replica's packets; and closing streams when the queue overflows at the longest spacing.
+
+A dial's first packet does not say what it is for. So a host that has never called before, or that mostly opens streams, as a shard's does, can still be ignored in a storm.
 
 ## Test
 
 In the simulator's `congestion.rs`: `congested_gateways_share_their_streams_with_an_empty_one` and `a_lease_is_stretched_while_a_gateway_is_congested_and_only_then`. The unit tests of `streams.rs` and `doorman.rs`.
 The first of those was rewritten after it failed: its streams were shuffled by a storm of silences, so it did not test rebalancing. Its bound is the same, and it fails without `rebalance.rs`.
 Rebalancing also moved streams back and forth on counts that included those already leaving, so it now takes more to begin than to go on.
+`a_leader_that_shares_a_crowd_with_its_followers_keeps_the_lead` failed before its fix.
 Only the crowd itself, in `scripts/full-size-faults`, shows the cork and the delayed acknowledgements.
 
 ## Cost
 
 - While any gateway is congested, a dead worker's jobs wait 16 s, not 4.
-- In a storm of dials a new connection can go unanswered for seconds, an operator's too.
-- With 100 connections or more, a new stream's greeting takes 20 ms longer.
+- In a storm of dials a new connection can go unanswered for seconds, unless its host is spared. On an embedded gateway that is crowded and cannot serve, nearly all do, and so get no error from it.
+- On a congested gateway with 100 connections or more, a new stream's greeting takes 20 ms longer.
+- A leader whose link is slow stays, while a crowd congests its own gateway and another.
 - `LinkStatus` has a new optional field, and replicas' heartbeats two.
 
 ## Attack
@@ -74,3 +104,7 @@ Rebalancing and the cork were read, and nothing was found. The crowd was not run
 `congested_gateways_share_their_streams_with_an_empty_one` kept its bound, and demands no move at all while there are packets to spare, where it allowed three. But its empty gateway had lost its limit on packets, which was easier. That limit is back. The test passes, and fails with rebalancing switched off.
 
 **The old set-up still fails,** with 231, 224 and 145 streams where each needs over 150. Rebalancing now begins only at 2.25 times another's streams, so it leaves such a spread alone. The new test does not cover that, and the guarantees now give the figure.
+
+That set-up's demand was wrong, and not the system. Silences scatter streams as a shortage begins, so it asked that any spread of 1.6 to one be evened out.
+The older `gateways_that_are_short_of_packets_carry_their_load_within_five_seconds` starts with the same scattering, up to 2 to one, and forbids any move after 5 s. With rebalancing from 1.5 times, the old set-up passed, and that test failed with 35 late moves.
+The 5 s are a promise and even shares are not, so the threshold stays.

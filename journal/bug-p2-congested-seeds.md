@@ -18,13 +18,30 @@ A gateway that knows of no other tells one stream every 10 ms, shards and worker
 `the_only_gateway_restarts_under_a_crowd_without_filling_its_network`. Of the 2,000 seeds from 2007700000, 17 failed with P1's fixes and the SDKs' new search, and none with this as well.
 Seed 2000000120 once failed in the same way on an intermediate commit, and was not traced. [Later runs](cost-of-the-fixes.md#simulator).
 
-## What is left
+## A second cause
 
-Seed 2012000146 fails at 92d5f49, again as the only gateway comes back to 1,500 streams and changes its home. It is kept as `known_issue_the_only_gateway_restarts_under_a_crowd_and_transactions_are_late`. No further fix has been tried.
+Seed 2012000146 still failed at 334717c. Its only gateway was congested, with 1,000 streams, when it was stopped, and its replicas then came and went.
+
+A stopping gateway forgot its congestion, and any gateway told all of its streams of an outage at once. So every change of state sent 1,000 packets into a queue of 256.
+TCP was still sending about 3,000 of those again, five times a second, when the successor started. That lost over 30,000 packets in its first 3.5 s, the shards' among them.
+
+Now a congested gateway with over 200 streams tells its clients a few at a time, and of its state by then, so changes that follow each other cost one notice. A stream that sends a frame gets the news with the answer.
+It goes on spacing frames while it stops, except on the streams that it has told to go.
+
+`the_only_gateway_restarts_while_it_is_congested_and_its_replicas_come_and_go` demands that no packet is dropped. Before the fix, 11,612 were.
+
+## A third cause
+
+Of the 3,000 seeds from 2020000000, 2020001721 failed. Its only gateway, as it stopped, refused everything for 2 s while it waited for calls that could not finish. Its successor then had 1.5 s to take the crowd back.
+The only gateway now waits 0.5 s, if it still has streams. Test: `the_only_gateway_does_not_keep_its_streams_waiting_for_a_call_that_cannot_finish`.
+
+SEEDS
 
 ## Cost
 
 A stream that was given other addresses than the lone gateway's may now move only when that closes, and then sends its calls again.
+A congested gateway's last client hears of an outage 0.5 s later than before, and of its end up to 3 s after it, where that was 0.75 s. Shards and workers hear at once.
+A call that the only gateway takes just before it closes has 0.5 s to finish there, and not 2 s, before it gets `outcome_unknown`.
 
 ## Attack
 

@@ -95,15 +95,15 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H21 | [the Python worker took jobs and never ran them](bug-h21-python-handlers-threads.md) | fixed |
 | H22 | [Python's `transact` deadlocked on a generator](bug-h22-python-transact-deadlocks.md) | fixed |
 | H23 | [a fork in a Python handler stopped the worker, or aborted the child](bug-h23-forks-in-a-python-handler.md) | fixed |
-| H24 | [a slow transfer's buffers were bounded in number, and not in size](bug-h24-a-slow-transfer-pinned-buffers.md); [one entry could outlast the failure timeout](bug-h24-long-entries.md); [a program whose only address was cut off](bug-h24-the-only-address.md); [what the journal admitted](bug-h24-what-the-journal-admitted.md) | partly fixed |
+| H24 | [a slow transfer's buffers were bounded in number, and not in size](bug-h24-a-slow-transfer-pinned-buffers.md); [one entry could outlast the failure timeout](bug-h24-long-entries.md); [a program whose only address was cut off](bug-h24-the-only-address.md); [a slow link passed for a long one](bug-h24-a-slow-link-passed-for-distance.md); [what the journal admitted](bug-h24-what-the-journal-admitted.md) | partly fixed |
 | new | [a Python worker whose queues were an enum did not start](bug-new-a-python-workers-own-types.md) | fixed |
 
 ## P. Another promise is broken
 
 | | what happened | state |
 | --- | --- | --- |
-| P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | open for embedded gateways |
-| P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | much rarer, but a known issue |
+| P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | partly fixed for embedded gateways |
+| P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | fixed |
 | new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | fixed |
 | new | [a silent stream hid the only gateway that served](bug-new-a-silent-stream-hides-its-gateway.md) | open |
 | new | [a trusted disk was taken for stale](bug-new-a-trusted-disk-under-a-slow-clock.md) | open |

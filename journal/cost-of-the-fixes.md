@@ -41,6 +41,6 @@ it fell short once, with 11,376, while the machine was far overloaded.
 | 8000000 | 6,000 | passed |
 | 1008000000 | 3,000 | passed |
 | 3008000000 | 3,000 | **3008000588 [missed the 5 s](bug-new-an-election-beside-a-hung-disk.md)** |
-| 2012000000 | 1,500 | **2012000146 [missed the 5 s](bug-p2-congested-seeds.md#what-is-left)** |
+| 2012000000 | 1,500 | **2012000146 [missed the 5 s](bug-p2-congested-seeds.md#a-second-cause)** |
 
 On an earlier commit, the 1,200 congested seeds from 2000000000 passed, and none failed of those from 2011000000 that fitted in 400 s (2,500 at most).

@@ -3,7 +3,7 @@
 //! Thousands of quiet streams need a packet for each item, so batches never form by themselves. Worse, a late answer
 //! brings a ping, and a late ping a new connection, so delay adds to the load that caused it (congestion collapse,
 //! RFC 896). The signal is a *standing queue*, as in CoDel: the least delay that the better links had over an interval. A slow
-//! replica does not show in that. The response is one figure, the time between two frames on a stream. It doubles for
+//! replica does not show in that. The response is one figure, the time between two frames on a stream. It grows for
 //! as long as the queue stands, so a hiccup costs little, and otherwise it decays.
 
 use std::time::Duration;
@@ -40,7 +40,14 @@ impl Congestion {
         self.spacing = if standing_delay > CONGESTION_TARGET {
             // A queue this long is about to lose packets, and each stream that loses one dials.
             let is_overflowing = standing_delay > FAILOVER_DELAY && self.spacing >= CONGESTION_TARGET;
-            (if is_overflowing { 4 } else { 2 } * self.spacing)
+            let factor = match (is_overflowing, self.spacing > 2 * INTERVAL) {
+                (true, _) => 4.0,
+                (false, false) => 2.0,
+                // Streams hear of a change only with their next frame. Doubling meanwhile would always overshoot.
+                (false, true) => 1.15,
+            };
+            self.spacing
+                .mul_f64(factor)
                 .clamp(CONGESTION_TARGET / 2, LONGEST_FRAME_SPACING)
                 .min(SPACING_PER_STREAM * streams as u32)
         } else {
@@ -90,11 +97,12 @@ mod tests {
     }
 
     fn congested() -> Congestion {
-        after(Congestion::default(), ms(1000), |_| Some(ms(30)))
+        after(Congestion::default(), ms(1300), |_| Some(ms(30)))
     }
 
     #[test]
-    fn a_standing_queue_brings_the_longest_spacing_within_a_second() {
+    fn a_standing_queue_brings_the_longest_spacing_and_a_long_one_within_a_second() {
+        assert_eq!(after(Congestion::default(), ms(600), |_| Some(ms(150))).frame_spacing(), LONGEST_FRAME_SPACING);
         assert_eq!(congested().frame_spacing(), LONGEST_FRAME_SPACING);
         assert_eq!(congested().urgent_frame_spacing(), FAILOVER_DELAY);
     }

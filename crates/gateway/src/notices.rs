@@ -7,7 +7,10 @@ use gavel_proto::{Addresses, Code, GoAway, Hello, PROTOCOL_VERSION, Problem, Una
 use crate::{
     Gateway, Life, StreamId, TICK, retry_later,
     streams::{Greeting, Told},
-    tuning::{DRAIN_WITHIN, EMBEDDED_OUTAGE_NOTICE, MOVE_AFTER, MOVE_SPACING, RETRY_AFTER},
+    tuning::{
+        CONGESTION_TARGET, DRAIN_WITHIN, EMBEDDED_OUTAGE_NOTICE, LONGEST_OUTAGE_NOTICE, MOVE_AFTER, MOVE_SPACING,
+        RETRY_AFTER,
+    },
 };
 
 /// In an outage every stream tries the other gateways in vain, at a dozen packets a time, so it must do that seldom.
@@ -15,6 +18,10 @@ const SEARCH_SPACING: Duration = MOVE_SPACING.saturating_mul(20);
 /// With the time to notice, this is what the promised 5 s leave for finding another gateway. A worker's lease leaves less.
 const LONGEST_SEARCH_SPREAD: Duration = Duration::from_secs(3);
 const EMBEDDED_NEWS_WAITS_FOR: Duration = Duration::from_millis(250);
+/// A packet for each of so many streams fits in a network's queue.
+const TOLD_AT_ONCE: usize = 200;
+/// How long a turn to be told the news is kept for any stream that sends a frame.
+const WAIT_FOR_A_FRAME: Duration = Duration::from_millis(20);
 
 /// Sends streams away a few at a time, so that the other gateways see no storm of connections.
 pub(crate) struct Drain {
@@ -67,7 +74,7 @@ impl Gateway {
         let silence = self.is_home_silent().then(crate::unreachable);
         let recovery =
             self.is_settling().then(|| retry_later(Code::Recovering, "this gateway has only just come back"));
-        self.tell_state(from, id, self.unavailable_to(hello.leader_only).or(recovery).or(silence), Duration::ZERO);
+        self.tell_state(from, id, self.unavailable_to(hello.leader_only).or(recovery).or(silence));
         if let Some(drain) = self.drain.as_mut().filter(|_| is_new) {
             drain.untold.push_back(from);
         }
@@ -117,7 +124,7 @@ impl Gateway {
         }
     }
 
-    fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>, within: Duration) {
+    fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
         let (told, search_spacing) = (self.what_to_tell(unavailable.is_some()), self.search_spacing_of(to));
         let Some(stream) = self.streams.live(to) else { return };
         let Some(greeting) = stream.greeting.as_mut() else { return };
@@ -146,7 +153,7 @@ impl Gateway {
                 })
             }
         };
-        self.streams.send_next_frame_in(to, within);
+        self.streams.send_next_frame_now(to);
         self.streams.send(to, id, notice);
     }
 
@@ -160,26 +167,71 @@ impl Gateway {
         if std::mem::replace(&mut self.announced, state) == state && !has_new_home && !has_new_spacing {
             return;
         }
-        let ids = self.streams.greeted.clone();
-        // All at once, a crowd's welcomes and the calls that they bring would overflow a network that was already full.
-        let stagger = self.congestion.frame_spacing() / ids.len().max(1) as u32;
-        for (place, id) in ids.into_iter().enumerate() {
-            let Some(stream) = self.streams.live(id) else { continue };
-            let has_participants = stream.has_participants;
-            let must_claim = has_new_home && has_participants;
-            let &Greeting { leader_only, told, search_spacing } = stream.greeting.as_ref().expect("it has said hello");
-            let unavailable = self.unavailable_to(leader_only);
-            let is_news = match unavailable {
-                None if told != Told::Welcome => !is_home_silent,
-                None => must_claim,
-                Some(_) if search_spacing != self.search_spacing_of(id) => true,
-                Some(_) => told != Told::Unavailable && told != self.what_to_tell(true),
-            };
-            if is_news {
-                let can_wait = unavailable.is_none() && !has_participants;
-                self.tell_state(id, 0, unavailable, if can_wait { stagger * place as u32 } else { Duration::ZERO });
+        self.waiting_for_news.clear();
+        let is_paced = self.congestion.is_congested() && self.streams.greeted.len() > TOLD_AT_ONCE;
+        for id in self.streams.greeted.clone() {
+            let has_participants = self.streams.live(id).is_some_and(|stream| stream.has_participants);
+            if has_participants || !is_paced {
+                self.tell_any_news(id, has_new_home && has_participants);
+            } else {
+                self.waiting_for_news.push_back(id);
             }
         }
+    }
+
+    /// Returns whether there was any.
+    fn tell_any_news(&mut self, id: StreamId, must_claim: bool) -> bool {
+        let greeting = self.streams.live(id).and_then(|stream| stream.greeting.as_ref());
+        let Some(&Greeting { leader_only, told, search_spacing }) = greeting else { return false };
+        let unavailable = self.unavailable_to(leader_only);
+        let is_news = match unavailable {
+            None if told != Told::Welcome => !self.is_home_silent(),
+            None => must_claim,
+            Some(_) if search_spacing != self.search_spacing_of(id) => true,
+            Some(_) => told != Told::Unavailable && told != self.what_to_tell(true),
+        };
+        if is_news {
+            self.tell_state(id, 0, unavailable);
+        }
+        is_news
+    }
+
+    /// A congested gateway tells a few clients at each tick, and of its state by then. Telling all at once would overflow
+    /// its network, which costs it its replicas, which is more news for everybody.
+    pub(crate) fn send_news(&mut self) {
+        self.next_news_at = self.next_news_at.max(self.now.saturating_sub(2 * WAIT_FOR_A_FRAME));
+        while self.next_news_at + WAIT_FOR_A_FRAME <= self.now
+            && let Some(id) = self.waiting_for_news.pop_front()
+        {
+            self.give_turn(id);
+        }
+    }
+
+    /// A stream's frame is answered in any case, so that stream may jump the queue for news.
+    pub(crate) fn answer_frame(&mut self, id: StreamId) {
+        self.streams.answer_frame(id);
+        if self.waiting_for_news.is_empty() {
+            return;
+        }
+        if !self.availability.is_serving {
+            self.tell_any_news(id, false);
+        } else if self.next_news_at <= self.now {
+            self.give_turn(id);
+        }
+    }
+
+    fn give_turn(&mut self, id: StreamId) {
+        if !self.tell_any_news(id, false) {
+            return;
+        }
+        let spacing = self.congestion.frame_spacing();
+        // Each welcome brings a frame of the calls that were held, so they slow down while a queue stands.
+        let spread = match self.availability.is_serving {
+            false => spacing.min(LONGEST_OUTAGE_NOTICE),
+            true if self.network_delay() > Some(2 * CONGESTION_TARGET) => 4 * spacing,
+            true => 2 * spacing,
+        };
+        self.next_news_at += spread / self.streams.greeted.len() as u32;
     }
 
     /// As an outage ends this gateway may only be a little later than another, and its streams should then stay.
@@ -237,6 +289,7 @@ impl Gateway {
             self.drain = None;
             return;
         };
+        let is_alone = self.is_alone();
         let home = self.home.link.and_then(|home| self.links.get(&home)).filter(|_| !self.settings.is_embedded);
         let drain = self.drain.get_or_insert_with(|| {
             let underused = home.iter().flat_map(|link| &link.directory.underused);
@@ -244,7 +297,6 @@ impl Gateway {
             let streams = self.streams.greeted.len() as u32;
             tracing::info!(streams, reason, "asking streams to move to other gateways");
             // With no other gateway to go to, most streams would only dial this one again and again.
-            let is_alone = self.addresses.len() <= 1;
             let spacing = if is_alone { SEARCH_SPACING } else { MOVE_SPACING.min(DRAIN_WITHIN / 2 / streams.max(1)) };
             Drain { reason, untold: self.streams.by_urgency().into(), destinations, spacing, next_at: self.now }
         });
@@ -254,6 +306,7 @@ impl Gateway {
             drain.next_at += drain.spacing;
             let try_first = drain.destinations.front().cloned().unwrap_or_default();
             drain.destinations.rotate_left(drain.destinations.len().min(1));
+            self.streams.note_leaving(stream);
             self.streams.send(stream, 0, Body::GoAway(GoAway { reason: drain.reason.into(), try_first }));
         }
     }

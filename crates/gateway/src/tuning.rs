@@ -44,6 +44,10 @@ pub const AVOID_FOR: Duration = Duration::from_secs(30);
 /// a majority a heartbeat or two apart, and streams would move to those that are later. Metric: `gavel_gateway_streams`.
 pub const EMBEDDED_OUTAGE_NOTICE: Duration = Duration::from_millis(50);
 
+/// How long a congested gateway takes to tell all of its clients that it is unavailable. Their calls' errors leave with
+/// that. Metric: `gavel_gateway_frame_spacing_seconds`.
+pub const LONGEST_OUTAGE_NOTICE: Duration = Duration::from_millis(500);
+
 /// How long the admission queue may go without emptying before the gateway sheds load (CoDel's "interval").
 /// It must outlast an election and its backlog. Metric: `gavel_gateway_shedding`.
 pub const QUEUE_INTERVAL: Duration = Duration::from_millis(500);
@@ -88,6 +92,9 @@ pub const LONGEST_FRAME_SPACING: Duration = Duration::from_millis(750);
 
 /// How long a stopping gateway waits for its streams to move, and then as long again for its last calls.
 pub const DRAIN_WITHIN: Duration = Duration::from_secs(2);
+
+/// The second of those, for the only gateway. Nothing serves its streams until it has gone and its successor has come.
+pub const CLOSE_ALONE_WITHIN: Duration = Duration::from_millis(500);
 
 /// A call may wait in the queue, and then on a link that has gone silent, and must still get its error in 2 s.
 const _: () = assert!(QUEUE_INTERVAL.as_millis() + LONGEST_QUEUE_SLACK.as_millis() + LINK_TIMEOUT.as_millis() < 2000);

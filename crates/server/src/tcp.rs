@@ -1,6 +1,6 @@
 //! What every socket of a replica needs.
 
-use std::{io, os::fd::AsRawFd, time::Duration};
+use std::{io, net::IpAddr, os::fd::AsRawFd, time::Duration};
 
 use socket2::{SockRef, Socket, Type};
 
@@ -42,16 +42,16 @@ pub(crate) fn round_trip(socket: SockRef) -> Option<Duration> {
     (info.tcpi_rtt > 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
 }
 
-/// Another listener on the same address, which takes an equal share of the dials and answers none.
+/// Another listener on the same address, which answers none of the dials that [`divert_dials`] gives it.
 ///
 /// It asks for a time to live that no packet has (RFC 5082), which needs no privilege. Handshakes that have begun are
 /// not affected.
 pub(crate) fn deaf_twin(listener: SockRef) -> io::Result<Socket> {
     let address = listener.local_addr()?;
     let twin = Socket::new(address.domain(), Type::STREAM, None)?;
-    set_option(&twin, libc::IPPROTO_IP, libc::IP_MINTTL, u8::MAX.into())?;
+    set_option(&twin, libc::IPPROTO_IP, libc::IP_MINTTL, libc::c_int::from(u8::MAX))?;
     if address.is_ipv6() {
-        set_option(&twin, libc::IPPROTO_IPV6, libc::IPV6_MINHOPCOUNT, u8::MAX.into())?;
+        set_option(&twin, libc::IPPROTO_IPV6, libc::IPV6_MINHOPCOUNT, libc::c_int::from(u8::MAX))?;
     }
     // The listener was bound without this, as the next process will be, so that one still finds the port taken.
     listener.set_reuse_port(true)?;
@@ -62,10 +62,39 @@ pub(crate) fn deaf_twin(listener: SockRef) -> io::Result<Socket> {
     Ok(twin)
 }
 
+/// Leaves the listener `share` of the dials, and all from the `spared` hosts. The rest go to its twin, at random.
+///
+/// The kernel runs this program to choose between the two, which it numbers in the order of their opening.
+pub(crate) fn divert_dials(twin: &Socket, share: f64, spared: impl Iterator<Item = IpAddr>) -> io::Result<()> {
+    use libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JGE, BPF_JGT, BPF_JMP, BPF_LD, BPF_RET, BPF_W, sock_filter};
+    let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, k, jt, jf };
+    let load = |size, offset: i32| step(BPF_LD | BPF_ABS | size, offset.cast_unsigned(), 0, 0);
+    let (to_listener, to_twin) = (step(BPF_RET, 0, 0, 0), step(BPF_RET, 1, 0, 0));
+    // A host is told by the last four bytes of its address, whose place depends on the version of IP.
+    let mut steps = vec![
+        load(BPF_B, libc::SKF_NET_OFF),
+        step(BPF_JMP | BPF_JGE, 6 << 4, 2, 0),
+        load(BPF_W, libc::SKF_NET_OFF + 12),
+        step(BPF_JMP | libc::BPF_JA, 1, 0, 0),
+        load(BPF_W, libc::SKF_NET_OFF + 20),
+    ];
+    for host in spared {
+        let last_bytes = match host {
+            IpAddr::V4(address) => address.to_bits(),
+            IpAddr::V6(address) => address.to_bits() as u32,
+        };
+        steps.extend([step(BPF_JMP | BPF_JEQ, last_bytes, 0, 1), to_listener]);
+    }
+    let draw = load(BPF_W, libc::SKF_AD_OFF + libc::SKF_AD_RANDOM);
+    steps.extend([draw, step(BPF_JMP | BPF_JGT, (share * f64::from(u32::MAX)) as u32, 1, 0), to_listener, to_twin]);
+    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    set_option(twin, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
+}
+
 #[allow(unsafe_code)]
-fn set_option(socket: &Socket, level: libc::c_int, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+fn set_option<T>(socket: &Socket, level: libc::c_int, name: libc::c_int, value: T) -> io::Result<()> {
     let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: the socket is open, and the value is an integer of that length which outlives the call.
+    // SAFETY: the socket is open, and the kernel only reads the value, which has that length and outlives the call.
     let outcome = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) };
     if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

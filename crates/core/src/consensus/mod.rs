@@ -118,6 +118,7 @@ pub(crate) struct Consensus {
     reputation: slow_leader::Reputation,
     /// The last term that it sought because a slow leader asked it to, and that leader.
     relieving: Option<(Epoch, ReplicaId)>,
+    shares_a_crowd: bool,
     write_delay: slow_leader::AverageDelay,
     last_write_took: Duration,
     syncs: disks::Syncs,
@@ -195,6 +196,7 @@ impl Consensus {
             timers: election::Timers::new(settings.failure_timeout, identity.boot),
             reputation: slow_leader::Reputation::Quick,
             relieving: None,
+            shares_a_crowd: false,
             write_delay: Default::default(),
             last_write_took: Duration::ZERO,
             syncs: Default::default(),

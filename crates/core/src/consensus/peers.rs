@@ -36,8 +36,10 @@ pub(super) struct Peer {
     pub(super) pulse_heard_at: Duration,
     /// How long its latest heartbeat took to bring back word of a message of ours.
     pub(super) round_trip: Duration,
-    /// The shortest of those, which is its distance.
+    /// The shortest of those lately, beyond which is a queue.
     pub(super) least_round_trip: Option<Duration>,
+    /// The shortest since it started. A link that has become slow and stays so must not come to pass for a long one.
+    pub(super) distance: Option<Duration>,
     pub(super) delay: AverageDelay,
     /// On the leader, when it last acknowledged more, or had nothing to acknowledge.
     pub(super) kept_up_at: Duration,
@@ -144,6 +146,7 @@ impl Consensus {
             // A route can get longer for good, so the least rises by a millisecond a second.
             let aged = peer.least_round_trip.map(|least| least + HEARTBEAT_EVERY / 1000);
             peer.least_round_trip = aged.into_iter().chain([peer.round_trip]).min();
+            peer.distance = peer.distance.into_iter().chain([peer.round_trip]).min();
         }
         (peer.pulse, peer.pulse_written_at, peer.counts) = (Some(pulse), written_at, counts);
         (peer.generation, peer.revision) = (generation, revision);

@@ -81,7 +81,7 @@ impl Consensus {
     /// A follower's distance is not held against it, since the clients that it serves may be beside it.
     pub(super) fn finds_slow(&self, id: ReplicaId) -> bool {
         let follower = self.peers.get(&id).filter(|_| self.leader() != Some(id));
-        let distance = follower.and_then(|peer| peer.least_round_trip).unwrap_or_default();
+        let distance = follower.and_then(|peer| peer.distance).unwrap_or_default();
         self.usual_delay(id).is_some_and(|usual| self.delay_of(id) > distance + 2 * usual + SLOW_MARGIN)
     }
 
@@ -101,6 +101,11 @@ impl Consensus {
             self.relieving = Some((self.term().next(), leader));
             self.reputation = Reputation::Unproven { since: self.now, quick_since: self.now };
         }
+    }
+
+    /// Whether this replica's own gateway is congested, and another replica's is too.
+    pub(crate) fn set_shares_a_crowd(&mut self, shares_a_crowd: bool) {
+        self.shares_a_crowd = shares_a_crowd;
     }
 
     /// The process has not run for this long, which its timers leave out. Its followers have waited all the same.
@@ -127,7 +132,11 @@ impl Consensus {
             self.reputation = if self.predecessor().is_some() { unproven } else { Reputation::Quick };
             return;
         }
-        self.reputation = match (self.reputation, self.is_found_slow()) {
+        // A successor would be as short of packets, and an election across full networks takes seconds.
+        let has_usual_disk =
+            self.majority_disk_delay().is_some_and(|usual| self.write_delay.0 <= 2 * usual + SLOW_MARGIN);
+        let is_excused = self.shares_a_crowd && has_usual_disk;
+        self.reputation = match (self.reputation, self.is_found_slow() && !is_excused) {
             (Reputation::Unproven { since, .. }, true) if self.now > since + self.probation() => {
                 Reputation::Slow { since, paused: Duration::ZERO }
             }

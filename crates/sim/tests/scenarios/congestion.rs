@@ -117,6 +117,47 @@ fn the_only_gateway_restarts_under_a_crowd_without_filling_its_network() {
     assert_eq!(world.commit(gateway, "x"), TransactionState::Committed);
 }
 
+/// While it waits for its last calls it serves nobody, and a crowd then needs time to come back.
+#[test]
+fn the_only_gateway_does_not_keep_its_streams_waiting_for_a_call_that_cannot_finish() {
+    let mut world = World::calm_with_gateways(3, 1, HomePolicy::Follower, 0);
+    let gateway = 3;
+    let client = world.add_client(gateway);
+    world.all([PauseParty(SHARD, ms(10_000)), Stop(gateway)]);
+    world.run(ms(1900));
+    world.submit(client, [Order::transaction("x")]);
+    world.run(ms(700));
+    assert_eq!(world.count("gateways stopped gracefully"), 1);
+}
+
+/// Each change in its state is news for every stream. The packets that are lost then are still being sent again when its
+/// successor starts, and crowd out the shards'.
+#[test]
+fn the_only_gateway_restarts_while_it_is_congested_and_its_replicas_come_and_go() {
+    for seed in 0..3 {
+        let mut world = World::calm_with_gateways(3, 1, HomePolicy::Follower, seed);
+        let gateway = 3;
+        let clients = Vec::from_iter((0..1000).map(|_| world.add_client(gateway)));
+        world.run(ms(1000));
+        world.inject(SlowDown(gateway, Slowness::Packets(4000)));
+        read_for(&mut world, &clients[..300], "before", ms(3000));
+        world.run(ms(1000));
+        assert!(world.gateway_stats(gateway).frame_spacing > ms(100), "it must be congested");
+
+        let dropped_before = world.count("packets dropped by full queues");
+        world.inject(Stop(gateway));
+        for _ in 0..2 {
+            world.all([0, 1].map(|replica| Crash(replica, Loss::Nothing)));
+            world.run(ms(500));
+            world.all([0, 1].map(Start));
+            world.run(ms(400));
+        }
+        assert_eq!(world.count("packets dropped by full queues") - dropped_before, 0, "the news must be spread out");
+        world.run(ms(2000));
+        assert_eq!(world.commit(gateway, "x"), TransactionState::Committed);
+    }
+}
+
 /// The empty one starts last, so that no stream has gone to it by chance as the shortage began.
 #[test]
 fn congested_gateways_share_their_streams_with_an_empty_one() {
@@ -144,5 +185,24 @@ fn congested_gateways_share_their_streams_with_an_empty_one() {
                 Some(_) => assert!(streams.iter().all(|&streams| streams.abs_diff(mean) < mean / 4), "{streams:?}"),
             }
         }
+    }
+}
+
+/// It is slower than the rest only for having more streams, and an election across full networks takes seconds.
+#[test]
+fn a_leader_that_shares_a_crowd_with_its_followers_keeps_the_lead() {
+    let mut world = World::calm_with_gateways(5, 0, HomePolicy::Follower, 0);
+    let leader = world.leader().expect("the world is calm");
+    let clients = REPLICAS.into_iter().flat_map(|replica| [replica; CLIENTS_PER_GATEWAY]);
+    let clients = Vec::from_iter(clients.map(|replica| world.add_client(replica)));
+    for packets in (4..=12).rev() {
+        world.all(REPLICAS.map(|replica| SlowDown(replica, Slowness::Packets(packets * 1000))));
+        read_for(&mut world, &clients, "before", ms(500));
+    }
+    assert_eq!(world.leader(), Some(leader));
+    world.inject(SlowDown(leader, Slowness::Link(ms(30))));
+    for _ in 0..40 {
+        read_for(&mut world, &clients, "meanwhile", ms(100));
+        assert_eq!(world.leader(), Some(leader), "it must not hand over");
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gavel_core::Kind;
 use gavel_gateway::HomePolicy;
 use gavel_proto::{JobState, TransactionState, reply::Body};
-use gavel_sim::{Fault::*, Order, Slowness, World, ms};
+use gavel_sim::{Fault::*, Loss, Order, Slowness, World, ms};
 
 use crate::{GATEWAY, OTHER_GATEWAY, REPLICAS, SHARD, Script, WORKER, gateway_story, progress, story};
 
@@ -83,10 +83,8 @@ fn a_slow_followers_own_gateway_is_drained_within_five_seconds_and_then_not_felt
     }
 }
 
-/// H24. A round trip that stays long is taken for distance in the end, which is not held against a follower.
 #[test]
-#[should_panic(expected = "it must still send its streams away")]
-fn known_issue_a_follower_whose_link_stays_slow_keeps_its_streams() {
+fn a_follower_whose_link_stays_slow_goes_on_sending_its_streams_away() {
     let mut world = World::calm_with_gateways(5, 0, HomePolicy::Follower, 0);
     let slow = (world.leader().expect("the world is calm") + 1) % 5;
     world.inject(SlowDown(slow, Slowness::Link(ms(20))));
@@ -100,10 +98,8 @@ fn known_issue_a_follower_whose_link_stays_slow_keeps_its_streams() {
     assert!(is_sent_away_after(&mut world, ms(100_000)), "it must still send its streams away");
 }
 
-/// H24. It adds less to a round trip than the margin by which a replica is found slow.
-#[test]
-#[should_panic(expected = "a slow follower must not be felt")]
-fn known_issue_a_shard_waits_for_its_own_gateways_replica_while_that_is_a_little_slow() {
+/// Puts a shard on a follower's own gateway, does that follower some harm, and demands that transactions do not feel it.
+fn expect_a_shard_to_escape(harm: impl Fn(&mut World, usize)) {
     let mut world = World::calm_with_gateways(5, 0, HomePolicy::Follower, 0);
     let leader = world.leader().expect("the world is calm");
     let slow = (leader + 1) % 5;
@@ -111,10 +107,33 @@ fn known_issue_a_shard_waits_for_its_own_gateways_replica_while_that_is_a_little
     let client = world.add_client(leader);
     let usual = worst_wait(&mut world, client, ms(1000));
 
-    world.inject(SlowDown(slow, Slowness::Link(ms(4))));
+    harm(&mut world, slow);
+    world.steer(SHARD, slow);
     worst_wait(&mut world, client, ms(4800));
     let later = worst_wait(&mut world, client, ms(3000));
-    assert!(later < usual * 3 / 2, "a slow follower must not be felt: {later:?} against {usual:?}");
+    assert!(later < usual * 3 / 2, "a shard must not wait for its replica: {later:?} against {usual:?}");
+}
+
+#[test]
+fn a_shard_leaves_a_follower_whose_link_has_become_slow() {
+    expect_a_shard_to_escape(|world, slow| world.inject(SlowDown(slow, Slowness::Link(ms(20)))));
+}
+
+/// H24. Its round trips are within the margin that keeps streams from moving at every hiccup.
+#[test]
+#[should_panic(expected = "a shard must not wait for its replica")]
+fn known_issue_a_shard_waits_for_its_own_gateways_replica_while_that_is_a_little_slow() {
+    expect_a_shard_to_escape(|world, slow| world.inject(SlowDown(slow, Slowness::Link(ms(4)))));
+}
+
+/// H24. It has never been seen quick, so it passes for distant.
+#[test]
+#[should_panic(expected = "a shard must not wait for its replica")]
+fn known_issue_a_shard_waits_for_a_follower_whose_link_has_been_slow_since_it_started() {
+    expect_a_shard_to_escape(|world, slow| {
+        world.all([Crash(slow, Loss::Nothing), SlowDown(slow, Slowness::Link(ms(20))), Start(slow)]);
+        world.await_service(slow);
+    });
 }
 
 #[test]

@@ -1,0 +1,77 @@
+//! The hosts whose dials the doorman does not ignore: those whose connections have mostly been other than streams.
+//!
+//! A dial's first packet says nothing of its purpose, so its host's past is all that there is to go by.
+
+use std::{collections::VecDeque, net::IpAddr};
+
+const MOST_HOSTS: usize = 64;
+const MOST_CREDIT: u32 = 100;
+/// So many dials at once, and then one in each of the doorman's turns. Beyond that, HTTP is a crowd too.
+const BURST: u32 = 50;
+
+/// The latest first.
+#[derive(Default)]
+pub(super) struct Spared(VecDeque<Host>);
+
+struct Host {
+    address: IpAddr,
+    /// Its other connections, less its streams.
+    credit: u32,
+    recent_dials: u32,
+}
+
+impl Spared {
+    pub(super) fn hosts(&self) -> impl Iterator<Item = IpAddr> {
+        self.0.iter().filter(|host| host.recent_dials < BURST).map(|host| host.address)
+    }
+
+    /// Returns whether the host was being spared.
+    pub(super) fn note_dial(&mut self, address: IpAddr) -> bool {
+        let Some(host) = self.0.iter_mut().find(|host| host.address == address) else { return false };
+        host.recent_dials = (host.recent_dials + 1).min(2 * BURST);
+        host.recent_dials <= BURST
+    }
+
+    pub(super) fn note_connection(&mut self, address: IpAddr, is_stream: bool) {
+        let place = self.0.iter().position(|host| host.address == address);
+        let known = place.and_then(|place| self.0.remove(place));
+        let mut host = known.unwrap_or(Host { address, credit: 0, recent_dials: 0 });
+        host.credit = host.credit.saturating_add_signed(if is_stream { -1 } else { 1 }).min(MOST_CREDIT);
+        if host.credit > 0 {
+            self.0.truncate(MOST_HOSTS - 1);
+            self.0.push_front(host);
+        }
+    }
+
+    pub(super) fn end_turn(&mut self) {
+        self.0.iter_mut().for_each(|host| host.recent_dials = host.recent_dials.saturating_sub(1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_is_spared_unless_it_mostly_opens_streams_or_dials_like_a_crowd() {
+        let (mut spared, host) = (Spared::default(), IpAddr::from([10, 0, 0, 1]));
+        [false, false, true].into_iter().for_each(|is_stream| spared.note_connection(host, is_stream));
+        assert_eq!(Vec::from_iter(spared.hosts()), [host]);
+
+        assert_eq!((0..1000).filter(|_| spared.note_dial(host)).count(), BURST as usize);
+        assert_eq!(spared.hosts().count(), 0);
+        (0..2 * BURST).for_each(|_| spared.end_turn());
+        assert_eq!(spared.hosts().count(), 1);
+
+        spared.note_connection(host, true);
+        assert_eq!(spared.hosts().count(), 0);
+    }
+
+    #[test]
+    fn only_the_latest_hosts_are_remembered() {
+        let mut spared = Spared::default();
+        (0..=u8::MAX).for_each(|host| spared.note_connection([10, 0, 0, host].into(), false));
+        assert_eq!(spared.hosts().count(), MOST_HOSTS);
+        assert_eq!(spared.hosts().next(), Some([10, 0, 0, u8::MAX].into()));
+    }
+}
