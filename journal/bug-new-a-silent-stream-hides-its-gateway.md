@@ -9,7 +9,7 @@ In seed 1041002232 a shard's gateway loses power and returns, and the group then
 ## Cause
 
 A participant keeps a silent stream for 30 s, in case it was only too busy to read. It sends no further ping that could draw a reset, and its search leaves out that stream's address. Another gateway that only says `recovering` does not make it move.
-Real TCP would send an unacknowledged ping again, ever more seldom, which the simulator does not. That does not help if the ping was acknowledged just before the power went.
+Real TCP would send an unacknowledged ping again, ever more seldom, and the simulator now does too. That is late after a long power cut, and does not help if the ping was acknowledged just before the power went.
 
 ## Fix
 

@@ -65,7 +65,6 @@ These runs were of seed 1, on seven cores of a machine with a load average of 30
 | no least number of dials for a crowded gateway | at most 3.95 | over 1.1 | most calls over 1 s, faults that missed the leader |
 | no hand-over, and the slower growth | 1.25 | 1.3 | the same |
 | and [the shared search](bug-new-dials-fill-an-outage.md) | 0.31 | 1.4 | most calls over 1 s, streams slow to leave a minority; one queue never overflowed |
-FINAL
 
 The stricter doorman is only for embedded gateways. With five of their own, it kept streams in a minority too long, in one run, and `short_of_packets_and_replicas` had four new connections get no error.
 

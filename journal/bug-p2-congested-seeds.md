@@ -35,7 +35,7 @@ It goes on spacing frames while it stops, except on the streams that it has told
 Of the 3,000 seeds from 2020000000, 2020001721 failed. Its only gateway, as it stopped, refused everything for 2 s while it waited for calls that could not finish. Its successor then had 1.5 s to take the crowd back.
 The only gateway now waits 0.5 s, if it still has streams. Test: `the_only_gateway_does_not_keep_its_streams_waiting_for_a_call_that_cannot_finish`.
 
-SEEDS
+Since then, 500 seeds from 2021000000 and 500 from 2022000000 have passed, on nearly the final code. The 6,000 that were meant to follow were not finished.
 
 ## Cost
 

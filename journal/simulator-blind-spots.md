@@ -77,3 +77,8 @@ Ten minutes on 12 threads of a busy machine, on the fixed core and this simulato
 | 3,002,000,000 | 14,536 | 4.0 s |
 
 The first 2,000 seeds now take 167 s of processor time in a release build, against 131 s before. The 600 restoring seeds add 45 s.
+
+## A packet for a machine with no power
+
+It used to vanish. In seed 1000000697 a shard's ping did, and the shard waited on that dead stream, since a search leaves out its own address and no other served. TCP would have sent the ping again, and had a reset 0.2 s later.
+The simulator now does that, doubling the wait as TCP does. So after a long power cut the reset can still be as late as the cut was long, up to the 30 s for which a participant keeps a silent stream.

@@ -60,6 +60,8 @@ pub(crate) struct Packet {
     pub(crate) connection: ConnectionId,
     pub(crate) direction: Direction,
     number: u64,
+    /// How often it has found its machine powered off.
+    misses: u32,
     payload: Payload,
 }
 
@@ -173,7 +175,7 @@ impl Env {
         if let Payload::Replies(replies) = &payload {
             connection.unread_bytes += bytes(replies);
         }
-        let packet = Packet { connection: id, direction, number: pipe.sent, payload };
+        let packet = Packet { connection: id, direction, number: pipe.sent, misses: 0, payload };
         pipe.sent += 1;
         self.transmit(packet);
     }
@@ -201,8 +203,24 @@ impl Env {
         self.schedule(at.max(hung_until).max(self.held_until[node]), Event::Arrive(packet));
     }
 
+    /// Returns the packet, unless it is for an open stream to a machine with no power. TCP then sends it again, ever more
+    /// seldom, until the machine is back and resets the stream.
+    pub(crate) fn resend_if_unacknowledged(&mut self, packet: Packet) -> Option<Packet> {
+        let Connection { caller, node, pipes: [from_caller, to_caller], .. } = &self.connections[packet.connection.0];
+        let is_open_stream = matches!(caller, Caller::Party(_)) && to_caller.sent > 0 && !from_caller.is_closed;
+        if !(is_open_stream && packet.direction == Direction::FromCaller && self.powered_off.contains(node)) {
+            return Some(packet);
+        }
+        let at = self.now + RETRANSMIT_AFTER * (1 << packet.misses.min(9));
+        self.schedule(at, Event::Arrive(Packet { misses: packet.misses + 1, ..packet }));
+        None
+    }
+
     /// Returns what can be delivered now that this packet has arrived, in order.
-    pub(crate) fn take_arrival(&mut self, Packet { connection, direction, number, payload }: Packet) -> Vec<Payload> {
+    pub(crate) fn take_arrival(
+        &mut self,
+        Packet { connection, direction, number, payload, .. }: Packet,
+    ) -> Vec<Payload> {
         let pipe = &mut self.connection(connection).pipes[direction as usize];
         pipe.early.insert(number, payload);
         let mut ready = Vec::new();

@@ -184,6 +184,7 @@ impl World {
     }
 
     fn take_arrival(&mut self, packet: Packet) {
+        let Some(packet) = self.env.resend_if_unacknowledged(packet) else { return };
         let Packet { connection, direction, .. } = packet;
         for payload in self.env.take_arrival(packet) {
             match (direction, self.env.connection(connection).caller) {

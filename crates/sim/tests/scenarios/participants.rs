@@ -91,7 +91,7 @@ fn a_lease_runs_out_while_commits_are_slow() {
     });
 }
 
-/// The shards' pings are lost with the power. They keep those silent streams, and dial only the empty replica.
+/// The shards' pings are lost with the power, for so long that TCP will not send them again for 12 s. They keep those silent streams, and dial only the empty replica.
 #[test]
 #[should_panic(expected = "a shard must find the gateway that is back")]
 fn known_issue_a_shard_does_not_dial_the_gateway_whose_silent_stream_it_keeps() {
@@ -102,7 +102,7 @@ fn known_issue_a_shard_does_not_dial_the_gateway_whose_silent_stream_it_keeps() 
             world.commit(0, "before");
             world.run(ms(500));
             world.inject(Crash(0, loss));
-            world.run(ms(1000));
+            world.run(ms(13_500));
             world.inject(Start(0));
             world.await_service(0);
             let client = world.send(0, Order::transaction("x"));
