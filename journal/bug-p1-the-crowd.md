@@ -67,6 +67,7 @@ These runs were of seed 1, on seven cores of a machine with a load average of 30
 | and [the shared search](bug-new-dials-fill-an-outage.md) | 0.31 | 1.4 | most calls over 1 s, streams slow to leave a minority; one queue never overflowed |
 
 The stricter doorman is only for embedded gateways. With five of their own, it kept streams in a minority too long, in one run, and `short_of_packets_and_replicas` had four new connections get no error.
+With five gateways and the doorman as it stands, seed 2902 had a longest gap of 0.22 s. It had nine late errors, most calls over 1 s, and streams slow to leave a minority, but a recorder stalled for 0.41 s in a usual second, so it shows little.
 
 ## What is still open
 

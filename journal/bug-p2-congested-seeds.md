@@ -35,7 +35,8 @@ It goes on spacing frames while it stops, except on the streams that it has told
 Of the 3,000 seeds from 2020000000, 2020001721 failed. Its only gateway, as it stopped, refused everything for 2 s while it waited for calls that could not finish. Its successor then had 1.5 s to take the crowd back.
 The only gateway now waits 0.5 s, if it still has streams. Test: `the_only_gateway_does_not_keep_its_streams_waiting_for_a_call_that_cannot_finish`.
 
-Since then, 500 seeds from 2021000000 and 500 from 2022000000 have passed, on nearly the final code. The 6,000 that were meant to follow were not finished.
+Since then, 500 seeds from 2021000000 and 500 from 2022000000 have passed, on nearly the final code. So have the first 1,500 from 2023000000, at 87f2244.
+At 334717c, seed 2007701399 left work open for 60 s after its only gateway restarted. It has not been traced, so these fixes may not cover it.
 
 ## Cost
 
