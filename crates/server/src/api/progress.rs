@@ -64,16 +64,19 @@ pub(super) struct Cutter {
     rest: Bytes,
     heading: Replies,
     buffer: Charge,
+    /// The first frame is never cut, however many addresses it lists, since an SDK judges the stream by it.
+    has_greeted: bool,
 }
 
 impl Cutter {
     pub(super) fn new(progress: Arc<Progress>, buffer: Charge) -> Self {
-        Self { progress, rest: Bytes::new(), heading: Replies::default(), buffer }
+        Self { progress, rest: Bytes::new(), heading: Replies::default(), buffer, has_greeted: false }
     }
 
     /// Returns the frame, or its first piece.
     pub(super) fn begin(&mut self, frame: Replies) -> Replies {
-        if self.progress.wants_pieces.load(Relaxed) && frame.encoded_len() > 2 * PIECE_BYTES {
+        let has_greeted = std::mem::replace(&mut self.has_greeted, true);
+        if has_greeted && self.progress.wants_pieces.load(Relaxed) && frame.encoded_len() > 2 * PIECE_BYTES {
             self.rest = frame.encode_to_vec().into();
             self.buffer.set_to(self.rest.len());
             self.heading = Replies { items: Vec::new(), ..frame };
@@ -92,5 +95,27 @@ impl Cutter {
             _ => self.rest.split_to(PIECE_BYTES),
         };
         Some(Replies { piece, is_mid_frame: !self.rest.is_empty(), ..self.heading.clone() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gavel_proto::{Reply, Welcome, reply::Body};
+
+    use super::*;
+
+    #[test]
+    fn every_large_frame_but_the_greeting_comes_in_pieces() {
+        let progress = Arc::new(Progress::default());
+        progress.want_pieces(true);
+        let mut cutter = Cutter::new(progress, Charge::of_nobody());
+        let welcome = Welcome { addresses: vec!["a".repeat(100); 256], ..Welcome::default() };
+        let frame = Replies { items: vec![Reply { id: 0, body: Some(Body::Welcome(welcome)) }], ..Replies::default() };
+        assert!(cutter.begin(frame.clone()) == frame, "the greeting must be whole");
+
+        let mut pieces = vec![cutter.begin(frame.clone())];
+        pieces.extend(std::iter::from_fn(|| cutter.next_piece()));
+        assert_eq!(Vec::from_iter(pieces.iter().map(|piece| piece.is_mid_frame)), [true, true, true, false]);
+        assert_eq!(Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.piece)), frame.encode_to_vec());
     }
 }

@@ -144,6 +144,11 @@ impl Account {
 }
 
 impl Charge {
+    #[cfg(test)]
+    pub(crate) fn of_nobody() -> Self {
+        Arc::<Holdings>::default().open(Arc::default()).open_buffer()
+    }
+
     /// For a stream's buffers, which never shrink.
     pub(super) fn raise_to(&mut self, bytes: usize) {
         if let more @ 1.. = bytes.saturating_sub(self.bytes) {
