@@ -105,7 +105,8 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | partly fixed for embedded gateways |
 | P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | fixed |
 | new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | fixed |
-| new | [a silent stream hid the only gateway that served](bug-new-a-silent-stream-hides-its-gateway.md) | open |
+| new | [a silent stream hid the only gateway that served](bug-new-a-silent-stream-hides-its-gateway.md) | fixed |
+| new | [a long greeting in pieces was never taken](bug-new-a-greeting-in-pieces.md) | fixed |
 | new | [a trusted disk was taken for stale](bug-new-a-trusted-disk-under-a-slow-clock.md) | open |
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
 | P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for two known issues |

@@ -2,6 +2,7 @@
 
 It does not learn addresses. Its frames are small, so it opens no second stream to prolong its patience.
 It stands for a process with one connection, so no address is ever busy. It keeps no straggler.
+In a shared search it keeps to the spacing until its stream is silent, where an SDK looks alone up to a second sooner.
 """
 
 import asyncio
@@ -282,7 +283,8 @@ class Member:
                 await asyncio.sleep(self._wait_before_round_s() if self._is_waiting and not self.spacing_s else 0)
                 self.round_began_at = time.time()
                 for endpoint in self._order(try_first):
-                    if not (endpoint == self.endpoint and self.stream and self._is_listed(endpoint)):
+                    has_stream = self.stream and time.time() < self._give_up_at
+                    if not (endpoint == self.endpoint and has_stream and self._is_listed(endpoint)):
                         await self._take_turn(group, endpoint)
                 # An address that was passed over counts too, or the next round would be a first one again.
                 self.attempts, try_first = max(self.attempts, len(self.round)), None

@@ -99,16 +99,18 @@ def test_a_process_overlaps_few_attempts_at_one_address(sdk: Sdk, proxy: Proxy) 
 
 def test_a_shared_search_is_slow_until_the_gateway_has_news(sdk: Sdk, proxy: Proxy) -> None:
     sdk.learns = False
-    shared = unavailable(search_spacing_ms=8000)
-    proxy.on_reply = lambda stream, reply: [shared if reply.HasField("welcome") else reply]
+    notice = unavailable(search_spacing_ms=8000)
+    # Whatever the real gateway says, and however often it changes its mind.
+    proxy.on_reply = lambda stream, reply: [notice]
     sdk.client().send("get_job", key="k")
-    own = proxy.until_stream_with("welcome")
-    assert own.sent("hello")[0].shares_search
+    until("it is greeted", lambda: any(stream.replies for stream in proxy.streams))
+    assert proxy.sent("hello")[0].shares_search
     time.sleep(1.5)
     assert len(proxy.streams) < 9
     began, streams = time.monotonic(), len(proxy.streams)
+    notice = unavailable()
     for stream in proxy.streams:
-        stream.inject(unavailable())
+        stream.inject(notice)
     assert time_a_round(proxy, streams) - began < 2.25 + 1.5
 
 
@@ -119,8 +121,8 @@ def test_one_that_finds_a_gateway_in_a_shared_search_says_so(sdk: Sdk, proxy: Pr
     else:
         sdk.client().call("get_job", key="k")
     old = proxy.until_stream_with("session_opened" if role == "worker" else "problem")
-    other = pb.Reply(welcome=pb.Welcome(cluster=old.replies[0].welcome.cluster, gateway="another"))
-    proxy.on_reply = lambda stream, reply: [other if reply.HasField("welcome") else reply]
+    other = pb.Reply(welcome=pb.Welcome(cluster=proxy.received("welcome")[0].welcome.cluster, gateway="another"))
+    proxy.on_reply = lambda stream, reply: [] if stream is old else [other if reply.HasField("welcome") else reply]
     old.inject(unavailable(search_spacing_ms=100))
     old.until_cut()
     assert old.sent("moved")
@@ -132,6 +134,25 @@ def test_it_learns_addresses_from_a_gateway_that_cannot_serve(sdk: Sdk, proxy: P
     proxy.on_reply = lambda stream, reply: [listing if stream.endpoint == given else reply]
     sdk.learns = True
     assert sdk.client([given]).call("get_job", key="k")["code"] == "not_found"
+
+
+def test_a_worker_comes_to_dial_the_gateway_whose_silent_stream_it_keeps(sdk: Sdk, proxy: Proxy) -> None:
+    sdk.keepalive_timeout = 1
+
+    def list_the_proxy(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+        if reply.HasField("welcome"):
+            reply.welcome.addresses[:] = proxy.endpoints[:2]
+        return [] if reply.HasField("addresses") else [reply]
+
+    proxy.on_reply = list_the_proxy
+    sdk.worker(endpoints=proxy.endpoints[:2])
+    old = proxy.until_stream_with("session_opened")
+    proxy.on_request = lambda stream, request: stream.endpoint == old.endpoint
+    old.go_silent_after()
+    began = time.monotonic()
+    proxy.until_stream_with("session_opened", other_than=old)
+    # It would give the stream up after 30 s.
+    assert time.monotonic() - began < 20
 
 
 def test_a_call_in_flight_is_given_up_in_time_though_pings_have_slowed(sdk: Sdk, proxy: Proxy, name: str) -> None:

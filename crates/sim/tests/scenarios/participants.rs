@@ -91,18 +91,18 @@ fn a_lease_runs_out_while_commits_are_slow() {
     });
 }
 
-/// The shards' pings are lost with the power, for so long that TCP will not send them again for 12 s. They keep those silent streams, and dial only the empty replica.
+/// The shards' pings are lost with the power, and the only other address is an empty replica's.
+/// After the longer cut, TCP will not send them again for 12 s.
 #[test]
-#[should_panic(expected = "a shard must find the gateway that is back")]
-fn known_issue_a_shard_does_not_dial_the_gateway_whose_silent_stream_it_keeps() {
-    let commits_after = |loss| {
+fn a_shard_dials_the_gateway_whose_silent_stream_it_keeps() {
+    let commits_after = |loss, down_for| {
         (0..10).all(|seed| {
             let mut world = World::calm_with_spares(1, 1, seed);
             world.inject(Start(1));
             world.commit(0, "before");
             world.run(ms(500));
             world.inject(Crash(0, loss));
-            world.run(ms(13_500));
+            world.run(ms(down_for));
             world.inject(Start(0));
             world.await_service(0);
             let client = world.send(0, Order::transaction("x"));
@@ -110,6 +110,8 @@ fn known_issue_a_shard_does_not_dial_the_gateway_whose_silent_stream_it_keeps() 
             matches!(world.answer(client), Some(Body::Transaction(it)) if it.state() == TransactionState::Committed)
         })
     };
-    assert!(commits_after(Loss::Nothing), "the control must commit");
-    assert!(commits_after(Loss::Power), "a shard must find the gateway that is back within 5 s");
+    for down_for in [1000, 13_500] {
+        assert!(commits_after(Loss::Nothing, down_for), "the control must commit");
+        assert!(commits_after(Loss::Power, down_for), "a shard must find the gateway that is back within 5 s");
+    }
 }

@@ -208,7 +208,10 @@ func (p *planner) stragglerExpiresAt() time.Duration {
 	return p.straggler.since + stragglerTimeout
 }
 
-func (p *planner) round() []*endpoint { return p.endpoints.round(p.address, p.stream.isOpen) }
+// round counts a stream that is overdue as none. A participant keeps it, but it may be a dead one to a machine which is back.
+func (p *planner) round() []*endpoint {
+	return p.endpoints.round(p.address, p.stream.isOpen && p.now < p.overdueAt())
+}
 
 func (p *planner) attemptExpiresAt() time.Duration {
 	if len(p.attempts) == 0 {

@@ -179,8 +179,10 @@ impl Planner {
         Action::Connect(self.last_attempt, address)
     }
 
+    /// The one that a round may pass over. A participant keeps a stream that is overdue, but that may be a dead one to a
+    /// machine which is back.
     fn current_address(&self) -> Option<&str> {
-        self.stream.as_ref().map(|_| &*self.address)
+        self.stream.as_ref().filter(|_| !self.is_due(self.overdue_at())).map(|_| &*self.address)
     }
 
     pub(super) fn attempt_expires_at(&self) -> Option<Duration> {

@@ -405,7 +405,8 @@ class Planner:
             self._search.stepped_at, self._search.latest = self._now, None
 
     def _round(self) -> list[Endpoint]:
-        return self.endpoints.round(self._address if self._stream else None)
+        """A worker keeps a stream that is overdue, but that may be a dead one to a machine which is back."""
+        return self.endpoints.round(self._address if self._stream and self._now < self._overdue_at() else None)
 
     def _attempt_expires_at(self) -> float:
         return self._attempts[0].since + self._longest_timeout if self._attempts else inf

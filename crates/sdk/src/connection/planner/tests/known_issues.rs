@@ -30,3 +30,20 @@ fn known_issue_dozens_of_dark_addresses_take_over_five_seconds() {
     assert!(longest_search(10, &unavailable(100)) <= ms(3000), "ten are the control");
     assert!(longest_search(24, &unavailable(100)) <= ms(5000), "a caller must find the gateway in 5 s");
 }
+
+/// P3. Its first round is prompt, but the gateway may not yet serve.
+#[test]
+#[should_panic(expected = "a worker must find the gateway within its lease")]
+fn known_issue_a_worker_that_alone_can_reach_a_gateway_waits_for_its_turns() {
+    let second_round = |spacing| {
+        let search = |seed| {
+            let (mut rig, own) = Rig::connected(&["a", "b", "c"], Need::Deliveries, seed);
+            rig.planner.hear(&welcome(&own, &["a", "b", "c"]));
+            rig.planner.hear(&shared_search(spacing));
+            (0..4).map(|_| rig.next_attempt().0).skip(2).sum::<Duration>()
+        };
+        (0..100).map(search).max().unwrap()
+    };
+    assert!(second_round(0) <= ms(1500), "a worker that looks alone is the control");
+    assert!(second_round(2500) <= ms(4000), "a worker must find the gateway within its lease");
+}

@@ -119,3 +119,14 @@ fn in_a_shared_search_after_the_news_or_with_none() {
     let (participant, caller) = (worst(Need::Deliveries, told), worst(Need::Answers, told));
     assert!(participant <= 900 && caller <= 2250, "{participant} and {caller} ms");
 }
+
+#[test]
+fn after_its_own_gateway_has_lost_power_and_is_the_one_that_serves() {
+    let story = |mut scene: Scene, seed| {
+        scene.cut_off.clear();
+        scene.good = ADDRESSES.into_iter().find(|&address| address == scene.own).unwrap();
+        scene.search(ms(10 * seed), false)
+    };
+    let (participant, caller) = (worst(Need::Deliveries, story), worst(Need::Answers, story));
+    assert!(participant <= 2100 && caller <= 3000, "{participant} and {caller} ms");
+}
