@@ -54,4 +54,9 @@ Its costs:
 
 - Three new fields. A connection's first slow download is still begun twice.
 - Once a connection has met silence, its frames of over 16 KiB are copied once more at each end. That was not measured. The gateway's copy counts against the connection's bound.
-- A gateway that fails in the middle of a slow frame is noticed up to 0.6 s later.
+- A gateway that fails in the middle of a slow frame is noticed up to 0.6 s later. A caller's pings also slow to one a second meanwhile, as in any long wait.
+
+## Attack on the second fix
+
+- Reading found that [a long greeting was cut too](bug-new-a-greeting-in-pieces.md). That is fixed.
+- The conformance proxy asks for no pieces, so nothing tested their limit. `test_pieces_are_joined_up_to_a_limit_and_never_with_another_streams` now does, and each SDK passed it as it stood.

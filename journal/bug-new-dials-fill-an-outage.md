@@ -41,3 +41,21 @@ The limit is 2 s, for calls whose first 2 s fall within the outage. The figure a
 - In a split a crowd's callers wait for the news, 0.2 s on average if one address in nine serves, and 0.25 s more on embedded gateways.
 - A caller that can reach a gateway which the rest of its crowd cannot gets no news, and tries an address every 0.8 to 8 s. That is a known issue. For it to keep the 5 s, every caller would have to dial as before.
 - Any client can send `Moved`, and so make the crowd on its own gateway hurry, as it always did before.
+
+## Attack
+
+**The fix stays, with its known issue.** Two cures for the caller that alone can reach a gateway were tried, in the Rust planner. They were measured in the simulator's outage of 1,500 callers, whose limit is 5,000 dials.
+
+| | dials | why not |
+| --- | --: | --- |
+| whoever waits tries every address in each 3.25 s | 39,256 | that is most of the old bug |
+| the same, in its first round only | 15,536 | three times the limit, and no help if the gateway begins to serve later |
+
+The old bug was worse. It broke the 2 s for a whole crowd in any outage. This one needs a crowd that cannot reach what one of its number can.
+What is left to try is for streams to tell their gateway which addresses have answered them, so that each need only try the others by itself. That needs more protocol, and more notices to every stream.
+
+- The known issue spoke only of clients. A worker's rounds after its first are as slow, so it can lose its lease. That now has a marked test too.
+- By reading: `Moved` needs a token, and starts at most one hurry in 4 s, at that gateway alone, while it cannot serve. A token can also pose as a crowd, and slow the others' search. [The security guide](../docs/security.md#what-this-does-not-do) now says both.
+- By reading: `Unavailable` lists addresses only to those that a `Welcome` would list them to.
+- The last release's Go and Python SDKs passed 93 of their own conformance tests against the new server, and failed none. The new SDKs passed 82 of 91 against that release's server. The other nine check that a move brings no payload twice, and that a worker says goodbye, which the old server's grants do not allow.
+- `test_a_shared_search_is_slow_until_the_gateway_has_news` could have failed if the real gateway behind the proxy had a bad moment. It no longer passes on what that gateway says.
