@@ -26,3 +26,4 @@ A script that gave a backup a `--timeout` shorter than the backup takes used to 
 The original reproduction holds. The timeout could not end a write to a *destination* that hangs, as on a dead network mount, since the write was on the task that kept the time.
 Every use of that disk is now on another thread, from the lock to the rename, and the draft's removal gets one second. `backup_to_a_hung_disk` failed before, and passes.
 It hangs writes and syncs, but no open or rename. A thread that the kernel will not let die still keeps any process from ending.
+That change was read by somebody else, who found no way for a draft to take the place of a whole backup.

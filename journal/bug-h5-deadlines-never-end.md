@@ -23,6 +23,7 @@ Timeouts count the time in which the cluster served (`state/deadline.rs`). Besid
 
 Two promises conflict. One was a fresh vote timeout after *every* failover. The other is that every transaction reaches an outcome. With a dead shard, and an election more often than the timeout, the first
 forbids an abort for ever. The second is kept. What the first was for still holds: a shard has its whole timeout of service, less 0.1 s for each outage after the first.
+The promise that is given up is a known issue, with a test: `known_issue_a_second_failover_does_not_start_a_vote_timeout_afresh`.
 
 ## Attack
 

@@ -36,3 +36,6 @@ Six bytes in each heartbeat. Times in listings may step by up to a second at a f
 ## Attack
 
 Both original scripts hold. The test fails if the horizon cannot fall before the first timed key.
+
+The horizon's new limit was read by somebody else. It only ever slows the horizon, so it can forget no key sooner. Three tests in `keys.rs` now also submit a key from the wrong clock.
+Without that the horizon would not hurry, which is what they are about. Their assertions are the same.

@@ -19,3 +19,4 @@ If the backlog is full and the result is over 512 bytes, the transaction is abor
 ## Cost
 
 While the backlog is full, a handler that returns before its own transaction is decided can have that aborted.
+That is a known issue, with a test: `known_issue_a_large_result_aborts_its_completing_transaction_while_the_backlog_is_full`.

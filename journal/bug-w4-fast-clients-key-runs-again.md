@@ -44,4 +44,6 @@ The fix trusts the *lost* cluster's time too. If most of its clocks were fast, i
 cannot tell it from a new one. That is now a known issue, with a test.
 
 The simulator's checker took the cut-off from the state under test, excused any key from after the restore's time, and had no fast client or slow restoring machine. It now has both, and bounds the cut-off on each side by itself.
-A restore that does not wait, a cut-off by the restoring machine's clock, and one that is too late are planted bugs, each caught within five seeds.
+A restore that does not wait, a cut-off by the restoring machine's clock, and one that is too late are planted bugs. Somebody else ran them, and the 45th, fourth and first restoring seeds caught them.
+
+The checker now excuses a key from the last 100 ms before a restore, but only if the lost cluster never took it. Every key that it did take must be refused, which is stricter than before.

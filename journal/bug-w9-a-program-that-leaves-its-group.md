@@ -44,3 +44,6 @@ If the worker and the supervisor were both killed, only the program's group went
 | tracing, with `PTRACE_O_EXITKILL` | not tried: setuid programs would lose their rights, and debuggers and sanitizers could not attach |
 
 Test: `known_issue_a_process_with_no_group_or_environment_outlives_a_worker_and_a_supervisor`.
+
+The mark was read by somebody else. It holds a process id and a time in nanoseconds, and is looked for only if the supervisor dies, so only a process that was given this attempt's environment is killed.
+A process id could be reused in the moment between the search and the signal.

@@ -37,3 +37,10 @@ The cost: such a transaction is refused, where it used to wait and might have co
 
 `regressions/cases/dead_shard_holds_up_others.py`, which is expected to fail. Its shard is paused, and so still seems to be there.
 `a_shard_that_is_known_to_be_gone_makes_no_other_shard_prepare_until_it_is_back`, in `crates/core/src/state/tests/transactions.rs`, failed before the fix.
+
+## Attack
+
+The breaker was read by somebody else. A resent key finds its transaction first, and every timeout sends an abort whose answer ends the refusals. A replica that lags can refuse for a moment longer, as it can after a quarantine.
+But [a healthy PostgreSQL shard could pass for gone](bug-new-a-busy-shard-passed-for-gone.md).
+
+`a_dead_shard_keeps_a_row_locked…` now lets its shard come back between its halves. Its assertions are the same, and the shard is dead for both.

@@ -55,6 +55,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | S9 | [calls that only waited got all other work refused](bug-s9-waits-refuse-all-work.md) | fixed |
 | S10 | [with very many queues, each read of `/metrics` cost an election](bug-s10-many-queues-stall-a-scrape.md) | fixed |
 | S11 | [shards' names were unbounded, and kept for good](bug-s11-shards-for-ever.md) | fixed |
+| new | [a transaction named the shard that had taken a forgotten one's place](bug-new-a-forgotten-shards-name.md) | fixed |
 | S12 | [a stranger's handshakes stopped service on open streams](bug-s12-a-strangers-handshakes.md) | fixed |
 | new | [any token could hold many times the memory that was counted](bug-new-uncounted-memory.md) | fixed |
 | new | [a viewer's reads of a large record held up every write](bug-new-reads-hold-up-writes.md) | fixed |
@@ -72,7 +73,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H2 | [one follower's hung disk filled the disk of each leader in turn](bug-h2-a-hung-follower-filled-the-leaders.md) | fixed |
 | H3 | [expired keys stayed on the disk once the store passed 256 MiB](bug-h3-expired-keys-stayed-on-disk.md) | fixed |
 | H4 | [no replica could be rebuilt while the leader stepped over expired keys](bug-h4-expired-keys-blocked-a-rebuild.md) | fixed |
-| H5 | [slow commits or recurring elections stopped every deadline](bug-h5-deadlines-never-end.md) | fixed |
+| H5 | [slow commits or recurring elections stopped every deadline](bug-h5-deadlines-never-end.md) | fixed, but for a known issue |
 | H6 | [with slow disks all round, leaders stepped down for ever](bug-h6-slow-disks-all-round.md) | fixed, but for a known issue |
 | H7 | [dispatches had no flow control](bug-h7-dispatches-without-flow-control.md) | fixed |
 | H8 | [one wrong clock spoiled a new cluster](bug-h8-one-wrong-clock.md) | fixed, but for a known issue |
@@ -125,7 +126,8 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P15 | [a majority that needs a laggard saves nothing until that has caught up](bug-p15-a-laggard-in-the-majority.md) | open |
 | P16 | [a majority on intact disks does not serve after a reboot, while a replica is missing](bug-p16-a-rebooted-majority.md) | open |
 | P17 | [a call on a silent stream could wait over 2 s for its error](bug-p17-late-errors.md) | fixed |
-| new | [results that waited for transactions took memory past `--backlog-mib`](bug-new-results-pass-the-backlog.md) | fixed |
+| new | [a healthy PostgreSQL shard passed for gone](bug-new-a-busy-shard-passed-for-gone.md) | fixed |
+| new | [results that waited for transactions took memory past `--backlog-mib`](bug-new-results-pass-the-backlog.md) | fixed, but for a known issue |
 
 ## X. Limits that are beyond repair
 

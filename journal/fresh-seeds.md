@@ -14,6 +14,6 @@ The plain, regrouping and restoring families, after candidates began to ask for 
 | | 1,041,000,000 | 2,500 | 1041002232 failed: [a silent stream hid its gateway](bug-new-a-silent-stream-hides-its-gateway.md) |
 | | 1,041,002,500 | 2,500 | passed |
 | | 3,041,000,000 | 2,500 | passed |
-| | 3,041,002,500 | 2,500 | 3041003667 failed: a timed key ran again after a restore, beside one slow clock of three. It passes since a restored cluster goes by the later clock; that this is why was not traced |
+| | 3,041,002,500 | 2,500 | 3041003667 failed: a restored cluster took a timed key from 2 ms before the restore. That was the checker's mistake. The lost cluster had ended over 0.8 s earlier, so it cannot have taken that key, and the checker [now knows which it did](bug-w4-fast-clients-key-runs-again.md#attack) |
 
 In 3040000036, a restore leaves about 600 transactions in doubt, and the leader has a budget of four steps an entry. Nearly every entry until 13 s used that up. The simulator allows extra time only for a budget of one step, and was left so.

@@ -14,7 +14,7 @@ pub(super) const SHARDS: usize = 1 << 14;
 /// A shard that has never had a delivery may be forgotten this long after its last claim, if its place is needed.
 /// Otherwise one flood of names would keep every new shard out for good.
 pub(super) const UNUSED_SHARD_KEPT_FOR: Duration = Duration::from_secs(600);
-/// Likewise any other, this long after it was last heard from, if it has nothing unfinished.
+/// Likewise any other, this long after it was last heard from, if no open transaction names it.
 pub(super) const SILENT_SHARD_KEPT_FOR: Duration = Duration::from_secs(30 * 86_400);
 pub(super) const SILENT_SHARD_CHALLENGED_AFTER: Duration = Duration::from_secs(86_400);
 /// The hashes under which forgotten shards' last numbers are kept.

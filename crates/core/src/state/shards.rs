@@ -85,6 +85,8 @@ struct Backlog {
     /// How many of them wait for this shard rather than for another, and the memory that their transactions hold.
     owed: usize,
     owed_bytes: usize,
+    /// Its parts in open transactions, finished or not. They know it only by its place in the table.
+    references: usize,
 }
 
 #[derive(Debug, Default)]
@@ -223,6 +225,14 @@ impl Shards {
         &self.backlogs[shard.0].parts
     }
 
+    pub(super) fn add_reference(&mut self, shard: ShardId) {
+        self.backlogs[shard.0].references += 1;
+    }
+
+    pub(super) fn remove_reference(&mut self, shard: ShardId) {
+        self.backlogs[shard.0].references -= 1;
+    }
+
     pub(super) fn add_part(&mut self, shard: ShardId, number: Sequence, part: PartRef) {
         let earlier = self.backlogs[shard.0].parts.insert(number, part);
         assert!(earlier.is_none(), "a number is issued once");
@@ -310,7 +320,7 @@ impl State {
         let Some(id) = known.or_else(|| self.shards.vacancy(self.head.time)) else {
             let detail = format!(
                 "a cluster has at most {} shards; use a name that it knows, or wait until one makes way, which takes {} \
-                 minutes if it has never had work, and otherwise {} days away with nothing unfinished",
+                 minutes if it has never had work, and otherwise {} days away and no open transaction",
                 limits::SHARDS,
                 limits::UNUSED_SHARD_KEPT_FOR.as_secs() / 60,
                 limits::SILENT_SHARD_KEPT_FOR.as_secs() / 86_400

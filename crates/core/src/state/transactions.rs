@@ -315,6 +315,7 @@ impl State {
             reserved_job_keys.insert(job.id, ());
             self.queues.reserve(job, self.head.counters.token);
         }
+        transaction.parts.iter().for_each(|part| self.shards.add_reference(part.shard));
         for (position, part) in (0..).zip(&transaction.parts).filter(|(_, part)| !part.applied) {
             self.shards.add_part(part.shard, part.prepare, PartRef { slot, position });
             if let Some(number) = part.decision.filter(|_| !part.awaits_inventory) {
@@ -470,6 +471,7 @@ impl State {
             let transaction = self.transactions.rows.remove(slot);
             self.transactions.by_key.remove(&transaction.id);
             self.transactions.bytes -= transaction.bytes;
+            transaction.parts.iter().for_each(|part| self.shards.remove_reference(part.shard));
             let Transaction { id, fingerprint, saved, .. } = transaction;
             let decided = transaction.waits_since();
             self.finish(id, fingerprint, Status::Transaction(self.describe(transaction)), saved, decided);

@@ -149,6 +149,12 @@ impl Book {
         self.done.insert(delivery..delivery + 1);
     }
 
+    /// Whether it is a decision that will get no answer until a function has returned.
+    pub fn is_held_up(&self, delivery: &Delivery) -> bool {
+        matches!(delivery.step, Some(Step::Commit(_)))
+            && matches!(self.parts.get(&delivery.part), Some(Part { stage: Stage::Preparing, .. }))
+    }
+
     pub fn receive(&mut self, Deliveries { floor, items, .. }: Deliveries) -> Result<(), Error> {
         self.raise_floor(floor);
         for Delivery { number, part, transaction_key, step, traceparent } in items {

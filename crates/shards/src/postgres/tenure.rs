@@ -78,7 +78,7 @@ impl<'a> Tenure<'a> {
         loop {
             let epoch = feed.fence().epoch();
             tokio::select! {
-                arrival = feed.next() => self.take(arrival?).await?,
+                arrival = feed.next() => self.take(arrival?, feed).await?,
                 Some(finished) = self.running.join_next() => self.finish(finished??, feed)?,
             }
             self.must_save |= feed.fence().epoch() > epoch;
@@ -90,7 +90,7 @@ impl<'a> Tenure<'a> {
         }
     }
 
-    async fn take(&mut self, arrival: Arrival) -> Result<(), Error> {
+    async fn take(&mut self, arrival: Arrival, feed: &Feed) -> Result<(), Error> {
         match arrival {
             Arrival::MustClaim => self.must_claim = true,
             Arrival::Opened { position, wants_inventory } => {
@@ -104,7 +104,13 @@ impl<'a> Tenure<'a> {
                 }
                 (self.must_save, self.owes_inventory) = (true, wants_inventory);
             }
-            Arrival::Deliveries(deliveries) => self.book.receive(deliveries)?,
+            Arrival::Deliveries(deliveries) => {
+                // A shard that meets the abort of a missed vote with silence is taken to be gone.
+                if deliveries.items.iter().any(|delivery| self.book.is_held_up(delivery)) {
+                    feed.report(ShardReport { position: self.position, ..ShardReport::default() });
+                }
+                self.book.receive(deliveries)?;
+            }
         }
         Ok(())
     }

@@ -114,6 +114,21 @@ async fn a_dead_shard_keeps_a_row_locked_until_the_vote_timeout_unless_the_row_i
 }
 
 #[tokio::test]
+async fn a_function_that_outlasts_its_vote_timeout_does_not_make_the_shard_pass_for_gone() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let _adapter = bank.adapter(&cluster, "--lock-timeout 10m --statement-timeout 10m").await;
+    let holder = bank.server.connect("postgres").await.unwrap();
+    holder.batch_execute("BEGIN; SELECT FROM accounts WHERE id = 0 FOR UPDATE").await.unwrap();
+    let slow = alone("slow", add(0, 1)).vote_timeout(Duration::from_secs(1));
+    assert_eq!(cluster.client().transact(slow).await.unwrap().state(), TransactionState::Aborted);
+
+    // A shard that stayed silent for this long would be taken to be gone.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    cluster.commit(movement("unrelated", &[(0, 1)]).part("bank", add(1, 1).to_string())).await;
+}
+
+#[tokio::test]
 async fn a_confirm_that_fails_is_tried_until_it_is_mended() {
     let cluster = Cluster::start(SMALL_CLUSTER).await;
     let bank = Bank::create(&cluster, "bank", 0, "").await;

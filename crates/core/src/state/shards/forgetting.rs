@@ -39,8 +39,14 @@ impl Shards {
         if self.rows.len() < limits::SHARDS {
             return Some(ShardId(self.rows.len()));
         }
-        let unused = self.unused.first().filter(|&&(claimed, _)| now.since(claimed) >= limits::UNUSED_SHARD_KEPT_FOR);
+        // After a restore, a transaction may name one that was never sent its part.
+        let unused = self.unused.iter().find(|&&(_, id)| !self.is_referred_to(id));
+        let unused = unused.filter(|&&(claimed, _)| now.since(claimed) >= limits::UNUSED_SHARD_KEPT_FOR);
         unused.map(|&(_, id)| id).or_else(|| self.find_retired(now))
+    }
+
+    fn is_referred_to(&self, id: ShardId) -> bool {
+        self.backlogs[id.0].references > 0
     }
 
     /// However many claims an entry holds, it goes through the rows once.
@@ -48,7 +54,7 @@ impl Shards {
         while let Some(shard) = self.rows.get(self.searched) {
             let id = ShardId(self.searched);
             if now.since(shard.last_seen) >= limits::SILENT_SHARD_KEPT_FOR
-                && self.parts(id).is_empty()
+                && !self.is_referred_to(id)
                 && !shard.is_recovering()
             {
                 return Some(id);

@@ -125,6 +125,22 @@ fn results_that_wait_for_transactions_stay_within_the_backlog() {
     assert!(matches!(log.job("39"), Some(JobState::Succeeded(result)) if result.len() == 64 << 10));
 }
 
+/// The result cannot be refused, and there is no room for it to wait.
+#[test]
+#[should_panic(expected = "a report must not abort a transaction that was saved before it")]
+fn known_issue_a_large_result_aborts_its_completing_transaction_while_the_backlog_is_full() {
+    let mut log = with_small_backlog();
+    log.shard("slow");
+    let worker = log.worker("w", &["q"], 40);
+    (0..40).for_each(|number| _ = log.enqueue(&number.to_string(), job_in("q")));
+    for Dispatch { number, job, token, .. } in log.state.dispatches(worker).1 {
+        log.begin(&job, TransactionSpec { completes: completing(&job, token), ..across(&["slow"]) });
+        log.end(worker, number.0, Ending::Succeeded(vec![0; 64 << 10].into()));
+        let decision = log.transaction(&job).decision;
+        assert_eq!(decision, None, "a report must not abort a transaction that was saved before it");
+    }
+}
+
 #[test]
 fn the_default_backlog_takes_the_peak_while_no_shard_votes() {
     let mut log = Log::new();

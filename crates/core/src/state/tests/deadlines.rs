@@ -30,6 +30,23 @@ fn a_vote_timeout_starts_afresh_once() {
     assert_eq!(ended, Some(1 + VOTE_TIMEOUT.as_secs()));
 }
 
+/// H5. Otherwise elections that recur would keep a dead shard's transactions open for ever.
+#[test]
+#[should_panic(expected = "a shard must have a whole vote timeout after each failover")]
+fn known_issue_a_second_failover_does_not_start_a_vote_timeout_afresh() {
+    let mut log = Log::new();
+    let shard = log.shard("a");
+    log.begin("t", across(&["a"]));
+    for _ in 0..2 {
+        log.wait(seconds(1));
+        log.elect();
+        log.wait(VOTE_TIMEOUT - seconds(2));
+    }
+    log.vote(shard, 1, true);
+    let decision = log.transaction("t").decision;
+    assert_eq!(decision, Some(Decision::Commit), "a shard must have a whole vote timeout after each failover");
+}
+
 #[test]
 fn a_vote_timeout_ends_even_if_every_entry_follows_an_outage() {
     let mut log = Log::new();

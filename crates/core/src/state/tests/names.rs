@@ -118,6 +118,25 @@ fn a_shard_that_has_had_work_gives_up_its_place_after_a_month_away_unless_it_is_
 }
 
 #[test]
+fn a_shard_keeps_its_place_while_a_transaction_that_it_has_applied_waits_for_another() {
+    let (mut log, grants) = full_of_used_shards();
+    log.begin("half applied", across(&["s-0", "s-1"]));
+    log.vote(grants[0], 3, true);
+    log.vote(grants[1], 3, true);
+    log.acknowledge(grants[0], 3);
+    log.stall(seconds(30 * DAY));
+    log.keeps_restoring = true;
+    log.shard("newcomer");
+    log.keeps_restoring = false;
+
+    log.acknowledge(grants[1], 3);
+    let parts = log.transaction("half applied").parts;
+    assert_eq!(Vec::from_iter(parts.iter().map(|(shard, _)| &**shard)), ["s-0", "s-1"]);
+    log.shard("another");
+    assert!(log.state.shard("s-0").is_none(), "nothing names it any more");
+}
+
+#[test]
 fn a_forgotten_shard_carries_on_from_its_last_number_and_its_old_disks_are_still_found_out() {
     let (mut log, _) = full_of_used_shards();
     log.stall(seconds(30 * DAY));
