@@ -40,10 +40,11 @@ class Http:
     async def get(self, path, token=None, timeout=2, parse=json.loads):
         """The JSON of a successful answer, or None."""
         try:
-            status, answer = await self.request("GET", path, token=token, timeout=timeout, parse=parse)
+            status, answer = await self.request("GET", path, token=token, timeout=timeout, parse=bytes)
         except (OSError, EOFError):
             return None
-        return answer if status == 200 else None
+        # A stock shard's errors are plain text.
+        return parse(answer) if status == 200 else None
 
     async def _connection(self):
         while self.idle:
