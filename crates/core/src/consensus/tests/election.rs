@@ -293,6 +293,46 @@ fn a_vote_that_came_early_is_dropped_if_its_voter_restarts() {
     assert!(cluster[B].is_candidate());
 }
 
+#[test]
+fn a_candidate_that_dies_before_its_vote_is_written_has_not_led_the_epoch_that_it_votes_in_again() {
+    let mut cluster = Cluster::new(3);
+    cluster.partition(&[C]);
+    cluster.node(B).is_disk_stalled = true;
+    cluster[A].hand_over(B);
+    cluster.run(10);
+    let epoch = cluster[B].term();
+    assert_eq!(cluster.backup(A).hard.vote, Some(B));
+
+    cluster.partition(&[A]);
+    cluster.restart(B, Standing::Confirmed);
+    cluster.elect(C);
+    assert_eq!(cluster[C].term(), epoch);
+}
+
+/// A request to take over can come late, when the log has entries that the disk has not.
+#[test]
+fn votes_that_were_won_with_unwritten_entries_do_not_elect_a_run_that_lacks_them() {
+    let mut cluster = Cluster::new(3);
+    cluster.delay_if(|packet| matches!(packet.raft(), Some(RaftBody::TakeOver)));
+    cluster[A].hand_over(B);
+    cluster.run_until(|cluster| cluster[A].can_propose());
+    cluster.node(B).is_disk_stalled = true;
+    cluster.commit(A, "x");
+    cluster.delay_if(|packet| matches!(packet.raft(), Some(RaftBody::Vote { pre: false, .. })));
+    cluster.run(10);
+    assert!([A, C].into_iter().all(|voter| cluster.backup(voter).hard.vote == Some(B)));
+
+    cluster.restart(B, Standing::Confirmed);
+    cluster.candidates = Some(vec![B]);
+    cluster.run(500);
+    cluster.delay_if(|_| false);
+    cluster.run(1000);
+    assert_eq!(cluster.leader(), None, "a log without a committed entry must not lead");
+    cluster.elect(C);
+    cluster.commit(C, "y");
+    cluster.run_until(|cluster| cluster.is_level(B));
+}
+
 /// P16. A disk that has just been formatted cannot be told from a copy of it, while the missing replica may know more.
 #[test]
 #[should_panic(expected = "a majority of the founders must elect a leader")]
