@@ -190,6 +190,30 @@ async fn the_command_to_add_a_replica_waits_for_it_to_start() {
 }
 
 #[tokio::test]
+async fn a_replica_that_is_behind_does_not_refuse_an_address_that_has_been_freed() {
+    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    add_in_vain(&cluster, "first", 50, "").await;
+    let (leader, followers) = cluster.roles().await;
+    let behind = &followers[0];
+    cluster.until_status(behind, "knows the newcomer", |status| status.members.len() == 4).await;
+    let admin = cluster.admin(behind);
+    admin.status().await.unwrap();
+
+    cluster.signal(behind, SIGSTOP);
+    let leader = cluster.admin(&leader);
+    until("the removal is saved", async || leader.remove_replica("first").await.is_ok()).await;
+    until("it is done", async || leader.status().await.is_ok_and(|status| status.members.len() == 3)).await;
+    let add = AddReplicaRequest { name: "second".into(), peer_address: cluster.site.address(51), ..Default::default() };
+    let resume = async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        cluster.signal(behind, SIGCONT);
+    };
+    let (answer, ()) = tokio::join!(admin.add_replica(add), resume);
+    let problem = answer.expect_err("the second is not running");
+    assert_ne!(problem.code(), Code::Invalid, "{problem:?}");
+}
+
+#[tokio::test]
 async fn a_roll_call_names_the_newcomer_that_died_before_it_joined() {
     let mut cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
     let id = cluster.until_serving("replica-1").await.cluster;

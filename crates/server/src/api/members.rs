@@ -35,7 +35,13 @@ impl Service {
             let state = replica.state();
             state.check_addition(&asked, replaces).map(|()| state.members().any(|member| member.id == asked.id))
         };
-        if self.inspect(is_known).await?.map_err(|why| Problem::new(Code::Invalid, why))? {
+        let mut verdict = self.inspect(is_known.clone()).await?;
+        if verdict.is_err() {
+            // A refusal is final, so it must not rest on a group that has since changed.
+            self.catch_up().await?;
+            verdict = self.inspect(is_known).await?;
+        }
+        if verdict.map_err(|why| Problem::new(Code::Invalid, why))? {
             return Ok(());
         }
         let (group, turn) = (self.group.clone(), self.probes.clone().acquire_owned().await);

@@ -282,6 +282,10 @@ fn a_candidate_asks_for_votes_at_once_and_counts_them_only_when_its_own_is_writt
 #[test]
 fn a_vote_that_came_early_is_dropped_if_its_voter_restarts() {
     let mut cluster = Cluster::new(3);
+    // Or else the vote would be screened out anyway, as from a run that had learned more than the next.
+    cluster.restart(A, Standing::Confirmed);
+    cluster.elect(A);
+    cluster.run(60);
     cluster.partition(&[C]);
     cluster.node(B).is_disk_stalled = true;
     cluster[A].hand_over(B);
@@ -324,7 +328,10 @@ fn votes_that_were_won_with_unwritten_entries_do_not_elect_a_run_that_lacks_them
 
     cluster.restart(B, Standing::Confirmed);
     cluster.candidates = Some(vec![B]);
-    cluster.run(500);
+    cluster.run(30);
+    let request = cluster.sent.iter().find(|packet| matches!(packet.raft(), Some(RaftBody::TakeOver))).cloned();
+    cluster.repeat(&request.unwrap());
+    cluster.run(1);
     cluster.delay_if(|_| false);
     cluster.run(1000);
     assert_eq!(cluster.leader(), None, "a log without a committed entry must not lead");
