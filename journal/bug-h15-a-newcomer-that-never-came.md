@@ -45,3 +45,16 @@ By somebody who did not write them. All four are sound, and three were made stri
 - The `known_issue_` fails in `await_service`, and for the stated reason: the next one differs only in starting the newcomer, and serves.
 - The two ways out never showed that there was a wait to end, and would have passed if the `add` had been lost. They now demand a fourth member, and three seconds of refusals first.
 - `disks_from_before_a_newcomer_came...` loses two disks of five, which is within the promise, and demands both the refusals and X. It covers only copies made after the `add`. Older ones are [L2](bug-l2-a-disk-from-a-smaller-group.md).
+
+## Attack
+
+The check before the greeting made [a new bug](bug-new-an-add-refused-by-a-replica-that-is-behind.md), which is fixed. The rest was read, not run.
+
+- A probe has a deadline for connecting and one for the whole greeting, and a replica makes one at a time. Looking up a name has only the resolver's limit, and holds up other additions meanwhile.
+- The error tells a closed port from a dark one. So an operator's token can now scan from a replica without changing the group. It could already make every replica dial any address.
+- After an unknown outcome, a retry can be told `recovering` while the first order is still on its way. That speaks only for the retry, and the command goes on trying. It does not retry an unknown outcome by itself.
+
+The five tests that use `add_in_vain` have the assertions that they had, on a member that is as silent. The three scenarios only gained assertions.
+The simulator's finish now waits for each shard to be confirmed, within the deadline that it had, so one that never is still fails the seed.
+
+The original scripts of this bug, H6 and P8 hold.

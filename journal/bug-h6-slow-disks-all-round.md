@@ -36,3 +36,5 @@ So they were let go only by a commit, which is just after the next sync has begu
 On the same seed, 2704, the longest wait was then 2.8 s, through both kinds of gateway. The cost is up to ten more entries, and ten more parcels from each replica, in each second that commits take over 100 ms.
 
 **What is left.** If disks that were slow then hang, the longer hold makes errors late: `known_issue_errors_are_late_when_disks_that_were_all_slow_hang`. Nothing tells a hung sync from a slow one until it is overdue.
+
+A second reader found nothing in the 100 ms: a full parcel or entry could always pass the limit on those under way, and an outbox weighs its commands the same whether they are sealed or not.

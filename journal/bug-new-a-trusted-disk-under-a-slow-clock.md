@@ -14,6 +14,7 @@ Nothing is lost. A replica that is not trusted just claims again.
 ## Fix
 
 None was tried. A run could keep its generation to itself until that is durable, but the rules against old disks rest on every message naming it, and this errs on the safe side.
+A likelier way is to reserve the number in the frame that recovery already syncs at each start. That costs no sync, but changes the log's layout.
 
 ## Test
 

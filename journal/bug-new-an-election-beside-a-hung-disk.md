@@ -19,8 +19,23 @@ A vote that is kept back is like one that the network delayed: it is screened ag
 
 ## Test
 
-`a_candidate_whose_disk_has_hung_does_not_hold_up_the_election`, which failed before. `a_candidate_asks_for_votes_at_once...` and `a_vote_that_came_early...` hold the rule for safety.
+`a_candidate_whose_disk_has_hung_does_not_hold_up_the_election`, which failed before. `a_candidate_asks_for_votes_at_once...` and `a_vote_that_came_early...` hold the rule for safety, with two more below.
 
 ## Cost
 
 A hand-over to a replica whose disk hangs just then now costs an election. Heartbeats carry one more figure.
+
+## Attack
+
+The argument was checked by reading against the roll call, generations and rosters, and holds. The first write of a candidate's epoch has its vote, and follows every entry that it spoke of.
+
+Three rules were then broken in turn.
+
+| broken rule | caught by |
+| --- | --- |
+| early votes count at once | both tests above, and the new `a_candidate_that_dies_before_its_vote_is_written...`, with two leaders of one epoch |
+| a voter's restart leaves its early vote | nothing, since another screen dropped the vote in that story. `a_vote_that_came_early...` now gets past that screen, and fails |
+| a run takes messages meant for the last | the new `votes_that_were_won_with_unwritten_entries...`, with a committed entry lost |
+
+A throwaway test played 7,500 random schedules on two to five replicas: hand-overs to stalled disks, restarts with and without a witness, old disks, changes of voters, and late or repeated votes.
+In them a replica died 24,669 times between voting for itself and writing that. None broke a rule. With early votes counted at once, 11 of 300 did. Hasty replicas were not run.

@@ -12,7 +12,7 @@ Every new leader was given 30 s, in case leading was what made it slow. And a le
 
 Only a leader that relieved a slow one gets the 30 s. Any other hands over after a second of running while it is found slow, or three with its pauses.
 A successor that is slow too gets only 3 s if its predecessor is still found slow as a follower, since leading was then not the cause. Heartbeats say who is found slow, because a slow replica cannot measure that,
-and so it does not hand back either. This cannot go round: each further hand-over needs one more replica that stays slow.
+and so it does not hand back either. It goes round only if each leader stays slow for over 3 s after it has handed over.
 
 **What is left.** If the predecessor recovers or dies just as it hands over, a slow successor stays for 30 s. The replicas see the same as under a load that would slow any leader, where hand-overs only add pauses.
 
@@ -30,3 +30,6 @@ One needless hand-over after an election, if the load makes any leader slow.
 Both original scripts hold. A slow leader tries to hand over every 200 ms, and appends nothing in between, so longer round trips were simulated, ten times each.
 With 120 to 900 ms to the leader alone, it always handed over, and commits paused for 0.53 s at most. With up to 400 ms between the others too, they paused for up to 2.8 s, in up to four epochs. That was left as it is.
 A hand-over that could never succeed would stop commits for as long as the leader was found slow, but no fault was found that causes one.
+
+**The successor's 3 s have a cost.** In the simulator, whichever of five led was slowed by 20 ms, and recovered some time after it had handed over. If that took up to 2.5 s, a minute had 2 hand-overs. With 3.5, 5 and 10 s it had 20, 19 and 11.
+No request failed, and the longest took 0.20 s, against 0.13 s. It was left so: to wait longer would keep a successor that is really slow, which is this bug.

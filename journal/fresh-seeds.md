@@ -14,6 +14,19 @@ The plain, regrouping and restoring families, after candidates began to ask for 
 | | 1,041,000,000 | 2,500 | 1041002232 failed: [a silent stream hid its gateway](bug-new-a-silent-stream-hides-its-gateway.md) |
 | | 1,041,002,500 | 2,500 | passed |
 | | 3,041,000,000 | 2,500 | passed |
-| | 3,041,002,500 | 2,500 | 3041003667 failed: a restored cluster took a timed key from 2 ms before the restore. That was the checker's mistake. The lost cluster had ended over 0.8 s earlier, so it cannot have taken that key, and the checker [now knows which it did](bug-w4-fast-clients-key-runs-again.md#attack) |
+| | 3,041,002,500 | 2,500 | 3041003667 failed: the referee said that a timed key ran again. It ran once; see below |
 
 In 3040000036, a restore leaves about 600 transactions in doubt, and the leader has a budget of four steps an entry. Nearly every entry until 13 s used that up. The simulator allows extra time only for a budget of one step, and was left so.
+
+## The two seeds, traced
+
+Both were run again on the code where they failed, with more printed.
+
+**3041003667 was the referee's mistake.** The cluster was lost at 1.691 s and restored at 2.389 s. The key was made at 2.387 s, and the lost cluster never had it. The leader's clock was slow, so it went by the others' heartbeats,
+and their delay put the cut-off at 2.386 s. The key was taken, for the first time. The referee then counted every key from before the restore as lost.
+
+Going by the later clock is not the cure: with only that change, the seed fails in the same way. The referee's change in the same commit is. It demands that every key which the lost cluster saved is refused, and does not resend other keys from the last 100 ms.
+The wait before a restore has a second to spare for such delays. `a_cut_off_by_late_heartbeats_still_covers_the_last_key_of_the_fastest_client` tells the story with a key that was saved, and fails if that wait is cut by a quarter.
+
+**3040000036 comes of the simulator's budget, which no server can be given.** One transaction was late, beside 575 that were open, and every entry from 9 s to 12.5 s left work undone.
+With the servers' budget of 4,096 steps from the heal on, and all before it the same, it finished in 1.5 s. So it is no known issue. The simulator's limit stays as it is.
