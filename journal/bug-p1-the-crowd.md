@@ -51,7 +51,7 @@ The packets that left each replica were counted by kind, second by second. The c
 | --- | --- |
 | The two survivors of an outage took in the streams of the dead, at 60 dials a second or more, until each held more than it could carry | A congested embedded gateway that cannot serve ignores nearly every dial. A crowded one takes about 100 streams a second, and hardly any once it can space frames no further |
 | Every stream was told of each change at once, and each welcome brought a frame of calls. The queue overflowed, the log's connection fell to 30 or 40 packets a second, commits stopped, and that was the next change | [News is paced](bug-p2-congested-seeds.md#a-second-cause), and welcomes slow down while a queue stands |
-| The fullest replica, if it led, handed over for being slow. In a bare majority the election took 3 s | A leader stays while its own gateway and another are congested, unless its disk is the slow one |
+| The fullest replica, if it led, handed over for being slow. In a bare majority the election took 3 s | A leader stays while its own gateway and most replicas' are congested, unless its disk is the slow one |
 | The spacing doubled every 100 ms, though streams hear of it only with their next frame, so it always overshot | Beyond 200 ms it grows by 15%, unless the queue is over 100 ms |
 | Operators', HTTP clients' and links' dials were ignored with the rest | Hosts that mostly make such connections are spared (`spared.rs`) |
 
@@ -91,13 +91,15 @@ Only the crowd itself, in `scripts/full-size-faults`, shows the cork and the del
 - While any gateway is congested, a dead worker's jobs wait 16 s, not 4.
 - In a storm of dials a new connection can go unanswered for seconds, unless its host is spared. On an embedded gateway that is crowded and cannot serve, nearly all do, and so get no error from it.
 - On a congested gateway with 100 connections or more, a new stream's greeting takes 20 ms longer.
-- A leader whose link is slow stays, while a crowd congests its own gateway and another.
-- `LinkStatus` has a new optional field, and replicas' heartbeats two.
+- A leader whose link is slow stays, while its own gateway and most replicas' are congested.
+- A queue of under 100 ms takes 1.3 s to bring the longest spacing, where it took 0.8 s.
+- `LinkStatus` has a new optional field, and replicas' heartbeats three.
 
 ## Attack
 
 With leases no longer stretched, `a_lease_is_stretched_while_a_gateway_is_congested_and_only_then` fails. With lock step off, so does `replies_that_are_held_leave_with_the_acknowledgement_of_the_streams_next_frame`.
 Rebalancing and the cork were read, and nothing was found. The crowd was not run. [A stranger can fool the doorman.](bug-new-slow-handshakes-shut-the-door.md)
+The later fixes for embedded gateways had [five faults](bug-new-what-congestion-excused.md).
 
 ## Review of the rewritten test
 

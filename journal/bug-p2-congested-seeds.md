@@ -35,8 +35,8 @@ It goes on spacing frames while it stops, except on the streams that it has told
 Of the 3,000 seeds from 2020000000, 2020001721 failed. Its only gateway, as it stopped, refused everything for 2 s while it waited for calls that could not finish. Its successor then had 1.5 s to take the crowd back.
 The only gateway now waits 0.5 s, if it still has streams. Test: `the_only_gateway_does_not_keep_its_streams_waiting_for_a_call_that_cannot_finish`.
 
-Since then, 500 seeds from 2021000000 and 500 from 2022000000 have passed, on nearly the final code. So have the first 1,500 from 2023000000, at 87f2244.
-At 334717c, seed 2007701399 left work open for 60 s after its only gateway restarted. It has not been traced, so these fixes may not cover it.
+Since then, 500 seeds from 2021000000 and 500 from 2022000000 have passed, on nearly the final code.
+Of the 6,000 from 2023000000, at 87f2244, none missed the 5 s, and the slowest return to service took 3.70 s. One, 2023002104, [failed in another way](bug-new-a-backlog-outlasts-a-seed.md), as 2007701399 had at 334717c.
 
 ## Cost
 
@@ -47,3 +47,16 @@ A call that the only gateway takes just before it closes has 0.5 s to finish the
 ## Attack
 
 With the slower drain taken out, its test fails with 12,197 packets dropped. It passes with it. The 2,000 seeds were not run again.
+
+## Attack on the paced news
+
+- With 2 s again in place of the 0.5 s, `the_only_gateway_does_not_keep_its_streams_waiting…` fails.
+- **Errors:** 300 clients of a gateway with 600 streams and the longest spacing called just after every replica lost power. The slowest error took 1.37 s (`paced_news_leaves_no_error_later_than_two_seconds`). Embedded gateways were not tried.
+- **Leases:** by reading, a worker that has claimed is never paced. One that has not yet is: see [what else was found](bug-new-what-congestion-excused.md).
+
+## Review of the changed tests
+
+- **The fixture's 1.3 s** is less strict: a queue of 30 ms used to bring the longest spacing within a second. That follows from the slower growth, which is deliberate, and so is a cost. The added case, of 150 ms within 0.6 s, is stricter than before.
+- **The doorman's kernel test** keeps its bounds and its three demands, and adds a spared host. It covers only IPv4.
+- **The "little slow" helper** keeps its times and its bound. It steers the shard back after the harm, which is no easier, and it gained a case that passes.
+- **Resending to a machine with no power** is truer: Linux does that, from 200 ms on and doubling. But it also eased the tests, since a ping that is acknowledged just before the power goes is never sent again. So seed 1000000697 had shown [a real bug](bug-new-a-silent-stream-hides-its-gateway.md), which the change only made rarer. That bug has since been fixed, and its test passes with the resending switched off too.

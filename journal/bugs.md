@@ -108,6 +108,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | fixed |
 | new | [a silent stream hid the only gateway that served](bug-new-a-silent-stream-hides-its-gateway.md) | fixed |
 | new | [a long greeting in pieces was never taken](bug-new-a-greeting-in-pieces.md) | fixed |
+| new | [idle streams kept a slow leader, and four more faults of the crowd's fixes](bug-new-what-congestion-excused.md) | fixed |
 | new | [a trusted disk was taken for stale](bug-new-a-trusted-disk-under-a-slow-clock.md) | open |
 | new | [a replica that was behind refused a sound `add`](bug-new-an-add-refused-by-a-replica-that-is-behind.md) | fixed |
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
@@ -152,6 +153,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | T3 | [a failed run's logs could be lost](bug-t3-a-failed-run-lost-its-logs.md) | fixed; the laggard that did not serve is unexplained |
 | new | [a test read one replica's view after waiting for another's](bug-new-a-test-waits-for-the-wrong-view.md) | fixed |
 | new | [the promise check could take a shard's current disk for its old one](bug-new-the-check-swaps-in-a-current-disk.md) | fixed |
+| new | [a backlog of refused calls outlasts a seed](bug-new-a-backlog-outlasts-a-seed.md) | open |
 | new | [a test's listener outlived its step, now and then](bug-new-a-test-keeps-a-port.md) | fixed, by inference |
 | new | [two lab runs that began together shared their witnesses](bug-new-two-runs-with-one-name.md) | fixed, by inference |
 | T4 | fixes with no test, and modules that were never mutated | open |

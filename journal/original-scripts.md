@@ -22,4 +22,4 @@ P1's model of a crowd holds by its own limits, but 3 of its 222 errors took over
 It fails with "all work must finish", and not with the missed 5 s that the known issue describes. A minute after everything was healed, 2 transactions and 5 jobs were open, and eight clients were waiting.
 The three replicas were confirmed, and had the same commit index. The only gateway, with 400 idle clients and 4,000 packets a second, had been stopped and started just before.
 
-**The cause was not found,** and may be in the simulator. Later changes give the seed another story, so see it on 334717c: `gavel-lab sim --seed 2007701399`.
+[Nothing was stuck.](bug-new-a-backlog-outlasts-a-seed.md) Later changes give the seed another story, so see it on 334717c: `gavel-lab sim --seed 2007701399`.

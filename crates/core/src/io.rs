@@ -157,6 +157,8 @@ pub struct PeerReport {
     pub is_serving: bool,
     /// A gateway that is linked to it is short of packets.
     pub is_congested: bool,
+    /// Its embedded gateway is, and so its own machine.
+    pub is_crowded: bool,
     /// How many streams its embedded gateway has, if that could take more.
     pub embedded_streams: Option<u32>,
 }

@@ -177,6 +177,8 @@ impl Gateway {
                 self.waiting_for_news.push_back(id);
             }
         }
+        // A newcomer may be a shard or a worker, which claims nothing until it is welcomed.
+        self.waiting_for_news.make_contiguous().sort_by_cached_key(|id| !self.streams.never_welcomed.contains(id));
     }
 
     /// Returns whether there was any.
@@ -286,7 +288,9 @@ impl Gateway {
 
     pub(crate) fn drain_if_needed(&mut self) {
         let Some(reason) = self.reason_to_drain() else {
-            self.drain = None;
+            if self.drain.take().is_some() {
+                self.streams.note_staying();
+            }
             return;
         };
         let is_alone = self.is_alone();
@@ -407,6 +411,23 @@ mod tests {
             fixture.wait(Duration::from_millis(millis));
             assert_eq!(fixture.news(streams[99]), news);
         }
+    }
+
+    #[test]
+    fn a_stream_that_stays_after_a_drain_has_its_frames_spaced_out_again() {
+        let mut fixture = Fixture::serving();
+        fixture.gateway.settings.is_embedded = true;
+        let stream = fixture.connect();
+        for is_leaving in [true, false] {
+            let status = Some(LinkStatus { is_leaving, ..LinkStatus::default() });
+            fixture.gateway.take_frame(fixture.link, LinkReplies { status, ..LinkReplies::default() });
+            fixture.wait(TICK);
+            assert_eq!(fixture.gateway.drain.is_some(), is_leaving);
+        }
+        (0..10).for_each(|_| fixture.gateway.congestion.observe(Some(MOVE_AFTER), 1000, MOVE_AFTER));
+        assert!(fixture.gateway.poll_stream(stream).is_ready());
+        fixture.gateway.take_ping(stream);
+        assert!(fixture.gateway.poll_stream(stream).is_pending());
     }
 
     #[test]

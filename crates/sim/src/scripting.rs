@@ -55,6 +55,13 @@ impl World {
         world
     }
 
+    /// Three replicas and a gateway, with the least room for calls that a seed can draw, on a network that reorders.
+    pub fn calm_with_little_room(seed: u64) -> Self {
+        let calm = Profile { gateways: 1, network: ms(5), reorders: true, ..Profile::calm(3) };
+        let settings = Settings { max_calls: 8, ..calm.settings.clone() };
+        Self::settled(seed, Profile { largest_window_bytes: 4 << 10, settings, ..calm })
+    }
+
     fn settled(seed: u64, profile: Profile) -> Self {
         let mut world = Self::new(fastrand::Rng::with_seed(seed), profile);
         world.run(ms(1000));

@@ -103,7 +103,7 @@ impl Consensus {
         }
     }
 
-    /// Whether this replica's own gateway is congested, and another replica's is too.
+    /// Whether this replica's own gateway is congested, as are most replicas'.
     pub(crate) fn set_shares_a_crowd(&mut self, shares_a_crowd: bool) {
         self.shares_a_crowd = shares_a_crowd;
     }
@@ -158,6 +158,10 @@ impl Consensus {
 
     /// How much longer than its distance even the quickest peer takes to answer, which is this machine's own doing.
     pub(crate) fn network_delay(&self) -> Option<Duration> {
+        // With nobody to measure by, a congestion from before the group shrank would never end.
+        if self.roster().voters().eq([self.id]) {
+            return Some(Duration::ZERO);
+        }
         let queueing_delay = |id| {
             let peer = self.peers.get(&id)?;
             Some(peer.round_trip.saturating_sub(peer.least_round_trip?))

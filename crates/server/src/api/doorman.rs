@@ -45,6 +45,7 @@ const CUT: f64 = 0.6;
 const RISE: f64 = 0.01;
 const LEAST_SHARE: f64 = 0.01;
 const NETWORKS_REMEMBERED: usize = 1024;
+
 #[derive(Default)]
 pub(super) struct Doorman(Mutex<Door>);
 
@@ -63,8 +64,8 @@ impl Doorman {
         self.door().strain != Strain::None
     }
 
-    pub(super) fn note_first_request(&self, from: IpAddr, is_stream: bool) {
-        self.door().spared.note_connection(from, is_stream);
+    pub(super) fn note_connection(&self, from: IpAddr, is_stream: bool, is_known: bool) {
+        self.door().spared.note_connection(from, is_stream, is_known);
     }
 
     /// Never returns.

@@ -5,6 +5,8 @@
 use std::{collections::VecDeque, net::IpAddr};
 
 const MOST_HOSTS: usize = 64;
+/// Of those, hosts that have shown no good token, as probes do not. Anybody can be one, so they displace no other.
+const MOST_STRANGERS: usize = 8;
 const MOST_CREDIT: u32 = 100;
 /// So many dials at once, and then one in each of the doorman's turns. Beyond that, HTTP is a crowd too.
 const BURST: u32 = 50;
@@ -15,6 +17,7 @@ pub(super) struct Spared(VecDeque<Host>);
 
 struct Host {
     address: IpAddr,
+    is_known: bool,
     /// Its other connections, less its streams.
     credit: u32,
     recent_dials: u32,
@@ -32,14 +35,19 @@ impl Spared {
         host.recent_dials <= BURST
     }
 
-    pub(super) fn note_connection(&mut self, address: IpAddr, is_stream: bool) {
+    pub(super) fn note_connection(&mut self, address: IpAddr, is_stream: bool, is_known: bool) {
         let place = self.0.iter().position(|host| host.address == address);
-        let known = place.and_then(|place| self.0.remove(place));
-        let mut host = known.unwrap_or(Host { address, credit: 0, recent_dials: 0 });
+        if place.is_some_and(|place| self.0[place].is_known && !is_known) {
+            return;
+        }
+        let earlier = place.and_then(|place| self.0.remove(place));
+        let mut host = Host { is_known, ..earlier.unwrap_or(Host { address, is_known, credit: 0, recent_dials: 0 }) };
         host.credit = host.credit.saturating_add_signed(if is_stream { -1 } else { 1 }).min(MOST_CREDIT);
         if host.credit > 0 {
-            self.0.truncate(MOST_HOSTS - 1);
             self.0.push_front(host);
+        }
+        if self.0.len() > MOST_HOSTS || self.0.iter().filter(|host| !host.is_known).count() > MOST_STRANGERS {
+            self.0.remove(self.0.iter().rposition(|host| !host.is_known).unwrap_or(MOST_HOSTS));
         }
     }
 
@@ -55,7 +63,7 @@ mod tests {
     #[test]
     fn a_host_is_spared_unless_it_mostly_opens_streams_or_dials_like_a_crowd() {
         let (mut spared, host) = (Spared::default(), IpAddr::from([10, 0, 0, 1]));
-        [false, false, true].into_iter().for_each(|is_stream| spared.note_connection(host, is_stream));
+        [false, false, true].into_iter().for_each(|is_stream| spared.note_connection(host, is_stream, true));
         assert_eq!(Vec::from_iter(spared.hosts()), [host]);
 
         assert_eq!((0..1000).filter(|_| spared.note_dial(host)).count(), BURST as usize);
@@ -63,15 +71,25 @@ mod tests {
         (0..2 * BURST).for_each(|_| spared.end_turn());
         assert_eq!(spared.hosts().count(), 1);
 
-        spared.note_connection(host, true);
+        spared.note_connection(host, true, true);
         assert_eq!(spared.hosts().count(), 0);
     }
 
     #[test]
     fn only_the_latest_hosts_are_remembered() {
         let mut spared = Spared::default();
-        (0..=u8::MAX).for_each(|host| spared.note_connection([10, 0, 0, host].into(), false));
+        (0..=u8::MAX).for_each(|host| spared.note_connection([10, 0, 0, host].into(), false, true));
         assert_eq!(spared.hosts().count(), MOST_HOSTS);
         assert_eq!(spared.hosts().next(), Some([10, 0, 0, u8::MAX].into()));
+    }
+
+    #[test]
+    fn strangers_have_few_places_and_take_none_from_a_host_that_has_shown_a_token() {
+        let (mut spared, operator) = (Spared::default(), IpAddr::from([10, 0, 1, 1]));
+        spared.note_connection(operator, false, true);
+        (0..=u8::MAX).for_each(|host| spared.note_connection([10, 0, 0, host].into(), false, false));
+        spared.note_connection(operator, true, false);
+        assert!(spared.hosts().any(|host| host == operator), "the operator must still be spared");
+        assert_eq!(spared.hosts().count(), 1 + MOST_STRANGERS);
     }
 }

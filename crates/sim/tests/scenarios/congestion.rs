@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use gavel_core::Kind;
 use gavel_gateway::HomePolicy;
-use gavel_proto::{Code, JobState, TransactionState};
-use gavel_sim::{Fault::*, Loss, Order, Slowness, World, ms};
+use gavel_proto::{Code, JobState, TransactionState, reply::Body};
+use gavel_sim::{Change, Fault::*, Loss, Order, Slowness, World, ms};
 
 use crate::{GATEWAY, OTHER_GATEWAY, REPLICAS, SHARD, Script, WORKER, code, gateway_story, progress};
 
@@ -205,4 +205,119 @@ fn a_leader_that_shares_a_crowd_with_its_followers_keeps_the_lead() {
         read_for(&mut world, &clients, "meanwhile", ms(100));
         assert_eq!(world.leader(), Some(leader), "it must not hand over");
     }
+}
+
+/// A gateway takes its own machine's slow link for congestion, with only a few streams, even idle ones.
+fn expect_a_slow_leader_to_hand_over(mut world: World, other_slow_node: impl Fn(usize) -> usize) {
+    let leader = world.leader().expect("the world is calm");
+    let slow = [leader, other_slow_node(leader)];
+    slow.repeat(20).into_iter().for_each(|node| _ = world.add_client(node));
+    world.run(ms(1000));
+    world.all(slow.map(|node| SlowDown(node, Slowness::Link(ms(30)))));
+    let has_handed_over = |world: &World| world.leader().is_some_and(|leader| !slow.contains(&leader));
+    assert!(world.run_until(ms(5000), has_handed_over), "a slow leader must hand over within 5 s");
+}
+
+#[test]
+fn idle_streams_do_not_keep_a_slow_leader_beside_a_slow_follower() {
+    let world = World::calm_with_gateways(5, 0, HomePolicy::Follower, 0);
+    expect_a_slow_leader_to_hand_over(world, |leader| (leader + 1) % 5);
+}
+
+#[test]
+fn idle_streams_do_not_keep_a_slow_leader_beside_a_congested_gateway() {
+    let world = World::calm_with_gateways(5, 1, HomePolicy::Follower, 0);
+    expect_a_slow_leader_to_hand_over(world, |_| GATEWAY);
+}
+
+/// The only gateway, with so many clients that its frames are spaced out as far as they go. Its node is 3.
+fn crowded_gateway(seed: u64) -> (World, Vec<usize>) {
+    let mut world = World::calm_with_gateways(3, 1, HomePolicy::Follower, seed);
+    let clients = Vec::from_iter((0..600).map(|_| world.add_client(3)));
+    world.run(ms(1000));
+    world.inject(SlowDown(3, Slowness::Link(ms(20))));
+    read_for(&mut world, &clients[..100], "before", ms(2000));
+    assert_eq!(world.gateway_stats(3).frame_spacing, ms(750));
+    (world, clients)
+}
+
+/// Replicas that lose power take longest to be missed.
+#[test]
+fn paced_news_leaves_no_error_later_than_two_seconds() {
+    let (mut world, clients) = crowded_gateway(1);
+    world.all([0, 1, 2].map(|replica| Crash(replica, Loss::Power)));
+    for &client in clients.iter().step_by(2) {
+        world.submit(client, [Order::job("x")]);
+        world.run(ms(3));
+    }
+    world.run(ms(3000));
+    let answers = clients.iter().flat_map(|&client| world.answers(client)).filter(|answer| answer.key == "x");
+    assert_eq!(answers.filter(|answer| answer.took < ms(2000)).count(), clients.len() / 2);
+}
+
+/// Until it has been welcomed it claims nothing, so the gateway cannot tell it from a client.
+#[test]
+fn a_shard_that_arrives_in_an_outage_is_not_welcomed_after_the_whole_crowd() {
+    for seed in 0..2 {
+        let (mut world, clients) = crowded_gateway(seed);
+        world.all([0, 1].map(|replica| Crash(replica, Loss::Nothing)));
+        world.run(ms(1500));
+        world.all([CrashParty(SHARD, ms(10)), CrashParty(SHARD + 1, ms(10))]);
+        for &client in &clients {
+            world.submit(client, [Order::Read(Kind::Job, "held".into())]);
+            world.run(ms(2));
+        }
+        world.all([0, 1].map(Start));
+        assert!(world.run_until(ms(5000), |world| world.gateway_stats(3).is_serving));
+        let serving_at = world.now();
+        assert!(world.run_until(ms(5000), |world| world.gateway_stats(3).participants == 3));
+        let took = world.now() - serving_at;
+        assert!(took < ms(1000), "the shards were back only after {took:?}");
+    }
+}
+
+#[test]
+fn the_spacing_ends_on_a_replica_that_has_become_the_only_one() {
+    let mut world = World::calm_with_gateways(3, 0, HomePolicy::Follower, 0);
+    let last = world.leader().expect("the world is calm");
+    (0..200).for_each(|_| _ = world.add_client(last));
+    world.run(ms(1000));
+    world.all([0, 1, 2].map(|replica| SlowDown(replica, Slowness::Link(ms(10)))));
+    world.run(ms(2000));
+    for other in [1, 2].map(|place| (last + place) % 3) {
+        world.inject(Order(last, Change::Remove(other)));
+        assert!(world.run_until(ms(10_000), |world| !world.voters().contains(&other)));
+    }
+    assert!(world.gateway_stats(last).frame_spacing > ms(100), "it must be congested");
+    world.inject(SpeedUp(last));
+    world.run(ms(25_000));
+    assert_eq!(world.gateway_stats(last).frame_spacing, Duration::ZERO);
+}
+
+/// Callers that repeat every refused call keep the queue full for a long time. It never stops draining, but is slow.
+#[test]
+#[should_panic(expected = "the backlog must be gone in the time that a seed allows")]
+fn known_issue_a_backlog_outlasts_a_seed_whose_cluster_has_little_room() {
+    let mut world = World::calm_with_little_room(0);
+    let (client, calls) = (world.add_client(3), 1700);
+    world.run(ms(1000));
+    world.submit(client, (0..calls).map(|nth| Order::transaction(&format!("x-{nth}"))));
+    let (mut seen, mut taken, mut taken_at) = (0, 0, world.now());
+    while taken < calls {
+        world.run(ms(100));
+        let mut again = Vec::new();
+        for answer in &world.answers(client)[seen..] {
+            if let Body::Transaction(_) = answer.body {
+                (taken, taken_at) = (taken + 1, world.now());
+            } else {
+                assert_eq!(code(&answer.body), Code::Overloaded);
+                again.push(Order::transaction(&answer.key));
+            }
+        }
+        seen = world.answers(client).len();
+        world.submit(client, again);
+        assert!(world.now() < taken_at + ms(2000), "it stopped after {taken} calls");
+    }
+    world.finish();
+    assert!(taken_at < ms(60_000), "the backlog must be gone in the time that a seed allows");
 }
