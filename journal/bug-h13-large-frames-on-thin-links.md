@@ -60,3 +60,5 @@ Its costs:
 
 - Reading found that [a long greeting was cut too](bug-new-a-greeting-in-pieces.md). That is fixed.
 - The conformance proxy asks for no pieces, so nothing tested their limit. `test_pieces_are_joined_up_to_a_limit_and_never_with_another_streams` now does, and each SDK passed it as it stood.
+
+`a_stream_whose_frame_trickles_is_ended_and_one_that_is_between_frames_is_not` waited for a stream's trailers without reading its data, and there now is some. It reads that first. Its limit and its assertions are the same.

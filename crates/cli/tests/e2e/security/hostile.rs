@@ -167,8 +167,13 @@ async fn a_stream_whose_frame_trickles_is_ended_and_one_that_is_between_frames_i
             sleep(Duration::from_millis(100)).await;
         }
     };
+    let end = async {
+        // The trailers come behind the gateway's acknowledgements of the frame's parts.
+        while ending.data().await.is_some() {}
+        ending.trailers().await
+    };
     let trailers = tokio::select! {
-        trailers = timeout(PATIENCE, ending.trailers()) => trailers.expect("it is still open").unwrap().unwrap(),
+        trailers = timeout(PATIENCE, end) => trailers.expect("it is still open").unwrap().unwrap(),
         () = drip => unreachable!(),
     };
     assert_mentions(trailers["grpc-message"].to_str().unwrap(), &["arrive"]);
