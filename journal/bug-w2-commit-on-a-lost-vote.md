@@ -30,3 +30,5 @@ A transaction whose last vote arrives during a quarantine is aborted, even if th
 ## Attack
 
 The original script holds. Read, and not run: a second loss during a write-off, a vote that waits for budget while its shard is quarantined, and doubts after a restore. Nothing was found.
+
+The first of the costs departs from D13, and [the promise check met it](promise-check-runs.md). It is a known issue, with a test. Such a transaction could wait for the shard's own disk until its vote timeout, holding its locks. That was not tried.

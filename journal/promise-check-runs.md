@@ -132,3 +132,14 @@ As a control, these ran on e58a434 with the same seed. The incidents used 334717
 
 A debug build, seed 2801. All 40 incidents exited with 0 by both routes, and the longest wait in `all_disks_slow` was 2.89 s.
 `faults` ran once, through embedded gateways on six cores, and exited with 2: one fault began late. No check of safety or timing failed, the longest gap was 1.06 s, and the longest stall 0.59 s. No other scenario was run.
+
+### After shards came to be forgotten, and taken for gone
+
+A debug build of ae4ec5c with the two fixes that followed, seed 3101, on three cores of a machine whose load was 48 to 269. That is too few for the checks of timing, and in each run of `faults` some faults missed their plan.
+
+| what | route | result |
+| --- | --- | --- |
+| `shard_accepts_its_loss`, `postgres_is_reloaded`, `postgres_fails_over` | both | 0 |
+| `faults` | standalone | 2. No check of safety failed. 125 errors took over 2 s, and up to 3.78 s, while recorders stalled for up to 7.39 s |
+| `faults` | embedded | **1**, from a record that was cut short. A recorder died parsing a stock shard's error as JSON, which is now fixed. Nothing was read back, and the effects with no recorded try were all within 5 s of the end |
+| `faults`, with that recorder fixed | embedded | **1.** Five transactions were aborted with no cause that D13 allows. Each named a shard that was being quarantined just then, so this is [the cost of W2's fix](bug-w2-commit-on-a-lost-vote.md), and now a known issue. No other check of safety or timing failed |

@@ -63,6 +63,19 @@ fn a_yes_stands_once_its_shard_is_back_on_its_own_disk() {
     assert_eq!(log.transaction("move").decision, Some(Decision::Commit));
 }
 
+/// W2. It could instead wait, until its vote timeout, for the shard's own disk.
+#[test]
+#[should_panic(expected = "only a no, a timeout or a stale attempt may abort")]
+fn known_issue_a_short_quarantine_aborts_a_transaction_that_every_shard_has_voted_for() {
+    let (mut log, a, b) = half_voted();
+    log.run(return_empty(a, false));
+    log.vote(b, 1, true);
+    log.run(open_shard(claim("a", 3, 1, Intent::Replace(a.session)), 1));
+    log.finish_due_work();
+    let decision = log.transaction("move").decision;
+    assert_eq!(decision, Some(Decision::Commit), "only a no, a timeout or a stale attempt may abort");
+}
+
 /// The PostgreSQL shard's position is a count.
 #[test]
 fn a_yes_is_written_off_although_its_number_is_above_the_shards_position() {
