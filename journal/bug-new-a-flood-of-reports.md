@@ -41,3 +41,22 @@ A Rust worker whose 10,000 jobs ended at once, with 65 KB each, had them all sav
 
 A gateway copies each participant's message; not measured. Results go through one replica at `--window-mib` for each commit at most, where nothing limited them.
 A flood is still logged, at the speed of the log, and others' calls wait behind one window of it. A gateway from before the fix passes the replica's notice on, which stops the participant.
+
+## Attack
+
+Honest Go and Python participants were made to outrun the link or the log, with no tokens and a lease of 4 s. All of a worker's jobs ended at once, with 65 KB each. One run each, on a busy machine:
+
+| who | through | all done in | bytes sent, as a multiple of the results |
+| --- | --- | --- | --- |
+| a Go worker with 3,000 jobs; a Python one | a link of 30 MB/s | 12 s; 11 s | 5.7; 2.8 |
+| 20 Go workers with 200 each; 8 Python ones with 500 | the same | 18 s; 13 s | 5.4; 7.1 |
+| 60 Go workers with 40 each | 10 MB/s | 25 s | 12 |
+| 6 Python workers with 300 each | 5 MB/s | 55 s | 26 |
+| 10 Go workers with 500 each; 6 Python ones with 700 | 60 MB/s between replicas | 21 s; 14 s | 4.5; 1.4 |
+| a Go shard with 25,000 votes of 4 KB | a link of 10 MB/s | 19 s | 2.4 |
+
+Python's logs showed that gateways and replicas both ended streams. For Go, only the new connections and the repeated bytes show it.
+Every job succeeded in its first attempt, with its own result, so no lease was lost. Every transaction was prepared and committed once.
+The cost is in the last column: a participant repeats all that is unsettled each time that it claims. On the thin links the gateway also changed its home, up to 55 times in a run.
+
+By reading, no way was found to reorder one participant's messages, or to lose one without its sender having to claim again. A `Departure` that waits is dropped if the replica stops serving, and is then left to the gateway's repeat or the lease.

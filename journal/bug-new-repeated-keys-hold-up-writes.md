@@ -21,3 +21,7 @@ The longest gaps are now 0.10 and 0.24 s. In the second case 4 of the other clie
 ## Cost
 
 Callers that share a token, or a cluster without tokens, share the 32 MiB, and get `overloaded` beyond it. Only records are counted, and not the rest of the blocks that hold them.
+
+## Attack
+
+Reads used up the share of the same token's writes, [which is fixed](bug-new-reads-get-writes-shed.md).

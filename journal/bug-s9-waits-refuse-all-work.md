@@ -25,3 +25,5 @@ A replica keeps 75,000 waits, where it kept 100,000, and a submission's wait can
 Both original cases hold, but padding undid the fix. A gateway keeps a call as it was sent, and the replica counted only its payloads. A viewer's 100 waiting reads, padded with an unknown field, got every read and cancellation
 at their gateway refused for as long as it liked, and a worker's 150 padded submissions every write. A waiting call is now counted as it was sent, and a read may have 512 bytes.
 `waits_that_are_padded_with_unknown_fields_leave_room_in_their_gateway` failed before that.
+
+Reads that did not wait, but came fast, [still got writes shed](bug-new-reads-get-writes-shed.md).

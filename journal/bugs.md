@@ -62,7 +62,9 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a worker's flood of reports stopped its replica from serving](bug-new-a-flood-of-reports.md) | fixed |
 | new | [repeating the key of a large record held up every write](bug-new-repeated-keys-hold-up-writes.md) | fixed |
 | new | [a viewer's lists and histories took memory and the disk without bound](bug-new-lists-without-bounds.md) | fixed |
-| new | [after a restore, shards' lists of parts had no bound](bug-new-inventories-without-bound.md) | fixed |
+| new | [after a restore, shards' lists of parts had no bound](bug-new-inventories-without-bound.md) | fixed, but shards that lie can use up the room |
+| new | [after a restore, one shard's list got every transaction refused for good](bug-new-a-list-fills-the-backlog.md) | fixed |
+| new | [a viewer's flood of reads got writes and cancellations shed](bug-new-reads-get-writes-shed.md) | fixed |
 | new | [callers that left, or claimed again, left things behind](bug-new-what-callers-leave-behind.md) | fixed |
 
 ## H. A crash, a hang, or work that is stuck

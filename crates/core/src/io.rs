@@ -110,6 +110,7 @@ pub struct Snapshot {
 pub struct LookUp {
     pub ticket: Ticket,
     pub caller: CallerId,
+    pub is_for_read: bool,
     pub key: KeyId,
     /// The keys of the jobs that a transaction would enqueue.
     pub job_keys: Vec<KeyId>,

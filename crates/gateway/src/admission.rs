@@ -4,53 +4,151 @@
 //! servers usually make: in an overload the newest call goes first (Maurer, "Fail at Scale", 2015). A burst is absorbed
 //! in order. A queue that has not emptied for [`QUEUE_INTERVAL`] is an overload: then what is admitted is fresh, and
 //! what has waited for [`QUEUE_TARGET`] is refused.
+//!
+//! Halfway there, reads and writes get lines of their own, which take turns, so that one does not get the other shed.
+//! Each token's reads have a line, since anybody may read, and an SDK begins a cancellation with a read.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter,
+    ops::Bound,
+    sync::Arc,
+    time::Duration,
+};
 
 use crate::{
     call::Call,
     tuning::{QUEUE_INTERVAL, QUEUE_TARGET},
 };
 
+type Token = Option<Arc<str>>;
+
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
-    /// Oldest first, each with when it joined.
-    calls: VecDeque<(Duration, Call)>,
+    /// Every call, oldest first, until they are sorted into the lines. It is not used again until those are empty.
+    unsorted: VecDeque<(Duration, Call, Token)>,
     last_empty_at: Duration,
+    writes: Line,
+    /// None of them is empty.
+    reads: BTreeMap<Token, Line>,
+    waiting_reads: usize,
+    last_reader: Token,
+    /// How many more bytes of reads than of writes have been admitted while both were waiting.
+    lead_of_reads: isize,
     /// Added to the interval, because a window frees more slowly across a full network.
     pub(crate) slack: Duration,
 }
 
+#[derive(Default)]
+struct Line {
+    /// Oldest first, each with when it joined.
+    calls: VecDeque<(Duration, Call)>,
+    last_empty_at: Duration,
+}
+
 impl AdmissionQueue {
     pub(crate) fn len(&self) -> usize {
-        self.calls.len()
+        self.unsorted.len() + self.writes.calls.len() + self.waiting_reads
     }
 
-    pub(crate) fn push(&mut self, call: Call, now: Duration) {
-        if self.calls.is_empty() {
+    pub(crate) fn push(&mut self, call: Call, token: impl FnOnce() -> Token, now: Duration) {
+        let token = call.is_read.then(token).flatten();
+        if self.len() == 0 {
             self.last_empty_at = now;
+        } else if self.unsorted.is_empty() {
+            return self.line_up((now, call, token), now);
         }
-        self.calls.push_back((now, call));
+        self.unsorted.push_back((now, call, token));
+    }
+
+    fn sort_if_standing(&mut self, now: Duration) {
+        while now > self.last_empty_at + QUEUE_INTERVAL / 2
+            && let Some(waiting) = self.unsorted.pop_front()
+        {
+            self.line_up(waiting, self.last_empty_at);
+        }
+    }
+
+    fn line_up(&mut self, (joined_at, call, token): (Duration, Call, Token), last_empty_at: Duration) {
+        self.waiting_reads += usize::from(call.is_read);
+        let line = if call.is_read { self.reads.entry(token).or_default() } else { &mut self.writes };
+        if line.calls.is_empty() {
+            line.last_empty_at = last_empty_at;
+        }
+        line.calls.push_back((joined_at, call));
+    }
+
+    fn lines(&self) -> impl Iterator<Item = &Line> {
+        self.reads.values().chain([&self.writes])
     }
 
     pub(crate) fn is_shedding(&self, now: Duration) -> bool {
-        !self.calls.is_empty() && now > self.last_empty_at + QUEUE_INTERVAL + self.slack
+        self.lines().any(|line| line.is_shedding(now, self.slack))
     }
 
     /// How long the oldest call has waited.
     pub(crate) fn delay(&self, now: Duration) -> Duration {
-        self.calls.front().map_or(Duration::ZERO, |&(joined_at, _)| now - joined_at)
+        let unsorted = self.unsorted.front().map(|&(joined_at, ..)| now - joined_at);
+        self.lines().map(|line| line.delay(now)).chain(unsorted).max().unwrap_or_default()
     }
 
     /// The next call to forward.
     pub(crate) fn admit(&mut self, now: Duration) -> Option<Call> {
-        let next = if self.is_shedding(now) { self.calls.pop_back() } else { self.calls.pop_front() };
+        self.sort_if_standing(now);
+        if let Some((_, call, _)) = self.unsorted.pop_front() {
+            return Some(call);
+        }
+        if self.reads.is_empty() || self.writes.calls.is_empty() {
+            self.lead_of_reads = 0;
+            return self.writes.admit(now, self.slack).or_else(|| self.admit_read(now));
+        }
+        let call = if self.lead_of_reads < 0 { self.admit_read(now) } else { self.writes.admit(now, self.slack) }?;
+        self.lead_of_reads += if call.is_read { call.bytes as isize } else { -(call.bytes as isize) };
+        Some(call)
+    }
+
+    fn admit_read(&mut self, now: Duration) -> Option<Call> {
+        let later = self.reads.range((Bound::Excluded(&self.last_reader), Bound::Unbounded));
+        self.last_reader = later.chain(&self.reads).next()?.0.clone();
+        let line = self.reads.get_mut(&self.last_reader)?;
+        let call = line.admit(now, self.slack);
+        if line.calls.is_empty() {
+            self.reads.remove(&self.last_reader);
+        }
+        self.waiting_reads -= 1;
+        call
+    }
+
+    /// The calls to refuse for having waited too long.
+    pub(crate) fn shed(&mut self, now: Duration) -> Vec<Call> {
+        self.sort_if_standing(now);
+        let mut overdue = Vec::new();
+        self.reads.retain(|_, line| {
+            overdue.extend(iter::from_fn(|| line.shed(now, self.slack)));
+            !line.calls.is_empty()
+        });
+        self.waiting_reads -= overdue.len();
+        overdue.extend(iter::from_fn(|| self.writes.shed(now, self.slack)));
+        overdue
+    }
+}
+
+impl Line {
+    fn is_shedding(&self, now: Duration, slack: Duration) -> bool {
+        !self.calls.is_empty() && now > self.last_empty_at + QUEUE_INTERVAL + slack
+    }
+
+    fn delay(&self, now: Duration) -> Duration {
+        self.calls.front().map_or(Duration::ZERO, |&(joined_at, _)| now - joined_at)
+    }
+
+    fn admit(&mut self, now: Duration, slack: Duration) -> Option<Call> {
+        let next = if self.is_shedding(now, slack) { self.calls.pop_back() } else { self.calls.pop_front() };
         next.map(|(_, call)| call)
     }
 
-    /// The next call to refuse for having waited too long.
-    pub(crate) fn shed(&mut self, now: Duration) -> Option<Call> {
-        let is_overdue = self.is_shedding(now) && self.delay(now) > QUEUE_TARGET;
+    fn shed(&mut self, now: Duration, slack: Duration) -> Option<Call> {
+        let is_overdue = self.is_shedding(now, slack) && self.delay(now) > QUEUE_TARGET;
         self.calls.pop_front_if(|_| is_overdue).map(|(_, call)| call)
     }
 }

@@ -75,7 +75,10 @@ impl Gateway {
     fn enqueue(&mut self, call: Call) {
         match self.unavailable() {
             Some(why) => self.refuse(call, why),
-            None => self.queue.push(call, self.now),
+            None => {
+                let stream = call.stream;
+                self.queue.push(call, || self.streams.get(stream)?.token.clone(), self.now);
+            }
         }
     }
 
@@ -194,7 +197,7 @@ impl Gateway {
         let is_replicas_trouble = why.code().is_retryable() && !self.links[&from].is_serving(self.now);
         let is_on_sdk_stream = self.streams.greeted.contains(&call.stream);
         if is_replicas_trouble && self.unavailable().is_none() {
-            self.queue.push(call, self.now);
+            self.enqueue(call);
         } else if why.code() == Code::Unauthenticated && is_on_sdk_stream {
             self.streams.end(call.stream, why);
             self.call_bytes.remove(&call);

@@ -99,7 +99,8 @@ impl Calls {
 
     fn look_up(&mut self, ticket: Ticket, job_keys: Vec<KeyId>) {
         let Pending { caller, call, .. } = &self.pending[&ticket];
-        self.unsent_look_ups.push(LookUp { ticket, caller: *caller, key: call.id, job_keys });
+        let is_for_read = matches!(call.action, Action::Read);
+        self.unsent_look_ups.push(LookUp { ticket, caller: *caller, is_for_read, key: call.id, job_keys });
     }
 
     fn end_look_up(&mut self, ticket: Ticket, now: Duration) {

@@ -35,7 +35,7 @@ impl State {
     /// The last quarter is guaranteed.
     fn check_shards(&self, transaction: &TransactionSpec) -> Result<(), Refusal> {
         let limit = self.head.settings.backlog_bytes;
-        let free = limit.saturating_sub(self.transaction_bytes());
+        let free = limit.saturating_sub(self.submitted_transaction_bytes());
         if free == 0 {
             return Err(Refusal::overloaded("too many transactions are waiting for their shards"));
         }

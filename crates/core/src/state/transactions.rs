@@ -117,9 +117,16 @@ pub(super) struct Transactions {
     pub(super) doubts: doubts::Doubts,
     reserved_job_keys: KeyIndex<()>,
     bytes: usize,
+    /// How much of that is in strays.
+    stray_bytes: usize,
 }
 
 impl Transaction {
+    /// Whether a shard listed it after a restore, and no client submitted it here. Its size never changes.
+    fn is_stray(&self) -> bool {
+        self.fingerprint == Fingerprint::NONE
+    }
+
     /// What its votes have made certain.
     fn decision_by_votes(&self) -> Option<Decision> {
         let mut votes = self.parts.iter().map(|part| part.vote.as_ref().map(|vote| vote.yes));
@@ -302,10 +309,12 @@ impl State {
     }
 
     pub(super) fn index_transaction(&mut self, slot: Slot) {
-        let Transactions { rows, by_key, deadlines, doubts, reserved_job_keys, bytes } = &mut self.transactions;
+        let Transactions { rows, by_key, deadlines, doubts, reserved_job_keys, bytes, stray_bytes } =
+            &mut self.transactions;
         let transaction = &rows[slot];
         by_key.insert(transaction.id, slot);
         *bytes += transaction.bytes;
+        *stray_bytes += if transaction.is_stray() { transaction.bytes } else { 0 };
         if let Phase::Voting(voting) = &transaction.phase {
             deadlines.insert((voting.deadline.at, transaction.serial, slot));
         } else if let Phase::InDoubt(_) = &transaction.phase {
@@ -472,6 +481,7 @@ impl State {
             self.transactions.by_key.remove(&transaction.id);
             self.transactions.bytes -= transaction.bytes;
             transaction.parts.iter().for_each(|part| self.shards.remove_reference(part.shard));
+            self.transactions.stray_bytes -= if transaction.is_stray() { transaction.bytes } else { 0 };
             let Transaction { id, fingerprint, saved, .. } = transaction;
             let decided = transaction.waits_since();
             self.finish(id, fingerprint, Status::Transaction(self.describe(transaction)), saved, decided);
@@ -538,6 +548,11 @@ impl State {
     /// How many are decided, and not yet applied by every shard.
     pub fn undelivered_decisions(&self) -> usize {
         self.transactions.rows.len() - self.transactions.deadlines.len()
+    }
+
+    /// Leaves out what shards have listed, which has a bound of its own, and stays if its shard never returns.
+    pub(super) fn submitted_transaction_bytes(&self) -> usize {
+        self.transactions.bytes - self.transactions.stray_bytes
     }
 
     pub fn transaction_bytes(&self) -> usize {

@@ -49,6 +49,16 @@ impl Fixture {
         self.items().into_iter().filter_map(request).collect()
     }
 
+    /// Likewise, but only the sizes, and each is answered.
+    fn answer_frame(&mut self) -> Vec<usize> {
+        let (ids, sizes): (Vec<_>, _) = self.frame().into_iter().unzip();
+        let body = Some(reply::Body::Job(Job::default()));
+        let answer = |id| LinkReply { reply: Some(Reply { id, body: body.clone() }), ..LinkReply::default() };
+        let items = ids.into_iter().map(answer).collect();
+        self.gateway.take_frame(self.link, LinkReplies { items, ..LinkReplies::default() });
+        sizes
+    }
+
     fn sizes_in(&mut self, frames: usize) -> Vec<usize> {
         (0..frames).flat_map(|_| self.frame()).map(|(_, bytes)| bytes).collect()
     }
@@ -123,6 +133,26 @@ fn calls_hold_only_so_much_and_reads_a_quarter_of_that() {
         (0..room + 5).for_each(|_| fixture.send(client, kind.clone(), LARGE));
         let refusals = Vec::from_iter(fixture.gateway.take_refusals().map(|why| why.code()));
         assert_eq!(refusals, [Code::Overloaded; 5], "{kind:?}");
+    }
+}
+
+#[test]
+fn a_flood_of_reads_sheds_no_write_or_other_tokens_read_and_one_of_writes_no_read() {
+    use RequestKind::{Read, Write};
+    for (flood, other, token) in [(Read, Write, None), (Write, Read, None), (Read, Read, Some("other".into()))] {
+        let mut fixture = Fixture::new();
+        let [flooder, client] = [None, token].map(|token| fixture.gateway.open_stream(token));
+        let mut passed = 0;
+        // Three frames' worth arrives for each frame that leaves.
+        for step in 1..=100 {
+            fixture.gateway.set_time(Duration::from_millis(20 * step));
+            fixture.send(client, other.clone(), 7);
+            (0..12).for_each(|_| fixture.send(flooder, flood.clone(), 64 << 10));
+            fixture.gateway.tick();
+            passed += fixture.answer_frame().into_iter().filter(|&bytes| bytes == 7).count();
+        }
+        assert!(fixture.gateway.take_refusals().count() > 0, "the flood is shed");
+        assert_eq!(passed, 100, "{other:?} beside {flood:?}");
     }
 }
 

@@ -22,8 +22,8 @@ const ANSWER_BYTES: usize = 4 << 20;
 /// wait while that is read.
 const SHARE_BYTES: usize = 32 << 20;
 
-/// How much each caller has had read in this round.
-type Shares = HashMap<CallerId, usize>;
+/// How much each caller has had read in this round. Its reads count apart, so that they get none of its writes refused.
+type Shares = HashMap<(CallerId, bool), usize>;
 
 enum Task {
     Store(Vec<(KeyId, Record)>),
@@ -109,7 +109,7 @@ impl KeyKeeper {
     fn answer(&self, look_ups: &[LookUp], shares: &mut Shares, core: &Handle) -> Result<()> {
         let (mut answers, mut declined, mut bytes) = (Vec::with_capacity(look_ups.len()), Vec::new(), 0);
         for look_up in look_ups {
-            let bytes_read = shares.entry(look_up.caller).or_default();
+            let bytes_read = shares.entry((look_up.caller, look_up.is_for_read)).or_default();
             if *bytes_read > SHARE_BYTES {
                 declined.push(look_up.ticket);
                 continue;
@@ -154,5 +154,31 @@ impl KeyKeeper {
                 thread::sleep(TIDY_EVERY);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gavel_core::Ticket;
+
+    use super::*;
+    use crate::{handle::Event, samples::finished_job};
+
+    #[test]
+    fn reads_of_a_large_record_get_no_submission_of_the_same_caller_refused() {
+        let (directory, (core, events)) = (tempfile::tempdir().unwrap(), Handle::new());
+        let store = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
+        let (large, record) = finished_job(1, 1 << 20);
+        store.store(&[(large, record)]).unwrap();
+        let keeper =
+            KeyKeeper { tasks: crossbeam_channel::unbounded().0, store, folder: Folder(directory.path().into()) };
+        let look_up = |n| {
+            let key = if n < 40 { large } else { finished_job(2, 0).0 };
+            LookUp { ticket: Ticket(n), caller: CallerId::default(), is_for_read: n < 40, key, job_keys: Vec::new() }
+        };
+        let look_ups = Vec::from_iter((0..=40).map(look_up));
+        thread::spawn(move || keeper.answer(&look_ups, &mut Shares::default(), &core));
+        let declined = |event| if let Event::Input(Input::Declined(tickets), _) = event { Some(tickets) } else { None };
+        assert_eq!(events.iter().find_map(declined), Some(Vec::from_iter((32..40).map(Ticket))));
     }
 }

@@ -504,3 +504,38 @@ fn shards_can_list_only_so_many_parts_between_them() {
     assert_eq!(log.state.shards.listed_parts, 3 << 20);
     assert!(!log.state.wants_inventory(shard_id(empty)));
 }
+
+#[test]
+fn what_a_shard_has_listed_and_left_takes_no_room_from_new_transactions() {
+    let held = Vec::from_iter((1..=MANY as u64).map(|part| (part, "one", true)));
+    for total in [MANY + 1, MANY] {
+        let mut log = Log::new();
+        log.configure(|settings| settings.backlog_bytes = MANY * ROW_BYTES);
+        log.restore(plan(&log));
+        let liar = log.shard("liar");
+        list(&mut log, liar, MANY as u64, &held, total);
+        report(&mut log, "honest", 0, &[]);
+        log.finish_due_work();
+        assert_eq!(log.begin("in doubt", across(&["honest"])), Verdict::Accepted, "of {total}");
+        if total == MANY {
+            assert_eq!(settle(&mut log, "one", false), Verdict::Done);
+            log.finish_due_work();
+            assert_eq!(log.begin("settled", across(&["honest"])), Verdict::Accepted);
+            assert_eq!(refused(log.begin("own", across(&["liar"]))), Code::ShardUnavailable);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the honest shard's list is refused")]
+fn known_issue_shards_that_lie_can_use_up_the_room_for_lists() {
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    let honest = log.shard("honest");
+    // As if three names had each listed all that they may.
+    log.state.shards.listed_parts += 3 << 20;
+    let held = vec![Held { part: Sequence(1), key: "k".into(), voted_yes: true }];
+    let inventory = Inventory { highest: Sequence(1), held, total: 1 };
+    let verdict = log.state.execute(Command::Inventory(shard_id(honest), honest.session, inventory));
+    assert_eq!(verdict, Verdict::Done, "the honest shard's list is refused");
+}

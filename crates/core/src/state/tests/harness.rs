@@ -253,7 +253,7 @@ fn outside_view(state: &State) -> String {
     let shards = (0..state.shards().len()).map(ShardId).map(|shard| (unanswered(state, shard), state.floor(shard)));
     let workers: BTreeMap<_, _> = state.worker_sessions().map(|session| (session, state.dispatches(session))).collect();
     let totals = (state.transaction_bytes(), state.job_bytes(), state.undelivered_decisions(), state.next_timer());
-    let totals = (totals, state.has_due_work(), Vec::from_iter(state.doubts()));
+    let totals = (totals, state.submitted_transaction_bytes(), state.has_due_work(), Vec::from_iter(state.doubts()));
     let shards: Vec<_> = shards.zip(state.shards()).collect();
     format!("{:?}", (state.image().digest(), state.horizon(), totals, shards, workers, state.count_queues().by_name()))
 }
