@@ -78,29 +78,44 @@ fn telling_a_crowd_of_new_addresses_does_not_fill_the_network() {
     });
 }
 
+/// Returns the leader and the crowd, 7 s after the worker has fallen silent in the middle of the job "x".
+fn silence_a_worker_beside_a_crowd(gateways: usize) -> (World, usize, Vec<usize>) {
+    let mut world = World::calm_with_gateways(5, gateways, HomePolicy::Follower, 0);
+    let leader = world.leader().expect("the world is calm");
+    let crowded = if gateways == 0 { vec![1, 2, 3, 4] } else { GATEWAYS.to_vec() };
+    let crowded = Vec::from_iter(crowded.iter().map(|&node| if node < 5 { (leader + node) % 5 } else { node }));
+    let clients = crowded.iter().flat_map(|&node| [node; CLIENTS_PER_GATEWAY]);
+    let clients = Vec::from_iter(clients.map(|node| world.add_client(node)));
+    world.set_job_length(WORKER, ms(60_000));
+    world.all(crowded.iter().map(|&node| SlowDown(node, Slowness::Packets(4000))));
+    read_for(&mut world, &clients, "at-first", ms(8000));
+    world.save(leader, "x");
+    read_for(&mut world, &clients, "starting", ms(1000));
+
+    world.inject(PauseParty(WORKER, ms(40_000)));
+    read_for(&mut world, &clients, "meanwhile", ms(7000));
+    (world, leader, clients)
+}
+
 /// The worker's silence stands for heartbeats that a full network has lost.
 #[test]
 fn a_lease_is_stretched_while_a_gateway_is_congested_and_only_then() {
     for gateways in [0, 3] {
-        let mut world = World::calm_with_gateways(5, gateways, HomePolicy::Follower, 0);
-        let leader = world.leader().expect("the world is calm");
-        let crowded = if gateways == 0 { vec![1, 2, 3, 4] } else { GATEWAYS.to_vec() };
-        let crowded = Vec::from_iter(crowded.iter().map(|&node| if node < 5 { (leader + node) % 5 } else { node }));
-        let clients = crowded.iter().flat_map(|&node| [node; CLIENTS_PER_GATEWAY]);
-        let clients = Vec::from_iter(clients.map(|node| world.add_client(node)));
-        world.set_job_length(WORKER, ms(60_000));
-        world.all(crowded.iter().map(|&node| SlowDown(node, Slowness::Packets(4000))));
-        read_for(&mut world, &clients, "at-first", ms(8000));
-        world.save(leader, "x");
-        read_for(&mut world, &clients, "starting", ms(1000));
-
-        world.inject(PauseParty(WORKER, ms(40_000)));
-        read_for(&mut world, &clients, "meanwhile", ms(7000));
+        let (mut world, leader, clients) = silence_a_worker_beside_a_crowd(gateways);
         assert_eq!(progress(world.job(leader, "x")), (JobState::Running, 1));
         read_for(&mut world, &clients, "later", ms(10_000));
         assert_eq!(progress(world.job(leader, "x")), (JobState::Waiting, 1), "four leases are the most");
         world.set_job_length(WORKER, ms(1));
     }
+}
+
+/// Here it stands for a death, which looks the same.
+#[test]
+#[should_panic(expected = "a dead worker's job must move on within seconds")]
+fn known_issue_a_dead_workers_job_waits_four_leases_while_a_gateway_is_congested() {
+    let (mut world, leader, _) = silence_a_worker_beside_a_crowd(3);
+    let state = progress(world.job(leader, "x"));
+    assert_eq!(state, (JobState::Waiting, 1), "a dead worker's job must move on within seconds");
 }
 
 /// Each stream that is sent away dials the only gateway that it knows, over and over.
