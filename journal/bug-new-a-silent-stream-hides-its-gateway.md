@@ -17,8 +17,26 @@ To include it from the first 250 ms would send more dials to a gateway that is m
 ## Test
 
 `a_shard_dials_the_gateway_whose_silent_stream_it_keeps`, which was expected to fail. `test_a_worker_comes_to_dial_the_gateway_whose_silent_stream_it_keeps` failed for each SDK before.
-Among ten addresses, the planner's `after_its_own_gateway_has_lost_power_and_is_the_one_that_serves` finds it in 2.1 s at most.
+Among ten addresses, the other nine dark, the planner's `after_its_own_gateway_has_lost_power_and_is_the_one_that_serves` finds it in 2.1 s at most.
 
 ## Cost
 
 One more dial in each round of such a search.
+
+## Review
+
+Somebody who wrote none of it read ae53227, and found no fault. The three planners apply the same condition, and a greeting at the stream's own address is judged as any other is.
+
+**2.1 s is not the worst case,** since the address joins only the next round. The Python planner was run alone on a simulated clock, with 2, 3, 5, 7 and 10 addresses whose others were dark, refusing or recovering, 100 times each.
+It dialled its own within 3.02 s of the last frame; that was with seven addresses, six of them recovering.
+
+That commit also made two tests of the shared search ignore the real gateway's notices. **They are as strict as before:** no limit or assertion moved, and only what the proxy passes on changed.
+Their old and new versions were each run once against broken copies of the Python SDK. Rust's and Go's were not broken in this way.
+
+| the SDK | test | old | new |
+| --- | --- | --- | --- |
+| is unchanged | both, and the new one | pass | pass |
+| ignores the spacing | `test_a_shared_search_is_slow_until_the_gateway_has_news` | fails | fails |
+| ignores the news | the same | fails | fails |
+| sends no `Moved` | `test_one_that_finds_a_gateway_in_a_shared_search_says_so`, in both roles | fails | fails |
+| lacks this fix | `test_a_worker_comes_to_dial_the_gateway_whose_silent_stream_it_keeps` | | fails |
