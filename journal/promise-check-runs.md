@@ -143,3 +143,22 @@ A debug build of ae4ec5c with the two fixes that followed, seed 3101, on three c
 | `faults` | standalone | 2. No check of safety failed. 125 errors took over 2 s, and up to 3.78 s, while recorders stalled for up to 7.39 s |
 | `faults` | embedded | **1**, from a record that was cut short. A recorder died parsing a stock shard's error as JSON, which is now fixed. Nothing was read back, and the effects with no recorded try were all within 5 s of the end |
 | `faults`, with that recorder fixed | embedded | **1.** Five transactions were aborted with no cause that D13 allows. Each named a shard that was being quarantined just then, so this is [the cost of W2's fix](bug-w2-commit-on-a-lost-vote.md), and now a known issue. No other check of safety or timing failed |
+
+### The second round, on 61477bf
+
+A debug build, seed 2802, which was named beforehand. Scenarios ran two at a time, on six cores each and at a raised priority. The machine was shared, with a load average of up to 82.
+Each run was made once, and all are here. **No check of safety or of timing failed.** `crowd` was not run, and no later commit was.
+
+Each cell gives the exit code, the faults that were not as planned, the longest time with no save, and the recorders' longest stall.
+
+| what | standalone | embedded |
+| --- | --- | --- |
+| `faults` | 2 (2); 0.87 s; 0.50 s | 0; 0.70 s; 0.51 s |
+| `members` | 2 (3); 0.87 s; 0.78 s | 2 (3); 0.70 s; 0.79 s |
+| `restore` | 0; 0.57 s; 0.37 s | 0; 0.40 s; 0.25 s |
+| `overload` | 0; 1.04 s; 0.82 s | 0; 0.81 s; 0.21 s |
+| `fences` | 0 | 0 |
+| 40 incidents, six at a time | 0 | 0 |
+
+- **The three with code 2 are not passes.** Seven of their 489 faults began so late that they were cut by half, and one wipe in `members` became a kill. They were not run again.
+- The slowest refusal took 0.44 s, and the longest wait for a save in any incident was 2.85 s, in `all_disks_slow`.
