@@ -13,7 +13,8 @@ A write-off gave new numbers to what the shard still owed, and passed over a pre
 A write-off now aborts every undecided transaction that has the shard's vote, or a prepare that the shard will skip. The part's vote is recorded as a no, with a reason that says why.
 It does not go by the position on the disk, because the PostgreSQL shard's position is a count, and does not say which parts are there.
 
-A write-off takes several entries, and an operator takes minutes to accept a loss. So a commit is also turned into an abort if, at that moment, any of its shards is quarantined or being written off.
+A write-off takes several entries, and an operator takes minutes to accept a loss. So a transaction with every yes stays undecided while any of its shards is quarantined or being written off.
+It commits when the last quarantine ends, is aborted by the write-off, or times out with its votes still recorded as yes. When a quarantine ends, that shard's parts are gone through as due work, within a budget, from a cursor that snapshots hold.
 
 Prepares are no longer given new numbers. That put them after later ones, so that shards which lock in order could deadlock until a vote timed out (A13 of H24).
 
@@ -21,14 +22,15 @@ A transaction that was committed before the cluster knew of the loss cannot be h
 
 ## Test
 
-`crates/core/src/state/tests/losses.rs`. Five of its six tests failed before the fix; the sixth is the control. The simulator's checker requires that a vote is written off only during a quarantine.
+`crates/core/src/state/tests/losses.rs`. Five of its first six tests failed before the fix; the sixth is the control. Others cover each way in which the wait ends, and `bounds.rs` the work in one entry.
+The simulator's checker requires that nothing commits during a quarantine, and that only then does a transaction with every yes time out.
 
 ## Cost
 
-A transaction whose last vote arrives during a quarantine is aborted, even if the shard then returns on its own disk. Accepting a loss aborts some transactions whose parts the disk still had.
+A transaction whose last vote arrives during a quarantine keeps what it holds on its other shards, until its vote timeout at most. Accepting a loss aborts some transactions whose parts the disk still had.
 
 ## Attack
 
 The original script holds. Read, and not run: a second loss during a write-off, a vote that waits for budget while its shard is quarantined, and doubts after a restore. Nothing was found.
 
-The first of the costs departs from D13, and [the promise check met it](promise-check-runs.md). It is a known issue, with a test. Such a transaction could wait for the shard's own disk until its vote timeout, holding its locks. That was not tried.
+The first fix aborted such a transaction at once, even if the shard then returned on its own disk. That broke D13, and [the promise check met it](promise-check-runs.md). The wait replaced it.

@@ -21,7 +21,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | | what happened | state |
 | --- | --- | --- |
 | W1 | [a cancellation that was answered `not_found` ended a later job](bug-w1-late-cancellation.md) | fixed |
-| W2 | [a transaction committed on a vote that was known to be lost](bug-w2-commit-on-a-lost-vote.md) | fixed, but for a known issue |
+| W2 | [a transaction committed on a vote that was known to be lost](bug-w2-commit-on-a-lost-vote.md) | fixed |
 | W3 | [an `at_most_once` job ran twice across a restore](bug-w3-delayed-job-runs-again-after-a-restore.md) | fixed |
 | W4 | [a timed key from a fast client was applied twice across a restore](bug-w4-fast-clients-key-runs-again.md) | fixed, but for a known issue |
 | W5 | [a newcomer that was formatted by mistake served as the same cluster](bug-w5-a-newcomer-formatted-by-mistake.md) | fixed |

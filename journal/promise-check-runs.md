@@ -142,7 +142,7 @@ A debug build of ae4ec5c with the two fixes that followed, seed 3101, on three c
 | `shard_accepts_its_loss`, `postgres_is_reloaded`, `postgres_fails_over` | both | 0 |
 | `faults` | standalone | 2. No check of safety failed. 125 errors took over 2 s, and up to 3.78 s, while recorders stalled for up to 7.39 s |
 | `faults` | embedded | **1**, from a record that was cut short. A recorder died parsing a stock shard's error as JSON, which is now fixed. Nothing was read back, and the effects with no recorded try were all within 5 s of the end |
-| `faults`, with that recorder fixed | embedded | **1.** Five transactions were aborted with no cause that D13 allows. Each named a shard that was being quarantined just then, so this is [the cost of W2's fix](bug-w2-commit-on-a-lost-vote.md), and now a known issue. No other check of safety or timing failed |
+| `faults`, with that recorder fixed | embedded | **1.** Five transactions were aborted with no cause that D13 allows. Each named a shard that was being quarantined just then, so this was [a bug in W2's first fix](bug-w2-commit-on-a-lost-vote.md), which has since been fixed. No other check of safety or timing failed |
 
 ### The second round, on 61477bf
 

@@ -42,6 +42,10 @@ impl Transaction {
             AbortCause::TimedOut => {
                 let silent = self.parts.iter().filter(|part| part.vote.is_none());
                 let names: Vec<_> = silent.map(|part| part.shard.as_str()).collect();
+                // One that had every vote was waiting for a quarantine to end.
+                if names.is_empty() {
+                    return Some("its vote timeout passed".into());
+                }
                 Some(format!("{} did not vote in time", names.join(", ")))
             }
             AbortCause::StaleAttempt => Some("the attempt that it would complete is not the job's current one".into()),

@@ -38,6 +38,7 @@ impl State {
     pub(super) fn do_due_work(&mut self) {
         let kinds = [
             Self::recover_shards,
+            Self::resume_returned_shards,
             Self::apply_verdicts,
             Self::decide_due_transactions,
             Self::release_ended_workers,
@@ -55,6 +56,7 @@ impl State {
     /// Whether the latest entry left work undone, so that another is needed even if nobody submits anything.
     pub fn has_due_work(&self) -> bool {
         !self.head.recovering_shards.is_empty()
+            || !self.head.returned_shards.is_empty()
             || self.transactions.doubts.has_verdicts_to_apply()
             || self.workers.has_ended_sessions()
             || (self.workers.pools.has_pending() && !self.is_regrowing())

@@ -66,8 +66,10 @@ impl Image {
         transactions.sort_by_key(|transaction| transaction.serial);
         let mut jobs: Vec<_> = self.jobs.iter().map(|(_, row)| row).collect();
         jobs.sort_by_key(|job| job.serial);
-        let Head { counters, roster, orders, restoration, recovering_shards, forgotten_shards, .. } = &self.head;
-        let head = (counters, roster, orders, restoration, recovering_shards, forgotten_shards);
+        let Head {
+            counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards, ..
+        } = &self.head;
+        let head = (counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards);
         let work = (head, &self.shards, &self.workers, &self.pending_checks, &self.queues, transactions, jobs);
         postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
     }

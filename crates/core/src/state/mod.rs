@@ -34,7 +34,11 @@ mod workers;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -48,11 +52,11 @@ pub use queues::{QueueCounts, QueueSummary};
 pub use restoration::{Restoration, RestorePlan};
 pub use shards::ShardSummary;
 pub use survey::*;
-pub use transactions::{Doubt, Evidence, VOTE_WRITTEN_OFF};
+pub use transactions::{Doubt, Evidence};
 
 use crate::{
     BootId, ClusterSettings, Epoch, Fingerprint, Index, JobState, JobStatus, Key, KeyId, Kind, LogTime, Milestone,
-    Position, Record, ReplicaId, SessionId, Status, Times, Token, UnixMillis,
+    Position, Record, ReplicaId, Sequence, SessionId, Status, Times, Token, UnixMillis,
     consensus::{Entry, Generation, Generations, Roster},
 };
 
@@ -82,6 +86,8 @@ struct Head {
     restoration: Option<Arc<Restoration>>,
     /// The shards whose recovery is due work, in the order in which it began.
     recovering_shards: VecDeque<ShardId>,
+    /// Those whose quarantines have ended, with the prepares whose transactions have yet to be looked at again.
+    returned_shards: BTreeMap<ShardId, Range<Sequence>>,
     forgotten_shards: shards::Tombstones,
     counters: Counters,
     annals: annals::Annals,

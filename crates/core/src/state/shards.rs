@@ -327,6 +327,7 @@ impl State {
             );
             return Verdict::Refused(Refusal::new(Code::Overloaded, detail));
         };
+        let was_quarantined = known.is_some_and(|id| self.shards.is_quarantined(id));
         let ruled =
             judge(known.map(|id| self.shards.holder(id)).filter(|holder| *holder != Holder::NOBODY), &open.claim)
                 .and_then(|ruling| match ruling {
@@ -363,6 +364,9 @@ impl State {
             }
         }
         self.shards.grant(id, holder, self.time());
+        if was_quarantined {
+            self.head.returned_shards.insert(id, Sequence(0)..self.next_delivery(id));
+        }
         holder.grant(Participant::Shard(id))
     }
 
@@ -429,6 +433,20 @@ impl State {
             if !self.shards.rows[id.0].is_recovering() || self.shards.is_collecting_inventory(id) {
                 self.head.recovering_shards.pop_front();
             }
+        }
+    }
+
+    /// Commits the transactions that had all their votes, and waited only for a quarantine to end.
+    pub(super) fn resume_returned_shards(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some((id, numbers)) = self.head.returned_shards.pop_first()
+        {
+            let Some((&number, &part)) = self.shards.parts(id).range(numbers.clone()).next() else {
+                budget.spend(1);
+                continue;
+            };
+            self.head.returned_shards.insert(id, number.next()..numbers.end);
+            budget.spend(self.reconsider(part.slot));
         }
     }
 

@@ -136,7 +136,9 @@ impl State {
     }
 
     fn awaited_shards(&self, transaction: &Transaction) -> Few<Name> {
-        let owed = transaction.parts.iter().filter(|part| part.is_owed());
+        let is_voting = matches!(transaction.phase, transactions::Phase::Voting(_));
+        let parts = transaction.parts.iter();
+        let owed = parts.filter(|part| part.is_owed() || (is_voting && self.shards.is_suspect(part.shard)));
         let mut names: Few<_> = owed.map(|part| self.shards.name(part.shard).clone()).collect();
         names.sort_unstable();
         names.dedup();

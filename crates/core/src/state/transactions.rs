@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// The reason in the no that is recorded for a shard which may have lost its part.
-pub const VOTE_WRITTEN_OFF: &str = "it came back on a disk that cannot be trusted to hold this part";
+const VOTE_WRITTEN_OFF: &str = "it came back on a disk that cannot be trusted to hold this part";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Transaction {
@@ -58,6 +58,8 @@ pub(super) enum Phase {
 pub(super) struct Voting {
     timeout: Duration,
     deadline: Deadline,
+    /// When it is next looked at: at its deadline, or sooner if there may be a decision to make.
+    due: LogTime,
     /// The attempt that it would complete has ended, and there is no room for that to wait.
     is_overtaken: bool,
     jobs: Vec<Keyed<JobSpec>>,
@@ -112,7 +114,7 @@ pub(super) struct PartRef {
 pub(super) struct Transactions {
     pub(super) rows: Table<Transaction>,
     pub(super) by_key: KeyIndex<Slot>,
-    /// Those that are voting.
+    /// Those that are voting, by when they are due.
     deadlines: BTreeSet<(LogTime, u64, Slot)>,
     pub(super) doubts: doubts::Doubts,
     reserved_job_keys: KeyIndex<()>,
@@ -200,14 +202,14 @@ impl Transactions {
         let Phase::Voting(voting) = &mut transaction.phase else {
             unreachable!("only a transaction that is voting has a deadline");
         };
-        self.deadlines.remove(&(voting.deadline.at, transaction.serial, slot));
+        self.deadlines.remove(&(voting.due, transaction.serial, slot));
         change(voting);
-        self.deadlines.insert((voting.deadline.at, transaction.serial, slot));
+        self.deadlines.insert((voting.due, transaction.serial, slot));
     }
 
     /// It waits behind those that fell due earlier, or a steady flow of such would keep them from timing out.
     fn make_due(&mut self, slot: Slot, now: LogTime) {
-        self.change_voting(slot, |voting| voting.deadline.at = voting.deadline.at.min(now));
+        self.change_voting(slot, |voting| voting.due = voting.due.min(now));
     }
 
     /// Has it aborted as due work, unless its votes decide it first.
@@ -282,6 +284,7 @@ impl State {
             awaits_inventory: false,
         });
         let parts: Few<_> = parts.collect();
+        let deadline = self.head.outages.deadline(self.time() + spec.vote_timeout);
         let transaction = Transaction {
             serial: self.next_operation(),
             key,
@@ -294,7 +297,8 @@ impl State {
             job_keys: spec.jobs.iter().map(|job| job.key.clone()).collect(),
             phase: Phase::Voting(Voting {
                 timeout: spec.vote_timeout,
-                deadline: self.head.outages.deadline(self.time() + spec.vote_timeout),
+                deadline,
+                due: deadline.at,
                 is_overtaken: false,
                 jobs: spec.jobs,
                 completes: spec.completes,
@@ -316,7 +320,7 @@ impl State {
         *bytes += transaction.bytes;
         *stray_bytes += if transaction.is_stray() { transaction.bytes } else { 0 };
         if let Phase::Voting(voting) = &transaction.phase {
-            deadlines.insert((voting.deadline.at, transaction.serial, slot));
+            deadlines.insert((voting.due, transaction.serial, slot));
         } else if let Phase::InDoubt(_) = &transaction.phase {
             doubts.add(transaction, slot);
         }
@@ -360,11 +364,11 @@ impl State {
         self.shards.discharge(part.shard, part.share_of(transaction.bytes));
 
         let transaction = &self.transactions.rows[at.slot];
-        let Some(decision) = transaction.decision_by_votes() else { return };
+        let Some(decision) = self.decision_due(transaction) else { return };
         // A vote is a few bytes, and its decision may touch 128 rows, so an entry full of votes must not decide them all.
         if self.decision_budget.has_room() {
             self.decision_budget.spend(transaction.steps());
-            self.decide_by_votes(at.slot, decision);
+            self.decide(at.slot, decision);
         } else if let Phase::Voting(_) = &transaction.phase {
             self.transactions.make_due(at.slot, self.time());
         }
@@ -400,7 +404,7 @@ impl State {
         let Phase::Voting(voting) = self.record_decision(slot, decision) else {
             unreachable!("a transaction is decided once");
         };
-        self.transactions.deadlines.remove(&(voting.deadline.at, self.transactions.rows[slot].serial, slot));
+        self.transactions.deadlines.remove(&(voting.due, self.transactions.rows[slot].serial, slot));
 
         let commit = decision == Decision::Commit;
         if commit {
@@ -414,14 +418,23 @@ impl State {
         }
     }
 
-    /// Decides as the votes say, except that nothing commits on the word of a shard that may have lost its part.
-    fn decide_by_votes(&mut self, slot: Slot, decision: Decision) {
-        let parts = &self.transactions.rows[slot].parts;
-        let suspect = (0..).zip(parts).find(|(_, part)| self.shards.is_suspect(part.shard));
-        match suspect.filter(|_| decision == Decision::Commit) {
-            Some((position, _)) => self.abort_for_lost_part(PartRef { slot, position }),
-            None => self.decide(slot, decision),
+    /// What its votes have decided, except that nothing commits on the word of a shard that may have lost its part.
+    /// Such a transaction waits for that shard's own disk, for the write-off of its vote, or for its deadline.
+    fn decision_due(&self, transaction: &Transaction) -> Option<Decision> {
+        let is_trusted = || !transaction.parts.iter().any(|part| self.shards.is_suspect(part.shard));
+        transaction.decision_by_votes().filter(|&decision| decision != Decision::Commit || is_trusted())
+    }
+
+    /// Decides a transaction that may have been waiting for a quarantine to end. Returns how many steps that took.
+    pub(super) fn reconsider(&mut self, slot: Slot) -> usize {
+        let transaction = &self.transactions.rows[slot];
+        let steps = transaction.steps();
+        if let Phase::Voting(_) = transaction.phase
+            && let Some(decision) = self.decision_due(transaction)
+        {
+            self.decide(slot, decision);
         }
+        steps
     }
 
     /// Records a no in place of whatever the part's shard has said.
@@ -500,12 +513,15 @@ impl State {
             };
             budget.spend(transaction.steps());
 
-            if let Some(decision) = transaction.decision_by_votes() {
-                self.decide_by_votes(slot, decision);
+            if let Some(decision) = self.decision_due(transaction) {
+                self.decide(slot, decision);
             } else if voting.is_overtaken {
                 self.decide(slot, Decision::Abort(AbortCause::StaleAttempt));
+            } else if voting.deadline.at > self.time() {
+                // A quarantine began while its commit waited for budget.
+                self.transactions.change_voting(slot, |voting| voting.due = voting.deadline.at);
             } else if let Some(later) = self.head.outages.put_back(voting.deadline, voting.timeout) {
-                self.transactions.change_voting(slot, |voting| voting.deadline = later);
+                self.transactions.change_voting(slot, |voting| (voting.deadline, voting.due) = (later, later.at));
             } else {
                 let silent = transaction.parts.iter().filter(|part| part.vote.is_none());
                 for shard in Few::from_iter(silent.map(|part| part.shard)) {

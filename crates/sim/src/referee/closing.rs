@@ -66,8 +66,7 @@ impl Referee {
         let votes: Vec<_> = status.parts.iter().map(|(_, vote)| vote.as_ref().map(|vote| vote.yes)).collect();
         assert_eq!(votes.len(), spec.parts.len(), "{key}'s record must have every part");
         for (part, (_, recorded)) in spec.parts.iter().zip(&status.parts) {
-            // Only a yes is ever written off.
-            let vote = recorded.as_ref().map(|vote| vote.yes || super::write_offs::is_written_off(recorded));
+            let vote = recorded.as_ref().map(|vote| vote.yes);
             let agrees = !part.payload.ends_with(REFUSE.as_bytes());
             assert!(vote.is_none_or(|yes| yes == agrees), "{key}'s record must have the votes that were cast");
             let expected = agrees.then_some(if committed { Deed::Commit } else { Deed::Abort });
@@ -80,7 +79,8 @@ impl Referee {
         } else if votes.contains(&None) {
             decision == Some(Decision::Abort(AbortCause::TimedOut)) && spec.vote_timeout_ms.is_some()
         } else {
-            committed
+            // The referee of quarantines has judged such a timeout.
+            committed || decision == Some(Decision::Abort(AbortCause::TimedOut))
         };
         assert!(follows, "{key}'s decision must follow from its votes");
 

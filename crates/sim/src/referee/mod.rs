@@ -6,10 +6,10 @@ mod cost;
 mod keys;
 mod leases;
 mod log;
+mod quarantines;
 mod relay;
 mod restores;
 mod retention;
-mod write_offs;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -59,7 +59,7 @@ pub(crate) struct Referee {
     pub(crate) retention: retention::RetentionReferee,
     cancellations: cancellations::CancellationReferee,
     cost: cost::CostReferee,
-    write_offs: write_offs::WriteOffReferee,
+    quarantines: quarantines::QuarantineReferee,
     /// How often each notable thing happened, which shows that the run tested something.
     pub(crate) counts: BTreeMap<&'static str, u64>,
     /// When the latest request that put a new key on record was sent.
@@ -76,7 +76,7 @@ impl Referee {
             retention: Default::default(),
             cancellations: Default::default(),
             cost: Default::default(),
-            write_offs: Default::default(),
+            quarantines: Default::default(),
             counts: BTreeMap::new(),
             last_new_work: Duration::ZERO,
         }
@@ -111,7 +111,7 @@ impl Referee {
         self.check_retention(&applied, now);
         self.cancellations.note_batch(&applied, &self.log.model);
         self.restores.note_batch(&applied, &self.log.model);
-        self.write_offs.check(&applied, &self.log.model);
+        self.quarantines.check(&applied, &self.log.model);
     }
 
     /// A new epoch is taken for a restart here, whether or not its leader goes on to order one.

@@ -121,6 +121,26 @@ fn transactions_whose_last_votes_arrive_together_commit_however_late_their_turn_
 }
 
 #[test]
+fn transactions_that_waited_for_a_quarantine_commit_when_it_ends() {
+    let mut log = with_small_budget();
+    let [a, b] = ["a", "b"].map(|name| log.shard(name));
+    begin_many(&mut log, |_| across(&["a", "b"]));
+    log.run(votes(a, 1..=MANY as u64, b""));
+    // Most of the commits are still waiting for budget when the quarantine begins.
+    let return_empty = open_shard(claim("a", 2, 1, Intent::Replace(a.session)), 0);
+    log.entry(Vec::new(), &[votes(b, 1..=MANY as u64, b""), return_empty]);
+    let early = log.state.undelivered_decisions();
+    log.finish_due_work();
+    log.wait(VOTE_TIMEOUT - seconds(1));
+    assert!(early <= STEPS && log.state.undelivered_decisions() == early);
+
+    let return_whole = open_shard(claim("a", 3, 1, Intent::Replace(a.session)), MANY as u64);
+    let committed = |log: &Log| log.state.tally().committed as usize;
+    let count = |log: &Log| if log.state.shard("a").unwrap().quarantined { 0 } else { committed(log) };
+    expect_gradual(&mut log, count, |log| _ = log.run(return_whole));
+}
+
+#[test]
 fn a_shard_that_writes_off_a_backlog_is_sent_nothing_until_all_of_it_is_aborted() {
     let mut log = with_small_budget();
     let old = log.shard("a");

@@ -24,7 +24,12 @@ fn report(shard: Grant, position: u64, yes_to: u64) -> Command {
 
 #[track_caller]
 fn assert_aborted_everywhere(log: &Log, shards: [Grant; 2]) {
-    assert_eq!(log.transaction("move").decision, Some(Decision::Abort(AbortCause::Refused)));
+    assert_aborted_as(log, AbortCause::Refused, shards);
+}
+
+#[track_caller]
+fn assert_aborted_as(log: &Log, cause: AbortCause, shards: [Grant; 2]) {
+    assert_eq!(log.transaction("move").decision, Some(Decision::Abort(cause)));
     assert_eq!(log.job("ship"), None);
     for shard in shards {
         assert_eq!(log.owed(shard).pop().map(|(.., step)| step), Some(Step::Abort));
@@ -46,12 +51,64 @@ fn a_last_vote_cannot_overtake_the_write_off() {
     assert_aborted_everywhere(&log, [a, b]);
 }
 
-#[test]
-fn nothing_commits_on_the_yes_of_a_quarantined_shard() {
+/// Both have voted yes, and `a` was quarantined in between.
+fn held_up() -> (Log, Grant, Grant) {
     let (mut log, a, b) = half_voted();
     log.run(return_empty(a, false));
     log.vote(b, 1, true);
+    (log, a, b)
+}
+
+fn return_whole(name: &str, old: Grant) -> Command {
+    open_shard(claim(name, 3, 1, Intent::Replace(old.session)), 1)
+}
+
+#[test]
+fn nothing_commits_on_the_yes_of_a_quarantined_shard() {
+    let (mut log, a, b) = held_up();
+    log.wait(VOTE_TIMEOUT - seconds(1));
+    assert_eq!(log.transaction("move").decision, None);
+    assert!(!log.state.has_due_work());
+    let awaited = log.state.progress(KeyId::new(Kind::Transaction, "move")).unwrap().waits_for;
+    assert!(matches!(awaited, Awaited::Shards(shards) if shards[..] == ["a"]));
+
+    log.wait(seconds(1));
+    log.run(return_whole("a", a));
+    assert_aborted_as(&log, AbortCause::TimedOut, [a, b]);
+}
+
+#[test]
+fn accepting_the_loss_aborts_a_transaction_that_waited_for_the_disk() {
+    let (mut log, a, b) = held_up();
+    assert_eq!(log.transaction("move").decision, None);
+    log.run(return_empty(a, true));
     assert_aborted_everywhere(&log, [a, b]);
+}
+
+#[test]
+fn a_loss_that_is_accepted_just_after_the_disk_returned_still_aborts() {
+    let (mut log, a, b) = held_up();
+    let resume = open_shard(claim("a", 1, 9, Intent::Resume(a.session)), 1);
+    log.entry(Vec::new(), &[resume, return_empty(a, true)]);
+    assert_aborted_everywhere(&log, [a, b]);
+}
+
+#[test]
+fn a_no_does_not_wait_for_a_quarantine_to_end() {
+    let (mut log, a, b) = half_voted();
+    log.run(return_empty(a, false));
+    log.vote(b, 1, false);
+    assert_aborted_everywhere(&log, [a, b]);
+}
+
+#[test]
+fn a_transaction_waits_for_every_quarantine_to_end() {
+    let (mut log, a, b) = held_up();
+    log.run(open_shard(claim("b", 2, 1, Intent::Replace(b.session)), 0));
+    log.run(return_whole("a", a));
+    assert_eq!(log.transaction("move").decision, None);
+    log.run(open_shard(claim("b", 1, 9, Intent::Resume(b.session)), 1));
+    assert_eq!(log.transaction("move").decision, Some(Decision::Commit));
 }
 
 #[test]
@@ -63,17 +120,14 @@ fn a_yes_stands_once_its_shard_is_back_on_its_own_disk() {
     assert_eq!(log.transaction("move").decision, Some(Decision::Commit));
 }
 
-/// W2. It could instead wait, until its vote timeout, for the shard's own disk.
 #[test]
-#[should_panic(expected = "only a no, a timeout or a stale attempt may abort")]
-fn known_issue_a_short_quarantine_aborts_a_transaction_that_every_shard_has_voted_for() {
-    let (mut log, a, b) = half_voted();
-    log.run(return_empty(a, false));
-    log.vote(b, 1, true);
-    log.run(open_shard(claim("a", 3, 1, Intent::Replace(a.session)), 1));
+fn a_short_quarantine_aborts_nothing_that_every_shard_has_voted_for() {
+    let (mut log, a, _) = held_up();
+    log.run(return_whole("a", a));
     log.finish_due_work();
     let decision = log.transaction("move").decision;
     assert_eq!(decision, Some(Decision::Commit), "only a no, a timeout or a stale attempt may abort");
+    assert!(log.job("ship").is_some());
 }
 
 /// The PostgreSQL shard's position is a count.
