@@ -1,6 +1,6 @@
 # P1: a crowd collapsed gateways that were short of packets
 
-**Fixed for gateways of their own. Embedded ones no longer collapse, but do not pass the whole check.**
+**Partly fixed. Five gateways of their own can pass, with little margin while their homes keep changing. Embedded ones no longer collapse, but do not pass the whole check.**
 
 ## How it showed
 
@@ -68,6 +68,23 @@ These runs were of seed 1, on seven cores of a machine with a load average of 30
 
 The stricter doorman is only for embedded gateways. With five of their own, it kept streams in a minority too long, in one run, and `short_of_packets_and_replicas` had four new connections get no error.
 With five gateways and the doorman as it stands, seed 2902 had a longest gap of 0.22 s. It had nine late errors, most calls over 1 s, and streams slow to leave a minority, but a recorder stalled for 0.41 s in a usual second, so it shows little.
+
+## Three seeds that were named beforehand
+
+Release builds, on 16 cores or more. The first four runs are of fbc4f05, on a machine with a load average of 34 to 80. The last is of 567b055, on a quiet one. No check of safety failed.
+
+| gateways | seed | exit code | longest gap, s | searches over 5 s | checks that failed |
+| --- | --- | --- | --- | --- | --- |
+| five | 2811 | 2 | 0.11 | 0 of 6,241 | one gateway was not short enough of packets |
+| five | 2812 | **3** | 0.65 | 0 of 7,601 | **healthy workers lost 58 jobs** |
+| five | 2813 | **3** | 1.54 | 184 of 8,981 | **healthy workers lost 45 jobs** |
+| embedded | 2811 | 2 | 2.56 | 1,120 of 10,040 | streams were slow to leave a minority; two faults missed the leader |
+| five | 2812 | 0 | 1.25 | 3 of 7,277 | none |
+
+The last was run to tell the machine's load from the system's own fault, and does not cancel the second. Its gateways still dropped up to 7,232 packets each.
+
+In both failures, workers were expired at or just after the end of "gateways keep changing home". In that step one gateway of 2812 lost its links again and again for 17 s, which is longer than a stretched lease.
+Why its network stayed full was not traced. Each change of home has every participant claim again, with no pacing, and sends every call again. Whether the shared search made it worse is not known.
 
 ## What is still open
 

@@ -27,7 +27,15 @@ Partly found, at smaller sizes and on a busy machine. The one run at full size o
 
 None. The report now has `longest_commit_gap` and `longest_commit_gap_once_elected`, from the replicas' own counts. The limit is still held against the clients' figure.
 With the code of 92d5f49, one run on an idle machine had a gap of 253 ms at the clients and 121 ms at the replicas, with 19,358 clients waiting.
-Next, compare the full size as it is with `--set cluster.load_processes=50`.
+
+With 567b055, on a machine that was idle but for four cores, one run each:
+
+| load processes | gap once resumed, ms | at the replicas, once elected | clients waiting | generator late, p99, ms |
+| --- | --: | --: | --: | --: |
+| as it is | 251 | 116 | 19,731 | 131.7 |
+| 50 | 66 | 77 | 16,224 | 3.1 |
+
+So the gap is probably the generator's. But the second run is no replacement: fewer clients were waiting, and it had a second change of leader. A strict one must hold every client until all have been dropped.
 
 ## Test
 

@@ -34,3 +34,5 @@ A transaction whose last vote arrives during a quarantine keeps what it holds on
 The original script holds. Read, and not run: a second loss during a write-off, a vote that waits for budget while its shard is quarantined, and doubts after a restore. Nothing was found.
 
 The first fix aborted such a transaction at once, even if the shard then returned on its own disk. That broke D13, and [the promise check met it](promise-check-runs.md). The wait replaced it.
+
+Somebody else read the change that makes a transaction wait, with its referees, and found nothing. A write-off still aborts what has waited, and the referee is stricter, since it now forbids a commit during a quarantine.

@@ -105,7 +105,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 
 | | what happened | state |
 | --- | --- | --- |
-| P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | partly fixed for embedded gateways |
+| P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | partly fixed |
 | P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | fixed |
 | new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | fixed |
 | new | [a silent stream hid the only gateway that served](bug-new-a-silent-stream-hides-its-gateway.md) | fixed |
@@ -158,6 +158,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a backlog of refused calls outlasts a seed](bug-new-a-backlog-outlasts-a-seed.md) | open |
 | new | [a test's listener outlived its step, now and then](bug-new-a-test-keeps-a-port.md) | fixed, by inference |
 | new | [two lab runs that began together shared their witnesses](bug-new-two-runs-with-one-name.md) | fixed, by inference |
+| new | [`orphan-suffix` makes too few orphans at full size](bug-new-too-few-orphans-at-full-size.md) | open |
 | T4 | fixes with no test, and modules that were never mutated | open |
 | T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
 | T6 | [dependencies were not checked against advisories](bug-t6-advisories.md); a late command and two lost leases were never explained | checked up to August 2026; the rest is open |

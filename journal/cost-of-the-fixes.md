@@ -15,7 +15,7 @@ All of this is of the code at 92d5f49, in release builds, on 32 cores. No run is
 | length of the whole run, s | 133, 130, 134 | 159, 160, 164 |
 
 The latencies differ by less than the runs do. This load nearly fills the machine, so it would hide what the second sync adds to a quiet cluster's latency, which was not measured.
-The load lasts 95 s in both, so the extra 26 s are in starting or in reading every key back. We have not found which.
+The load lasts 95 s in both, and the extra 26 s were in connecting the clients one at a time: a gateway with 100 connections held each greeting back for some milliseconds. It now does so only while it is congested.
 
 ## The three failures of the brief
 

@@ -27,3 +27,13 @@ No mutant was built, so **T4 stays open.** Each of the 54 planted bugs that a sc
 | the sequencer's extra microsecond | No test of it was found. |
 
 No bug was seen in `handler/calls.rs`, the gateway's `call.rs` and `relay.rs`, `recovery.rs` or `log/replay.rs`. The SDKs' ledgers and fences were not read.
+
+## Later changes
+
+Each was read by somebody who did not write it.
+
+| | verdict |
+| --- | --- |
+| `record/faults.py` lets a shard work for a second after its disk is copied | Stricter: the copy is now always old. |
+| `wire/http.py` parses only an answer of 200 | As strict. A shard that never answers still fails the final reads. |
+| `a_vote_that_came_early_is_dropped_if_its_voter_restarts` restarts its voter first | Stricter. Its assertions are the same, and another rule no longer meets them for it. |
