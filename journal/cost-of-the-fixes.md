@@ -1,6 +1,6 @@
 # What the fixes cost, and how they did at full size
 
-All of this is of the code at 92d5f49, in release builds, on 32 cores. No run is left out.
+Unless it says otherwise, this is of the code at 92d5f49, in release builds, on 32 cores. No run is left out.
 
 ## Speed
 
@@ -30,7 +30,8 @@ One run each of `scripts/full-size-faults`, on an idle machine. None broke a pro
 The burst of `orphan-suffix` probably races the 200 ms in which the leader notices the split. That is still to be mended. In CI, `orphan_suffix_with_its_whole_burst` gives the leader a second, and makes its 12,000;
 it fell short once, with 11,376, while the machine was far overloaded.
 
-`slow-link`, `lossy-leader` and `tallowbrook-outage` have not been run since the fixes.
+On 567b055, again one run each, `leader-stall` passed, with 12,666 decisions undelivered. [`retry-storm`](bug-p5-retry-storm-at-full-size.md) and [`orphan-suffix`](bug-new-too-few-orphans-at-full-size.md) failed as before,
+and so did [`slow-link`, `lossy-leader` and `tallowbrook-outage`](bug-new-three-workloads-miss-their-limits.md).
 
 ## Simulator
 
