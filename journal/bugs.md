@@ -58,6 +58,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a transaction named the shard that had taken a forgotten one's place](bug-new-a-forgotten-shards-name.md) | fixed |
 | S12 | [a stranger's handshakes stopped service on open streams](bug-s12-a-strangers-handshakes.md) | fixed |
 | new | [any token could hold many times the memory that was counted](bug-new-uncounted-memory.md) | fixed |
+| new | [sorting the admission queue made a flood take more memory](bug-new-a-flood-took-more-memory.md) | fixed |
 | new | [a viewer's reads of a large record held up every write](bug-new-reads-hold-up-writes.md) | fixed |
 | new | [a worker's flood of reports stopped its replica from serving](bug-new-a-flood-of-reports.md) | fixed |
 | new | [repeating the key of a large record held up every write](bug-new-repeated-keys-hold-up-writes.md) | fixed |

@@ -17,6 +17,17 @@ Unless it says otherwise, this is of the code at 92d5f49, in release builds, on 
 The latencies differ by less than the runs do. This load nearly fills the machine, so it would hide what the second sync adds to a quiet cluster's latency, which was not measured.
 The load lasts 95 s in both, and the extra 26 s were in connecting the clients one at a time: a gateway with 100 connections held each greeting back for some milliseconds. It now does so only while it is congested.
 
+The same comparison, with the later fixes. Again all six runs passed.
+
+| | e58a434 | 732fb57 |
+| --- | --- | --- |
+| decided, p50, ms | 81, 66, 55 | 104, 73, 61 |
+| decided, p99, ms | 302, 333, 172 | 303, 271, 150 |
+| processor time of the whole run, s | 3,140, 2,958, 3,006 | 3,057, 3,051, 3,093 |
+| length of the whole run, s | 136, 130, 128 | 133, 131, 131 |
+
+The median p50 is 11% longer. That is within the spread of the runs, but it was longer in each of the three pairs.
+
 ## The three failures of the brief
 
 One run each of `scripts/full-size-faults`, on an idle machine. None broke a promise.

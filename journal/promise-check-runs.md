@@ -162,3 +162,7 @@ Each cell gives the exit code, the faults that were not as planned, the longest 
 
 - **The three with code 2 are not passes.** Seven of their 489 faults began so late that they were cut by half, and one wipe in `members` became a kill. They were not run again.
 - The slowest refusal took 0.44 s, and the longest wait for a save in any incident was 2.85 s, in `all_disks_slow`.
+
+### After the fix of the quarantine's aborts, on 732fb57
+
+A debug build. `faults`, embedded, with seed 3101, which had shown the bug, exited with 0. Its longest gap was 1.06 s. W2's original script holds. The runs of `crowd` are [with its bug](bug-p1-the-crowd.md#three-seeds-that-were-named-beforehand).

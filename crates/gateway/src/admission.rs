@@ -26,7 +26,7 @@ type Token = Option<Arc<str>>;
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
     /// Every call, oldest first, until they are sorted into the lines. It is not used again until those are empty.
-    unsorted: VecDeque<(Duration, Call, Token)>,
+    unsorted: VecDeque<(Duration, Box<Call>, Token)>,
     last_empty_at: Duration,
     writes: Line,
     /// None of them is empty.
@@ -41,8 +41,8 @@ pub(crate) struct AdmissionQueue {
 
 #[derive(Default)]
 struct Line {
-    /// Oldest first, each with when it joined.
-    calls: VecDeque<(Duration, Call)>,
+    /// Oldest first, each with when it joined. Boxed, or a flood would be copied as its queue grew or was sorted.
+    calls: VecDeque<(Duration, Box<Call>)>,
     last_empty_at: Duration,
 }
 
@@ -52,7 +52,7 @@ impl AdmissionQueue {
     }
 
     pub(crate) fn push(&mut self, call: Call, token: impl FnOnce() -> Token, now: Duration) {
-        let token = call.is_read.then(token).flatten();
+        let (token, call) = (call.is_read.then(token).flatten(), Box::new(call));
         if self.len() == 0 {
             self.last_empty_at = now;
         } else if self.unsorted.is_empty() {
@@ -69,7 +69,7 @@ impl AdmissionQueue {
         }
     }
 
-    fn line_up(&mut self, (joined_at, call, token): (Duration, Call, Token), last_empty_at: Duration) {
+    fn line_up(&mut self, (joined_at, call, token): (Duration, Box<Call>, Token), last_empty_at: Duration) {
         self.waiting_reads += usize::from(call.is_read);
         let line = if call.is_read { self.reads.entry(token).or_default() } else { &mut self.writes };
         if line.calls.is_empty() {
@@ -96,7 +96,7 @@ impl AdmissionQueue {
     pub(crate) fn admit(&mut self, now: Duration) -> Option<Call> {
         self.sort_if_standing(now);
         if let Some((_, call, _)) = self.unsorted.pop_front() {
-            return Some(call);
+            return Some(*call);
         }
         if self.reads.is_empty() || self.writes.calls.is_empty() {
             self.lead_of_reads = 0;
@@ -144,11 +144,11 @@ impl Line {
 
     fn admit(&mut self, now: Duration, slack: Duration) -> Option<Call> {
         let next = if self.is_shedding(now, slack) { self.calls.pop_back() } else { self.calls.pop_front() };
-        next.map(|(_, call)| call)
+        next.map(|(_, call)| *call)
     }
 
     fn shed(&mut self, now: Duration, slack: Duration) -> Option<Call> {
         let is_overdue = self.is_shedding(now, slack) && self.delay(now) > QUEUE_TARGET;
-        self.calls.pop_front_if(|_| is_overdue).map(|(_, call)| call)
+        self.calls.pop_front_if(|_| is_overdue).map(|(_, call)| *call)
     }
 }
