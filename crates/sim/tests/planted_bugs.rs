@@ -325,7 +325,8 @@ const BUGS: &[Bug] = &[
     Bug { name: "doubt that a deadline clears", file: CALL, sound: "|| covers_every_copy {", broken: "|| covers_every_copy || (PLANTED && problem.detail.contains(\"cannot reach any\")) {", caught_by: Tests { filter: "a_deadline", verdict: "must", ..SCENARIOS } },
     Bug { name: "doubt that a stop clears", file: CALL, sound: "let covers_every_copy = ", broken: "let covers_every_copy = (PLANTED && problem.detail.contains(\"shutting down\")) || ", caught_by: Tests { filter: "a_graceful_stop", verdict: "must", ..SCENARIOS } },
     Bug { name: "passing on the work of a home that was left", file: RELAY, sound: "self.participants.get(&id).filter(|_| self.home.link == Some(from))", broken: "self.participants.get(&id).or(self.participants.values().next().filter(|_| PLANTED))", caught_by: Tests { filter: "was_left", verdict: "only its home's work", ..SCENARIOS } },
-    Bug { name: "merging deliveries under the newer epoch", file: "gateway/src/streams.rs", sound: "        let bytes = body.encoded_len() + OVERHEAD_BYTES;", broken: "if let Some(Unread { reply: Reply { body: Some(Body::Deliveries(last)), .. }, .. }) = stream.unread.back_mut()
+    Bug { name: "merging deliveries under the newer epoch", file: "gateway/src/streams.rs", sound: "        let bytes = body.encoded_len() + OVERHEAD_BYTES;", broken: "if let Some(Unread { body: Packed::Other(last), .. }) = stream.unread.back_mut()
+                && let Body::Deliveries(last) = &mut **last
                 && let Body::Deliveries(next) = &body && PLANTED
             { last.epoch = next.epoch; return last.items.extend(next.items.clone()); }
             let bytes = body.encoded_len() + OVERHEAD_BYTES;", caught_by: Tests { filter: "pile_up", verdict: "only its home's work", ..SCENARIOS } },
