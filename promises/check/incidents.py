@@ -5,7 +5,7 @@ A call here is an SDK's, with all of its own retries, so the checks of single tr
 
 from . import doctor, effects, keys
 from .history import REFUSALS
-from .timing import RESUME_S
+from .timing import REFUSE_S, RESUME_S
 
 # What a deadline may be overrun by, for the answer to pass through two processes.
 DEADLINE_SLACK_S = 1
@@ -69,15 +69,56 @@ def owed_calls(history):
     return [call for call in history.events["call"] if call.get("owed")]
 
 
-def wait_with_a_majority(history, call):
+def wait_with_a_majority(history, call, since="began"):
     ends = [outage["at"] for outage in history.events["outage"] if outage["began"] < call["at"]]
-    return call["at"] - max([call["began"], *ends])
+    return call["at"] - max([call[since], *ends])
 
 
 def each_sdk_is_served_within_5_s(history, expect):
     for call in owed_calls(history):
         if (seconds := wait_with_a_majority(history, call)) > 0:
             expect(seconds <= RESUME_S and call["code"] == "ok", f"{call['code']} after {seconds:.1f} s", call)
+
+
+def owed_ends(history):
+    return [call for call in history.events["call"] if "end_owed_since" in call]
+
+
+def new_work_is_done_within_5_s(history, expect):
+    """A save shows that a client is served. Only the end shows that the shards and workers are."""
+    for call in owed_ends(history):
+        if (seconds := wait_with_a_majority(history, call, "end_owed_since")) > 0:
+            is_done = call.get("applied") or call.get("state") == "succeeded"
+            expect(seconds <= RESUME_S and is_done, f"{call.get('state', call['code'])} after {seconds:.1f} s", call)
+
+
+def owed_transactions(history):
+    works = (history.keys[call["key"]] for call in owed_calls(history))
+    return [work for work in works if work.last and not work.is_job]
+
+
+def a_failover_aborts_nothing(history, expect):
+    """The load's shards are never harmed, and never vote no."""
+    for transaction in owed_transactions(history):
+        expect(transaction.outcome == "committed", "aborted", transaction.last)
+
+
+def stranded_writes(history):
+    """New keys, each tried once at a running endpoint, in an outage that went on for longer than an error may take."""
+    return [call for call in history.events["call"] if call.get("stranded")]
+
+
+def each_write_in_an_outage_fails_within_2_s(history, expect):
+    for call in stranded_writes(history):
+        seconds = call["at"] - call["began"]
+        expect(seconds <= REFUSE_S, f"{call['code']} after {seconds:.2f} s", call)
+
+
+def no_write_in_an_outage_is_saved(history, expect):
+    for call in stranded_writes(history):
+        for outage in history.events["outage"]:
+            if outage["began"] < call["began"] and call["at"] < outage["at"]:
+                expect(call["code"] != "ok", "acknowledged", call)
 
 
 def each_call_ends_by_its_deadline(history, expect):
@@ -88,13 +129,23 @@ def each_call_ends_by_its_deadline(history, expect):
 
 SAFETY_TRIALS = {
     "backups": "the_last_good_backup_stays_good",
+    "durability": "no_save_outruns_its_sync",
+    "order": "jobs_keep_to_their_options",
+    "programs": "a_program_ends_with_its_attempt",
     "repair": "a_damaged_replica_is_rebuilt",
     "restores": "a_restore_works_and_repeats_nothing",
     "retention": "keys_are_kept_as_long_as_promised",
     "revocation": "a_revoked_token_can_do_nothing",
+    "retries": "a_retry_by_hand_makes_one_job",
     "sameness": "another_request_is_not_a_repeat",
+    "shards": "a_shard_counts_each_commit_once",
 }
-TIMING_TRIALS = {"deadlines": "deadlines_end_while_work_is_saved", "payloads": "the_largest_payload_gets_through"}
+TIMING_TRIALS = {
+    "commands": "a_command_leaves_a_stalled_replica",
+    "deadlines": "deadlines_end_while_work_is_saved",
+    "payloads": "the_largest_payload_gets_through",
+    "stops": "a_node_stops_cleanly_when_asked",
+}
 TRIALS = {promise: effects.trials_of(promise, name) for promise, name in (SAFETY_TRIALS | TIMING_TRIALS).items()}
 
 SHARED_CHECKS = [
@@ -112,9 +163,18 @@ SHARED_CHECKS = [
 ]
 GROUPS = {
     "record": [the_incident_went_as_planned],
-    "safety": [*SHARED_CHECKS, a_job_ends_for_a_reason, no_node_stops_by_itself, *map(TRIALS.get, SAFETY_TRIALS)],
+    "safety": [
+        *SHARED_CHECKS,
+        a_job_ends_for_a_reason,
+        a_failover_aborts_nothing,
+        no_write_in_an_outage_is_saved,
+        no_node_stops_by_itself,
+        *map(TRIALS.get, SAFETY_TRIALS),
+    ],
     "timing": [
         each_sdk_is_served_within_5_s,
+        new_work_is_done_within_5_s,
+        each_write_in_an_outage_fails_within_2_s,
         each_call_ends_by_its_deadline,
         healthy_workers_keep_their_jobs,
         *map(TRIALS.get, TIMING_TRIALS),
@@ -155,6 +215,30 @@ def one_client_waits(h):
     for call in owed_calls(h):
         if call["code"] == "ok" and 0 < wait_with_a_majority(h, call) <= RESUME_S:
             yield [(call, {"began": call["began"] - RESUME_S})]
+
+
+@forges(new_work_is_done_within_5_s)
+def a_shard_is_slow_to_return(h):
+    for call in owed_ends(h):
+        if call.get("applied") and 0 < wait_with_a_majority(h, call, "end_owed_since") <= RESUME_S:
+            yield [(call, {"end_owed_since": call["end_owed_since"] - RESUME_S})]
+
+
+@forges(a_failover_aborts_nothing)
+def a_sound_transaction_aborts(h):
+    return ([(each.last, {"state": "aborted"})] for each in owed_transactions(h) if each.outcome == "committed")
+
+
+@forges(each_write_in_an_outage_fails_within_2_s)
+def a_write_is_held_through_an_outage(h):
+    prompt = (call for call in stranded_writes(h) if call["at"] - call["began"] <= REFUSE_S)
+    return ([(call, {"began": call["began"] - REFUSE_S})] for call in prompt)
+
+
+@forges(no_write_in_an_outage_is_saved)
+def a_minority_saves_a_write(h):
+    refused = (call for call in stranded_writes(h) if call["code"] == "no_quorum")
+    return ([(call, {"code": "ok", "state": "pending", "duplicate": False})] for call in refused)
 
 
 @forges(each_call_ends_by_its_deadline)

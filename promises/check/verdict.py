@@ -159,10 +159,15 @@ def _describe_crowd(history):
 
 def _describe_incident(history):
     waits = (incidents.wait_with_a_majority(history, call) for call in incidents.owed_calls(history))
+    ends = [incidents.wait_with_a_majority(history, call, "end_owed_since") for call in incidents.owed_ends(history)]
+    errors = [call["at"] - call["began"] for call in incidents.stranded_writes(history)]
+    others = "".join(
+        f", for {what} {max(each):.2f} s" for what, each in (("an end", ends), ("an error", errors)) if each
+    )
     stall_s = max((load["stall_s"] for load in history.events["load"]), default=0)
     return (
         f"{len(history.keys):,} keys, {len(history.events['call']):,} calls; "
-        f"longest wait for a save {max(waits, default=0):.2f} s; longest stall of the recorder {stall_s:.2f} s"
+        f"longest wait for a save {max(waits, default=0):.2f} s{others}; longest stall of the recorder {stall_s:.2f} s"
     )
 
 

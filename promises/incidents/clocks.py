@@ -57,6 +57,17 @@ async def later_leaders_with_wrong_clocks(cluster, load):
         await asyncio.sleep(3)
 
 
+async def leaders_clock_jumps(cluster, load):
+    """Under the running process. No lease, vote timeout, delay or key's retention may end for that."""
+    await cluster.found(3)
+    await load.start_everywhere()
+    leader = cluster[await cluster.leader()]
+    for off_by_s in MONTH_S, -MONTH_S, 60, 0:
+        await load.call("submit", load.job(delay_ms=2500))
+        leader.set_clock(off_by_s)
+        await asyncio.sleep(3)
+
+
 async def _serve_again(cluster, load):
     """Starts the restored replicas, and gives whether the shards commit under them."""
     await cluster.start(*cluster.members)
@@ -171,4 +182,5 @@ INCIDENTS = [
     fast_first_leader,
     slow_first_leader,
     later_leaders_with_wrong_clocks,
+    leaders_clock_jumps,
 ]

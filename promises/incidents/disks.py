@@ -2,9 +2,10 @@
 
 import asyncio
 import shutil
+import time
 
 from ..record.site import command
-from .rig.cluster import HUNG_MS
+from .rig.cluster import FAILING_MS, HUNG_MS
 from .rig.scene import NotAsPlanned, until
 
 SMALL_LOG = "--snapshot-every-mib", 1, "--log-mib", 2
@@ -52,6 +53,26 @@ async def all_disks_slow(cluster, load):
     await load.start()
     with cluster.slow_disks(700, *names):
         await asyncio.sleep(12)
+
+
+async def saves_wait_for_their_syncs(cluster, load):
+    """Every majority has a slow disk, whether or not the leader's is one. Then the leader's syncs fail."""
+    names, sync_ms = await cluster.found(), 400
+    await load.start()
+    for slow in names[:3], names[2:]:
+        with cluster.slow_disks(sync_ms, *slow):
+            for _ in range(6):
+                began = time.time()
+                await load.call("submit", load.job())
+                is_early = time.time() - began < sync_ms / 1000
+                cluster.site.trial("durability", f"a save beat the syncs of {slow}", is_early, False)
+    leader = cluster[await cluster.leader()]
+    leader.may_exit = True
+    with cluster.slow_disks(FAILING_MS, leader.name):
+        has_stopped = await until(lambda: not leader.running, 10)
+    cluster.site.trial("durability", "a replica stops when a sync fails", has_stopped, True)
+    await leader.start()
+    await asyncio.sleep(3)
 
 
 async def deadlines_on_slow_disks(cluster, load):
@@ -234,6 +255,7 @@ INCIDENTS = [
     hung_follower,
     one_slow_disk,
     all_disks_slow,
+    saves_wait_for_their_syncs,
     deadlines_on_slow_disks,
     full_disk,
 ]

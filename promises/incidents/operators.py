@@ -8,7 +8,10 @@ import subprocess
 import time
 from pathlib import Path
 
+from ..record import credentials
+from ..record.client import Client
 from ..record.site import command
+from .rig import harms
 from .rig.cluster import HUNG_MS
 from .rig.scene import NotAsPlanned, until
 
@@ -99,4 +102,51 @@ async def overlapping_backups(cluster, load):
         raise NotAsPlanned("the backups never overlapped")
 
 
-INCIDENTS = [removal_beside_a_hung_disk, newcomer_formatted_by_mistake, overlapping_backups]
+async def keys_are_rotated_and_nodes_restarted(cluster, load):
+    """The steps of security.md for a stolen authority, and then those of operations.md for an upgrade."""
+    site = cluster.site
+    cluster.secure()
+    names = await cluster.found()
+    await load.start_everywhere()
+
+    async def certs(*argv):
+        await command(site.options.gavel, "certs", *argv, "--authority", site.credentials)
+        # Nodes and programs notice new files within a second.
+        await asyncio.sleep(2.5)
+
+    for step in ("rotate", "ca"), ("renew",), ("retire", "ca"), ("rotate", "token-key"):
+        await certs(*step)
+    await asyncio.to_thread(credentials.make_tokens, site.options.gavel, site.credentials)
+    await certs("retire", "token-key")
+    cluster.client = Client(site)
+    for name in names + site.gateways:
+        async with harms.stopped(cluster, name):
+            pass
+        await cluster.await_ready(name)
+
+
+async def disks_are_trusted_after_a_power_cut(cluster, load):
+    """Two machines stay dark, the leader's among them. Until the operator has spoken, nothing is owed: that is a known issue."""
+    names = await cluster.found()
+    dark, back = names[:2], names[2:]
+    await load.start_everywhere()
+    async with contextlib.AsyncExitStack() as stack:
+        with cluster.site.outage():
+            await asyncio.gather(*(cluster[name].reboot() for name in names))
+            for name in dark:
+                await stack.enter_async_context(harms.dark(cluster, name))
+            await cluster.start(*back)
+            await asyncio.sleep(5)
+            for name in back:
+                await cluster.admin("cluster", "trust-disk", name, "--timeout", "2s", through=[name])
+        await asyncio.sleep(7)
+    await cluster.start(*dark)
+
+
+INCIDENTS = [
+    keys_are_rotated_and_nodes_restarted,
+    disks_are_trusted_after_a_power_cut,
+    removal_beside_a_hung_disk,
+    newcomer_formatted_by_mistake,
+    overlapping_backups,
+]

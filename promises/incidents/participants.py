@@ -7,8 +7,11 @@ import time
 
 from ..plan import POSTGRES_SHARDS
 from ..record import ending, postgres
+from ..record.load import part
+from ..record.nodes import Node
 from ..record.site import command
-from .rig.scene import need
+from .rig import harms
+from .rig.scene import NotAsPlanned, need, until
 from .rig.sdks import SDKS
 
 CANCEL_WAITS = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
@@ -52,6 +55,7 @@ async def _start_postgres(cluster, load):
     cluster.site.postgres_shards = POSTGRES_SHARDS
     server = postgres.Server(cluster.site)
     for adapter in await server.create():
+        cluster.nodes[adapter.name] = adapter
         await adapter.start()
     await load.await_shards(*POSTGRES_SHARDS)
     return server
@@ -112,6 +116,103 @@ async def postgres_fails_over(cluster, load):
     standby.data.rename(primary.data)
     await primary.serve()
     await _read_rows(cluster, load, primary, works)
+
+
+async def adapters_are_replaced(cluster, load):
+    """Each is paused with work in hand, and wakes beside its successor."""
+    site, server, works = cluster.site, await _start_postgres(cluster, load), []
+
+    async def submit(count):
+        works.extend(batch := _on_each_mode(load, count))
+        await asyncio.gather(*(load.call("submit", work) for work in batch))
+
+    for _ in range(3):
+        olds = [cluster[name] for name in POSTGRES_SHARDS]
+        news = [Node(site, old.name, old.argv) for old in olds]
+        await submit(30)
+        with cluster.paused(*POSTGRES_SHARDS):
+            await asyncio.gather(*(new.start() for new in news), submit(10), asyncio.sleep(site.rng.uniform(0.5, 2)))
+            for old in olds:
+                old.may_exit = True
+        await submit(10)
+        for old, new in zip(olds, news, strict=True):
+            has_left = await until(lambda old=old, new=new: not (old.running and new.running), 10) and new.running
+            site.trial("shards", f"the old adapter of {old.name} leaves it to the new", has_left, True)
+            cluster.nodes[new.name] = new
+    await _read_rows(cluster, load, server, works)
+
+
+async def sdk_shards_are_killed(cluster, load):
+    """One on Rust's SDK and one on Go's, again and again, while leaders are paused with decisions half sent."""
+    await cluster.found()
+    await load.start()
+    shards = {sdk: await load.sdk_shard(sdk) for sdk in ("rust", "go")}
+    names, works = [shard.name for shard in shards.values()], []
+    await load.await_shards(*names)
+
+    async def submit(wait):
+        works.append(work := load.transaction(["shard-0"]))
+        work.body["parts"] += [part(name, work.key, 1) for name in names]
+        await load.call("submit", work, wait)
+
+    for _ in range(6):
+        batch = asyncio.gather(*(submit("applied") for _ in range(100)))
+        await asyncio.sleep(cluster.site.rng.uniform(0.01, 0.08))
+        async with harms.paused(cluster, await cluster.leader()):
+            for _ in range(3):
+                for sdk in shards:
+                    await shards[sdk].kill()
+                    shards[sdk] = await load.sdk_shard(sdk)
+                await asyncio.sleep(cluster.site.rng.uniform(0.1, 0.6))
+        await batch
+    commits = sum([(await load.await_end(work)).get("state") == "committed" for work in works])
+    await submit("applied")
+    # A yes gives the shard's total and what it holds, as they were before it.
+    last = await cluster.client.look(await cluster.leader(), f"/v1/transactions/{works[-1].key}")
+    for vote in last["parts"][1:]:
+        cluster.site.trial("shards", f"the counts of {vote['shard']}", vote.get("result"), [commits, 0])
+
+
+async def dead_shards_and_unserved_queues(cluster, load):
+    """Each is given work until it is refused. Everybody else's must still be done."""
+    await cluster.found(3, "--backlog-mib", 4)
+    await load.start_everywhere()
+    dead = ["shard-2", "shard-3", "shard-rust", "shard-go"]
+    shards = [await load.sdk_shard(sdk) for sdk in ("rust", "go")]
+    for name in dead[:2]:
+        await load.shard(name).start()
+    await load.await_shards(*dead)
+    await asyncio.gather(cluster.kill(*dead[:2]), *(shard.kill() for shard in shards))
+    jobs = []
+
+    async def fill(new_work):
+        # Over HTTP, since an SDK would spend its whole process's retries on these.
+        for size in 30_000, 2000, 0:
+            for _ in range(3000):
+                work = new_work("x" * size)
+                if (await load.try_at(cluster.door, work))["code"] in ("overloaded", "shard_unavailable"):
+                    break
+            else:
+                raise NotAsPlanned("nothing was refused")
+
+    def job(queue, padding):
+        jobs.append(load.job(queue, declared=False, payload={"padding": padding}))
+        return jobs[-1]
+
+    def transaction(shard, padding):
+        work = load.transaction([shard], declared=False)
+        work.body["parts"][0]["payload"] |= {"item": padding or "x"}
+        return work
+
+    await asyncio.gather(
+        *(fill(lambda padding, n=n: job(f"unserved-{n}", padding)) for n in range(6)),
+        *(fill(lambda padding, name=name: transaction(name, padding)) for name in dead),
+    )
+    await asyncio.sleep(7)
+    await cluster.start(*dead[:2])
+    for sdk in "rust", "go":
+        await load.sdk_shard(sdk)
+    await ending.each((("cancel", each) for each in jobs), load.call, 16)
 
 
 async def worker_dies_in_an_outage(cluster, load):
@@ -180,7 +281,9 @@ async def tokens_are_revoked(cluster, load):
 
 INCIDENTS = [
     shard_accepts_its_loss,
-    *([postgres_is_reloaded, postgres_fails_over] if postgres.programs() else []),
+    sdk_shards_are_killed,
+    dead_shards_and_unserved_queues,
+    *([postgres_is_reloaded, postgres_fails_over, adapters_are_replaced] if postgres.programs() else []),
     worker_dies_in_an_outage,
     tokens_are_revoked,
 ]

@@ -10,13 +10,18 @@ PARTICIPANTS = {"shard": "shard", "probe": "shard", "prepared": "shard", "reserv
 PARTICIPANTS |= {"gateway": "gateway"}
 
 
-def make(gavel, folder, gateways):
-    def run(*argv):
-        subprocess.run([gavel, *argv, "--authority", folder], check=True, capture_output=True)
+def _run(gavel, folder, *argv):
+    subprocess.run([gavel, *argv, "--authority", folder], check=True, capture_output=True)
 
-    run("certs", "init", "--cluster", CLUSTER, *REPLICAS)
+
+def make(gavel, folder, gateways):
+    _run(gavel, folder, "certs", "init", "--cluster", CLUSTER, *REPLICAS)
     if gateways:
-        run("certs", "issue", "--gateway", *gateway_names(gateways))
+        _run(gavel, folder, "certs", "issue", "--gateway", *gateway_names(gateways))
+    make_tokens(gavel, folder)
+
+
+def make_tokens(gavel, folder):
     for holder, role in (HOLDERS | PARTICIPANTS).items():
         name = f"{holder}-*" if holder in PARTICIPANTS else holder
-        run("token", "create", "--role", role, "--name", name, "--out", folder / f"{holder}.token")
+        _run(gavel, folder, "token", "create", "--role", role, "--name", name, "--out", folder / f"{holder}.token")

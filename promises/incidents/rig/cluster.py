@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import signal
+import struct
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from ...record.site import CLUSTER, command
 from . import network
 from .scene import DAY_S, need, until
 
-HUNG_MS = 10**9
+HUNG_MS, FAILING_MS = 10**9, -1
 # Gateways take this long to list each other, and programs learn addresses from those lists.
 LISTING_S = 1.5
 
@@ -25,15 +26,24 @@ class Replica(nodes.Node):
         super().__init__(cluster.site, name, [])
         self.cluster, self.peers, self.clock_s = cluster, None, 0
         self.sync_delay = self.site.data / f"{name}.sync-delay"
+        self.clock_jump = self.site.data / f"{name}.clock-jump"
 
     async def start(self):
         site, cluster = self.site, self.cluster
         self.argv = [*network.enter(self.name), *cluster.shimmed(self.clock_s), f"SYNC_DELAY_FILE={self.sync_delay}"]
+        self.clock_jump.touch()
+        self.set_clock(0)
+        self.argv += [f"CLOCK_JUMP_FILE={self.clock_jump}"]
         self.argv += [site.options.gavel, "server", "--name", self.name, "--cluster", CLUSTER, *cluster.flags]
         self.argv += ["--peers", ",".join(map(site.peer, self.peers or cluster.members))]
         self.argv += ["--data", self.data, "--witness", self.witness, "--listen", site.listen(self.name)]
         self.argv += nodes.security(site, self.name)
         await super().start()
+
+    def set_clock(self, off_by_s):
+        """Under the running process, until its next start."""
+        with open(self.clock_jump, "r+b") as file:
+            file.write(struct.pack("q", off_by_s))
 
     async def reboot(self):
         """Leaves it down. What it wrote and did not sync survives: the `faults` scenario is the one that drops that."""
@@ -154,6 +164,16 @@ class Cluster:
 
     async def status(self, name):
         return await self.client.http[name].get("/v1/status", self.client.admin_token) or {}
+
+    async def leader(self, among=None):
+        async def find():
+            names = among or self.members
+            statuses = await asyncio.gather(*map(self.status, names))
+            return next(
+                (name for name, each in zip(names, statuses, strict=True) if each.get("role") == "leader"), None
+            )
+
+        return await need("a leader", find)
 
     async def home_of(self, endpoint):
         """The replica that answers for a gateway, standalone or embedded."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import json
 import os
 import time
 from contextlib import asynccontextmanager
@@ -39,6 +40,7 @@ class Load:
         self.cluster, self.site, self.rng = cluster, cluster.site, cluster.site.rng
         self.serials, self.works, self.saved, self.tasks = itertools.count(), [], [], set()
         self.clients, self.pacer, self.uses_timed_keys = {}, None, True
+        self.connections, self.owes_ends, self.turns = 1, False, {sdk: itertools.count() for sdk in SDKS}
         # A job that names this file runs until it exists.
         self.gate = self.site.data / "gate"
 
@@ -55,6 +57,11 @@ class Load:
         await asyncio.gather(*(self.hold(worker, at_most_once=True) for worker in workers))
         self._resume()
         await asyncio.sleep(1.5)
+
+    async def start_everywhere(self):
+        """Has programs on every gateway, whichever is harmed later. New work is owed its end in time, and not only its save."""
+        self.connections, self.owes_ends = 5, True
+        await self.start(workers_each=3)
 
     async def stop(self):
         """Begins no more, lets the long jobs end, and waits for the answers that are due."""
@@ -95,13 +102,19 @@ class Load:
         worker.queue = queue
         return worker
 
+    def sdk_shard(self, sdk):
+        name = f"shard-{sdk}"
+        (self.site.disk / name).mkdir(exist_ok=True)
+        return self._agent(sdk, "shard", name, [name, self.site.disk / name])
+
     async def _agent(self, sdk, role, name, arguments, given=None, machine=network.PROGRAMS, token=None, fixed=False):
         site = self.site
         env = {name: value for name, value in os.environ.items() if not name.startswith("GAVEL_")}
         env |= {"GAVEL_ENDPOINTS": ",".join(map(site.listen, given or site.endpoints)), "GAVEL_CLUSTER": CLUSTER}
         env |= {"GAVEL_FIXED_ENDPOINTS": "true"} if fixed else {}
         if site.credentials:
-            env |= {"GAVEL_CA_FILE": str(site.credentials / "ca.pem"), "GAVEL_TOKEN": site.token(token or role)}
+            env["GAVEL_CA_FILE"] = str(site.credentials / "ca.pem")
+            env["GAVEL_TOKEN_FILE"] = str(site.credentials / f"{token or role}.token")
         argv = [*network.enter(machine), *sdks.program(site.options, sdk, role), *arguments]
         return await sdks.Agent(site, sdk, name).start(argv, env)
 
@@ -139,14 +152,22 @@ class Load:
             answer["code"] = "outcome_unknown"
         return self.note_call(verb, work, client.name, client.sdk, began, answer, deadline_s=deadline_s, **labels)
 
-    async def read_at(self, replica, work, **labels):
+    def read_at(self, replica, work, **labels):
         """One read over HTTP, since an SDK would not stay with a replica that is in trouble."""
-        client, began = self.cluster.client, time.time()
+        return self._over_http("get", replica, work, **labels)
+
+    def try_at(self, endpoint, work, **labels):
+        """One try of a submission, likewise."""
+        return self._over_http("submit", endpoint, work, **labels)
+
+    async def _over_http(self, verb, endpoint, work, **labels):
+        client, began, path = self.cluster.client, time.time(), f"/v1/{work.noun}s/{work.key}"
+        request = ("GET", path) if verb == "get" else ("PUT", f"{path}?wait=saved", json.dumps(work.body).encode())
         try:
-            _, answer = await client.http[replica].request("GET", f"/v1/{work.noun}s/{work.key}", token=client.token)
+            _, answer = await client.http[endpoint].request(*request, token=client.token)
         except (OSError, EOFError):
             answer = {"code": "unanswered"}
-        return self.note_call("get", work, replica, "http", began, answer, **labels)
+        return self.note_call(verb, work, endpoint, "http", began, answer, **labels)
 
     async def read_latest_at(self, replica):
         await asyncio.gather(*(self.read_at(replica, work) for work in self.saved[-20:]))
@@ -183,6 +204,11 @@ class Load:
 
         return await until(has, patience_s)
 
+    def spawn(self, calls):
+        """Runs them meanwhile. `stop` waits for them."""
+        self.tasks.add(task := asyncio.create_task(calls))
+        task.add_done_callback(self.tasks.discard)
+
     def _resume(self):
         self.pacer = asyncio.create_task(self._pace())
 
@@ -190,8 +216,7 @@ class Load:
         for sdk in itertools.cycle(SDKS):
             await asyncio.sleep(1 / KEYS_PER_S / len(SDKS))
             if len(self.tasks) < MOST_IN_FLIGHT:
-                self.tasks.add(task := asyncio.create_task(self._one_key(self.clients[sdk])))
-                task.add_done_callback(self.tasks.discard)
+                self.spawn(self._one_key(self.clients[sdk]))
 
     async def _one_key(self, client):
         """Saves new work, and then repeats or reads some old work through any SDK."""
@@ -201,6 +226,9 @@ class Load:
             work = self.transaction(key=key)
         else:
             work = self.job(key=key, payload={"padding": PADDING}, at_most_once=rng.random() < 0.5)
-        if (await self.call("submit", work, client=client, owed=True))["code"] == "ok":
+        route = {"client": client, "connection": next(self.turns[client.sdk]) % self.connections}
+        if (await self.call("submit", work, owed=True, **route))["code"] == "ok":
             self.saved.append(work)
+            if self.owes_ends:
+                await self.await_end(work, end_owed_since=work.began, **route)
             await self.call(rng.choice(["submit", "get"]), rng.choice(self.saved[-50:]))

@@ -1,5 +1,6 @@
 """Machines, made of network namespaces behind one router. The recorder is outside them, and is never cut off."""
 
+import asyncio
 from contextlib import asynccontextmanager
 
 from ...plan import GATEWAYS, REPLICAS, gateway_names
@@ -27,7 +28,7 @@ async def _shell(*lines):
 
 class Network:
     def __init__(self):
-        self.rules = []
+        self.rules, self.installing = [], asyncio.Lock()
 
     async def create(self):
         await _shell(
@@ -46,12 +47,13 @@ class Network:
                 f"route add default via 198.18.{n}.1\\n' | ip {there} -batch -",
             )
 
-    def cut(self, some, others, longer_than=0):
-        """Silently drops what goes either way between those machines, or only the packets above a size."""
+    def cut(self, some, others, longer_than=0, percent=100, one_way=False):
+        """Silently drops what goes between those machines: all, or the packets above a size, or a share, or what `some` send."""
         pairs = {(a, b) for a in some for b in others if a != b}
-        pairs |= {(b, a) for a, b in pairs}
+        pairs |= set() if one_way else {(b, a) for a, b in pairs}
         listed = ", ".join(f"{address(a)} . {address(b)}" for a, b in pairs)
-        return self._dropping(f"ip saddr . ip daddr {{ {listed} }} meta length > {longer_than}")
+        share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+        return self._dropping(f"ip saddr . ip daddr {{ {listed} }} meta length > {longer_than} {share}")
 
     def block(self, source, target, port):
         """Stops the connections that `source` makes to that port, and leaves those made the other way."""
@@ -78,4 +80,6 @@ class Network:
             await self._install()
 
     async def _install(self):
-        await command(*enter("router"), "nft", "-f", "-", stdin="\n".join(["flush chain cuts routed", *self.rules, ""]))
+        async with self.installing:
+            script = "\n".join(["flush chain cuts routed", *self.rules, ""])
+            await command(*enter("router"), "nft", "-f", "-", stdin=script)

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import subprocess
+import time
 
 SDKS = ["rust", "go", "python"]
 # An answer can carry a whole result.
@@ -27,11 +28,12 @@ def program(options, sdk, role):
 
 
 class Agent:
-    """A client or a worker. It records each attempt that it starts, and its own end if nobody asked for that."""
+    """A client, a worker or a shard. It records each attempt that it starts, and its own end if nobody asked for that."""
 
     def __init__(self, site, sdk, name):
         self.site, self.sdk, self.name = site, sdk, name
-        self.ids, self.waiting, self.started, self.may_exit = itertools.count(1), {}, set(), False
+        # `started` has, for each job, the times of its attempts.
+        self.ids, self.waiting, self.started, self.may_exit = itertools.count(1), {}, {}, False
 
     async def start(self, argv, env):
         pipe = asyncio.subprocess.PIPE
@@ -57,7 +59,7 @@ class Agent:
         async for line in self.process.stdout:
             said = json.loads(line)
             if "started" in said:
-                self.started.add(said["started"])
+                self.started.setdefault(said["started"], []).append(time.time())
                 facts = {name: said[name] for name in ("attempt", "token", "epoch")}
                 self.site.note("start", worker=self.name, key=said["started"], **facts)
             elif (answer := self.waiting.pop(said.get("id"), None)) and not answer.done():
