@@ -3,7 +3,7 @@
 //! Consensus does not wait for its slowest replica, and neither should anybody else. So the home is a replica that is
 //! about as quick as the quickest, and among those the one with the fewest gateways. A home that fails is left at once;
 //! one that is merely worse is left when that has lasted. A replica that is slow only under load looks quick once it has
-//! been left, so it is remembered.
+//! been left, so it is remembered, by every gateway that saw it late.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -64,6 +64,8 @@ pub(crate) struct Home {
     slow: BTreeSet<LinkId>,
     /// Newest first.
     avoided: VecDeque<Avoided>,
+    /// When each replica was last far later than most, whoever's home it was. Newest first.
+    seen_late: VecDeque<(String, Duration)>,
     random: fastrand::Rng,
 }
 
@@ -76,6 +78,7 @@ impl Home {
             backoff: None,
             slow: BTreeSet::new(),
             avoided: VecDeque::new(),
+            seen_late: VecDeque::new(),
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -83,6 +86,9 @@ impl Home {
     /// Changes the home if that is due, and says why.
     pub(crate) fn review(&mut self, links: &BTreeMap<LinkId, Link>, slack: Duration, now: Duration) -> Option<Cause> {
         self.find_slow(links, now);
+        for link in links.values().filter(|link| stands_out_as_late(link, links, now)) {
+            self.note_lateness(&link.directory.replica, now);
+        }
         let rated = self.rate(links, now);
         let current = rated.iter().find(|&&(id, _)| Some(id) == self.link).map(|&(_, drawbacks)| drawbacks);
         let best = rated.iter().map(|&(_, drawbacks)| drawbacks).min();
@@ -134,8 +140,17 @@ impl Home {
         self.avoided.push_front(Avoided { replica: replica.into(), since: now, span });
     }
 
+    /// Otherwise each gateway would have to find out for itself, one after another.
+    fn note_lateness(&mut self, replica: &str, now: Duration) {
+        self.seen_late.retain(|(name, at)| name != replica && now < *at + AVOID_FOR);
+        self.seen_late.truncate(REPLICAS_REMEMBERED - 1);
+        self.seen_late.push_front((replica.into(), now));
+    }
+
     fn is_avoided(&self, link: &Link, now: Duration) -> bool {
-        self.avoided.iter().any(|it| it.replica == link.directory.replica && now < it.since + it.span)
+        let replica = &link.directory.replica;
+        self.avoided.iter().any(|it| it.replica == *replica && now < it.since + it.span)
+            || self.seen_late.iter().any(|(name, at)| name == replica && now < *at + AVOID_FOR)
     }
 
     /// It doubles with each failover that follows soon after another. A new home has every session to open and every
@@ -181,8 +196,17 @@ impl Home {
 /// Whether a replica is so much later than another that its work should be sent there instead. When all are late, the
 /// gateway's own network is the likelier cause, and sending everything twice would make that worse.
 pub(crate) fn is_failing(link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) -> bool {
+    count_far_better(link, links, now) > 0
+}
+
+/// Whether a serving replica is failing beside most of the others, so that the leader cannot be the cause.
+fn stands_out_as_late(link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) -> bool {
+    link.is_serving(now) && 2 * count_far_better(link, links, now) >= links.len()
+}
+
+fn count_far_better(link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) -> usize {
     let delay = link.delay(now);
     let is_far_better =
-        |other: &Link| other.is_serving(now) && 4 * other.delay(now).max(other.average_delay.get()) < delay;
-    delay > FAILOVER_DELAY && links.values().any(is_far_better)
+        |other: &&Link| other.is_serving(now) && 4 * other.delay(now).max(other.average_delay.get()) < delay;
+    if delay > FAILOVER_DELAY { links.values().filter(is_far_better).count() } else { 0 }
 }

@@ -283,3 +283,21 @@ fn gateways_do_not_keep_returning_to_a_follower_that_is_slow_only_as_a_home() {
         world.finish();
     }
 }
+
+/// Only gateways with streams count for balance, so here each has a client.
+#[test]
+fn gateways_do_not_take_turns_to_try_a_follower_that_all_have_seen_to_be_late() {
+    for seed in 0..3 {
+        let mut world = World::calm_with_gateways(5, 8, HomePolicy::Follower, seed);
+        (5..13).for_each(|gateway| _ = world.add_client(gateway));
+        world.run(ms(5000));
+        let slow = world.home_of(GATEWAY).expect("it serves");
+        let is_a_home = |world: &World| (5..13).any(|gateway| world.home_of(gateway) == Some(slow));
+        world.inject(SlowDown(slow, Slowness::Link(ms(150))));
+        world.run(ms(1000));
+        world.inject(SpeedUp(slow));
+        assert!(!world.run_until(ms(20_000), is_a_home), "nobody must go there so soon");
+        assert!(world.run_until(ms(15_000), is_a_home), "it must be used again in the end");
+        world.finish();
+    }
+}

@@ -1,0 +1,22 @@
+# Gateways took turns to try a slow follower
+
+## How it showed
+
+At full size, `slow-link` had a p99 of 2.73 times the usual from 5 s into a follower's slowness, against a limit of 1.5. The logs had six moves to that follower for balance, over 5 s, each followed by a flight from it.
+
+## Cause
+
+[P9's fix](bug-p9-returning-to-a-slow-follower.md) had a gateway remember only a replica that it had left itself. The others each had to find out in turn, though their pings had shown them the same delay.
+
+## Fix
+
+A gateway also stays away for 30 s from a replica that it has seen over 100 ms late while half of the group was four times quicker, whoever's home that was. It is still used if the others are worse.
+
+## Test
+
+`gateways_do_not_take_turns_to_try_a_follower_that_all_have_seen_to_be_late`, in the simulator, fails without it.
+In the next run of `slow-link`, on a machine that was 23% busy, the ratio beside the follower was 1.37. [Beside the leader](bug-new-three-workloads-miss-their-limits.md) it was not met.
+
+## Cost
+
+A replica that had such a hiccup gets no gateway for 30 s, unless the others are slow.
