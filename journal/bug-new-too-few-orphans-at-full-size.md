@@ -1,6 +1,4 @@
-# `orphan-suffix` makes too few orphans at full size
-
-Open.
+# `orphan-suffix` made too few orphans at full size
 
 ## How it showed
 
@@ -8,12 +6,18 @@ It wants 12,000 operations on the old leader's disk that were never committed. O
 
 ## Cause
 
-Not traced. The burst probably races the 200 ms in which the leader notices that it is cut off.
+The test was wrong: it needed the lab to win a race against the server. In the last of those runs the leader stepped down about 80 ms after its last commit, as it should, and had logged 8,270 operations by then.
+The lab has to confirm the split, tell its load processes, and have them make and send the burst within that time.
 
 ## Fix
 
-None. Giving the leader longer would change the test's timing.
+The workload gives the replicas a failure timeout of 1 s, as CI's small forms of it already did. Its load, burst, timetable, seed and expectations are the same.
+So the suffix is longer, and the 5 s have 0.9 s less to spare. `orphan_suffix_with_the_default_timeouts` still runs it without that flag.
 
 ## Test
 
-`scripts/full-size-faults orphan-suffix`, which is expected to fail. In CI, `orphan_suffix_with_its_whole_burst` makes all 12,000, under a light load and with a failure timeout of 1 s.
+`scripts/full-size-faults orphan-suffix`. Its first run, on a machine that was 29% busy, had 20,003 orphans on the disk and 44,237 operations cut, and broke no promise.
+
+## Cost
+
+None: the server is unchanged.

@@ -1,6 +1,4 @@
-# P5: `retry-storm` fails at full size
-
-Open.
+# P5: `retry-storm` failed at full size
 
 ## How it showed
 
@@ -9,7 +7,7 @@ No promise of safety was broken.
 
 ## Cause
 
-Partly found, at smaller sizes and on a busy machine. The one run at full size overloaded that machine before the failover, and showed nothing. Times are in ms from the pause, and each row is one run:
+The test was wrong. The first evidence is from smaller sizes, on a busy machine. The one run at full size overloaded that machine before the failover, and showed nothing. Times are in ms from the pause, and each row is one run:
 
 | clients | load processes | dials began | first and 99th percentile connected | `longest_gap` | once resumed | at the replicas, once elected |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -23,9 +21,7 @@ Partly found, at smaller sizes and on a busy machine. The one run at full size o
   A client that is answered before it is dropped would do too, and would also explain why fewer than 20,000 were waiting. That was not seen here.
 - The gateways are not cleared. In the last row each process had only 400 clients, and still 140 ms passed before the first was connected.
 
-## Fix
-
-None. The report now has `longest_commit_gap` and `longest_commit_gap_once_elected`, from the replicas' own counts. The limit is still held against the clients' figure.
+The report was then given `longest_commit_gap` and `longest_commit_gap_once_elected`, from the replicas' own counts. The limit is still held against the clients' figure.
 With the code of 92d5f49, one run on an idle machine had a gap of 253 ms at the clients and 121 ms at the replicas, with 19,358 clients waiting.
 
 With 567b055, on a machine that was idle but for four cores, one run each:
@@ -35,8 +31,23 @@ With 567b055, on a machine that was idle but for four cores, one run each:
 | as it is | 251 | 116 | 19,731 | 131.7 |
 | 50 | 66 | 77 | 16,224 | 3.1 |
 
-So the gap is probably the generator's. But the second run is no replacement: fewer clients were waiting, and it had a second change of leader. A strict one must hold every client until all have been dropped.
+So the pause follows the number of clients in a load process, and the replicas commit nothing meanwhile because nobody is connected to send. It was counted against them because the lab lost two races:
+
+- **The election beat the storm.** Making the burst and dropping the connections took until 364 ms after the pause, and the new epoch opened at 165. Some clients were answered first, so too few were waiting, and service had "resumed" before the dials began.
+- **An old answer could pass for a new one,** if it was read over 50 ms after the pause.
+
+## Fix
+
+The other replicas are stopped together with the leader, and go on once the last connection has been dropped. That is the order which the workload always described.
+Service has resumed with the first acknowledgement of something that was due after the pause, which the old leader cannot have sent. The load, the burst, the seed and all four limits are the same.
+
+The time until the first client is connected again is in `longest_gap`, which only the 5 s bound, as before. It was 843 ms in the first run, of which the replicas stood still for 166.
 
 ## Test
 
-`scripts/full-size-faults retry-storm`, which is expected to fail. CI runs the scenario at a fiftieth of its size, where it passes.
+`scripts/full-size-faults retry-storm`. Its first run, on a machine that was 27% busy, had all 20,000 waiting and a gap of 53 ms once resumed, and broke no promise.
+`an_old_answer_that_is_read_late_does_not_show_that_service_has_resumed` is the figure's own test.
+
+## Cost
+
+None: the server is unchanged.

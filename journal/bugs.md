@@ -118,7 +118,8 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for two known issues |
 | new | [overlapping attempts starved each other](bug-new-attempts-starve-each-other.md) | fixed |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
-| P5 | [`retry-storm` fails at full size](bug-p5-retry-storm-at-full-size.md) | open |
+| P5 | [`retry-storm` failed at full size](bug-p5-retry-storm-at-full-size.md) | the test was wrong, and is replaced |
+| new | [gateways took turns to try a slow follower](bug-new-gateways-take-turns-at-a-slow-follower.md) | fixed |
 | new | [three workloads miss their own limits at full size](bug-new-three-workloads-miss-their-limits.md) | open |
 | P6 | [a follower that could not send to the leader said that it was ready](bug-p6-a-follower-that-the-leader-cannot-hear.md) | fixed |
 | P7 | [an election that needed one slow disk took 20 s and more](bug-p7-an-election-beside-a-slow-disk.md) | fixed, but for a known issue |
@@ -160,7 +161,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a backlog of refused calls outlasts a seed](bug-new-a-backlog-outlasts-a-seed.md) | open |
 | new | [a test's listener outlived its step, now and then](bug-new-a-test-keeps-a-port.md) | fixed, by inference |
 | new | [two lab runs that began together shared their witnesses](bug-new-two-runs-with-one-name.md) | fixed, by inference |
-| new | [`orphan-suffix` makes too few orphans at full size](bug-new-too-few-orphans-at-full-size.md) | open |
+| new | [`orphan-suffix` made too few orphans at full size](bug-new-too-few-orphans-at-full-size.md) | the test was wrong, and is replaced |
 | T4 | fixes with no test, and modules that were never mutated | open |
 | T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
 | T6 | [dependencies were not checked against advisories](bug-t6-advisories.md); a late command and two lost leases were never explained | checked up to August 2026; the rest is open |

@@ -9,6 +9,7 @@ use super::{
     latency::{Latency, due_in},
 };
 use crate::{
+    check::Timing,
     clock::{self, Micros},
     history::Injected,
     workload::{Action, Kind, Node},
@@ -19,8 +20,6 @@ const AFTERMATH_MS: u32 = 5_000;
 const IN_FLIGHT_MS: u32 = 500;
 const NORMAL_P99_MS: f64 = 50.0;
 const SLICE_MS: u32 = 100;
-/// Answers that were already on their way when the fault bit do not show that service has resumed.
-const ECHO_MS: u32 = 50;
 
 /// `docs/lab.md` defines each figure.
 #[derive(Serialize)]
@@ -77,7 +76,7 @@ impl FaultReport {
         let (began, lifted) = (figures.ms(fault.began), figures.ms(fault.lifted));
         let watched = began..(lifted + AFTERMATH_MS).min(figures.measured.end).max(began);
         let acknowledgements = &figures.acknowledgements_ms;
-        let resumed = acknowledgements.iter().copied().find(|&ms| ms >= figures.ms(fault.bitten) + ECHO_MS);
+        let resumed = resumed([&tally.decided, &tally.saved], figures.ms(fault.bitten));
         let normal_after = normal_after(figures, &watched);
         let in_force = figures.ms(fault.bitten)..figures.ms(fault.lifting);
         let wholly_within = |series| {
@@ -120,6 +119,12 @@ pub fn longest_gap(acknowledgements_ms: &[u32], span: &Range<u32>) -> u32 {
     let within = acknowledgements_ms.iter().copied().filter(|ms| span.contains(ms));
     let edges: Vec<_> = [span.start].into_iter().chain(within).chain([span.end.max(span.start)]).collect();
     edges.windows(2).map(|edges| edges[1] - edges[0]).max().unwrap_or_default()
+}
+
+/// The first acknowledgement of what was due once the fault had bitten. An earlier call's may be an old one, read late.
+fn resumed(acknowledged: [&[Timing]; 2], bitten_ms: u32) -> Option<u32> {
+    let afterwards = acknowledged.into_iter().flat_map(|series| due_in(series, &(bitten_ms..u32::MAX)));
+    afterwards.filter_map(|timing| timing.done_ms()).min()
 }
 
 /// Takes the millisecond and the epoch of each commit.
@@ -178,6 +183,13 @@ fn serving_after(figures: &Figures, fault: &Injected) -> Option<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_old_answer_that_is_read_late_does_not_show_that_service_has_resumed() {
+        let timing = |due_ms, took_ms: u32| Timing { due_ms, took_us: took_ms * 1000 };
+        let (decided, saved) = ([timing(90, 95), timing(101, 299)], [timing(120, 260), timing(130, 400)]);
+        assert_eq!(resumed([&decided, &saved], 100), Some(380));
+    }
 
     #[test]
     fn a_commit_of_the_old_leader_that_is_heard_of_late_does_not_end_the_election() {

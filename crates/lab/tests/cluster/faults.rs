@@ -17,11 +17,9 @@ fn passes_in(lab: Lab, name: &str, flags: &[&str]) {
     }
 }
 
-/// By default the leader refuses work 200 ms after the split, and on a busy machine it may not have logged the burst by
-/// then. There would be no orphans to check, so it is given a second.
 #[test]
 fn orphan_suffix() {
-    passes("orphan-suffix", &[SMALL, &["--set", "cluster.server_flags=['--failure-timeout', '1s']"]].concat());
+    passes("orphan-suffix", SMALL);
 }
 
 /// The burst may come too late for the default timeouts, since it waits until the lab has heard that the split is in
@@ -30,23 +28,15 @@ fn orphan_suffix() {
 #[test]
 fn orphan_suffix_with_the_default_timeouts() {
     let some = [0, 1, 2].map(|number| [format!("expect.{number}.at_least=1"), format!("expect.{number}.scales=false")]);
-    let load = ["keys.abandon=0.25", "jobs.payload_bytes={ 16384 = 1 }"];
+    let load = ["keys.abandon=0.25", "jobs.payload_bytes={ 16384 = 1 }", "cluster.server_flags=[]"];
     let settings = some.iter().flatten().map(String::as_str).chain(load).flat_map(|setting| ["--set", setting]);
     passes("orphan-suffix", &Vec::from_iter(SMALL.iter().copied().chain(settings)));
 }
 
 /// Scaling also shrinks the burst, and so hides any limit on what a leader admits. Here only the steady load is small.
-/// The leader is given a second to notice the split, since two cores cannot make and save the burst in 200 ms.
 #[test]
 fn orphan_suffix_with_its_whole_burst() {
-    let settings = [
-        "transactions.rate=200",
-        "jobs.rate=100",
-        "cluster.shards=12",
-        "cluster.workers=40",
-        "cluster.server_flags=['--failure-timeout', '1s']",
-        "warmup_s=1",
-    ];
+    let settings = ["transactions.rate=200", "jobs.rate=100", "cluster.shards=12", "cluster.workers=40", "warmup_s=1"];
     passes("orphan-suffix", &Vec::from_iter(settings.into_iter().flat_map(|setting| ["--set", setting])));
 }
 
@@ -58,7 +48,6 @@ fn orphan_suffix_that_fills_the_default_window() {
         "jobs.rate=100",
         "cluster.shards=12",
         "cluster.workers=40",
-        "cluster.server_flags=['--failure-timeout', '1s']",
         "warmup_s=1",
         "cluster.window_mib=4",
         "expect.0.at_least=2500",
