@@ -95,7 +95,7 @@ pub enum Output {
 pub enum Need {
     LogIsGone,
     /// The log would do too, but finished work leaves far less in a snapshot, and need not be applied. It is not worth
-    /// a scan of every key.
+    /// a scan of the key store.
     Shortcut,
 }
 

@@ -92,6 +92,23 @@ impl Tree {
         self.keyspace.tree.range(keys, NEWEST, None).map(|entry| Ok(entry.into_inner()?))
     }
 
+    /// The engine's number for the newest write that is in the tables. Every later write has a higher one.
+    pub fn newest_sequence(&self) -> Option<SeqNo> {
+        self.keyspace.tree.get_highest_persisted_seqno()
+    }
+
+    /// All that is in the tables which hold anything written after `sequence`. Keys may be out of order, or repeat.
+    pub fn written_after(&self, sequence: Option<SeqNo>) -> impl Iterator<Item = Result<(UserKey, UserValue)>> + use<> {
+        let mut tables = Vec::from_iter(self.tables().into_values());
+        tables.retain(|table| Some(table.get_highest_seqno()) > sequence);
+        // Whoever stores them then has less to merge.
+        tables.sort_by(|a, b| a.metadata.key_range.min().cmp(b.metadata.key_range.min()));
+        tables.into_iter().flat_map(|table| {
+            let (found, failure) = entries(&table).map_or_else(|error| (None, Some(error)), |it| (Some(it), None));
+            found.into_iter().flatten().chain(failure.map(Err))
+        })
+    }
+
     /// Adds one table, atomically and durably. The keys must be in order.
     pub fn ingest<'a>(&self, entries: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Result<()> {
         let is_crowded = || self.keyspace.l0_table_count() >= MOST_UNCOMPACTED;
@@ -203,7 +220,7 @@ fn within<'a>(outer: &Table, tables: &'a BTreeMap<TableId, Table>) -> Vec<&'a Ta
     tables.values().filter(|table| outer.metadata.key_range.contains_range(&table.metadata.key_range)).collect()
 }
 
-fn entries(table: &Table) -> Result<impl Iterator<Item = Result<(UserKey, UserValue)>>> {
+fn entries(table: &Table) -> Result<impl Iterator<Item = Result<(UserKey, UserValue)>> + use<>> {
     let live = table.scan()?.filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.is_tombstone()));
     Ok(live.map(|entry| Ok(entry.map(|entry| (entry.key.user_key, entry.value))?)))
 }

@@ -42,7 +42,7 @@ fn disk_failed() -> io::Error {
     io::Error::other("this replica's disk has failed")
 }
 
-/// A scan of every key can take far longer than the log is kept. So keys that finish meanwhile are sent along as they
+/// A scan of the tables can take far longer than the log is kept. So keys that finish meanwhile are sent along as they
 /// are written, and the snapshot is chosen last, when it is fresh. After a short absence, there is no scan at all.
 pub(super) fn send(link: Link, Wanted { since, need }: Wanted, keys: &KeyKeeper, core: &Handle) -> io::Result<()> {
     let Watch { is_complete, written } = keys.store.watch(since);
@@ -52,7 +52,7 @@ pub(super) fn send(link: Link, Wanted { since, need }: Wanted, keys: &KeyKeeper,
         if need == Need::Shortcut {
             return sender.link.send(&Chunk::NoShortcut);
         }
-        for entry in keys.store.records() {
+        for entry in keys.store.records_since(since) {
             sender.offer(entry)?;
             sender.offer_newly_written()?;
         }
@@ -138,7 +138,7 @@ pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Re
                 records.extend(more);
             }
             Chunk::Snapshot(bytes) => encoded.extend_from_slice(&bytes),
-            Chunk::NoShortcut => return Err(io::Error::other("it would have to scan every key; the log is quicker")),
+            Chunk::NoShortcut => return Err(io::Error::other("it would have to scan its tables; the log is quicker")),
             Chunk::End => return snapshot::decode(&encoded).map(Box::new).map_err(io::Error::other),
         }
     }

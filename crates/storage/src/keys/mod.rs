@@ -8,6 +8,7 @@
 
 mod attention;
 mod buffer;
+mod history;
 mod recent;
 
 use std::{
@@ -23,12 +24,13 @@ use std::{
     time::Duration,
 };
 
-use fjall::{Database, compaction::Leveled, config::CompressionPolicy};
+use fjall::{Database, UserKey, UserValue, compaction::Leveled, config::CompressionPolicy};
 use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
 use gavel_tables::{Expiry, Tree, View};
 
 pub use attention::{Attention, Page};
 use buffer::Buffer;
+use history::History;
 use recent::Recent;
 pub use recent::{Batch, Watch};
 
@@ -37,6 +39,8 @@ use crate::{Error, Result, damaged};
 /// The entry by which every key is known to be here. It is written in the same table as those keys, so the two cannot
 /// be lost separately, and it sorts after every id.
 const COMPLETE_THROUGH: [u8; 1] = [0xff];
+/// The [`History`] of the records, which is written and sorts likewise.
+const HISTORY: [u8; 1] = [0xfe];
 /// If snapshots do not keep up, whoever fills the buffer this far writes it.
 const BUFFER_BYTES: usize = 128 << 20;
 const TABLE_BYTES: u64 = 64 << 20;
@@ -55,6 +59,7 @@ pub struct KeyStore {
     layers: Arc<RwLock<Layers>>,
     /// Locked while a buffer is being written.
     recent: Arc<Mutex<Recent>>,
+    history: Arc<Mutex<History>>,
 }
 
 /// Every record is in one of these. The lock on them is never held through a read or a write of the disk.
@@ -89,6 +94,11 @@ fn id_at_end(key: &[u8]) -> Result<KeyId> {
     key.last_chunk().map_or_else(|| damaged("a finished key is cut short"), |id| Ok(KeyId(*id)))
 }
 
+fn decode_entry(entry: fjall::Result<(UserKey, UserValue)>) -> Result<(KeyId, Record)> {
+    let (key, value) = entry?;
+    Ok((id_at_end(&key)?, decode(&value)?))
+}
+
 fn expiry(key: &[u8], value: &[u8]) -> Option<u64> {
     KeyId(key.try_into().ok()?).time()?;
     decode(value).ok()?.expires.map(|expires| expires.0)
@@ -108,6 +118,10 @@ impl KeyStore {
             if mark.and_then(|mark| mark.first_chunk().copied()).map_or(0, u64::from_be_bytes) < snapshot.0 {
                 return damaged("the key store is older than the snapshot");
             }
+        }
+        if let Some(bytes) = store.records.view().get(&HISTORY)? {
+            let history = postcard::from_bytes(&bytes).or_else(|_| damaged("the key store's history is unreadable"))?;
+            *store.history.lock().expect(POISONED) = history;
         }
         Ok(store)
     }
@@ -148,6 +162,7 @@ impl KeyStore {
             horizon,
             layers: Arc::new(RwLock::new(layers)),
             recent: Arc::new(Mutex::new(Recent::new(snapshot))),
+            history: Arc::default(),
         })
     }
 
@@ -184,7 +199,9 @@ impl KeyStore {
         let mark = mark.as_ref().map(|mark| (&COMPLETE_THROUGH[..], &mark[..]));
         self.attention.ingest(buffer.attention.iter().map(|(key, value)| (&key[..], &value[..])).chain(mark))?;
         let sorted = buffer.sorted();
-        self.records.ingest(sorted.iter().map(|(id, record)| (&id.0[..], *record)).chain(mark))?;
+        let history = self.extend_history(&buffer, mark.is_some());
+        let history = history.as_ref().map(|history| (&HISTORY[..], &history[..]));
+        self.records.ingest(sorted.iter().map(|(id, record)| (&id.0[..], *record)).chain(history).chain(mark))?;
 
         self.show_written();
         self.layers.write().expect(POISONED).writing = Arc::default();
@@ -192,6 +209,17 @@ impl KeyStore {
         let spare = Arc::into_inner(buffer).expect("look-ups only borrow it").emptied();
         self.layers.write().expect(POISONED).spare = spare;
         Ok(())
+    }
+
+    /// Returns what must be written with the buffer, if this is a checkpoint.
+    fn extend_history(&self, buffer: &Buffer, is_checkpoint: bool) -> Option<Vec<u8>> {
+        let newest = self.records.newest_sequence();
+        let mut history = self.history.lock().expect(POISONED);
+        if is_checkpoint {
+            history.add_milestone(newest);
+        }
+        history.note_write(buffer.latest_finish);
+        is_checkpoint.then(|| postcard::to_stdvec(&*history).expect("it always encodes"))
     }
 
     /// The caller must hold `recent`, so that an older view never replaces a newer.
@@ -246,10 +274,16 @@ impl KeyStore {
     ///
     /// Some may have expired. The caller skips those itself, and so can tell whoever waits for it that it is at work.
     pub fn records(&self) -> impl Iterator<Item = Result<(KeyId, Record)>> + use<> {
-        self.records.range(..COMPLETE_THROUGH.to_vec()).map(|entry| {
-            let (key, value) = entry?;
-            Ok((id_at_end(&key)?, decode(&value)?))
-        })
+        self.records.range(..HISTORY.to_vec()).map(decode_entry)
+    }
+
+    /// Every record that finished after `since`, and by the latest checkpoint, in no order.
+    ///
+    /// Older ones that share their tables come too, and the caller skips those likewise.
+    pub fn records_since(&self, since: Index) -> impl Iterator<Item = Result<(KeyId, Record)>> + use<> {
+        let sequence = self.history.lock().expect(POISONED).sequence_at(since);
+        let entries = self.records.written_after(sequence);
+        entries.filter(|entry| !entry.as_ref().is_ok_and(|(key, _)| key[..] >= HISTORY[..])).map(decode_entry)
     }
 
     /// Failed or lost jobs, oldest first, from after `page`.

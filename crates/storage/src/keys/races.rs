@@ -43,15 +43,18 @@ fn key(now: u64) -> (KeyId, Record) {
 /// Each way of reading must find every key that was written before `through`, unless it had expired by the read's end.
 fn check(store: &KeyStore, through: u64, horizon: impl Fn() -> UnixMillis) {
     let scanned = BTreeMap::from_iter(store.records().map(Result::unwrap));
+    let since = Index(through.saturating_sub(1 + through % 7 * KEYS_PER_SNAPSHOT / 2));
+    let lately = BTreeMap::from_iter(store.records_since(since).map(Result::unwrap));
     let listed =
         BTreeSet::from_iter([Attention::Failed, Attention::Lost].iter().flat_map(|&it| listed(store, it, None)));
     for (now, (id, record)) in (0..through).map(|now| (now, key(now))) {
         let found = [
             store.get(id).unwrap().as_ref() == Some(&record),
             scanned.get(&id) == Some(&record),
+            lately.get(&id) == Some(&record) || record.finished_at <= since,
             listed.contains(&id) == attention::key_for(id, &record).is_some(),
         ];
-        assert!(found == [true; 3] || record.has_expired(horizon()), "the key that finished at {now}: {found:?}");
+        assert!(found == [true; 4] || record.has_expired(horizon()), "the key that finished at {now}: {found:?}");
     }
 }
 

@@ -308,3 +308,67 @@ fn a_watcher_is_cut_off_when_what_it_has_not_read_is_too_big() {
     assert_eq!(slow.written.try_iter().count(), 5);
     assert!(slow.written.try_recv().is_err_and(|error| error.is_disconnected()));
 }
+
+/// Finishes one key in each of these entries, and takes a snapshot after every hundred.
+fn finish_each(store: &KeyStore, entries: std::ops::Range<u64>, key: fn(u64) -> String) {
+    for entry in entries {
+        store.store(&[with_state(finished(&key(entry), entry), JobState::Cancelled, entry)]).unwrap();
+        if entry % 100 == 99 {
+            store.checkpoint(Index(entry)).unwrap();
+            while store.tidy().unwrap() {}
+        }
+    }
+}
+
+fn finishes_read(store: &KeyStore, since: u64) -> Vec<u64> {
+    store.records_since(Index(since)).map(|entry| entry.unwrap().1.finished_at.0).collect()
+}
+
+#[test]
+fn a_replica_that_has_been_away_costs_a_scan_of_what_it_missed_and_not_of_every_key() {
+    const KEPT: u64 = 40_000;
+    let timed = |entry: u64| format!("{:08x}-{:04x}-7000-8000-000000000000", entry >> 16, entry & 0xffff);
+    let untimed = |entry: u64| format!("order-{entry}");
+    for (key, most) in [(timed as fn(u64) -> String, KEPT / 20), (untimed, KEPT / 3)] {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || KeyStore::open_with_tables_of(32 << 10, &directory.path().join("keys"), Index(0)).unwrap();
+        let store = open();
+        for first in (0..KEPT - 1000).step_by(3000) {
+            let old = (first..first + 3000).map(|it| with_state(finished(&key(it), it), JobState::Cancelled, it));
+            store.store(&Vec::from_iter(old)).unwrap();
+            store.checkpoint(Index(first + 2999)).unwrap();
+            while store.tidy().unwrap() {}
+        }
+        finish_each(&store, KEPT - 1000..KEPT + 200, key);
+        drop(store);
+        let store = open();
+        finish_each(&store, KEPT + 200..KEPT + 400, key);
+
+        let read = finishes_read(&store, KEPT - 1);
+        assert!((KEPT..KEPT + 400).all(|missed| read.contains(&missed)));
+        assert!(read.len() as u64 <= most, "{} keys were read, for 400 that were missed", read.len());
+    }
+}
+
+#[test]
+fn keys_that_were_fetched_early_or_written_just_before_a_crash_are_still_read_for_a_laggard() {
+    let (directory, store) = empty_store();
+    let key = |entry: u64| format!("order-{entry}");
+    let write_early = |store: &KeyStore, entry| {
+        store.store(&[with_state(finished(&key(entry), 0), JobState::Cancelled, entry)]).unwrap();
+        store.flush().unwrap();
+    };
+    finish_each(&store, 0..100, key);
+    write_early(&store, 350);
+    drop(store);
+    let store = KeyStore::open(&directory.path().join("keys"), Index(99)).unwrap();
+    finish_each(&store, 100..400, key);
+    // What a fetch has stored is not stored again.
+    write_early(&store, 700);
+    finish_each(&store, 400..700, key);
+    store.checkpoint(Index(700)).unwrap();
+    for since in (0..700).step_by(33) {
+        let read = finishes_read(&store, since);
+        assert!((since + 1..=700).all(|missed| read.contains(&missed)), "a key after {since} is missing");
+    }
+}
