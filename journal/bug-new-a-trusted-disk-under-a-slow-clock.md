@@ -1,7 +1,5 @@
 # A trusted disk was taken for stale
 
-Open.
-
 ## How it showed
 
 In seed 3040003170, a replica starts while its log is stalled. Its clock is set back 10 s, and it is started again with `--trust-disk`. It then takes its own disk for stale.
@@ -13,9 +11,13 @@ Nothing is lost. A replica that is not trusted just claims again.
 
 ## Fix
 
-None was tried. A run could keep its generation to itself until that is durable, but the rules against old disks rest on every message naming it, and this errs on the safe side.
-A likelier way is to reserve the number in the frame that recovery already syncs at each start. That costs no sync, but changes the log's layout.
+The frame that recovery syncs at each start now reserves the number: the clock, or one more than the last start's if that is higher. So each run on a disk outranks the one before, whatever that one saved.
+A run could have kept its generation to itself until that was durable, but the rules against old disks rest on every message naming it.
 
 ## Test
 
-`known_issue_a_trusted_disk_is_taken_for_stale_after_a_short_run_under_a_later_clock`, with a control under a right clock.
+`a_trusted_disk_counts_after_a_short_run_under_a_later_clock`, which was the expected failure. Two storage tests that compare the log's state across restarts now expect the number to rise by one.
+
+## Cost
+
+Six bytes in each write to the log, and no sync.

@@ -112,7 +112,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a silent stream hid the only gateway that served](bug-new-a-silent-stream-hides-its-gateway.md) | fixed |
 | new | [a long greeting in pieces was never taken](bug-new-a-greeting-in-pieces.md) | fixed |
 | new | [idle streams kept a slow leader, and four more faults of the crowd's fixes](bug-new-what-congestion-excused.md) | fixed |
-| new | [a trusted disk was taken for stale](bug-new-a-trusted-disk-under-a-slow-clock.md) | open |
+| new | [a trusted disk was taken for stale](bug-new-a-trusted-disk-under-a-slow-clock.md) | fixed |
 | new | [a replica that was behind refused a sound `add`](bug-new-an-add-refused-by-a-replica-that-is-behind.md) | fixed |
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
 | P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for two known issues |

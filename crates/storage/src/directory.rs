@@ -18,7 +18,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gavel_core::{Index, Snapshot, consensus::Generations};
+use gavel_core::{Index, Snapshot, UnixMillis, consensus::Generations};
 
 use crate::{
     Disk, Error, FORMAT, Folder, KeyStore, Recovered, Result, WitnessFile, disk, generations,
@@ -195,7 +195,7 @@ impl DataDirectory {
     }
 
     /// Reads everything back. After [`Error::Damaged`], call [`DataDirectory::set_aside`] and try again.
-    pub fn open(&self, witness: &Path, limits: Limits, trust_disk: bool) -> Result<Opened> {
+    pub fn open(&self, witness: &Path, limits: Limits, trust_disk: bool, wall: UnixMillis) -> Result<Opened> {
         if let Some(note) = disk::read_if_present(&self.root(), DAMAGE_NOTE)? {
             return Err(Error::Damaged(String::from_utf8_lossy(&note).into_owned()));
         }
@@ -210,7 +210,7 @@ impl DataDirectory {
                 witness.display()
             ))
         })?;
-        let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), trust_disk)?;
+        let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), trust_disk, wall)?;
         self.set_cuts_aside()?;
         Ok(Opened { recovered, snapshot, keys, generations })
     }

@@ -1,7 +1,7 @@
 //! Starts a replica from its disk, and decides how far that disk can be trusted.
 
 use gavel_core::{
-    Epoch, Index, Position, Snapshot,
+    Epoch, Index, Position, Snapshot, UnixMillis,
     consensus::{HardState, RecoveredLog, Standing, Write},
 };
 
@@ -20,7 +20,7 @@ pub struct Recovered<D: Disk, W> {
 }
 
 fn blank(standing: Standing) -> HardState {
-    HardState { term: Epoch(0), vote: None, commit: Index(0), standing, generation: None }
+    HardState { term: Epoch(0), vote: None, commit: Index(0), standing, generation: None, least_claim: 0 }
 }
 
 /// Starts the log of a new cluster's replica.
@@ -33,7 +33,9 @@ pub fn format(disk: impl Disk) -> Result<()> {
     match Replay::run(&disk, Position::default(), None) {
         Ok(None) => Log::create(disk, NoWitness, limits, hard).map(drop),
         // A server was started here too early, and has never heard from a cluster.
-        Ok(Some(replay)) if (HardState { generation: None, ..replay.hard() }) == blank(Standing::Stale) => {
+        Ok(Some(replay))
+            if (HardState { generation: None, least_claim: 0, ..replay.hard() }) == blank(Standing::Stale) =>
+        {
             let mut log = replay.resume(disk, NoWitness, limits)?;
             log.append(&Write { hard, restart_after: None, entries: Vec::new() });
             log.sync()
@@ -54,6 +56,7 @@ pub fn recover<D: Disk, W: Witness>(
     limits: Limits,
     snapshot: Option<&Snapshot>,
     trust_disk: bool,
+    wall: UnixMillis,
 ) -> Result<Recovered<D, W>> {
     let (snapshot_term, position) =
         snapshot.map(|snapshot| (snapshot.term, snapshot.image.position())).unwrap_or_default();
@@ -74,6 +77,9 @@ pub fn recover<D: Disk, W: Witness>(
     if snapshot_term > hard.term {
         (hard.term, hard.vote) = (snapshot_term, None);
     }
+    // A claim that died before it was widely heard of would unseat a lower one later. The clock is for those that were
+    // made on another disk. Safety depends on neither.
+    hard.least_claim = wall.0.max(hard.least_claim.saturating_add(1));
     log.append(&Write { hard, restart_after: entries.is_none().then_some(position), entries: Vec::new() });
     log.sync()?;
     let contents = RecoveredLog { hard, base: log.base(), entries: entries.unwrap_or_default() };

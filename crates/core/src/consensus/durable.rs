@@ -39,6 +39,9 @@ pub struct HardState {
     pub standing: Standing,
     /// Of the run that wrote this. Recovery clears it unless the witness vouches for the disk.
     pub generation: Option<Generation>,
+    /// The least number of a generation that this run claims. Recovery raises it, so a run that dies before any other
+    /// write is still outranked by the next.
+    pub least_claim: u64,
 }
 
 /// One atomic change to the log.

@@ -50,15 +50,12 @@ pub(super) struct Knowledge {
     pub(super) revision: u64,
     pub(super) written_revision: u64,
     pub(super) saved_revision: u64,
-    /// The wall clock at the start. Beginning there keeps a claim above any that died before it was widely heard of,
-    /// and would otherwise unseat this one later. Safety does not depend on it.
-    least_number: u64,
 }
 
 impl Knowledge {
-    pub(super) fn new(newest: Generations, least_number: u64) -> Self {
+    pub(super) fn new(newest: Generations) -> Self {
         // A peer that has been sent no pulse is at 0.
-        Self { newest, revision: 1, written_revision: 1, saved_revision: 1, least_number }
+        Self { newest, revision: 1, written_revision: 1, saved_revision: 1 }
     }
 }
 
@@ -69,7 +66,7 @@ impl Consensus {
 
     pub(super) fn claim_generation(&mut self) {
         let known = self.knowledge.newest.of(self.id).unwrap_or_default();
-        self.generation = Generation { number: self.knowledge.least_number.max(known.number + 1), boot: self.boot };
+        self.generation = Generation { number: self.written_hard.least_claim.max(known.number + 1), boot: self.boot };
         self.knowledge.newest.raise(self.id, self.generation);
         self.knowledge.revision += 1;
         self.timers.pulse_now();

@@ -43,7 +43,7 @@ pub use generation::{Generation, Generations};
 pub use message::{Ballot, Header, Pulse, RaftBody, RaftMessage};
 pub use roster::{Member, Roster};
 
-use crate::{BootId, Epoch, Index, Position, ReplicaId, Settings, UnixMillis, WriteNumber};
+use crate::{BootId, Epoch, Index, Position, ReplicaId, Settings, WriteNumber};
 use generation::Knowledge;
 use log::Log;
 use membership::Rosters;
@@ -145,13 +145,7 @@ fn alone(id: ReplicaId) -> eraftpb::ConfState {
 }
 
 impl Consensus {
-    pub(crate) fn new(
-        identity: &Identity,
-        settings: &Settings,
-        recovered: RecoveredLog,
-        outline: Outline,
-        wall: UnixMillis,
-    ) -> Self {
+    pub(crate) fn new(identity: &Identity, settings: &Settings, recovered: RecoveredLog, outline: Outline) -> Self {
         let (RecoveredLog { hard, base, entries }, snapshot) = (recovered, outline.last.index);
         let hard_state = eraftpb::HardState {
             term: hard.term.0,
@@ -184,7 +178,7 @@ impl Consensus {
             id: identity.id,
             boot: identity.boot,
             generation: Generation::default(),
-            knowledge: Knowledge::new(identity.generations.clone(), wall.0),
+            knowledge: Knowledge::new(identity.generations.clone()),
             rosters: Rosters::new(identity.founders.clone(), rosters),
             roster_is_news: false,
             peers: BTreeMap::new(),

@@ -85,7 +85,7 @@ impl Replica {
         now: Now,
     ) -> Self {
         let image = snapshot.map(|snapshot| snapshot.image).unwrap_or_default();
-        let consensus = Consensus::new(identity, &settings, log, image.outline(), now.wall);
+        let consensus = Consensus::new(identity, &settings, log, image.outline());
         let state = State::restore(image);
         Self {
             id: identity.id,

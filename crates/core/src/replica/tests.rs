@@ -19,8 +19,14 @@ impl Alone {
         let member = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
         let founders = Roster { members: vec![member], ..Roster::default() };
         let identity = Identity { id: ReplicaId(1), boot: BootId(1), founders, generations: Default::default() };
-        let hard =
-            HardState { term: Epoch(0), vote: None, commit: Index(0), standing: Standing::Confirmed, generation: None };
+        let hard = HardState {
+            term: Epoch(0),
+            vote: None,
+            commit: Index(0),
+            standing: Standing::Confirmed,
+            generation: None,
+            least_claim: 0,
+        };
         let log = RecoveredLog { hard, base: Index(0), entries: Vec::new() };
         let now = Now { monotonic: Duration::ZERO, wall: UnixMillis(1 << 40) };
         let mut alone =

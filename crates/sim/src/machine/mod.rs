@@ -187,8 +187,14 @@ impl Machine {
         let snapshot = snapshot::load(&self.storage.root)?;
         let generations = generations::load(&self.storage.root)?;
         let trust_disk = std::mem::take(&mut self.is_to_be_trusted) && !self.has_lost_data();
-        let recovered =
-            recover(self.storage.log.clone(), self.witness.clone(), env.profile.log, snapshot.as_ref(), trust_disk)?;
+        let recovered = recover(
+            self.storage.log.clone(),
+            self.witness.clone(),
+            env.profile.log,
+            snapshot.as_ref(),
+            trust_disk,
+            self.now(env).wall,
+        )?;
         let standing = recovered.contents.hard.standing;
         tracing::info!(replica = self.index, ?standing, "starting");
         assert!(standing != Standing::Stale || self.may_be_damaged, "a sound disk was taken for stale");

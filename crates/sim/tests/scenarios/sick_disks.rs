@@ -157,11 +157,10 @@ fn known_issue_errors_are_late_when_disks_that_were_all_slow_hang() {
     });
 }
 
-/// The others have heard of a generation that its own disk never saved, and its next is numbered from the clock.
+/// The others have heard of a generation that its own disk never saved, and the next must be higher whatever the clock says.
 #[test]
-#[should_panic(expected = "service must resume within 5 s")]
-fn known_issue_a_trusted_disk_is_taken_for_stale_after_a_short_run_under_a_later_clock() {
-    let trust_after_a_short_run = |clock_error| {
+fn a_trusted_disk_counts_after_a_short_run_under_a_later_clock() {
+    for clock_error in [0, -10_000] {
         story(|world, [a, b, _, d, e]| {
             world.all([Crash(d, Loss::Nothing), Crash(e, Loss::Nothing)]);
             world.all([Crash(b, Loss::Power), Start(b), StallLog(b, FOR_GOOD)]);
@@ -169,7 +168,5 @@ fn known_issue_a_trusted_disk_is_taken_for_stale_after_a_short_run_under_a_later
             world.all([SetClockError(b, clock_error), Move(b, gavel_sim::Move::ByTrustedCopy), Start(b)]);
             world.await_service(a);
         })
-    };
-    assert!(std::panic::catch_unwind(|| trust_after_a_short_run(0)).is_ok(), "the control must serve");
-    trust_after_a_short_run(-10_000);
+    }
 }

@@ -9,8 +9,14 @@ use crate::{Error, Folder, witness::NoWitness};
 const ONE_SEGMENT: Limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
 /// Starts a segment after every sync, and keeps none that it need not.
 const TINY: Limits = Limits { segment_bytes: 1, budget_bytes: 0 };
-const HARD: HardState =
-    HardState { term: Epoch(9), vote: None, commit: Index(0), standing: Standing::Confirmed, generation: None };
+const HARD: HardState = HardState {
+    term: Epoch(9),
+    vote: None,
+    commit: Index(0),
+    standing: Standing::Confirmed,
+    generation: None,
+    least_claim: 0,
+};
 const NO_SNAPSHOT: Position = at(0, 0);
 
 const fn at(epoch: u64, index: u64) -> Position {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use gavel_core::{
-    Index,
+    Index, UnixMillis,
     consensus::{RecoveredLog, Standing},
 };
 use gavel_storage::{DataDirectory, Opened, Owner, Result, frame, log::Limits, snapshot};
@@ -61,7 +61,7 @@ impl Machine {
     }
 
     pub fn open(&self) -> Result<Opened> {
-        self.lock()?.open(&self.witness(), LIMITS, self.trust_disk)
+        self.lock()?.open(&self.witness(), LIMITS, self.trust_disk, UnixMillis(0))
     }
 
     /// Starts the replica, and stops it again.

@@ -28,6 +28,7 @@ pub fn entries(indexes: RangeInclusive<u64>) -> Vec<Entry> {
 /// A confirmed replica's write.
 pub fn write(indexes: RangeInclusive<u64>) -> Write {
     let hard = HardState {
+        least_claim: 0,
         term: EPOCH,
         vote: Some(ReplicaId(2)),
         commit: Index(0),

@@ -2,6 +2,7 @@
 
 use std::{fs, ops::RangeInclusive};
 
+use gavel_core::consensus::HardState;
 use gavel_core::{
     Index,
     consensus::Standing::{Confirmed, Stale, Unvouched},
@@ -24,9 +25,9 @@ fn restored_from_before(indexes: RangeInclusive<u64>) -> Machine {
 #[test]
 fn a_restart_keeps_the_entries_the_vote_and_the_standing() {
     let machine = Machine::used();
-    for _ in 0..2 {
-        let log = machine.start();
-        assert_eq!((log.hard, log.entries), (samples::write(1..=3).hard, entries(1..=3)));
+    for least_claim in 1..=2 {
+        let (log, hard) = (machine.start(), HardState { least_claim, ..samples::write(1..=3).hard });
+        assert_eq!((log.hard, log.entries), (hard, entries(1..=3)));
     }
 }
 

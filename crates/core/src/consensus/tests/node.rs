@@ -16,8 +16,14 @@ pub(super) struct Disk {
 
 impl Disk {
     pub(super) fn empty() -> Self {
-        let hard =
-            HardState { term: Epoch(0), vote: None, commit: Index(0), standing: Standing::Stale, generation: None };
+        let hard = HardState {
+            term: Epoch(0),
+            vote: None,
+            commit: Index(0),
+            standing: Standing::Stale,
+            generation: None,
+            least_claim: 0,
+        };
         Self { hard, generations: Generations::default(), log: Vec::new(), snapshot: Index(0), base: Index(0) }
     }
 
@@ -98,7 +104,7 @@ impl Node {
         let (before, after) = disk.log.split_at(disk.snapshot.0 as usize);
         let recovered = RecoveredLog { hard: disk.hard, base: disk.base, entries: after.to_vec() };
         Self {
-            consensus: Consensus::new(identity, settings, recovered, Snapshot::of(before).outline(), UnixMillis(0)),
+            consensus: Consensus::new(identity, settings, recovered, Snapshot::of(before).outline()),
             uptime: Duration::ZERO,
             applied: disk.snapshot,
             disk,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use gavel_core::{
-    Epoch,
+    Epoch, UnixMillis,
     consensus::{Entry, HardState, Standing},
 };
 use gavel_storage::{DiskFile, frame, log::Limits, recover};
@@ -70,8 +70,14 @@ impl DiskFile for WatchedFile {
 }
 
 fn nth_write(index: u64) -> Task {
-    let hard =
-        HardState { term: Epoch(1), vote: None, commit: Index(0), standing: Standing::Confirmed, generation: None };
+    let hard = HardState {
+        term: Epoch(1),
+        vote: None,
+        commit: Index(0),
+        standing: Standing::Confirmed,
+        generation: None,
+        least_claim: 0,
+    };
     let entry = Entry { position: Position { epoch: Epoch(1), index: Index(index) }, data: "x".into() };
     Task::Write(WriteNumber(index), Write { hard, restart_after: None, entries: vec![entry] })
 }
@@ -85,7 +91,7 @@ fn run(sync_takes: Duration, is_believed_alone: bool) -> History {
     let folder = Folder(directory.path().into());
     let disk = Watched(folder.clone(), Rc::new(RefCell::new(Box::new(|| ()))));
     let witness = WitnessFile::open(&folder.0.join("witness"), "").unwrap();
-    let log = recover(disk.clone(), witness, LIMITS, None, false).unwrap().log;
+    let log = recover(disk.clone(), witness, LIMITS, None, false, UnixMillis(0)).unwrap().log;
 
     let ((core, events), (tasks, queued)) = (Handle::new(), crossbeam_channel::unbounded());
     let history = Rc::new(RefCell::new(History::new()));
@@ -125,7 +131,7 @@ fn assert_nothing_acknowledged_is_lost_silently(history: &History) {
             fs::write(folder.0.join(SEGMENT), &segment[..at]).unwrap();
             let witness = WitnessFile::open(&folder.0.join("witness"), "").unwrap();
             let disk = Watched(folder, Rc::new(RefCell::new(Box::new(|| ()))));
-            let log = recover(disk, witness, LIMITS, None, true).unwrap().contents;
+            let log = recover(disk, witness, LIMITS, None, true, UnixMillis(0)).unwrap().contents;
             let is_whole = log.entries.len() as u64 >= *acknowledged;
             assert!(is_whole || log.hard.standing != Standing::Confirmed, "write {acknowledged} is lost silently");
         }

@@ -2,7 +2,10 @@
 
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
-use gavel_core::consensus::{RecoveredLog, Standing, Write};
+use gavel_core::{
+    UnixMillis,
+    consensus::{RecoveredLog, Standing, Write},
+};
 use gavel_storage::{
     Disk, DiskFile, Error, Recovered, Result, frame,
     log::{Limits, Log},
@@ -90,10 +93,10 @@ impl DiskFile for RecordedFile {
 /// A log with one sync for each entry up to `last`, all in its second segment but the first entry.
 fn log_through(last: u64) -> (Recorder, Log<Recorder, MemoryWitness>) {
     let (disk, witness) = (Recorder::default(), MemoryWitness::default());
-    let mut log = recover(disk.clone(), witness.clone(), LIMITS, None, false).unwrap().log;
+    let mut log = recover(disk.clone(), witness.clone(), LIMITS, None, false, UnixMillis(0)).unwrap().log;
     log.append(&samples::write(1..=1));
     log.sync().unwrap();
-    let mut log = recover(disk.clone(), witness, LIMITS, None, false).unwrap().log;
+    let mut log = recover(disk.clone(), witness, LIMITS, None, false, UnixMillis(0)).unwrap().log;
     for index in 2..=last {
         log.append(&samples::write(index..=index));
         log.sync().unwrap();
@@ -103,7 +106,7 @@ fn log_through(last: u64) -> (Recorder, Log<Recorder, MemoryWitness>) {
 
 /// Starts with no witness, and with an operator's word that the disk is no old copy.
 fn reboot(disk: &Recorder) -> Result<RecoveredLog> {
-    Ok(recover(disk.clone(), MemoryWitness::default(), LIMITS, None, true)?.contents)
+    Ok(recover(disk.clone(), MemoryWitness::default(), LIMITS, None, true, UnixMillis(0))?.contents)
 }
 
 fn newest(files: &mut Files) -> &mut Vec<u8> {
@@ -192,7 +195,7 @@ fn a_hasty_log_is_not_trusted_after_any_number_of_crashes_until_it_has_been_conf
     reboot(&hasty).unwrap();
     for files in hasty.steps.take().into_iter().chain([hasty.synced()]) {
         let (disk, witness) = (Recorder::holding(files), MemoryWitness::default());
-        let start = || recover(disk.clone(), witness.clone(), LIMITS, None, true).unwrap();
+        let start = || recover(disk.clone(), witness.clone(), LIMITS, None, true, UnixMillis(0)).unwrap();
         for recovered in [start(), start()] {
             assert!(recovered.may_lack_last_write && recovered.contents.hard.standing == Standing::Unvouched);
         }

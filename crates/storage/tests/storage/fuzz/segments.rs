@@ -1,6 +1,9 @@
 //! Recovery from a log with one garbled segment.
 
-use gavel_core::consensus::{RecoveredLog, Standing};
+use gavel_core::{
+    UnixMillis,
+    consensus::{HardState, RecoveredLog, Standing},
+};
 use gavel_storage::{Error, FORMAT, Result, frame, log::Limits, recover};
 use proptest::{collection::vec, prelude::*, sample::Index};
 
@@ -23,7 +26,7 @@ impl History {
     fn new(segment_bytes: u64) -> Self {
         let (disk, witness) = (MemoryDisk::default(), MemoryWitness::default());
         let limits = Limits { segment_bytes, budget_bytes: u64::MAX };
-        let mut log = recover(disk.clone(), witness.clone(), limits, None, false).unwrap().log;
+        let mut log = recover(disk.clone(), witness.clone(), limits, None, false, UnixMillis(0)).unwrap().log;
         for index in (1..LAST).step_by(2) {
             log.append(&samples::write(index..=index + 1));
             log.sync().unwrap();
@@ -50,7 +53,7 @@ impl History {
     fn recover(&self, snapshot: u64) -> Result<RecoveredLog> {
         let snapshot = (snapshot > 0).then(|| samples::snapshot(snapshot));
         let (disk, witness) = (self.disk.clone(), self.witness.clone());
-        Ok(within_memory(|| recover(disk, witness, self.limits, snapshot.as_ref(), false))?.contents)
+        Ok(within_memory(|| recover(disk, witness, self.limits, snapshot.as_ref(), false, UnixMillis(0)))?.contents)
     }
 
     /// Whatever is lost, nothing is invented, and a disk that has lost anything is not confirmed.
@@ -61,7 +64,8 @@ impl History {
                 assert!(acknowledged.starts_with(&log.entries));
                 assert!(log.hard.standing != Standing::Confirmed || log.entries == acknowledged);
                 let again = self.recover(snapshot).unwrap();
-                assert_eq!((again.hard, again.entries), (log.hard, log.entries));
+                let hard = HardState { least_claim: log.hard.least_claim + 1, ..log.hard };
+                assert_eq!((again.hard, again.entries), (hard, log.entries));
             }
             Err(error) => assert!(matches!(error, Error::Damaged(_)), "{error}"),
         }
