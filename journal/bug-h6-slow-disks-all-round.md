@@ -35,6 +35,12 @@ So they were let go only by a commit, which is just after the next sync has begu
 `a_commit_waits_for_two_slow_syncs_and_no_third` took 3.97 s over a decision before, against a limit of 3.2 s. The simulator had not shown it, since its writes join a sync that is under way; `Slowness::Syncs` does not let them.
 On the same seed, 2704, the longest wait was then 2.8 s, through both kinds of gateway. The cost is up to ten more entries, and ten more parcels from each replica, in each second that commits take over 100 ms.
 
-**What is left.** If disks that were slow then hang, the longer hold makes errors late: `known_issue_errors_are_late_when_disks_that_were_all_slow_hang`. Nothing tells a hung sync from a slow one until it is overdue.
-
 A second reader found nothing in the 100 ms: a full parcel or entry could always pass the limit on those under way, and an outbox weighs its commands the same whether they are sealed or not.
+
+## Errors were late when slow disks hung
+
+With syncs of 0.9 s, requests were held for 3 s. But heartbeats say how long each disk has been at its present sync. The longer hold now ends once every majority has a sync that is *overdue*: it has taken 1.45 s,
+and a quarter longer than any of that disk's last four. `errors_come_in_time_when_disks_that_were_all_slow_hang` has the case that was expected to fail, and others up to 1.3 s.
+The cost is that such a sync gets requests refused even if it then finishes.
+
+**What is left.** With syncs of 2 s, a replica that gave errors in 2 s would give them for every write. `known_issue_errors_are_late_when_disks_whose_syncs_took_two_seconds_hang` shows the other choice.

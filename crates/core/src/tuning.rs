@@ -49,9 +49,13 @@ pub(crate) const COMMIT_STALL: Duration = Duration::from_millis(2500);
 pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(100);
 
 /// How long requests are held while nothing commits, as during an election, before they get errors. While there is a
-/// majority, two of its usual syncs are added.
+/// majority whose syncs are not overdue, two of its usual syncs are added.
 /// Metric: `gavel_serving`.
 pub(crate) const HOLD: Duration = Duration::from_millis(1200);
+
+/// A sync is overdue once it has taken this long, and a quarter longer than any of that disk's last few.
+/// Metric: `gavel_serving`.
+pub(crate) const SYNC_OVERDUE: Duration = Duration::from_millis(1450);
 
 /// A replica whose state is older than the leader's by this much is catching up, and takes no requests.
 /// Metric: `gavel_lag_seconds`.
@@ -78,7 +82,7 @@ pub(crate) const WORK_BYTES_PER_PING: usize = 512 << 10;
 pub(crate) const DECISION_DELAY: Duration = Duration::from_millis(40);
 
 /// A replica must give its error, and a gateway pass it on, within the 2 s that are promised without a majority.
-const _: () = assert!(HOLD.as_millis() + 500 < 2000);
+const _: () = assert!(HOLD.as_millis() + 500 < 2000 && SYNC_OVERDUE.as_millis() + 500 < 2000);
 const _: () = assert!(LONGEST_FAILURE_TIMEOUT.as_millis() < HOLD.as_millis());
 /// Missing a leader, and then four failed elections that each wait half as long again, must fit in the promised 5 s.
 const _: () = assert!(LONGEST_FAILURE_TIMEOUT.as_millis() + 15 * ELECTION_TIMEOUT.as_millis() * 3 / 2 < 5000);

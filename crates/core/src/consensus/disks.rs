@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Consensus;
 use crate::{
     ReplicaId,
-    tuning::{DISK_HUNG, HEARTBEAT_EVERY},
+    tuning::{DISK_HUNG, HEARTBEAT_EVERY, SYNC_OVERDUE},
 };
 
 /// What a replica says of its log's disk in each pulse.
@@ -29,6 +29,10 @@ impl DiskReport {
     /// How long its next answer may take.
     fn delay(self) -> Duration {
         self.longest_sync.max(self.stuck_for)
+    }
+
+    fn is_overdue(self) -> bool {
+        self.stuck_for > SYNC_OVERDUE.max(self.longest_sync * 5 / 4)
     }
 
     fn is_busy(self) -> bool {
@@ -92,6 +96,11 @@ impl Consensus {
     /// How long the next may.
     pub(super) fn majority_disk_delay(&self) -> Option<Duration> {
         self.of_best_majority(DiskReport::delay)
+    }
+
+    /// Whether every majority has a disk that may have hung, and is not merely as slow as it was.
+    pub(crate) fn is_majority_overdue(&self) -> bool {
+        self.of_best_majority(DiskReport::is_overdue) == Some(true)
     }
 
     /// Whether the election is waiting for a disk, so that another campaign could only spoil it.

@@ -133,7 +133,8 @@ impl Replica {
         if is_left_behind {
             return Some(Trouble::CutOffFromLeader);
         }
-        let hold = HOLD + 2 * self.consensus.majority_sync_time();
+        let hold =
+            if self.consensus.is_majority_overdue() { HOLD } else { HOLD + 2 * self.consensus.majority_sync_time() };
         // After a pause it still seems fresh, because its own timers stood still.
         if self.trails_by(CATCHING_UP_LAG + hold) {
             return Some(Trouble::Behind);

@@ -145,16 +145,30 @@ fn a_commit_waits_for_two_slow_syncs_and_no_third() {
     });
 }
 
-/// H6. Requests are held for two of the usual syncs longer, or slow disks would fail them all.
-#[test]
-#[should_panic(expected = "a request must be answered in 2 s")]
-fn known_issue_errors_are_late_when_disks_that_were_all_slow_hang() {
+fn expect_an_error_in_time_when_slow_disks_hang(sync: Duration, slow_for: Duration) {
     story(|world, replicas @ [_, b, ..]| {
-        world.all(replicas.map(|replica| SlowDown(replica, Slowness::Syncs(ms(900)))));
-        world.run(ms(6000));
+        world.all(replicas.map(|replica| SlowDown(replica, Slowness::Syncs(sync))));
+        world.run(slow_for);
+        world.await_service(b);
         world.all(replicas.map(|replica| StallLog(replica, ms(10_000))));
         assert_eq!(code(&world.ask(b, Order::job("x"))), Code::OutcomeUnknown);
     });
+}
+
+#[test]
+fn errors_come_in_time_when_disks_that_were_all_slow_hang() {
+    for (sync, slow_for) in [(500, 6000), (900, 6000), (900, 6300), (900, 6600), (1300, 12_000), (1300, 12_600)] {
+        expect_an_error_in_time_when_slow_disks_hang(ms(sync), ms(slow_for));
+    }
+}
+
+/// H6. Nothing tells a hung sync from a slow one until it is overdue.
+#[test]
+#[should_panic(expected = "a request must be answered in 2 s")]
+fn known_issue_errors_are_late_when_disks_whose_syncs_took_two_seconds_hang() {
+    for slow_for in [24_000, 24_500, 25_000, 25_500] {
+        expect_an_error_in_time_when_slow_disks_hang(ms(2000), ms(slow_for));
+    }
 }
 
 /// The others have heard of a generation that its own disk never saved, and the next must be higher whatever the clock says.
