@@ -44,6 +44,10 @@ pub(crate) const DISK_HUNG: Duration = Duration::from_secs(3);
 /// that this does not help. Metric: `gavel_epoch`.
 pub(crate) const COMMIT_STALL: Duration = Duration::from_millis(2500);
 
+/// Followers give up a leader whose one message has been arriving for this long. It doubles each time that this does
+/// not help. Metric: `gavel_epoch`.
+pub(crate) const LONG_MESSAGE: Duration = Duration::from_secs(4);
+
 /// Commands gather while earlier ones are on their way, but for no longer than this at a handler or at the leader.
 /// Otherwise, on slow disks, they would miss the next sync. Metric: `gavel_log_sync_duration_seconds_bucket`.
 pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(100);

@@ -6,7 +6,7 @@ use super::{Action, Consensus, Generation, Header, Pulse, Standing, slow_leader:
 use crate::{
     BootId, Index, ReplicaId,
     tuning::HEARTBEAT_EVERY,
-    tuning::{LONGEST_FAILURE_TIMEOUT, OUT_OF_TOUCH_AFTER, TIMEOUT_DECAY_DIVISOR},
+    tuning::{COMMIT_STALL, LONGEST_FAILURE_TIMEOUT, OUT_OF_TOUCH_AFTER, TIMEOUT_DECAY_DIVISOR},
 };
 
 const FORGET_STRANGER_AFTER: Duration = Duration::from_secs(5);
@@ -24,6 +24,8 @@ pub(super) struct Peer {
     heard_at: Option<Duration>,
     /// When part of a long message last arrived. Its heartbeats wait behind that.
     bytes_heard_at: Option<Duration>,
+    /// Until when its link may be full of that message's copies, if it is oversized.
+    full_until: Duration,
     /// Its connection has closed since then, so its silence is no queue.
     has_hung_up: bool,
     /// When, by its own clock, it wrote the newest message that has arrived.
@@ -79,12 +81,25 @@ impl Consensus {
     }
 
     pub(crate) fn hear_bytes(&mut self, id: ReplicaId, message_bytes: usize) {
+        let copies = self.followers().count() as u32;
         if let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.has_hung_up) {
             peer.bytes_heard_at = Some(self.now);
             if message_bytes > OVERSIZED_BYTES {
-                (peer.pulse_heard_at, peer.round_trip) = (self.now, peer.least_round_trip.unwrap_or_default());
+                // Ours may be the first of the copies to arrive.
+                let so_far = self.now - peer.heard_at.unwrap_or(self.now);
+                peer.full_until = self.now + (copies * so_far).min(COMMIT_STALL);
             }
         }
+    }
+
+    /// Whether its heartbeats may be waiting behind an oversized message, to this replica or another.
+    pub(super) fn has_full_link(&self, id: ReplicaId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| self.now < peer.full_until && !peer.has_hung_up)
+    }
+
+    /// How long it is since a whole message came from it.
+    pub(super) fn time_since_message(&self, id: ReplicaId) -> Duration {
+        self.peers.get(&id).and_then(|peer| peer.heard_at).map_or(Duration::ZERO, |at| self.now - at)
     }
 
     /// A restarted peer may have lost anything, so all that was known of its log, or said on that basis, is dropped.
@@ -185,7 +200,9 @@ impl Consensus {
     pub(super) fn failure_timeout_of(&self, id: ReplicaId) -> Duration {
         // One whose connection has closed is not merely late.
         let peer = self.peers.get(&id).filter(|peer| !peer.has_hung_up);
-        self.timers.failure_timeout.max(peer.map_or(Duration::ZERO, |peer| peer.adaptive_timeout))
+        let allowance =
+            |peer: &Peer| if self.has_full_link(id) { LONGEST_FAILURE_TIMEOUT } else { peer.adaptive_timeout };
+        self.timers.failure_timeout.max(peer.map_or(Duration::ZERO, allowance))
     }
 
     fn has_heard_within(&self, id: ReplicaId, span: Duration) -> bool {

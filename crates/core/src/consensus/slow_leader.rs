@@ -47,11 +47,13 @@ impl Consensus {
         self.write_delay.add(waiting.max(self.last_write_took));
 
         for id in Vec::from_iter(self.peers()) {
-            let is_in_touch = self.is_in_touch(id);
+            let (is_in_touch, has_full_link) = (self.is_in_touch(id), self.has_full_link(id));
             let peer = self.peers.get_mut(&id).expect("it was just listed");
             let overdue = (self.now - peer.pulse_heard_at).saturating_sub(HEARTBEAT_EVERY);
+            let travel =
+                if has_full_link { peer.least_round_trip.unwrap_or_default() } else { peer.round_trip.max(overdue) };
             match &peer.pulse {
-                Some(pulse) if is_in_touch => peer.delay.add(peer.round_trip.max(overdue) + pulse.write_delay),
+                Some(pulse) if is_in_touch => peer.delay.add(travel + pulse.write_delay),
                 _ => {}
             }
         }

@@ -234,6 +234,38 @@ fn a_leader_whose_long_message_is_still_arriving_is_not_replaced() {
     assert!([A, B, C].map(|id| cluster[id].leader()) == [Some(A); 3] && !cluster[A].is_found_slow());
 }
 
+/// The leader's heartbeats wait behind a long message, of which the others hear a part every 20 ms.
+fn receive_long_message(cluster: &mut Cluster, from: ReplicaId, millis: u64) {
+    cluster.drop_if(move |packet| packet.header.from == from);
+    for _ in 0..millis / 20 {
+        cluster.run(20);
+        [A, B, C].into_iter().filter(|&id| id != from).for_each(|id| cluster[id].hear_bytes(from, 1 << 20));
+    }
+}
+
+#[test]
+fn a_leader_is_not_replaced_while_its_link_carries_the_other_copies_of_a_long_message() {
+    let mut cluster = Cluster::new(3);
+    receive_long_message(&mut cluster, A, 400);
+    cluster.run(500);
+    assert_eq!([A, B, C].map(|id| cluster[id].leader()), [Some(A); 3]);
+    assert!(!cluster[A].is_found_slow());
+    assert!(cluster.run_until(|cluster| cluster[B].is_leader() || cluster[C].is_leader()) < 1000);
+}
+
+#[test]
+fn a_leader_whose_message_takes_too_long_is_replaced_and_its_successor_is_given_longer() {
+    let mut cluster = Cluster::new(3);
+    receive_long_message(&mut cluster, A, 4600);
+    let successor = [B, C].into_iter().find(|&id| cluster[id].is_leader()).expect("service must resume within 5 s");
+    let follower = if successor == B { C } else { B };
+    cluster.drop_if(|_| false);
+    cluster.run(1000);
+    cluster.candidates = Some(Vec::new());
+    receive_long_message(&mut cluster, successor, 7000);
+    assert_eq!(cluster[follower].leader(), Some(successor));
+}
+
 /// C's campaigns fail because B still follows A, which is no sign that elections are slow.
 #[test]
 fn a_replica_that_was_long_cut_off_from_the_leader_is_quick_to_replace_it() {
