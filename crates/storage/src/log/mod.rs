@@ -28,6 +28,8 @@ use crate::{Disk, DiskFile, Result, Witness, damaged, frame};
 /// While a follower still wants the oldest entries, the log may grow to this many times its budget.
 const GRACE: u64 = 2;
 const ROOM_BYTES: u64 = 256 << 10;
+/// A read goes on into the next segment until it has this much, or short segments would let a load outrun a laggard.
+const READ_BYTES: usize = 128 << 10;
 
 /// Names one frame of one history: a different frame in the same place has a different mark.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,11 +205,16 @@ impl<D: Disk, W: Witness> Log<D, W> {
     }
 }
 
-/// Reads back committed entries of one epoch, from `from` to `through` or the end of its segment.
+/// Reads back committed entries of one epoch, from `from` to `through` or the end of a segment.
 pub fn read(disk: &impl Disk, segments: &[Segment], from: Position, through: Index) -> Result<Vec<Entry>> {
     let mut run: Vec<Entry> = Vec::new();
     for segment in segments {
-        let bytes = disk.read(&segment.name(), segment.bytes)?;
+        let bytes = match disk.read(&segment.name(), segment.bytes) {
+            // The next read will start there, and report it.
+            Err(_) if !run.is_empty() => break,
+            read => read?,
+        };
+        let before = run.len();
         // An index and an epoch together name one entry, whatever else was written at that index before or after.
         for entry in segment::frames(&bytes).flat_map(|(write, ..)| write.entries) {
             let wanted = Position { index: Index(from.index.0 + run.len() as u64), ..from };
@@ -215,9 +222,13 @@ pub fn read(disk: &impl Disk, segments: &[Segment], from: Position, through: Ind
                 run.push(entry);
             }
         }
-        if !run.is_empty() {
-            return Ok(run);
+        let has_ended = run.last().is_some_and(|last| last.position.index == through || run.len() == before);
+        if has_ended || run.iter().map(Entry::bytes).sum::<usize>() >= READ_BYTES {
+            break;
         }
     }
-    if segments.is_empty() { Ok(run) } else { damaged(format!("entry {} is missing from the log", from.index)) }
+    if run.is_empty() && !segments.is_empty() {
+        return damaged(format!("entry {} is missing from the log", from.index));
+    }
+    Ok(run)
 }

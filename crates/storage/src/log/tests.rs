@@ -200,7 +200,7 @@ fn trimming_gives_up_only_what_the_snapshot_covers() {
     assert!(!fixture.path(1).exists());
     assert_eq!(fixture.log.base(), Index(3));
     assert_eq!(fixture.read(at(1, 3), 9).unwrap(), []);
-    assert_eq!(fixture.read(at(1, 4), 9).unwrap(), entries(1, 4..=6));
+    assert_eq!(fixture.read(at(1, 4), 9).unwrap(), entries(1, 4..=9));
     assert_eq!(fixture.replay(at(1, 5)).unwrap(), Some(entries(1, 6..=9)));
 }
 
