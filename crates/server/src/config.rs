@@ -1,6 +1,12 @@
 //! A replica's settings.
 
-use std::{net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
+use std::{
+    net::SocketAddr,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    str::FromStr,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
@@ -54,6 +60,11 @@ pub struct Config {
     /// along with that directory [default: under /dev/shm]
     #[arg(long, env = "GAVEL_WITNESS", value_name = "FILE")]
     pub witness: Option<PathBuf>,
+
+    /// Sync the witness with every write, so that it shows after a reboot that the disk is current. It must be on
+    /// another device than --data, and the two must never be restored together
+    #[arg(long, env = "GAVEL_LASTING_WITNESS", requires = "witness")]
+    pub lasting_witness: bool,
 
     /// Take the disk as current after a reboot, without waiting for the other replicas to confirm it. If it has been
     /// restored from a copy, acknowledged work can be lost
@@ -171,12 +182,21 @@ pub(crate) fn default_witness(cluster: &str, name: &str) -> PathBuf {
     format!("/dev/shm/{cluster}.{name}.witness").into()
 }
 
+/// The device that holds a file, or would.
+fn device_of(path: &Path) -> std::io::Result<Option<u64>> {
+    Ok(std::path::absolute(path)?.ancestors().find_map(|it| it.metadata().ok()).map(|found| found.dev()))
+}
+
 impl Config {
     pub(crate) fn group(&self) -> anyhow::Result<Group> {
         let (own, listed) = listed_group(&self.name, &self.peers)?;
         ensure!(
             !std::path::absolute(self.witness())?.starts_with(std::path::absolute(&self.data)?),
             "--witness is inside --data, where it would be restored along with it; put it elsewhere, such as /dev/shm"
+        );
+        ensure!(
+            !self.lasting_witness || device_of(&self.witness())? != device_of(&self.data)?,
+            "--lasting-witness needs a --witness on another device than --data, or a copy of that would hold both"
         );
         Ok(Group::new(self.cluster.clone(), own, listed, self.security.watch(Holder::Replica, &self.name)?))
     }

@@ -35,7 +35,7 @@ use gavel_core::{
     Input,
     consensus::{Entry, Roster, Standing},
 };
-use gavel_storage::{DataDirectory, Error, Opened, Owner};
+use gavel_storage::{DataDirectory, Error, Opened, Owner, WitnessPlace};
 
 pub use config::{Config, Peer, Tuning, check_name};
 use group::Group;
@@ -145,8 +145,8 @@ fn settle_group(group: &Group, directory: &DataDirectory, opened: &Opened) -> an
 }
 
 fn open(directory: &DataDirectory, config: &Config) -> gavel_storage::Result<Opened> {
-    let open =
-        || directory.open(&config.witness(), config.tuning.log_limits(), config.trust_disk, machine::wall_clock());
+    let witness = WitnessPlace { path: config.witness(), is_lasting: config.lasting_witness };
+    let open = || directory.open(&witness, config.tuning.log_limits(), config.trust_disk, machine::wall_clock());
     match open() {
         Err(Error::Damaged(what)) if directory.is_indispensable() => Err(Error::Damaged(format!(
             "{what}. The other replicas that it knows of are too few to rebuild it, and this may be the only copy, so \

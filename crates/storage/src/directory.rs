@@ -21,7 +21,7 @@ use std::{
 use gavel_core::{Index, Snapshot, UnixMillis, consensus::Generations};
 
 use crate::{
-    Disk, Error, FORMAT, Folder, KeyStore, Recovered, Result, WitnessFile, disk, generations,
+    Disk, Error, FORMAT, Folder, KeyStore, Recovered, Result, WitnessFile, WitnessPlace, disk, generations,
     log::{self, Limits},
     recover, snapshot,
 };
@@ -195,7 +195,7 @@ impl DataDirectory {
     }
 
     /// Reads everything back. After [`Error::Damaged`], call [`DataDirectory::set_aside`] and try again.
-    pub fn open(&self, witness: &Path, limits: Limits, trust_disk: bool, wall: UnixMillis) -> Result<Opened> {
+    pub fn open(&self, witness: &WitnessPlace, limits: Limits, trust_disk: bool, wall: UnixMillis) -> Result<Opened> {
         if let Some(note) = disk::read_if_present(&self.root(), DAMAGE_NOTE)? {
             return Err(Error::Damaged(String::from_utf8_lossy(&note).into_owned()));
         }
@@ -204,10 +204,10 @@ impl DataDirectory {
         let generations = generations::load(&self.root())?;
         let index = snapshot.as_ref().map(|snapshot| snapshot.image.position().index);
         let keys = KeyStore::open(&self.path.join(KEYS), index.unwrap_or_default())?;
-        let witness = WitnessFile::open(witness, &identity_text(&self.owner)).map_err(|error| {
+        let witness = witness.open(&identity_text(&self.owner)).map_err(|error| {
             Error::Unusable(format!(
                 "its witness {} cannot be opened: {error}; choose another with --witness",
-                witness.display()
+                witness.path.display()
             ))
         })?;
         let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), trust_disk, wall)?;

@@ -21,7 +21,7 @@ pub use directory::{DataDirectory, Opened, Owner, note_indispensable};
 pub use disk::{Disk, DiskFile, Folder};
 pub use keys::{Attention, Batch, KeyStore, Page, Watch};
 pub use recovery::{Recovered, format, recover};
-pub use witness::{Witness, WitnessFile};
+pub use witness::{Witness, WitnessFile, WitnessPlace};
 
 /// The version of everything in a data directory, including the encoding of the core's types.
 pub const FORMAT: u32 = 4;

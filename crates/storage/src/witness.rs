@@ -1,20 +1,20 @@
 //! Evidence, kept outside the data directory, of how far the log had got.
 //!
 //! An old copy of a disk looks healthy from inside. The witness is updated after each sync and before any reply, so
-//! a disk that reaches its mark holds everything that was acknowledged. It is never synced, and so is good for one
-//! boot of the machine only.
+//! a disk that reaches its mark holds everything that was acknowledged. Unless it is *lasting*, it is never synced,
+//! and so is good for one boot of the machine only.
 
 use std::{
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
-use crate::{frame, log::Mark};
+use crate::{Disk, Folder, frame, log::Mark};
 
 pub trait Witness {
-    /// The last mark recorded since the machine started.
+    /// The last mark recorded, unless a later one may have been lost.
     fn recall(&self) -> Option<Mark>;
     fn record(&mut self, mark: Mark) -> io::Result<()>;
 }
@@ -32,12 +32,31 @@ impl Witness for NoWitness {
     }
 }
 
+/// Where a replica keeps its witness.
+pub struct WitnessPlace {
+    pub path: PathBuf,
+    /// It is synced with every write, and so outlives a reboot. It must then be on another device than the log.
+    pub is_lasting: bool,
+}
+
+impl WitnessPlace {
+    pub(crate) fn open(&self, subject: &str) -> io::Result<WitnessFile> {
+        let witness = WitnessFile::open(&self.path, subject)?;
+        if !self.is_lasting {
+            return Ok(witness);
+        }
+        Folder(std::path::absolute(&self.path)?.with_file_name(".")).sync()?;
+        Ok(WitnessFile { seed: crc32fast::hash(subject.as_bytes()), is_lasting: true, ..witness })
+    }
+}
+
 /// A witness in a small file, best kept in memory, as under `/dev/shm`.
 #[derive(Debug)]
 pub struct WitnessFile {
     file: File,
     /// Stands for the machine's boot and the replica, so that any other's record fails its checksum.
     seed: u32,
+    is_lasting: bool,
 }
 
 impl WitnessFile {
@@ -48,7 +67,7 @@ impl WitnessFile {
             fs::create_dir_all(parent)?;
         }
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Self { file, seed: crc32fast::hash(format!("{machine_boot}{subject}").as_bytes()) })
+        Ok(Self { file, seed: crc32fast::hash(format!("{machine_boot}{subject}").as_bytes()), is_lasting: false })
     }
 }
 
@@ -62,6 +81,7 @@ impl Witness for WitnessFile {
     fn record(&mut self, mark: Mark) -> io::Result<()> {
         let mut bytes = Vec::with_capacity(64);
         frame::append(&mut bytes, self.seed, &mark);
-        self.file.write_all_at(&bytes, 0)
+        self.file.write_all_at(&bytes, 0)?;
+        if self.is_lasting { self.file.sync_data() } else { Ok(()) }
     }
 }

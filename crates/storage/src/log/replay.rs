@@ -47,6 +47,8 @@ pub(crate) struct Replay {
     /// The entries after the snapshot, unless the log does not lead up to the snapshot.
     pub(crate) entries: Option<Vec<Entry>>,
     pub(crate) testimony: Testimony,
+    /// As it was at the witness's mark, if that would vouch for the disk.
+    witnessed: Option<HardState>,
 }
 
 impl Replay {
@@ -77,6 +79,7 @@ impl Replay {
             snapshot,
             entries: (summary.last == snapshot).then(Vec::new),
             testimony: witnessed.map_or(Testimony::Absent, |_| Testimony::Missed),
+            witnessed: None,
         };
         replay.compare_with(witnessed);
         for (preamble, _) in &chain[start..] {
@@ -107,8 +110,15 @@ impl Replay {
     }
 
     fn compare_with(&mut self, witnessed: Option<Mark>) {
+        let hard = self.summary.hard;
         if witnessed == Some(self.summary.mark) {
-            self.testimony = Testimony::Reached(self.summary.hard.standing);
+            (self.testimony, self.witnessed) =
+                (Testimony::Reached(hard.standing), Some(hard).filter(|it| it.standing == Standing::Confirmed));
+        } else if self.witnessed.is_some_and(|then| {
+            then.least_claim < hard.least_claim && hard.generation.is_some_and(|now| Some(now) != then.generation)
+        }) {
+            // A later run did without this witness, so every copy that was taken since passes through its mark.
+            self.testimony = Testimony::Absent;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use gavel_core::{UnixMillis, consensus::Standing};
-use gavel_storage::{DataDirectory, Error, FORMAT, Result};
+use gavel_storage::{DataDirectory, Error, FORMAT, Result, WitnessPlace};
 
 use crate::{
     machine::{Machine, edit, owner, rot_last_byte},
@@ -219,6 +219,7 @@ fn what_an_interrupted_restore_leaves_is_never_used() {
     fs::remove_dir_all(directory.log().0).unwrap();
     drop(directory.create_keys().unwrap());
     let limits = gavel_storage::log::Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
-    let opened = directory.open(&machine.data().with_extension("witness"), limits, false, UnixMillis(0));
+    let witness = WitnessPlace { path: machine.data().with_extension("witness"), is_lasting: false };
+    let opened = directory.open(&witness, limits, false, UnixMillis(0));
     assert!(matches!(opened, Err(Error::Damaged(what)) if what.contains("restore")));
 }

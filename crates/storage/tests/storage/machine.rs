@@ -10,7 +10,7 @@ use gavel_core::{
     Index, UnixMillis,
     consensus::{RecoveredLog, Standing},
 };
-use gavel_storage::{DataDirectory, Opened, Owner, Result, frame, log::Limits, snapshot};
+use gavel_storage::{DataDirectory, Opened, Owner, Result, WitnessPlace, frame, log::Limits, snapshot};
 use tempfile::TempDir;
 
 use crate::samples;
@@ -24,11 +24,12 @@ pub fn owner(cluster: &str, replica: &str) -> Owner {
 pub struct Machine {
     root: TempDir,
     pub trust_disk: bool,
+    pub has_lasting_witness: bool,
 }
 
 impl Machine {
     pub fn empty() -> Self {
-        Self { root: tempfile::tempdir().unwrap(), trust_disk: false }
+        Self { root: tempfile::tempdir().unwrap(), trust_disk: false, has_lasting_witness: false }
     }
 
     pub fn formatted() -> Self {
@@ -61,7 +62,12 @@ impl Machine {
     }
 
     pub fn open(&self) -> Result<Opened> {
-        self.lock()?.open(&self.witness(), LIMITS, self.trust_disk, UnixMillis(0))
+        self.lock()?.open(
+            &WitnessPlace { path: self.witness(), is_lasting: self.has_lasting_witness },
+            LIMITS,
+            self.trust_disk,
+            UnixMillis(0),
+        )
     }
 
     /// Starts the replica, and stops it again.

@@ -2,12 +2,14 @@
 
 use std::{fs, ops::RangeInclusive};
 
-use gavel_core::consensus::HardState;
 use gavel_core::{
     Index,
-    consensus::Standing::{Confirmed, Stale, Unvouched},
+    consensus::{
+        HardState,
+        Standing::{Confirmed, Stale, Unvouched},
+    },
 };
-use gavel_storage::{Witness, WitnessFile, frame, log::Mark};
+use gavel_storage::{Recovered, Witness, WitnessFile, frame, log::Mark};
 
 use crate::{
     machine::{Machine, edit, rot_last_byte},
@@ -222,6 +224,28 @@ fn a_witness_speaks_only_of_its_own_replica() {
     WitnessFile::open(&path, "replica-1").unwrap().record(Mark::default()).unwrap();
     let recall = |subject| WitnessFile::open(&path, subject).unwrap().recall();
     assert_eq!([recall("replica-1"), recall("replica-2")], [Some(Mark::default()), None]);
+}
+
+#[test]
+fn a_lasting_witness_is_not_believed_once_a_run_has_done_without_it() {
+    let mut machine = Machine::formatted();
+    machine.has_lasting_witness = true;
+    machine.acknowledge(1..=3);
+    assert_eq!(machine.standing(), Confirmed);
+    let left = std::fs::read(machine.witness()).unwrap();
+
+    machine.has_lasting_witness = false;
+    let Recovered { mut log, contents, .. } = machine.open().unwrap().recovered;
+    assert_eq!(contents.hard.standing, Unvouched);
+    let mut write = samples::write(4..=4);
+    write.hard.least_claim = contents.hard.least_claim;
+    write.hard.generation.as_mut().unwrap().number += 1;
+    log.append(&write);
+    log.sync().unwrap();
+
+    machine.has_lasting_witness = true;
+    std::fs::write(machine.witness(), left).unwrap();
+    assert_eq!(machine.standing(), Unvouched);
 }
 
 #[test]
