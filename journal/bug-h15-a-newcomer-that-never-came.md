@@ -58,3 +58,9 @@ The five tests that use `add_in_vain` have the assertions that they had, on a me
 The simulator's finish now waits for each shard to be confirmed, within the deadline that it had, so one that never is still fails the seed.
 
 The original scripts of this bug, H6 and P8 hold.
+
+## Review of the check after catching up
+
+By reading only. A stale state can now err in two ways, and neither touches the log, which checks each order again.
+It can take a newcomer whose addition was just called off for a member, and skip the greeting; that is the known issue's case. And the check that a removal leaves a majority still goes by the asked replica's own view,
+so one that is behind can refuse a sound removal. Asking again cures that.

@@ -26,6 +26,16 @@ A second look found three causes, in the logs of failed runs:
 
 Heartbeats share the leader's queue with all four copies, so a cure probably needs them paced, and sent in pieces.
 
+## The other copies
+
+A follower that had its copy still saw heartbeats wait behind the others'. Now, after each part, it allows as long again as the message has taken for each follower, up to 2.5 s. Meanwhile it holds no network delay against the leader, and gives it the longest failure timeout.
+`a_leader_is_not_replaced_while_its_link_carries_the_other_copies_of_a_long_message` shows that.
+
+Real processes showed no difference. At 16 and 20 Mbit/s, 24 runs before the change had no election, and 2 of 22 after it had one. In both, every follower lost the leader within 7 ms of the others, at the first job, on an overloaded machine, and the two runs were side by side.
+That looks like a pause of the machine, but it was not proved. 24 more runs of a first job had none.
+
+Under about 13 Mbit/s the leader still steps down, and that is kept: only a successor can show whether one link is thin or all are. [Stepping down did not free the followers](bug-new-a-long-message-stopped-all-writes.md), which is fixed.
+
 ## Test
 
 `large_job_deposes_the_leader`, in `regressions/`, and `a_leader_whose_long_message_is_still_arriving_is_not_replaced`.

@@ -14,11 +14,22 @@ A reboot erases the witness, so a rebooted replica has only its disk, and an old
 In each pair, serving loses X in one run, and refusing is late in the other. Gavel refuses. `--trust-disk` chooses the other way: it keeps all five of the brief's promises under crashes, pauses and partitions, and gives up surviving
 a disk that was set back across a reboot.
 
-Evidence that outlives a reboot would mend it: a witness that is synced to a second device. That was not built. It would cost a second sync for every write, and is only as good as the promise that the two devices are never restored together.
+## Fix, for those with a second device
+
+`--lasting-witness` syncs the witness before each acknowledgement, and leaves the machine's boot out of its checksum. A reboot is then a restart, for which the argument is unchanged: a disk that reaches the mark has all that was acknowledged.
+A torn mark fails its checksum, and counts as none.
+
+One danger is new. A witness that was set aside for a while keeps an old mark, through which every later copy of the disk passes, and no reboot clears it any more. So a witness is not believed if the log shows a later start with another generation.
+A copy from before that start does not show it, but has a generation that the others know to be old, as in [L1](bug-l1-a-directory-that-was-left.md).
+
+## Cost
+
+One more sync in each write, for those who choose it; that was not measured. It is only as good as the promise that the two devices are never restored together.
 
 ## Test
 
-`rebooted_majority_never_serves`, in `regressions/`, is expected to fail.
+`rebooted_majority_never_serves`, in `regressions/`, is expected to fail. `lasting_witness_outlives_a_reboot` gives the replica a new boot id, once on its own disk and once on an old copy.
+No test cuts the power of the witness's device, and the simulator has no lasting witness. `a_lasting_witness_is_not_believed_once_a_run_has_done_without_it` covers the new danger.
 
 ## Attack
 

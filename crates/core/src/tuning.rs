@@ -46,7 +46,7 @@ pub(crate) const COMMIT_STALL: Duration = Duration::from_millis(2500);
 
 /// Followers give up a leader whose one message has been arriving for this long. It doubles each time that this does
 /// not help. Metric: `gavel_epoch`.
-pub(crate) const LONG_MESSAGE: Duration = Duration::from_secs(4);
+pub(crate) const LONG_MESSAGE: Duration = Duration::from_millis(3500);
 
 /// Commands gather while earlier ones are on their way, but for no longer than this at a handler or at the leader.
 /// Otherwise, on slow disks, they would miss the next sync. Metric: `gavel_log_sync_duration_seconds_bucket`.

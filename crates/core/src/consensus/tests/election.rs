@@ -262,7 +262,7 @@ fn a_leader_whose_message_takes_too_long_is_replaced_and_its_successor_is_given_
     cluster.drop_if(|_| false);
     cluster.run(1000);
     cluster.candidates = Some(Vec::new());
-    receive_long_message(&mut cluster, successor, 7000);
+    receive_long_message(&mut cluster, successor, 6000);
     assert_eq!(cluster[follower].leader(), Some(successor));
 }
 
