@@ -20,3 +20,11 @@ A stream's first frame is never cut.
 ## Cost
 
 None.
+
+## Attack
+
+By reading only. Nothing was broken.
+
+- The greeting is the first frame unless the `Hello` itself arrives in parts over 50 ms, which brings an empty frame first. No SDK splits it, and one that met this would only make another attempt.
+- The longest greeting is 67 KB, well within the 8 MiB that an SDK accepts. On a link too thin to carry it in 2 s, a straggler has 16 s.
+- Each SDK keeps a stream's pieces with that stream, and `test_pieces.py` would notice if they were joined with the next one's.

@@ -39,7 +39,7 @@ The limit is 2 s, for calls whose first 2 s fall within the outage. The figure a
 
 - Two new fields and a new item in the protocol.
 - In a split a crowd's callers wait for the news, 0.2 s on average if one address in nine serves, and 0.25 s more on embedded gateways.
-- A caller that can reach a gateway which the rest of its crowd cannot gets no news, and tries an address every 0.8 to 8 s. That is a known issue. For it to keep the 5 s, every caller would have to dial as before.
+- A caller that can reach a gateway which the rest of its crowd cannot gets no news, and tries an address every 0.8 to 8 s. That has [since been fixed](bug-new-a-caller-that-alone-can-reach-a-gateway.md), unless the gateway is short of packets.
 - Any client can send `Moved`, and so make the crowd on its own gateway hurry, as it always did before.
 
 ## Attack

@@ -26,7 +26,14 @@ Tests of the old timeouts' doubling were removed with it.
 More dials in an outage. To find the one of *n* that serves within the promise, all must be tried in that time. A waiting caller in a crowd made one dial in 3 s on average, and now makes *n* - 1 in about 2.6 s.
 A participant made one in 0.75 s, and now makes *n* - 1 in about 1.3 s. These figures are calculated. A congested gateway's slack still slows callers, and not participants.
 
-With more than ten addresses, or a longer keepalive timeout, the worst cases grow by one head start for each. That is a known issue. Shorter head starts would cure it, and overlap more of the attempts that are only slow.
+With a longer keepalive timeout, the worst cases grow.
+
+## More than ten addresses
+
+Each further one used to add a head start. A round now shares out the head starts of ten, so it takes no longer. More of the attempts that are only slow then overlap, in proportion to the addresses. They are spread over as many more gateways, so each gets no more of them.
+There is no floor: with 256 addresses a worker's head start is 3.5 ms, where RFC 8305 asks for 10. A round still makes only one attempt at each.
+
+`among_many_more_addresses_it_takes_no_longer` failed before, at 2.2 s for a worker with 24. The conformance suite has `test_a_round_of_forty_dark_addresses_takes_no_longer`.
 
 ## Under load
 

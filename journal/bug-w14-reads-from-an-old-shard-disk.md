@@ -25,3 +25,6 @@ A shard that starts during an outage answers no reads until the outage ends. One
 ## Attack
 
 Only the documents were read. A program that reads PostgreSQL directly can see a restored database before any part of Gavel is running, so no change to Gavel can prevent it. [guarantees.md](../docs/guarantees.md) says so.
+
+The promise check was changed afterwards, because it crashed on the 503's plain text. That change was read, and **the check is as strict as before**: any answer but a 200 was already meant to count as none, and a 200 that is not JSON still raises.
+In the check of fences, no answer is not the count 0 that is expected, so a shard that refused for good would fail it.

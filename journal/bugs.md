@@ -109,13 +109,16 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | partly fixed |
 | P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | fixed |
 | new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | fixed |
+| new | [a caller that alone could reach a gateway heard no news of it](bug-new-a-caller-that-alone-can-reach-a-gateway.md) | fixed, but for two known issues |
+| new | [a gateway that was cut off passed for congested](bug-new-a-cut-passes-for-congestion.md) | fixed |
+| new | [the end of an outage moved streams](bug-new-the-end-of-an-outage-moves-streams.md) | fixed |
 | new | [a silent stream hid the only gateway that served](bug-new-a-silent-stream-hides-its-gateway.md) | fixed |
 | new | [a long greeting in pieces was never taken](bug-new-a-greeting-in-pieces.md) | fixed |
 | new | [idle streams kept a slow leader, and four more faults of the crowd's fixes](bug-new-what-congestion-excused.md) | fixed |
 | new | [a trusted disk was taken for stale](bug-new-a-trusted-disk-under-a-slow-clock.md) | fixed |
 | new | [a replica that was behind refused a sound `add`](bug-new-an-add-refused-by-a-replica-that-is-behind.md) | fixed |
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
-| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for two known issues |
+| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed |
 | new | [overlapping attempts starved each other](bug-new-attempts-starve-each-other.md) | fixed |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
 | P5 | [`retry-storm` failed at full size](bug-p5-retry-storm-at-full-size.md) | the test was wrong, and is replaced |

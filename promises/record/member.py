@@ -1,8 +1,7 @@
 """One process of the crowd, and its stream: "The stream" in docs/protocol.md.
 
 It does not learn addresses. Its frames are small, so it opens no second stream to prolong its patience.
-It stands for a process with one connection, so no address is ever busy. It keeps no straggler.
-In a shared search it keeps to the spacing until its stream is silent, where an SDK looks alone up to a second sooner.
+It stands for a process with one connection, so no address is ever busy. It has ten addresses at most.
 """
 
 import asyncio
@@ -15,10 +14,11 @@ from ..wire.exchange import GREETING, Exchange
 
 HEARTBEAT_S, LINGER_S, LAST_ANSWERS_S = 0.8, 30, 1
 PING_S, LONGEST_PING_S, KEEPALIVE_S, GIVE_UP_S = 0.125, 1, 0.25, 1.9
-PROVISIONAL_S, LATE_PING_S = 0.75, 2
+PROVISIONAL_S, LATE_PING_S, LONGEST_BACKLOG_S = 0.75, 2, 10
 FIRST_PATIENCE_S, LONGEST_PATIENCE_S, PATIENCE_LASTS_S = 1.5 * KEEPALIVE_S, 1.75, 10
 ATTEMPT_S, FIRST_BACKOFF_S, LONGEST_BACKOFF_S, PARTICIPANTS_ROUND_S, LONGEST_ROUND_S = 2, 0.05, 0.5, 1.5, 3
 LONGEST_SPACING_S, URGENT_ROUND_S, NEWS_TAKES_S = 8, 0.9, 0.75
+DOUBTED_AFTER_S, UNWATCHED_ROUND_S, STRAGGLER_S = 0.9, 1.5, 16
 IDLE_BACKOFF_S, TIMED_OUT_BACKOFF_S, LONGEST_IDLE_BACKOFF_S = 2, 8, 32
 
 
@@ -31,10 +31,11 @@ class Member:
         self.held_calls, self.running = 0, False
         self.hello, self.has_failed = {"shares_search": True}, defaultdict(bool)
         self.spacing_s, self.is_hurried = 0, False
+        self.has_unwatched, self.straggler = asyncio.Event(), None
         self.attempts, self.opened_at, self.listed = 0, 0, []
         self.ping_s, self.round_trip_s = PING_S, 0
         self.slack_s = self.timeouts = self.round_began_at = self.offset = 0
-        self.patience_s = self.patient_until = 0
+        self.patience_s = self.patient_until = self.backlog_until = 0
         self.stays_until = None
         self.waiting_since = self.unavailable_since = self.unserved_since = None
         self.pinged_at, self.silent_at = None, math.inf
@@ -134,6 +135,8 @@ class Member:
     def _note_greeting(self, reply):
         if "welcome" in reply:
             self.hello.setdefault("cluster", reply["welcome"]["cluster"])
+            if self.unavailable_since:
+                self.backlog_until = time.time() + min(time.time() - self.unavailable_since, LONGEST_BACKLOG_S)
             self._end_wait("welcomed")
             self.stays_until = None
         elif "unavailable" in reply:
@@ -165,6 +168,8 @@ class Member:
         due = min(due, self.stays_until) if must_stay else due
         must_look = not (self.serving.is_set() or must_stay) or self.stream.go_away_at or self._is_silent
         self._follow_spacing()
+        if self._unwatched():
+            self.has_unwatched.set()
         if must_look and not self.search:
             self.search = asyncio.create_task(self._look())
         elif self.search and not must_look:
@@ -213,8 +218,7 @@ class Member:
             self.crowd.count(self.endpoint, "pings")
             self.pinged_at = now
             self.silent_at = now + max(KEEPALIVE_S / 2 + self.slack_s + 2 * self.round_trip_s, self._patience_s)
-            if self.stream.unavailable:
-                self.silent_at = math.inf
+            self.silent_at = math.inf if self.stream.unavailable else max(self.silent_at, self.backlog_until)
         coming = (at for at in (self.silent_at, self._give_up_at) if now < at)
         return min(self._close_at, self.heartbeat_at, *coming)
 
@@ -279,41 +283,96 @@ class Member:
         self.offset = random.random()
         self.timeouts, try_first = 0, self.stream and self.stream.try_first
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._try_unwatched(group))
             while True:
-                await asyncio.sleep(self._wait_before_round_s() if self._is_waiting and not self.spacing_s else 0)
+                alone_at = time.time() + (self._wait_before_round_s() if self._is_waiting else 0)
+                await asyncio.sleep(0 if self.spacing_s else alone_at - time.time())
                 self.round_began_at = time.time()
                 for endpoint in self._order(try_first):
                     has_stream = self.stream and time.time() < self._give_up_at
                     if not (endpoint == self.endpoint and has_stream and self._is_listed(endpoint)):
-                        await self._take_turn(group, endpoint)
+                        await self._take_turn(group, endpoint, alone_at)
                 # An address that was passed over counts too, or the next round would be a first one again.
                 self.attempts, try_first = max(self.attempts, len(self.round)), None
 
-    async def _take_turn(self, group, endpoint):
+    def _unwatched(self):
+        """Those that a shared search leaves to each caller, the one that was tried longest ago first."""
+        watched = self.spacing_s and self._spread_s() and self._is_waiting and self.stream.unavailable.get("watched")
+        if not watched:
+            return []
+        others = (each for each in self.round if not (each == self.endpoint and self._is_listed(each)))
+        return [each for each in others if self.site.listen(each) not in watched["addresses"]]
+
+    async def _try_unwatched(self, group):
+        while True:
+            await self.has_unwatched.wait()
+            await asyncio.sleep(random.uniform(0, UNWATCHED_ROUND_S / max(len(self._unwatched()), 1)))
+            while unwatched := self._unwatched():
+                self._begin_attempt(group, unwatched[0])
+                await asyncio.sleep(UNWATCHED_ROUND_S / len(unwatched))
+            self.has_unwatched.clear()
+
+    async def _until_shared_turn(self, alone_at):
+        """A gateway that has stopped answering will pass on no news, so it then waits no longer than it would alone."""
+        turn_at = time.time() + self._shared_wait_s()
+        if not self._is_waiting:
+            alone_at = time.time() + random.uniform(0, self._idle_limit_s())
+        while True:
+            doubted_at = (self.pinged_at or time.time()) + DOUBTED_AFTER_S + self.slack_s
+            if (wait_s := min(turn_at, max(doubted_at, alone_at)) - time.time()) <= 0:
+                return
+            await asyncio.sleep(wait_s)
+
+    async def _take_turn(self, group, endpoint, alone_at):
         if self.spacing_s:
-            await asyncio.sleep(self._shared_wait_s())
+            await self._until_shared_turn(alone_at)
         elif not self._is_waiting:
             await self._until_wanted(timeout=random.uniform(0, self._idle_limit_s()))
         self.attempts += 1
-        self.round.remove(endpoint)
-        self.round.append(endpoint)
         head_start_ends = time.time() + (0.4 * KEEPALIVE_S if self.worker else KEEPALIVE_S + self.slack_s)
-        attempt = group.create_task(self._attempt(endpoint))
+        attempt = self._begin_attempt(group, endpoint)
         if not self._is_waiting:
             await self._until_wanted(attempt)
         await asyncio.wait([attempt], timeout=max(0, head_start_ends - time.time()))
 
+    def _begin_attempt(self, group, endpoint):
+        self.round.remove(endpoint)
+        self.round.append(endpoint)
+        return group.create_task(self._attempt(endpoint))
+
     async def _attempt(self, endpoint):
         self.crowd.count(endpoint, "dials")
-        began, token = time.time(), self.site.token("worker" if self.worker else "client")
-        found = await Exchange.open(self.site.address(endpoint), self.crowd.client.tls, token, ATTEMPT_S, **self.hello)
+        found = await self._dial(endpoint)
         self.has_failed[endpoint] = not found
         if not found:
-            self.timeouts += time.time() - began >= ATTEMPT_S
-        elif self.running and self.search and self._is_better(found):
-            self._move(endpoint, found)
+            return
+        if self.running and self.search and self._is_better(found):
+            return self._move(endpoint, found)
+        if found.unavailable and self.spacing_s and self.stream:
+            self.stream.tell({"reached": {"address": self.site.listen(endpoint)}}, GREETING)
+        found.close()
+
+    async def _dial(self, endpoint):
+        address, token = self.site.address(endpoint), self.site.token("worker" if self.worker else "client")
+        limit = asyncio.timeout(None)
+        timer = asyncio.get_running_loop().call_later(ATTEMPT_S, self._run_out_of_time, endpoint, limit)
+        try:
+            async with limit:
+                return await Exchange.open(address, self.crowd.client.tls, token, STRAGGLER_S, **self.hello)
+        except TimeoutError:
+            return None
+        finally:
+            timer.cancel()
+            if self.straggler is limit:
+                self.straggler = None
+
+    def _run_out_of_time(self, endpoint, limit):
+        self.has_failed[endpoint] = True
+        self.timeouts += 1
+        if self._is_waiting and not self.straggler:
+            self.straggler = limit
         else:
-            found.close()
+            limit.reschedule(0)
 
     def _is_better(self, found):
         if not self.stream:
@@ -326,7 +385,7 @@ class Member:
         if self.stream:
             self._leave("silent" if self._is_silent else "moved")
         self.endpoint, self.stream = endpoint, found
-        self.opened_at, self.waiting_since = time.time(), None
+        self.opened_at, self.waiting_since, self.backlog_until = time.time(), None, 0
         # A provisional notice as a greeting puts nothing off.
         self.slack_s, self.stays_until = found.slack_s, 0
         found.spaces_frames = True

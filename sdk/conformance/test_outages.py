@@ -136,6 +136,24 @@ def test_a_call_in_flight_that_gets_no_answer_is_in_doubt(sdk: Sdk, proxy: Proxy
     assert client.answer(call)["kind"] == "unknown"
 
 
+def test_it_bears_a_longer_silence_just_after_an_outage(sdk: Sdk, proxy: Proxy) -> None:
+    sdk.keepalive_timeout = None
+    sdk.worker()
+    proxy.until_stream_with("session_opened")
+    welcome = proxy.received("welcome")[0]
+    # Whichever stream it has, or moves to, is unavailable from now on.
+    proxy.on_reply = lambda stream, reply: [unavailable(SPREAD_MS)]
+    for stream in proxy.streams:
+        stream.inject(unavailable(SPREAD_MS))
+    time.sleep(3)
+    own = max((stream for stream in proxy.streams if not stream.is_cut), key=lambda stream: stream.pings)
+    began = time.monotonic()
+    own.go_silent_after(welcome)
+    # An attempt may have been on its way, and the rest of its round too.
+    until("it looks elsewhere", lambda: proxy.streams[-1].opened_at > began + 1.5)
+    assert sum(began < stream.opened_at < began + 1.5 for stream in proxy.streams) <= 3
+
+
 def test_it_moves_to_the_first_gateway_that_recovers(sdk: Sdk, proxy: Proxy, name: str) -> None:
     client = sdk.client()
     client.call("enqueue", key=name, queue=name, payload=1)

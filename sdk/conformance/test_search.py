@@ -43,6 +43,16 @@ def test_dark_addresses_do_not_hold_up_a_round(sdk: Sdk, proxy: Proxy, role: str
     assert on_paper / 2 < time_a_round(proxy, 0) - proxy.streams[0].opened_at < on_paper + 1.5
 
 
+def test_a_round_of_forty_dark_addresses_takes_no_longer(sdk: Sdk, cluster: Cluster) -> None:
+    sdk.keepalive_timeout = None
+    with contextlib.closing(Proxy([cluster.endpoints[0]] * 40)) as proxy:
+        proxy.on_request = lambda stream, request: False
+        sdk.client(proxy.endpoints).send("get_job", key="k")
+        until("it has gone round", lambda: len(proxy.streams) >= 40)
+        # It is 2.25 s on paper. With the head starts of ten addresses it would be 9.75 s.
+        assert 1 < proxy.streams[39].opened_at - proxy.streams[0].opened_at < 6
+
+
 @pytest.mark.parametrize(("role", "on_paper"), [("worker", 1.5), ("client", 3.0)])
 def test_every_address_is_tried_often_whatever_a_gateway_asks(
     sdk: Sdk, proxy: Proxy, role: str, on_paper: float
@@ -126,6 +136,28 @@ def test_one_that_finds_a_gateway_in_a_shared_search_says_so(sdk: Sdk, proxy: Pr
     old.inject(unavailable(search_spacing_ms=100))
     old.until_cut()
     assert old.sent("moved")
+
+
+@pytest.mark.parametrize("role", ["worker", "client"])
+def test_in_a_shared_search_it_tries_what_the_crowd_cannot_reach_and_says_what_it_can(
+    sdk: Sdk, proxy: Proxy, role: str
+) -> None:
+    sdk.learns = False
+    notice = unavailable(search_spacing_ms=8000)
+    notice.unavailable.watched.addresses.extend(proxy.endpoints[2:])
+    proxy.on_reply = lambda stream, reply: [notice] if reply.id == 0 else []
+    if role == "worker":
+        sdk.worker()
+    else:
+        sdk.client().send("get_job", key="k")
+
+    def reports() -> list[str]:
+        return [reached.address for reached in proxy.sent("reached")]
+
+    # At the spacing, it would come back to an address only after all the others.
+    until("it has kept trying both", lambda: all(reports().count(each) >= 3 for each in proxy.endpoints[:2]))
+    first_round = 10 if role == "worker" else 1
+    assert sum(stream.endpoint in proxy.endpoints[2:] for stream in proxy.streams) <= first_round + 8
 
 
 def test_it_learns_addresses_from_a_gateway_that_cannot_serve(sdk: Sdk, proxy: Proxy) -> None:

@@ -24,6 +24,8 @@ pub(crate) struct Congestion {
     least_delay: Option<Duration>,
     interval: Duration,
     spacing: Duration,
+    /// Answers have come late. Links that have been cut look like a queue too, until they time out, but bring none.
+    is_confirmed: bool,
 }
 
 impl Congestion {
@@ -53,6 +55,15 @@ impl Congestion {
         } else {
             self.spacing.mul_f64(0.5f64.powf(interval.div_duration_f64(CONGESTION_HALF_LIFE)))
         };
+    }
+
+    /// `delay` is the queueing delay that the latest answers had. Without a home, what those have not confirmed is
+    /// dropped, or the slack would slow the streams' search for the whole outage.
+    pub(crate) fn confirm(&mut self, delay: Option<Duration>, has_home: bool) {
+        self.is_confirmed = delay > Some(CONGESTION_TARGET) || (self.is_confirmed && self.is_congested());
+        if !has_home && !self.is_confirmed && self.is_congested() {
+            self.spacing = Duration::ZERO;
+        }
     }
 
     /// The least time between two frames on a client's stream, in whole milliseconds, so that it comes to an end.

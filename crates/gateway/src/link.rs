@@ -124,6 +124,11 @@ impl Link {
         self.delay(now).saturating_sub(self.least_delay.unwrap_or_default())
     }
 
+    /// The same of its last answer, which a link that has been cut does not change.
+    pub(crate) fn last_queueing_delay(&self) -> Duration {
+        self.last_delay.saturating_sub(self.least_delay.unwrap_or_default())
+    }
+
     pub(crate) fn take_status(&mut self, status: LinkStatus, newest_index: u64, now: Duration) {
         while let Some((_, sent_at)) = self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping) {
             self.status_since = sent_at;

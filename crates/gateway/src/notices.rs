@@ -6,6 +6,7 @@ use gavel_proto::{Addresses, Code, GoAway, Hello, PROTOCOL_VERSION, Problem, Una
 
 use crate::{
     Gateway, Life, StreamId, TICK, retry_later,
+    shared_search::{Conditions, Terms},
     streams::{Greeting, Told},
     tuning::{
         CONGESTION_TARGET, DRAIN_WITHIN, EMBEDDED_OUTAGE_NOTICE, LONGEST_OUTAGE_NOTICE, MOVE_AFTER, MOVE_SPACING,
@@ -64,7 +65,7 @@ impl Gateway {
         self.announce_state(false);
         let Some(stream) = self.streams.live(from) else { return };
         stream.greeting =
-            Some(Greeting { leader_only: hello.leader_only, told: Told::Unavailable, search_spacing: Duration::ZERO });
+            Some(Greeting { leader_only: hello.leader_only, told: Told::Unavailable, search: Terms::default() });
         let is_new = self.streams.greeted.insert(from);
         self.streams.never_welcomed.insert(from);
         if hello.shares_search {
@@ -125,10 +126,10 @@ impl Gateway {
     }
 
     fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
-        let (told, search_spacing) = (self.what_to_tell(unavailable.is_some()), self.search_spacing_of(to));
+        let (told, search) = (self.what_to_tell(unavailable.is_some()), self.search_terms_of(to));
         let Some(stream) = self.streams.live(to) else { return };
         let Some(greeting) = stream.greeting.as_mut() else { return };
-        (greeting.told, greeting.search_spacing) = (told, search_spacing);
+        (greeting.told, greeting.search) = (told, search);
         if told == Told::Welcome {
             self.streams.never_welcomed.remove(&to);
         }
@@ -148,7 +149,8 @@ impl Gateway {
                 Body::Unavailable(Unavailable {
                     problem: Some(problem),
                     is_provisional: told == Told::ProvisionallyUnavailable,
-                    search_spacing_ms: search_spacing.as_millis() as u32,
+                    search_spacing_ms: search.spacing.as_millis() as u32,
+                    watched: self.shared_search.watch.watched_for(to).filter(|_| !search.spacing.is_zero()),
                     addresses: if is_newcomer { self.addresses.clone() } else { Vec::new() },
                 })
             }
@@ -161,10 +163,16 @@ impl Gateway {
     pub(crate) fn announce_state(&mut self, has_new_home: bool) {
         let is_serving = self.unavailable().is_none();
         self.availability.note(is_serving, self.settling_time(is_serving), self.now);
-        let has_new_spacing = self.shared_search.review(is_serving, self.streams.sharing_search.len(), self.now);
+        let conditions = Conditions {
+            is_serving,
+            is_provisional: self.is_settling(),
+            is_congested: self.congestion.is_congested(),
+            streams: self.streams.sharing_search.len(),
+        };
+        let has_new_terms = self.shared_search.review(conditions, self.now);
         let is_home_silent = self.is_home_silent();
         let state = [is_serving, self.home_follows(), is_home_silent, self.is_settling()];
-        if std::mem::replace(&mut self.announced, state) == state && !has_new_home && !has_new_spacing {
+        if std::mem::replace(&mut self.announced, state) == state && !has_new_home && !has_new_terms {
             return;
         }
         self.waiting_for_news.clear();
@@ -184,12 +192,12 @@ impl Gateway {
     /// Returns whether there was any.
     fn tell_any_news(&mut self, id: StreamId, must_claim: bool) -> bool {
         let greeting = self.streams.live(id).and_then(|stream| stream.greeting.as_ref());
-        let Some(&Greeting { leader_only, told, search_spacing }) = greeting else { return false };
+        let Some(&Greeting { leader_only, told, search }) = greeting else { return false };
         let unavailable = self.unavailable_to(leader_only);
         let is_news = match unavailable {
             None if told != Told::Welcome => !self.is_home_silent(),
             None => must_claim,
-            Some(_) if search_spacing != self.search_spacing_of(id) => true,
+            Some(_) if search != self.search_terms_of(id) => true,
             Some(_) => told != Told::Unavailable && told != self.what_to_tell(true),
         };
         if is_news {
@@ -243,8 +251,15 @@ impl Gateway {
         self.shared_search.hurry_from(self.now + wait);
     }
 
-    fn search_spacing_of(&self, stream: StreamId) -> Duration {
-        if self.streams.sharing_search.contains(&stream) { self.shared_search.spacing() } else { Duration::ZERO }
+    pub(crate) fn note_reached(&mut self, address: String, by: StreamId) {
+        if !self.search_terms_of(by).spacing.is_zero() {
+            let is_listed = self.addresses.contains(&address);
+            self.shared_search.watch.note_reached(address, is_listed, by, self.now);
+        }
+    }
+
+    fn search_terms_of(&self, stream: StreamId) -> Terms {
+        if self.streams.sharing_search.contains(&stream) { self.shared_search.terms() } else { Terms::default() }
     }
 
     /// Streams learn only of gateways like this one, so that those that were pointed away from the replicas stay away.
@@ -320,7 +335,7 @@ impl Gateway {
 mod tests {
     use std::task::Poll;
 
-    use gavel_proto::{LinkReplies, LinkStatus, Moved, Request, request};
+    use gavel_proto::{LinkReplies, LinkStatus, Moved, Reached, Request, request};
 
     use super::*;
     use crate::{LinkId, Settings, tuning::FAILOVER_DELAY};
@@ -411,6 +426,69 @@ mod tests {
             fixture.wait(Duration::from_millis(millis));
             assert_eq!(fixture.news(streams[99]), news);
         }
+    }
+
+    impl Fixture {
+        fn report(&mut self, stream: StreamId, address: &str) {
+            let reached = request::Body::Reached(Reached { address: address.into() });
+            self.gateway.take_request(stream, Request { id: 0, body: Some(reached) });
+        }
+
+        /// The last notice since the stream was read.
+        fn notice(&mut self, stream: StreamId) -> Option<Unavailable> {
+            let Poll::Ready(Ok(mut frame)) = self.gateway.poll_stream(stream) else { return None };
+            if let Body::Unavailable(notice) = frame.items.pop()?.body? { Some(notice) } else { None }
+        }
+
+        fn watched(&mut self, stream: StreamId) -> Option<Vec<String>> {
+            Some(self.notice(stream)?.watched?.addresses)
+        }
+    }
+
+    #[test]
+    fn an_address_is_watched_while_somebody_reaches_it_and_the_first_to_do_so_goes_on_trying() {
+        let (mut fixture, streams) = cut_off_with(100);
+        fixture.report(streams[0], "a");
+        fixture.wait(Duration::from_millis(300));
+        fixture.report(streams[1], "a");
+        assert_eq!(fixture.watched(streams[0]), Some(vec![]));
+        assert_eq!(fixture.watched(streams[1]), Some(vec!["a".into()]));
+        fixture.wait(Duration::from_millis(1900));
+        assert_eq!(fixture.notice(streams[1]), None);
+        fixture.wait(Duration::from_millis(400));
+        assert_eq!(fixture.watched(streams[1]), Some(vec![]));
+    }
+
+    /// Whether the stream's last notice has it try this address every few seconds.
+    fn is_told_to_try(fixture: &mut Fixture, stream: StreamId, address: &str) -> bool {
+        let notice = fixture.notice(stream).expect("it has had news");
+        notice.search_spacing_ms == 0 || notice.watched.is_some_and(|it| !it.addresses.contains(&address.into()))
+    }
+
+    /// P3. If every stream tried the addresses at which dials are lost, more would be.
+    #[test]
+    #[should_panic(expected = "a caller must try what its crowd cannot reach")]
+    fn known_issue_a_congested_gateway_leaves_every_address_to_the_crowd() {
+        let (mut fixture, _) = cut_off_with(100);
+        let control = fixture.connect();
+        assert!(is_told_to_try(&mut fixture, control, "a"));
+        (0..10).for_each(|_| fixture.gateway.congestion.observe(Some(MOVE_AFTER), 1000, MOVE_AFTER));
+        let caller = fixture.connect();
+        assert!(is_told_to_try(&mut fixture, caller, "a"), "a caller must try what its crowd cannot reach");
+    }
+
+    #[test]
+    #[should_panic(expected = "one token must not slow another's search")]
+    fn known_issue_a_token_that_poses_as_a_crowd_and_lies_slows_the_others_search() {
+        let (mut fixture, honest) = cut_off_with(1);
+        let hello = Hello { protocol_version: PROTOCOL_VERSION, shares_search: true, ..Hello::default() };
+        let liars = [(); 320].map(|()| fixture.gateway.open_stream(Some("liar".into())));
+        liars.iter().for_each(|&stream| fixture.gateway.greet(stream, 0, hello.clone()));
+        fixture.wait(2 * MOVE_AFTER);
+        assert!(is_told_to_try(&mut fixture, honest[0], "a"), "a crowd that reports nothing is the control");
+        fixture.report(liars[0], "a");
+        fixture.wait(MOVE_AFTER);
+        assert!(is_told_to_try(&mut fixture, honest[0], "a"), "one token must not slow another's search");
     }
 
     #[test]

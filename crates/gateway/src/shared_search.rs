@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use crate::watch::Watch;
+
 /// Fewer streams than this look for themselves.
 const CROWD: usize = 32;
 /// Between them, the streams make an attempt this often.
@@ -15,33 +17,60 @@ const LONGEST_SPACING: Duration = Duration::from_secs(8);
 /// Long enough for every caller to try every address. Any that are left cannot reach what the others found.
 const HURRY_FOR: Duration = Duration::from_secs(4);
 
+/// How a stream is to search. It must be told of any change.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Terms {
+    /// The mean time between its attempts, or zero if it is to look for itself.
+    pub(crate) spacing: Duration,
+    watch_version: u64,
+}
+
+/// What a shared search depends on.
+pub(crate) struct Conditions {
+    pub(crate) is_serving: bool,
+    /// Its streams have been told to wait before they look.
+    pub(crate) is_provisional: bool,
+    pub(crate) is_congested: bool,
+    pub(crate) streams: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct SharedSearch {
     /// How many streams the spacing was set for, or zero while there is none.
     streams: usize,
     /// When they are to hurry, because one has moved.
     hurry_at: Option<Duration>,
+    pub(crate) watch: Watch,
 }
 
 impl SharedSearch {
-    /// The mean time between one stream's attempts, or zero if each is to look for itself.
-    pub(crate) fn spacing(&self) -> Duration {
-        (ATTEMPT_EVERY * self.streams as u32).min(LONGEST_SPACING)
+    pub(crate) fn terms(&self) -> Terms {
+        let spacing = (ATTEMPT_EVERY * self.streams as u32).min(LONGEST_SPACING);
+        Terms { spacing, watch_version: if spacing.is_zero() { 0 } else { self.watch.version() } }
     }
 
     pub(crate) fn hurry_from(&mut self, at: Duration) {
         self.hurry_at.get_or_insert(at);
     }
 
-    /// Returns whether the spacing has changed. Every stream must then be told, so it follows their number only loosely.
-    pub(crate) fn review(&mut self, is_serving: bool, streams: usize, now: Duration) -> bool {
-        let before = self.spacing();
+    /// Returns whether the terms have changed. Every stream must then be told, so they follow their number only loosely.
+    pub(crate) fn review(&mut self, conditions: Conditions, now: Duration) -> bool {
+        let Conditions { is_serving, is_provisional, is_congested, streams } = conditions;
+        let before = self.terms();
         self.hurry_at = self.hurry_at.filter(|&at| !is_serving && now < at + HURRY_FOR);
         if is_serving || self.hurry_at.is_some_and(|at| now >= at) {
             self.streams = 0;
         } else if 2 * streams < self.streams || streams > 2 * self.streams {
             self.streams = if streams < CROWD { 0 } else { streams };
         }
-        self.spacing() != before
+        // Gateways that are short of packets lose dials, so they would pass for out of reach, and be dialled by all.
+        if is_serving || is_congested {
+            self.watch.clear(now);
+        } else if is_provisional || self.streams == 0 {
+            self.watch.pause(now);
+        } else {
+            self.watch.review(now);
+        }
+        self.terms() != before
     }
 }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use prost::{DecodeError, Message, Oneof};
 
-use crate::{Hello, Request};
+use crate::{Hello, Reached, Request};
 
 #[derive(Clone, Debug)]
 pub struct EncodedRequest {
@@ -19,6 +19,8 @@ pub struct EncodedRequest {
 pub enum RequestKind {
     Hello(Box<Hello>),
     Moved,
+    /// With its address.
+    Reached(Box<str>),
     /// A call that changes nothing.
     Read,
     /// Any other call, which may be of a kind that this version does not know.
@@ -32,7 +34,7 @@ pub enum RequestKind {
 struct Outline {
     #[prost(uint64, tag = 1)]
     id: u64,
-    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
+    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14")]
     body: Option<Body>,
 }
 
@@ -62,6 +64,8 @@ enum Body {
     Inventory(Bytes),
     #[prost(bytes = "bytes", tag = 13)]
     Moved(Bytes),
+    #[prost(bytes = "bytes", tag = 14)]
+    Reached(Bytes),
 }
 
 impl EncodedRequest {
@@ -70,6 +74,7 @@ impl EncodedRequest {
         let kind = match body {
             Some(Body::Hello(hello)) => RequestKind::Hello(Box::new(Hello::decode(hello)?)),
             Some(Body::Moved(_)) => RequestKind::Moved,
+            Some(Body::Reached(reached)) => RequestKind::Reached(Reached::decode(reached)?.address.into()),
             Some(Body::GetTransaction(_) | Body::GetJob(_)) => RequestKind::Read,
             Some(Body::SubmitTransaction(_) | Body::SubmitJob(_) | Body::CancelJob(_)) | None => RequestKind::Write,
             Some(
@@ -103,6 +108,7 @@ mod tests {
             let expected = match Request::decode(bytes.clone()).unwrap().body {
                 Some(request::Body::Hello(hello)) => RequestKind::Hello(Box::new(hello)),
                 Some(request::Body::Moved(_)) => RequestKind::Moved,
+                Some(request::Body::Reached(reached)) => RequestKind::Reached(reached.address.into()),
                 Some(request::Body::GetJob(_) | request::Body::GetTransaction(_)) => RequestKind::Read,
                 Some(
                     request::Body::SubmitTransaction(_) | request::Body::SubmitJob(_) | request::Body::CancelJob(_),

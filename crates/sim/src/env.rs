@@ -52,6 +52,8 @@ pub(crate) struct Env {
     scheduled: u64,
     /// The paths between nodes that lose everything, as (from, to).
     pub(crate) cut: BTreeSet<(usize, usize)>,
+    /// The nodes that a party cannot reach, as (party, node).
+    pub(crate) out_of_reach: BTreeSet<(usize, usize)>,
     pub(crate) loses_large_frames: Option<usize>,
     /// A replica whose messages keep turning up again long afterwards.
     pub(crate) echoing: Option<usize>,
@@ -80,6 +82,7 @@ impl Env {
             agenda: BTreeMap::new(),
             scheduled: 0,
             cut: BTreeSet::new(),
+            out_of_reach: BTreeSet::new(),
             loses_large_frames: None,
             echoing: None,
             held_until: vec![Duration::ZERO; profile.nodes()],

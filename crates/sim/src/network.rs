@@ -188,6 +188,7 @@ impl Env {
                 return self.schedule(at, Event::Arrive(packet));
             }
             Caller::Gateway(standalone) => Some(standalone),
+            Caller::Party(party) if self.out_of_reach.contains(&(party, node)) => return,
             Caller::Party(_) => None,
         };
         let is_cut = gateway.is_some_and(|gateway| match packet.direction {

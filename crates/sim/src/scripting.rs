@@ -112,6 +112,11 @@ impl World {
         if let Role::Client(client) = &self.parties[party].role { &client.answers } else { &[] }
     }
 
+    /// Loses everything between a party and a node, for good.
+    pub fn put_out_of_reach(&mut self, party: usize, node: usize) {
+        self.env.out_of_reach.insert((party, node));
+    }
+
     /// Has a party try a node's gateway, which may send it on.
     pub fn steer(&mut self, party: usize, node: usize) {
         self.parties[party].move_to(node, &mut self.env);

@@ -124,6 +124,9 @@ impl Driver {
         self.advance();
         let Ok((requests, replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(id, why)) else { return };
         let (was_silent, shared_search) = (self.planner.is_silent(), self.planner.shares_search());
+        if let Some(reached) = self.planner.report_of(id, &frame) {
+            self.multiplexer.send(0, Some(request::Body::Reached(reached)));
+        }
         if !self.planner.take_greeting(id, &frame) {
             return;
         }

@@ -25,6 +25,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_millis(1900);
 const PARTICIPANTS_GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 /// The longest that a provisional notice puts off a search. The gateway may not live to take it back.
 const PROVISIONAL_FOR: Duration = Duration::from_millis(750);
+/// An outage's backlog makes a gateway late for about as long again. No more than this is allowed for.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(10);
 /// How long a stream must last to reset the backoff, or gateways that drop each stream would be called in a tight loop.
 const STABLE_AFTER: Duration = Duration::from_secs(1);
 /// The most time that a ping is given to follow a large frame over a thin link.
@@ -65,11 +67,16 @@ pub enum Action {
 struct Stream {
     gateway: String,
     unavailable: Option<Problem>,
+    unavailable_since: Duration,
     /// Until then, that is provisional.
     stay_until: Duration,
+    /// Until then, the gateway may be late with the calls that were held during its outage.
+    backlog_until: Duration,
     /// The mean time between attempts while its gateway's other streams are looking too, and otherwise zero.
     search_spacing: Duration,
-    /// That has ended, as it does when one of them has found a gateway.
+    /// The addresses that those can reach, once the gateway has said.
+    watched: Option<Vec<String>>,
+    /// Their search has ended, as it does when one of them has found a gateway.
     is_hurried: bool,
     /// A silence that begins before then may be the large frame that silenced the last stream, sent again.
     young_until: Duration,
@@ -212,15 +219,21 @@ impl Planner {
             match body {
                 Body::Welcome(welcome) => {
                     stream.gateway.clone_from(&welcome.gateway);
-                    stream.unavailable = None;
+                    if stream.unavailable.take().is_some() {
+                        stream.backlog_until = self.now + (self.now - stream.unavailable_since).min(LONGEST_BACKLOG);
+                    }
                     self.endpoints.learn(&welcome.addresses, &mut self.random);
                 }
                 Body::Addresses(notice) => self.endpoints.learn(&notice.addresses, &mut self.random),
                 Body::Unavailable(notice) => {
                     let was_serving = stream.unavailable.replace(notice.problem.clone().unwrap_or_default()).is_none();
+                    if was_serving {
+                        stream.unavailable_since = self.now;
+                    }
                     let spacing = Duration::from_millis(notice.search_spacing_ms.into()).min(LONGEST_SEARCH_SPACING);
                     stream.is_hurried = !was_serving && !stream.search_spacing.is_zero() && spacing.is_zero();
                     stream.search_spacing = spacing;
+                    stream.watched = notice.watched.clone().map(|watched| watched.addresses);
                     if stream.is_hurried {
                         (self.search, self.attempts_made) = (None, 0);
                     }
@@ -278,10 +291,12 @@ impl Planner {
         Some(stream.waiting_since? + self.ping_interval(stream))
     }
 
+    /// In an outage and just after it, a stream has until it is overdue: the other gateways are no better off.
     fn silent_at(&self) -> Option<Duration> {
         let stream = self.stream.as_ref()?;
         let timeout = self.keepalive_timeout / 2 + self.slack + 2 * stream.smoothed_round_trip;
-        self.ping_due_at(timeout.min(self.longest_timeout()))
+        let excused_until = if stream.unavailable.is_some() { Duration::MAX } else { stream.backlog_until };
+        Some(self.ping_due_at(timeout.min(self.longest_timeout()))?.max(excused_until).min(self.overdue_at()?))
     }
 
     /// When the ping has had `timeout` for its answer, and any patience.
@@ -316,10 +331,8 @@ impl Planner {
         at.is_some_and(|at| self.now >= at)
     }
 
-    /// A stream that is unavailable has longer, since it would gain nothing by moving to another like it.
     pub fn is_silent(&self) -> bool {
-        let is_serving = self.stream.as_ref().is_some_and(|stream| stream.unavailable.is_none());
-        (is_serving && self.is_due(self.silent_at())) || self.is_due(self.overdue_at())
+        self.is_due(self.silent_at())
     }
 
     fn wants_another_gateway(&self) -> bool {
@@ -361,7 +374,8 @@ impl Planner {
         let changes =
             [self.silent_at(), self.overdue_at(), stay_until].into_iter().flatten().filter(|&at| at > self.now);
         let steps = [self.ping_at(), self.give_up_at(), self.probe_at()];
-        let of_search = [self.attempt_expires_at(), self.straggler_expires_at(), self.next_attempt_at()];
+        let of_search =
+            [self.attempt_expires_at(), self.straggler_expires_at(), self.next_attempt_at(), self.unwatched_at()];
         steps.into_iter().chain(of_search).flatten().chain(changes).min()
     }
 

@@ -68,7 +68,9 @@ pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
     let body = body.ok_or_else(|| invalid("this request is empty, or newer than this replica; upgrade the cluster"))?;
     Ok(match body {
         Body::Hello(_) => return Err(invalid("a hello is for the gateway, which must not relay it")),
-        Body::Moved(_) => return Err(invalid("news of a move is for the gateway, which must not relay it")),
+        Body::Moved(_) | Body::Reached(_) => {
+            return Err(invalid("news of a search is for the gateway, which must not relay it"));
+        }
         Body::SubmitTransaction(submit) => {
             let until = transaction_milestone(submit.wait, Milestone::Underway)?;
             let submission = transaction(required("transaction", submit.transaction)?)?;

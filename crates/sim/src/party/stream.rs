@@ -181,6 +181,10 @@ impl Streams {
         env: &mut Env,
     ) {
         let (was_silent, shared_search) = (self.planner.is_silent(), self.planner.shares_search());
+        if let Some(reached) = self.planner.report_of(id, &frame) {
+            let (stream, _) = self.current.as_mut().expect("only a stream shares a search");
+            stream.send(vec![Request { id: 0, body: Some(request::Body::Reached(reached)) }], env);
+        }
         if !self.planner.take_greeting(id, &frame) {
             return close(Some(from), env);
         }
@@ -247,7 +251,8 @@ impl Streams {
     }
 
     fn connect(&mut self, id: AttemptId, node: usize, env: &mut Env) {
-        env.referee.count("connection attempts");
+        let is_lost = env.out_of_reach.contains(&(self.party, node));
+        env.referee.count(if is_lost { "attempts at nodes out of reach" } else { "connection attempts" });
         let connection = env.connect(Caller::Party(self.party), node);
         self.attempts.insert(id, connection);
         let shares_search = self.planner.can_share_search();

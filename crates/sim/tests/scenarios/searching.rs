@@ -45,3 +45,89 @@ fn a_crowd_finds_the_one_gateway_that_serves_within_five_seconds() {
         assert_eq!(late.count(), 0, "of {}", clients.len());
     }
 }
+
+/// Its links' silence must not pass for congestion, whose slack would be spent on each dark address.
+#[test]
+fn the_crowd_of_a_gateway_that_is_cut_off_passes_dark_addresses_within_five_seconds() {
+    let mut world = World::calm_with_gateways(5, GATEWAYS, HomePolicy::Follower, 0);
+    let clients = Vec::from_iter((0..200).map(|_| world.add_client(GATEWAY)));
+    world.run(ms(1000));
+    for &client in &clients {
+        (GATEWAY + 1..LAST).for_each(|dark| world.put_out_of_reach(client, dark));
+    }
+    cut_off(&mut world, 1, &clients);
+    world.run(ms(3800));
+    assert_on_last_gateway(&world, &clients);
+}
+
+const LAST: usize = GATEWAY + GATEWAYS - 1;
+
+/// Leaves the last gateway within reach of its own clients, and of one of each other's. Returns the latter.
+fn hide_last_gateway(world: &mut World, clients: &[usize]) -> Vec<usize> {
+    let (lone, rest) = clients.split_at(GATEWAYS - 1);
+    for &client in rest {
+        if world.gateway_of(client) != Some(LAST) {
+            world.put_out_of_reach(client, LAST);
+        }
+    }
+    lone.to_vec()
+}
+
+fn assert_on_last_gateway(world: &World, parties: &[usize]) {
+    let late = parties.iter().filter(|&&party| world.gateway_of(party) != Some(LAST));
+    assert_eq!(late.count(), 0, "of {}", parties.len());
+}
+
+#[test]
+fn a_caller_that_alone_can_reach_the_gateway_that_serves_finds_it_within_five_seconds() {
+    for (seed, clients) in [(0, 35), (1, 100)] {
+        let (mut world, clients) = crowd(clients, seed);
+        let lone = hide_last_gateway(&mut world, &clients);
+        cut_off(&mut world, GATEWAYS - 1, &clients);
+        world.run(ms(3800));
+        assert_on_last_gateway(&world, &lone);
+    }
+}
+
+/// The others lose sight of that gateway at the start of the outage, or only as it ends.
+#[test]
+fn a_caller_or_worker_that_alone_can_reach_a_gateway_finds_it_within_a_lease_of_its_return() {
+    const WORKER: usize = 2;
+    for (seed, is_hidden_early) in [(0, true), (1, false)] {
+        let (mut world, clients) = crowd(60, seed);
+        let workers_gateway = GATEWAY + GATEWAYS - 2;
+        world.attach(WORKER, workers_gateway);
+        let hide = |world: &mut World| {
+            let mut lone = hide_last_gateway(world, &clients);
+            // Its news would hurry the worker.
+            world.put_out_of_reach(lone.pop().unwrap(), LAST);
+            [lone, vec![WORKER]].concat()
+        };
+        let lone = is_hidden_early.then(|| hide(&mut world));
+        let before = world.count("connection attempts");
+        cut_off(&mut world, GATEWAYS, &clients);
+        world.run(ms(5000));
+        let dials = world.count("connection attempts") - before;
+        assert!(dials <= 50 * 5 * GATEWAYS as u64, "{dials} dials reached the gateways");
+
+        let lone = lone.unwrap_or_else(|| hide(&mut world));
+        world.all([Heal]);
+        cut_off(&mut world, GATEWAYS - 1, &[]);
+        world.run(ms(2800));
+        assert_on_last_gateway(&world, &lone);
+    }
+}
+
+/// Every call that was held arrives at once as an outage ends, and a gateway then answers late.
+#[test]
+fn a_gateway_that_is_late_just_after_an_outage_keeps_its_streams() {
+    let (mut world, clients) = crowd(3, 0);
+    let before = world.count("streams taken up");
+    cut_off(&mut world, GATEWAYS, &clients);
+    world.run(ms(4000));
+    world.all([Heal]);
+    world.run(ms(1500));
+    world.all([Strand(world.gateway_of(0).unwrap(), ms(900))]);
+    world.run(ms(2000));
+    assert_eq!(world.count("streams taken up"), before);
+}

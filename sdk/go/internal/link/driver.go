@@ -114,6 +114,8 @@ func (d *driver) endAttempt(ctx context.Context, a *attempt, frame *pb.Replies) 
 			old.close()
 		}
 		return
+	} else if sharedSearch && len(frame.Items) > 0 && frame.Items[0].GetUnavailable() != nil {
+		d.current.sendOrClose(&pb.Request{Body: &pb.Request_Reached{Reached: &pb.Reached{Address: a.target.address}}})
 	}
 	s.close()
 }

@@ -85,12 +85,17 @@ func (e *endpoints) startSearch(leaving, tryFirst string) {
 	e.putLast(func(known *endpoint) bool { return known.address != tryFirst })
 }
 
-// round is the order of one round of attempts. The current stream's address is passed over if it is listed, since it
-// is then no balancer's, unless there is no other.
-func (e *endpoints) round(last string, hasStream bool) []*endpoint {
-	round := slices.DeleteFunc(slices.Clone(e.known), func(known *endpoint) bool {
+// worthTrying passes over the current stream's address if it is listed, since it is then no balancer's, unless there is
+// no other.
+func (e *endpoints) worthTrying(last string, hasStream bool) []*endpoint {
+	return slices.DeleteFunc(slices.Clone(e.known), func(known *endpoint) bool {
 		return hasStream && known.isListed && known.address == last && len(e.known) > 1
 	})
+}
+
+// round is the order of one round of attempts.
+func (e *endpoints) round(last string, hasStream bool) []*endpoint {
+	round := e.worthTrying(last, hasStream)
 	// Given and learned addresses take turns, since all the given ones may be retired, or all the learned out of reach.
 	turns, turnOf := map[bool]int{}, map[*endpoint]int{}
 	for _, known := range round {

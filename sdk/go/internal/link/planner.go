@@ -21,6 +21,8 @@ const (
 	participantsGiveUpAfter = 30 * time.Second
 	// The longest that a provisional notice puts off a search. The gateway may not live to take it back.
 	provisionalFor = 750 * time.Millisecond
+	// An outage's backlog makes a gateway late for about as long again. No more than this is allowed for.
+	longestBacklog = 10 * time.Second
 	// The most time that a ping is given to follow a large frame over a thin link.
 	mostPatience = 96 * time.Second
 	// Beyond this, the gateway must show that it is alive by greeting new streams, which are opened this often.
@@ -85,13 +87,16 @@ type planner struct {
 }
 
 type streamState struct {
-	isOpen      bool
-	gateway     string
-	unavailable *pb.Problem
-	stayUntil   time.Duration // until then, that is provisional
+	isOpen           bool
+	gateway          string
+	unavailable      *pb.Problem
+	unavailableSince time.Duration
+	stayUntil        time.Duration // until then, that is provisional
+	backlogUntil     time.Duration // until then, the gateway may be late with the calls that were held during its outage
 	// The mean time between attempts while its gateway's other streams are looking too, and otherwise zero.
 	searchSpacing time.Duration
-	isHurried     bool // that has ended, as it does when one of them has found a gateway
+	watched       *pb.Watched // the addresses that those can reach, once the gateway has said
+	isHurried     bool        // their search has ended, as it does when one of them has found a gateway
 	// A silence that begins before then may be the large frame that silenced the last stream, sent again.
 	youngUntil time.Duration
 	isMidFrame bool // its last frame said that a large one is getting through
@@ -154,11 +159,16 @@ func (p *planner) hear(frame *pb.Replies) {
 		switch body := reply.Body.(type) {
 		case *pb.Reply_Welcome:
 			s.gateway = body.Welcome.Gateway
-			s.unavailable = nil
+			if s.unavailable != nil {
+				s.unavailable, s.backlogUntil = nil, p.now+min(p.now-s.unavailableSince, longestBacklog)
+			}
 			p.endpoints.learn(body.Welcome.Addresses)
 		case *pb.Reply_Addresses:
 			p.endpoints.learn(body.Addresses.Addresses)
 		case *pb.Reply_Unavailable:
+			if s.unavailable == nil {
+				s.unavailableSince = p.now
+			}
 			if !body.Unavailable.IsProvisional {
 				s.stayUntil = p.now
 			} else if s.unavailable == nil {
@@ -168,7 +178,7 @@ func (p *planner) hear(frame *pb.Replies) {
 			if s.isHurried = s.unavailable != nil && s.searchSpacing > 0 && spacing == 0; s.isHurried {
 				p.search, p.attemptsMade = nil, 0
 			}
-			s.unavailable, s.searchSpacing = problemIn(body.Unavailable), spacing
+			s.unavailable, s.searchSpacing, s.watched = problemIn(body.Unavailable), spacing, body.Unavailable.Watched
 			p.endpoints.learnIfIgnorant(body.Unavailable.Addresses)
 		case *pb.Reply_GoAway:
 			s.isToldToGo = true
@@ -215,9 +225,13 @@ func (p *planner) pingAt() time.Duration {
 	return p.stream.waitingSince + p.pingInterval()
 }
 
+// silentAt gives a stream until it is overdue in an outage and just after it: the other gateways are no better off.
 func (p *planner) silentAt() time.Duration {
+	if p.stream.unavailable != nil {
+		return p.overdueAt()
+	}
 	timeout := p.options.KeepaliveTimeout/2 + p.slack + 2*p.stream.smoothedRoundTrip
-	return p.pingDueAt(min(timeout, p.longestTimeout()))
+	return min(max(p.pingDueAt(min(timeout, p.longestTimeout())), p.stream.backlogUntil), p.overdueAt())
 }
 
 // pingDueAt is when the ping has had this timeout for its answer, and any patience.
@@ -252,10 +266,7 @@ func (p *planner) giveUpAt() time.Duration {
 	return p.overdueAt()
 }
 
-// isSilent comes later for a stream that is unavailable, which would gain nothing by moving to another like it.
-func (p *planner) isSilent() bool {
-	return (p.stream.unavailable == nil && p.now >= p.silentAt()) || p.now >= p.overdueAt()
-}
+func (p *planner) isSilent() bool { return p.now >= p.silentAt() }
 
 func (p *planner) wantsAnotherGateway() bool {
 	mayServeElsewhere := p.stream.unavailable != nil && p.now >= p.stream.stayUntil && p.endpoints.mayLeadElsewhere(p.address)
@@ -289,6 +300,9 @@ func (p *planner) poll() (action, *attempt) {
 // wakeAt is when poll will next have something to do, if nothing happens meanwhile.
 func (p *planner) wakeAt() time.Duration {
 	at := min(p.pingAt(), p.giveUpAt(), p.probeAt(), p.attemptExpiresAt(), p.stragglerExpiresAt(), p.nextAttemptAt())
+	if p.search != nil {
+		at = min(at, p.search.unwatchedAt)
+	}
 	for _, change := range []time.Duration{p.silentAt(), p.overdueAt(), p.stream.stayUntil} {
 		if change > p.now {
 			at = min(at, change)

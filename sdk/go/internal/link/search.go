@@ -25,8 +25,12 @@ const (
 	longestStormBackoff = 32 * time.Second
 	// A participant's first round in a shared search takes as long as it would among ten dark addresses.
 	urgentRound = 900 * time.Millisecond
+	// In a shared search, the addresses that the others cannot reach are all tried this often.
+	unwatchedRound = 1500 * time.Millisecond
 	// What is allowed for a shared search to find a gateway, out of the round that follows.
 	newsTakes = 750 * time.Millisecond
+	// The promises leave time for this many head starts in a round. In a longer one they are shorter.
+	headStarts = 9
 	// The least wait, and half the longest, before looking again for an address that is not busy.
 	busyWait = 100 * time.Millisecond
 	// How long a straggler is kept. If attempts are only slow, ending every one in time would let none succeed.
@@ -45,6 +49,8 @@ type search struct {
 	// A wait lasts for this fraction of its range, which follows any change in the reason for the search.
 	fraction float64
 	timeouts int // how many attempts have run out of time
+	// When to try the next address that a shared search does not watch. Those attempts are no part of a round.
+	unwatchedAt time.Duration
 }
 
 // takeGreeting takes the first frame of an attempt's stream. It reports whether to move to it, and then to hear it.
@@ -86,7 +92,7 @@ func (p *planner) takeGreeting(a *attempt, frame *pb.Replies) bool {
 	p.address = a.target.address
 	p.openedAt = p.now
 	p.stream = closed
-	p.stream.own = a.target
+	p.stream.own, p.stream.unavailableSince = a.target, p.now
 	p.stream.isOpen, p.stream.unavailable, p.stream.youngUntil = true, unavailable, p.now+stableAfter
 	p.endpoints.forgetRefusals()
 	return true
@@ -161,18 +167,50 @@ func (p *planner) goOnSearching() (action, *attempt) {
 			p.attemptsMade = 0
 		}
 		p.endpoints.startSearch(p.address, p.stream.tryFirst)
-		p.search = &search{steppedAt: p.now, fraction: rand.Float64()}
+		p.search = &search{steppedAt: p.now, fraction: rand.Float64(), unwatchedAt: never}
 	}
-	if p.now >= p.nextAttemptAt() {
+	if a := p.tryUnwatched(); a != nil {
+		return doConnect, a
+	} else if p.now >= p.nextAttemptAt() {
 		return p.beginAttempt()
 	}
 	return doNothing, nil
 }
 
+// tryUnwatched has whoever is waiting try, in turn, the addresses that the others cannot reach. No news will come of those.
+func (p *planner) tryUnwatched() *attempt {
+	s, watched := p.search, p.stream.watched
+	var unwatched []*endpoint
+	if watched != nil && p.need != needsNothing && p.sharesSearch() {
+		unwatched = slices.DeleteFunc(p.endpoints.worthTrying(p.address, true), func(known *endpoint) bool {
+			return slices.Contains(watched.Addresses, known.address)
+		})
+	}
+	if len(unwatched) == 0 {
+		s.unwatchedAt = never
+		return nil
+	}
+	gap := unwatchedRound / time.Duration(len(unwatched))
+	if s.unwatchedAt == never {
+		s.unwatchedAt = p.now + rand.N(gap)
+	}
+	if s.unwatchedAt = min(s.unwatchedAt, p.now+gap); p.now < s.unwatchedAt {
+		return nil
+	}
+	s.unwatchedAt = p.now + gap
+	place := slices.IndexFunc(unwatched, isFree)
+	if place < 0 {
+		return nil
+	}
+	p.endpoints.putLast(func(known *endpoint) bool { return known == unwatched[place] })
+	return p.connect(unwatched[place])
+}
+
+func isFree(known *endpoint) bool { return !dials.isBusy(known.address) }
+
 // beginAttempt leaves busy addresses for last, and overlaps no attempt with one of them.
 func (p *planner) beginAttempt() (action, *attempt) {
 	s := p.search
-	isFree := func(known *endpoint) bool { return !dials.isBusy(known.address) }
 	if len(s.round) == 0 || (p.now >= p.roundBeganAt+p.longestRound() && !slices.ContainsFunc(s.round, isFree)) {
 		s.round, p.roundBeganAt = p.round(), p.now
 	}
@@ -196,7 +234,7 @@ func (p *planner) longestRound() time.Duration {
 	return callersRound
 }
 
-// sharesSearch reports whether the gateway is owed a Moved, if its stream is left now.
+// sharesSearch reports whether the gateway is owed a Reached for an attempt that is greeted now, or a Moved.
 func (p *planner) sharesSearch() bool {
 	return p.stream.searchSpacing > 0 && p.outageSpread() > 0 && !p.isSilent()
 }
@@ -248,10 +286,12 @@ func (p *planner) nextAttemptAt() time.Duration {
 func (p *planner) headStartEndsAt() time.Duration {
 	if p.search.latest == nil {
 		return p.search.steppedAt
-	} else if p.need == needsDeliveries {
-		return p.search.steppedAt + p.options.KeepaliveTimeout*2/5
 	}
-	return p.search.steppedAt + p.options.KeepaliveTimeout + p.slack
+	share := p.options.KeepaliveTimeout * headStarts / time.Duration(max(len(p.round())-1, headStarts))
+	if p.need == needsDeliveries {
+		return p.search.steppedAt + share*2/5
+	}
+	return p.search.steppedAt + share + p.slack
 }
 
 func (p *planner) nextAttemptAloneAt() time.Duration {
@@ -272,7 +312,7 @@ func (p *planner) nextAttemptAloneAt() time.Duration {
 		return earliest
 	}
 	// The spread must leave time to reach the last address, if all the others are dark.
-	room := longestRound - p.options.KeepaliveTimeout*(addresses-1)
+	room := longestRound - p.options.KeepaliveTimeout*min(addresses-1, headStarts)
 	if p.stream.isHurried {
 		room -= newsTakes
 	}

@@ -83,7 +83,7 @@ func (x SessionRefused_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionRefused_Reason.Descriptor instead.
 func (SessionRefused_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{14, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Requests struct {
@@ -231,6 +231,7 @@ type Request struct {
 	//	*Request_WorkerReport
 	//	*Request_Inventory
 	//	*Request_Moved
+	//	*Request_Reached
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -388,6 +389,15 @@ func (x *Request) GetMoved() *Moved {
 	return nil
 }
 
+func (x *Request) GetReached() *Reached {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Reached); ok {
+			return x.Reached
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -440,6 +450,10 @@ type Request_Moved struct {
 	Moved *Moved `protobuf:"bytes,13,opt,name=moved,proto3,oneof"`
 }
 
+type Request_Reached struct {
+	Reached *Reached `protobuf:"bytes,14,opt,name=reached,proto3,oneof"`
+}
+
 func (*Request_Hello) isRequest_Body() {}
 
 func (*Request_SubmitTransaction) isRequest_Body() {}
@@ -463,6 +477,8 @@ func (*Request_WorkerReport) isRequest_Body() {}
 func (*Request_Inventory) isRequest_Body() {}
 
 func (*Request_Moved) isRequest_Body() {}
+
+func (*Request_Reached) isRequest_Body() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -899,7 +915,9 @@ type Unavailable struct {
 	// a gateway that serves. Once somebody has, this is said again with zero, which means that you look for yourself.
 	SearchSpacingMs uint32 `protobuf:"varint,3,opt,name=search_spacing_ms,json=searchSpacingMs,proto3" json:"search_spacing_ms,omitempty"`
 	// As in Welcome, for a stream that has had none. The list may be old.
-	Addresses     []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Comes only with a spacing. If it is set, the spacing is for these addresses, and you try any other for yourself.
+	Watched       *Watched `protobuf:"bytes,5,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +980,104 @@ func (x *Unavailable) GetAddresses() []string {
 	return nil
 }
 
+func (x *Unavailable) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
+}
+
+// The addresses that have lately greeted the other streams of a shared search.
+type Watched struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watched) Reset() {
+	*x = Watched{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watched) ProtoMessage() {}
+
+func (x *Watched) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watched.ProtoReflect.Descriptor instead.
+func (*Watched) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Watched) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+// Says, on a stream that was given a search spacing, that an attempt was greeted with Unavailable. It has no answer.
+type Reached struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As you were given it, or learned it.
+	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reached) Reset() {
+	*x = Reached{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reached) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reached) ProtoMessage() {}
+
+func (x *Reached) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reached.ProtoReflect.Descriptor instead.
+func (*Reached) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Reached) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // The last item on a stream that was given a search spacing, and is being left for a gateway that serves. It has no answer.
 type Moved struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -971,7 +1087,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1099,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1112,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{8}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{10}
 }
 
 // The gateway is stopping, or is slow. It goes on serving while you find another.
@@ -1011,7 +1127,7 @@ type GoAway struct {
 
 func (x *GoAway) Reset() {
 	*x = GoAway{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1139,7 @@ func (x *GoAway) String() string {
 func (*GoAway) ProtoMessage() {}
 
 func (x *GoAway) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1152,7 @@ func (x *GoAway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoAway.ProtoReflect.Descriptor instead.
 func (*GoAway) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{9}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GoAway) GetReason() string {
@@ -1072,7 +1188,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1200,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1213,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{10}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Claim) GetName() string {
@@ -1179,7 +1295,7 @@ type OpenShard struct {
 
 func (x *OpenShard) Reset() {
 	*x = OpenShard{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1307,7 @@ func (x *OpenShard) String() string {
 func (*OpenShard) ProtoMessage() {}
 
 func (x *OpenShard) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1320,7 @@ func (x *OpenShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShard.ProtoReflect.Descriptor instead.
 func (*OpenShard) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{11}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenShard) GetClaim() *Claim {
@@ -1249,7 +1365,7 @@ type OpenWorker struct {
 
 func (x *OpenWorker) Reset() {
 	*x = OpenWorker{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1377,7 @@ func (x *OpenWorker) String() string {
 func (*OpenWorker) ProtoMessage() {}
 
 func (x *OpenWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1390,7 @@ func (x *OpenWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenWorker.ProtoReflect.Descriptor instead.
 func (*OpenWorker) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{12}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenWorker) GetClaim() *Claim {
@@ -1326,7 +1442,7 @@ type SessionOpened struct {
 
 func (x *SessionOpened) Reset() {
 	*x = SessionOpened{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1454,7 @@ func (x *SessionOpened) String() string {
 func (*SessionOpened) ProtoMessage() {}
 
 func (x *SessionOpened) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1467,7 @@ func (x *SessionOpened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOpened.ProtoReflect.Descriptor instead.
 func (*SessionOpened) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{13}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SessionOpened) GetCluster() string {
@@ -1423,7 +1539,7 @@ type SessionRefused struct {
 
 func (x *SessionRefused) Reset() {
 	*x = SessionRefused{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1551,7 @@ func (x *SessionRefused) String() string {
 func (*SessionRefused) ProtoMessage() {}
 
 func (x *SessionRefused) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1564,7 @@ func (x *SessionRefused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefused.ProtoReflect.Descriptor instead.
 func (*SessionRefused) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{14}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SessionRefused) GetReason() SessionRefused_Reason {
@@ -1486,7 +1602,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1614,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1627,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Deliveries) GetCluster() string {
@@ -1563,7 +1679,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1691,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1704,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -1691,7 +1807,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1819,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1832,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardReport) GetPosition() uint64 {
@@ -1756,7 +1872,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1884,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1897,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Inventory) GetHighest() uint64 {
@@ -1822,7 +1938,7 @@ type Assignments struct {
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1950,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1963,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Assignments) GetCluster() string {
@@ -1911,7 +2027,7 @@ type Dispatch struct {
 
 func (x *Dispatch) Reset() {
 	*x = Dispatch{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2039,7 @@ func (x *Dispatch) String() string {
 func (*Dispatch) ProtoMessage() {}
 
 func (x *Dispatch) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2052,7 @@ func (x *Dispatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispatch.ProtoReflect.Descriptor instead.
 func (*Dispatch) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Dispatch) GetNumber() uint64 {
@@ -2000,7 +2116,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2128,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2141,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WorkerReport) GetEndings() []*WorkerReport_Ending {
@@ -2050,7 +2166,7 @@ type Delivery_Skip struct {
 
 func (x *Delivery_Skip) Reset() {
 	*x = Delivery_Skip{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2178,7 @@ func (x *Delivery_Skip) String() string {
 func (*Delivery_Skip) ProtoMessage() {}
 
 func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2191,7 @@ func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery_Skip.ProtoReflect.Descriptor instead.
 func (*Delivery_Skip) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type ShardReport_PartVote struct {
@@ -2088,7 +2204,7 @@ type ShardReport_PartVote struct {
 
 func (x *ShardReport_PartVote) Reset() {
 	*x = ShardReport_PartVote{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2216,7 @@ func (x *ShardReport_PartVote) String() string {
 func (*ShardReport_PartVote) ProtoMessage() {}
 
 func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2229,7 @@ func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport_PartVote.ProtoReflect.Descriptor instead.
 func (*ShardReport_PartVote) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ShardReport_PartVote) GetPart() uint64 {
@@ -2142,7 +2258,7 @@ type Inventory_Held struct {
 
 func (x *Inventory_Held) Reset() {
 	*x = Inventory_Held{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2270,7 @@ func (x *Inventory_Held) String() string {
 func (*Inventory_Held) ProtoMessage() {}
 
 func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2283,7 @@ func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory_Held.ProtoReflect.Descriptor instead.
 func (*Inventory_Held) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Inventory_Held) GetPart() uint64 {
@@ -2206,7 +2322,7 @@ type WorkerReport_Ending struct {
 
 func (x *WorkerReport_Ending) Reset() {
 	*x = WorkerReport_Ending{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2334,7 @@ func (x *WorkerReport_Ending) String() string {
 func (*WorkerReport_Ending) ProtoMessage() {}
 
 func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2347,7 @@ func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport_Ending.ProtoReflect.Descriptor instead.
 func (*WorkerReport_Ending) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *WorkerReport_Ending) GetDispatch() uint64 {
@@ -2312,7 +2428,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMs\x12 \n" +
 	"\fis_mid_frame\x18\b \x01(\bR\n" +
 	"isMidFrame\x12\x14\n" +
-	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xe1\x05\n" +
+	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\x90\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +
@@ -2331,7 +2447,8 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"openWorker\x12=\n" +
 	"\rworker_report\x18\v \x01(\v2\x16.gavel.v1.WorkerReportH\x00R\fworkerReport\x123\n" +
 	"\tinventory\x18\f \x01(\v2\x13.gavel.v1.InventoryH\x00R\tinventory\x12'\n" +
-	"\x05moved\x18\r \x01(\v2\x0f.gavel.v1.MovedH\x00R\x05movedB\x06\n" +
+	"\x05moved\x18\r \x01(\v2\x0f.gavel.v1.MovedH\x00R\x05moved\x12-\n" +
+	"\areached\x18\x0e \x01(\v2\x11.gavel.v1.ReachedH\x00R\areachedB\x06\n" +
 	"\x04body\"\xf8\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
@@ -2362,12 +2479,17 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\")\n" +
 	"\tAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xab\x01\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xd8\x01\n" +
 	"\vUnavailable\x12+\n" +
 	"\aproblem\x18\x01 \x01(\v2\x11.gavel.v1.ProblemR\aproblem\x12%\n" +
 	"\x0eis_provisional\x18\x02 \x01(\bR\risProvisional\x12*\n" +
 	"\x11search_spacing_ms\x18\x03 \x01(\rR\x0fsearchSpacingMs\x12\x1c\n" +
-	"\taddresses\x18\x04 \x03(\tR\taddresses\"\a\n" +
+	"\taddresses\x18\x04 \x03(\tR\taddresses\x12+\n" +
+	"\awatched\x18\x05 \x01(\v2\x11.gavel.v1.WatchedR\awatched\"'\n" +
+	"\aWatched\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"#\n" +
+	"\aReached\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\a\n" +
 	"\x05Moved\"=\n" +
 	"\x06GoAway\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1b\n" +
@@ -2481,7 +2603,7 @@ func file_gavel_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_gavel_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_gavel_v1_exchange_proto_goTypes = []any{
 	(SessionRefused_Reason)(0),       // 0: gavel.v1.SessionRefused.Reason
 	(*Requests)(nil),                 // 1: gavel.v1.Requests
@@ -2492,76 +2614,80 @@ var file_gavel_v1_exchange_proto_goTypes = []any{
 	(*Welcome)(nil),                  // 6: gavel.v1.Welcome
 	(*Addresses)(nil),                // 7: gavel.v1.Addresses
 	(*Unavailable)(nil),              // 8: gavel.v1.Unavailable
-	(*Moved)(nil),                    // 9: gavel.v1.Moved
-	(*GoAway)(nil),                   // 10: gavel.v1.GoAway
-	(*Claim)(nil),                    // 11: gavel.v1.Claim
-	(*OpenShard)(nil),                // 12: gavel.v1.OpenShard
-	(*OpenWorker)(nil),               // 13: gavel.v1.OpenWorker
-	(*SessionOpened)(nil),            // 14: gavel.v1.SessionOpened
-	(*SessionRefused)(nil),           // 15: gavel.v1.SessionRefused
-	(*Deliveries)(nil),               // 16: gavel.v1.Deliveries
-	(*Delivery)(nil),                 // 17: gavel.v1.Delivery
-	(*ShardReport)(nil),              // 18: gavel.v1.ShardReport
-	(*Inventory)(nil),                // 19: gavel.v1.Inventory
-	(*Assignments)(nil),              // 20: gavel.v1.Assignments
-	(*Dispatch)(nil),                 // 21: gavel.v1.Dispatch
-	(*WorkerReport)(nil),             // 22: gavel.v1.WorkerReport
-	(*Delivery_Skip)(nil),            // 23: gavel.v1.Delivery.Skip
-	(*ShardReport_PartVote)(nil),     // 24: gavel.v1.ShardReport.PartVote
-	(*Inventory_Held)(nil),           // 25: gavel.v1.Inventory.Held
-	(*WorkerReport_Ending)(nil),      // 26: gavel.v1.WorkerReport.Ending
-	(*SubmitTransactionRequest)(nil), // 27: gavel.v1.SubmitTransactionRequest
-	(*GetTransactionRequest)(nil),    // 28: gavel.v1.GetTransactionRequest
-	(*SubmitJobRequest)(nil),         // 29: gavel.v1.SubmitJobRequest
-	(*GetJobRequest)(nil),            // 30: gavel.v1.GetJobRequest
-	(*CancelJobRequest)(nil),         // 31: gavel.v1.CancelJobRequest
-	(*Problem)(nil),                  // 32: gavel.v1.Problem
-	(*Transaction)(nil),              // 33: gavel.v1.Transaction
-	(*Job)(nil),                      // 34: gavel.v1.Job
-	(*Vote)(nil),                     // 35: gavel.v1.Vote
+	(*Watched)(nil),                  // 9: gavel.v1.Watched
+	(*Reached)(nil),                  // 10: gavel.v1.Reached
+	(*Moved)(nil),                    // 11: gavel.v1.Moved
+	(*GoAway)(nil),                   // 12: gavel.v1.GoAway
+	(*Claim)(nil),                    // 13: gavel.v1.Claim
+	(*OpenShard)(nil),                // 14: gavel.v1.OpenShard
+	(*OpenWorker)(nil),               // 15: gavel.v1.OpenWorker
+	(*SessionOpened)(nil),            // 16: gavel.v1.SessionOpened
+	(*SessionRefused)(nil),           // 17: gavel.v1.SessionRefused
+	(*Deliveries)(nil),               // 18: gavel.v1.Deliveries
+	(*Delivery)(nil),                 // 19: gavel.v1.Delivery
+	(*ShardReport)(nil),              // 20: gavel.v1.ShardReport
+	(*Inventory)(nil),                // 21: gavel.v1.Inventory
+	(*Assignments)(nil),              // 22: gavel.v1.Assignments
+	(*Dispatch)(nil),                 // 23: gavel.v1.Dispatch
+	(*WorkerReport)(nil),             // 24: gavel.v1.WorkerReport
+	(*Delivery_Skip)(nil),            // 25: gavel.v1.Delivery.Skip
+	(*ShardReport_PartVote)(nil),     // 26: gavel.v1.ShardReport.PartVote
+	(*Inventory_Held)(nil),           // 27: gavel.v1.Inventory.Held
+	(*WorkerReport_Ending)(nil),      // 28: gavel.v1.WorkerReport.Ending
+	(*SubmitTransactionRequest)(nil), // 29: gavel.v1.SubmitTransactionRequest
+	(*GetTransactionRequest)(nil),    // 30: gavel.v1.GetTransactionRequest
+	(*SubmitJobRequest)(nil),         // 31: gavel.v1.SubmitJobRequest
+	(*GetJobRequest)(nil),            // 32: gavel.v1.GetJobRequest
+	(*CancelJobRequest)(nil),         // 33: gavel.v1.CancelJobRequest
+	(*Problem)(nil),                  // 34: gavel.v1.Problem
+	(*Transaction)(nil),              // 35: gavel.v1.Transaction
+	(*Job)(nil),                      // 36: gavel.v1.Job
+	(*Vote)(nil),                     // 37: gavel.v1.Vote
 }
 var file_gavel_v1_exchange_proto_depIdxs = []int32{
 	3,  // 0: gavel.v1.Requests.items:type_name -> gavel.v1.Request
 	4,  // 1: gavel.v1.Replies.items:type_name -> gavel.v1.Reply
 	5,  // 2: gavel.v1.Request.hello:type_name -> gavel.v1.Hello
-	27, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
-	28, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
-	29, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
-	30, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
-	31, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
-	12, // 8: gavel.v1.Request.open_shard:type_name -> gavel.v1.OpenShard
-	18, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
-	13, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
-	22, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
-	19, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
-	9,  // 13: gavel.v1.Request.moved:type_name -> gavel.v1.Moved
-	6,  // 14: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
-	32, // 15: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
-	33, // 16: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
-	34, // 17: gavel.v1.Reply.job:type_name -> gavel.v1.Job
-	14, // 18: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
-	15, // 19: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
-	16, // 20: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
-	20, // 21: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
-	8,  // 22: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
-	10, // 23: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
-	7,  // 24: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
-	32, // 25: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
-	11, // 26: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
-	11, // 27: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
-	0,  // 28: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
-	17, // 29: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
-	23, // 30: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
-	24, // 31: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
-	25, // 32: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
-	21, // 33: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
-	26, // 34: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
-	35, // 35: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	29, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
+	30, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
+	31, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
+	32, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
+	33, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
+	14, // 8: gavel.v1.Request.open_shard:type_name -> gavel.v1.OpenShard
+	20, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
+	15, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
+	24, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
+	21, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
+	11, // 13: gavel.v1.Request.moved:type_name -> gavel.v1.Moved
+	10, // 14: gavel.v1.Request.reached:type_name -> gavel.v1.Reached
+	6,  // 15: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
+	34, // 16: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
+	35, // 17: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
+	36, // 18: gavel.v1.Reply.job:type_name -> gavel.v1.Job
+	16, // 19: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
+	17, // 20: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
+	18, // 21: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
+	22, // 22: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
+	8,  // 23: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
+	12, // 24: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
+	7,  // 25: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
+	34, // 26: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
+	9,  // 27: gavel.v1.Unavailable.watched:type_name -> gavel.v1.Watched
+	13, // 28: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
+	13, // 29: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
+	0,  // 30: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
+	19, // 31: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
+	25, // 32: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
+	26, // 33: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
+	27, // 34: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
+	23, // 35: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
+	28, // 36: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
+	37, // 37: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_gavel_v1_exchange_proto_init() }
@@ -2583,6 +2709,7 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Request_WorkerReport)(nil),
 		(*Request_Inventory)(nil),
 		(*Request_Moved)(nil),
+		(*Request_Reached)(nil),
 	}
 	file_gavel_v1_exchange_proto_msgTypes[3].OneofWrappers = []any{
 		(*Reply_Welcome)(nil),
@@ -2597,16 +2724,16 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Reply_GoAway)(nil),
 		(*Reply_Addresses)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[10].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[12].OneofWrappers = []any{
 		(*Claim_Resume)(nil),
 		(*Claim_Replace)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[16].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[18].OneofWrappers = []any{
 		(*Delivery_Prepare)(nil),
 		(*Delivery_Commit)(nil),
 		(*Delivery_Skip_)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[25].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[27].OneofWrappers = []any{
 		(*WorkerReport_Ending_Result)(nil),
 		(*WorkerReport_Ending_Error)(nil),
 		(*WorkerReport_Ending_PermanentError)(nil),
@@ -2617,7 +2744,7 @@ func file_gavel_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gavel_v1_exchange_proto_rawDesc), len(file_gavel_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

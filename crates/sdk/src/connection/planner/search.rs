@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use gavel_proto::{Code, Problem, Replies, reply::Body};
+use gavel_proto::{Code, Problem, Reached, Replies, reply::Body};
 
 use super::{Action, GIVE_UP_AFTER, Need, Planner, SLOWEST_PING, STABLE_AFTER, Stream, doubled, no_answer};
 
@@ -19,8 +19,12 @@ const FIRST_STORM_BACKOFF: Duration = Duration::from_secs(8);
 const LONGEST_STORM_BACKOFF: Duration = Duration::from_secs(32);
 /// A participant's first round in a shared search takes as long as it would among ten dark addresses.
 const URGENT_ROUND: Duration = Duration::from_millis(900);
+/// In a shared search, the addresses that the others cannot reach are all tried this often.
+const UNWATCHED_ROUND: Duration = Duration::from_millis(1500);
 /// What is allowed for a shared search to find a gateway, out of the round that follows.
 const NEWS_TAKES: Duration = Duration::from_millis(750);
+/// The promises leave time for this many head starts in a round. In a longer one they are shorter.
+const HEAD_STARTS: u32 = 9;
 /// The least wait, and half the longest, before looking again for an address that is not busy.
 const BUSY_WAIT: Duration = Duration::from_millis(100);
 /// How long a straggler is kept. If attempts are only slow, ending every one in time would let none succeed.
@@ -41,12 +45,15 @@ pub(super) struct Search {
     round: VecDeque<String>,
     /// When the search began, or its latest attempt began or ended.
     stepped_at: Duration,
+    latest: AttemptId,
     /// That step began an attempt, which has a head start over the next.
     has_head_start: bool,
     /// A wait lasts for this fraction of its range, which follows any change in the reason for the search.
     fraction: f64,
     /// How many attempts have run out of time.
     timeouts: u32,
+    /// When to try the next address that a shared search does not watch. Those attempts are no part of a round.
+    unwatched_at: Option<Duration>,
 }
 
 impl Planner {
@@ -86,7 +93,8 @@ impl Planner {
         }
         self.address = address;
         self.opened_at = self.now;
-        self.stream = Some(Stream { unavailable, young_until: self.now + STABLE_AFTER, ..Stream::default() });
+        let (unavailable_since, young_until) = (self.now, self.now + STABLE_AFTER);
+        self.stream = Some(Stream { unavailable, unavailable_since, young_until, ..Stream::default() });
         self.endpoints.forget_refusals();
         true
     }
@@ -105,7 +113,7 @@ impl Planner {
             None => self.straggler.take_if(|attempt| attempt.id == id)?,
         };
         self.endpoints.note(&address, failure);
-        if let Some(search) = self.search.as_mut().filter(|_| id == self.last_attempt) {
+        if let Some(search) = self.search.as_mut().filter(|search| id == search.latest) {
             (search.stepped_at, search.has_head_start) = (self.now, false);
         }
         Some(address)
@@ -145,10 +153,39 @@ impl Planner {
                 self.attempts_made = 0;
             }
             self.endpoints.start_search(&self.address, self.stream.as_ref().map_or("", |stream| &stream.try_first));
-            let (round, fraction) = (VecDeque::new(), self.random.f64());
-            self.search = Some(Search { round, stepped_at: self.now, has_head_start: false, fraction, timeouts: 0 });
+            self.search = Some(Search {
+                round: VecDeque::new(),
+                stepped_at: self.now,
+                latest: self.last_attempt,
+                has_head_start: false,
+                fraction: self.random.f64(),
+                timeouts: 0,
+                unwatched_at: None,
+            });
         }
-        if self.is_due(self.next_attempt_at()) { self.begin_attempt() } else { None }
+        self.try_unwatched().or_else(|| if self.is_due(self.next_attempt_at()) { self.begin_attempt() } else { None })
+    }
+
+    /// No news will come of an address that the others cannot reach, so whoever is waiting tries those in turn.
+    fn try_unwatched(&mut self) -> Option<Action> {
+        let stream = self.stream.as_ref().filter(|_| self.need != Need::Nothing && self.shares_search());
+        let watched = stream.and_then(|stream| stream.watched.as_ref());
+        let addresses = self.endpoints.worth_trying(self.current_address()).map(|(address, _)| address);
+        let unwatched = Vec::from_iter(addresses.filter(|address| watched.is_some_and(|it| !it.contains(address))));
+        let at = &mut self.search.as_mut()?.unwatched_at;
+        let Some(gap) = UNWATCHED_ROUND.checked_div(unwatched.len() as u32) else {
+            *at = None;
+            return None;
+        };
+        let due = at.unwrap_or_else(|| self.now + gap.mul_f64(self.random.f64())).min(self.now + gap);
+        *at = Some(if self.now < due { due } else { self.now + gap });
+        let address = unwatched.into_iter().find(|address| self.now >= due && !self.dials.is_busy(address))?.clone();
+        self.endpoints.put_last(&address);
+        Some(self.connect(address))
+    }
+
+    pub(super) fn unwatched_at(&self) -> Option<Duration> {
+        self.search.as_ref()?.unwatched_at
     }
 
     /// Leaves busy addresses for last, and overlaps no attempt with one of them.
@@ -169,7 +206,9 @@ impl Planner {
         (search.stepped_at, search.has_head_start) = (self.now, true);
         self.endpoints.put_last(&address);
         self.attempts_made = self.attempts_made.saturating_add(1);
-        Some(self.connect(address))
+        let action = self.connect(address);
+        self.search.as_mut()?.latest = self.last_attempt;
+        Some(action)
     }
 
     fn connect(&mut self, address: String) -> Action {
@@ -195,6 +234,14 @@ impl Planner {
 
     fn longest_round(&self) -> Duration {
         if self.need == Need::Deliveries { PARTICIPANTS_ROUND } else { CALLERS_ROUND }
+    }
+
+    /// What to send on the current stream, for an attempt's greeting. Ask before [`Planner::take_greeting`].
+    pub fn report_of(&self, id: AttemptId, frame: &Replies) -> Option<Reached> {
+        let is_unavailable = matches!(frame.items.first()?.body, Some(Body::Unavailable(_)));
+        let mut open = self.attempts.iter().map(|(attempt, _)| attempt).chain(&self.straggler);
+        let attempt = open.find(|attempt| attempt.id == id).filter(|_| is_unavailable && self.shares_search())?;
+        Some(Reached { address: attempt.address.clone() })
     }
 
     /// Whether the gateway is owed a `Moved`, if its stream is left now.
@@ -226,10 +273,8 @@ impl Planner {
     }
 
     fn head_start_ends_at(&self, search: &Search) -> Duration {
-        let head_start = match self.need {
-            Need::Deliveries => self.keepalive_timeout * 2 / 5,
-            _ => self.keepalive_timeout + self.slack,
-        };
+        let share = self.keepalive_timeout * HEAD_STARTS / (self.round_length() - 1).max(HEAD_STARTS);
+        let head_start = if self.need == Need::Deliveries { share * 2 / 5 } else { share + self.slack };
         search.stepped_at + if search.has_head_start { head_start } else { Duration::ZERO }
     }
 
@@ -251,7 +296,7 @@ impl Planner {
             // The spread must leave time to reach the last address, if all the others are dark.
             let is_hurried = self.stream.as_ref().is_some_and(|stream| stream.is_hurried);
             let spent = if is_hurried { NEWS_TAKES } else { Duration::ZERO };
-            let room = longest_round.saturating_sub(spent + self.keepalive_timeout * (addresses - 1));
+            let room = longest_round.saturating_sub(spent + self.keepalive_timeout * (addresses - 1).min(HEAD_STARTS));
             search.stepped_at + self.outage_spread().unwrap_or(self.slack).min(room).mul_f64(search.fraction)
         };
         Some(round_at.max(earliest))

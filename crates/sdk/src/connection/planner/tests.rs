@@ -1,5 +1,4 @@
 mod crowds;
-mod known_issues;
 mod large_frames;
 mod worst_cases;
 
@@ -377,6 +376,38 @@ fn a_late_answer_in_an_outage_moves_nothing() {
         }
     }
     assert_eq!(rig.now, heard_at + ms(2900));
+}
+
+#[test]
+fn a_late_answer_moves_nothing_while_an_outages_backlog_clears() {
+    for (outage, since, silent_after) in
+        [(5000, 0, 1900), (5000, 4000, 1000), (5000, 5000, 250), (60_000, 8000, 1900), (60_000, 10_000, 250)]
+    {
+        let (mut rig, own) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
+        rig.planner.hear(&provisional());
+        rig.pass(ms(outage / 2));
+        rig.planner.hear(&unavailable(100));
+        rig.pass(ms(outage / 2));
+        rig.planner.hear(&welcome(&own, &[]));
+        rig.pass(ms(since));
+        // As when the gateway changes its home.
+        rig.planner.hear(&welcome(&own, &[]));
+        assert_eq!(rig.next(), (ms(125), Action::Ping));
+        assert_eq!(rig.next_attempt().0, ms(silent_after - 125), "{since} ms after an outage of {outage}");
+    }
+}
+
+#[test]
+fn its_own_pause_in_an_outage_does_not_close_its_stream() {
+    let planner = Planner::new(vec!["a".into()], false, ms(250), 0);
+    let mut rig = Rig { planner, ..Rig::new(&[], Need::Answers, 0) };
+    rig.next_attempt();
+    assert!(rig.greet(&welcome("a", &["a", "b"])));
+    rig.planner.hear(&unavailable(100));
+    assert_eq!(rig.next().1, Action::Ping);
+    rig.pass(ms(125));
+    rig.pass(ms(5000));
+    assert_eq!(rig.next(), (ms(250) / 8, Action::GiveUp));
 }
 
 #[test]

@@ -153,7 +153,7 @@ pub(super) fn is_streaming(path: &str) -> bool {
 /// What an item needs, and the shard's or worker's name that it lays claim to.
 pub(super) fn for_item(item: &Body) -> (Need, Option<&str>) {
     match item {
-        Body::Hello(_) | Body::Moved(_) => (Need::AnyToken, None),
+        Body::Hello(_) | Body::Moved(_) | Body::Reached(_) => (Need::AnyToken, None),
         Body::SubmitTransaction(submit) if submit.transaction.as_ref().is_some_and(|it| it.completes.is_some()) => {
             (Need::BeWorker, None)
         }

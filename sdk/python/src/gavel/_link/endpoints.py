@@ -65,15 +65,14 @@ class Endpoints:
         self._known.sort(key=lambda known: (known.address == leaving, known.failures > 0, not known.is_listed))
         self._known.sort(key=lambda known: known.address != try_first)
 
-    def round(self, current: str | None) -> list[Endpoint]:
-        """The order of one round of attempts.
+    def worth_trying(self, current: str | None) -> list[Endpoint]:
+        """The current stream's address is passed over if it is listed, since it is then no balancer's."""
+        return [known for known in self._known if not (known.is_listed and known.address == current)] or self._known
 
-        The current stream's address is passed over if it is listed, since it is then no balancer's. Given and learned
-        addresses take turns, since all the given ones may be retired, or all the learned out of reach.
-        """
-        others = [known for known in self._known if not (known.is_listed and known.address == current)]
+    def round(self, current: str | None) -> list[Endpoint]:
+        """Given and learned addresses take turns: all the given may be retired, or all the learned out of reach."""
         turns = {True: itertools.count(), False: itertools.count()}
-        return sorted(others or self._known, key=lambda known: next(turns[known.is_given]))
+        return sorted(self.worth_trying(current), key=lambda known: next(turns[known.is_given]))
 
     def put_last(self, tried: Endpoint) -> None:
         self._known.sort(key=lambda known: known is tried)

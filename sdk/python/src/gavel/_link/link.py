@@ -199,6 +199,8 @@ class Link:
                 old.send(pb.Request(moved=pb.Moved()))
             self._replace_stream(stream, lingers=shared_search or bool(old and old.calls and not was_silent))
             return
+        elif shared_search and news.items and news.items[0].HasField("unavailable"):
+            self._send_or_leave(pb.Request(reached=pb.Reached(address=attempt.target.address)))
         stream.close()
 
     def _take_frame(self, stream: Stream, frame: pb.Replies) -> None:

@@ -24,6 +24,8 @@ _PARTICIPANTS_GIVE_UP_AFTER = 30.0
 """The same for a worker, which may only be too busy to read. Its heartbeats may still be getting through."""
 _PROVISIONAL_FOR = 0.75
 """The longest that a provisional notice puts off a search. The gateway may not live to take it back."""
+_LONGEST_BACKLOG = 10.0
+"""An outage's backlog makes a gateway late for about as long again. No more than this is allowed for."""
 _MOST_PATIENCE = 96.0
 """The most time that a ping is given to follow a large frame over a thin link."""
 _BLIND_PATIENCE = 1.75
@@ -48,8 +50,12 @@ _LONGEST_STORM_BACKOFF = 32.0
 _LONGEST_SEARCH_SPACING = 8.0
 _URGENT_ROUND = 0.9
 """A worker's first round in a shared search takes as long as it would among ten dark addresses."""
+_UNWATCHED_ROUND = 1.5
+"""In a shared search, the addresses that the others cannot reach are all tried this often."""
 _NEWS_TAKES = 0.75
 """What is allowed for a shared search to find a gateway, out of the round that follows."""
+_HEAD_STARTS = 9
+"""The promises leave time for this many head starts in a round. In a longer one they are shorter."""
 _BUSY_WAIT = 0.1
 """The least wait, and half the longest, before looking again for an address that is not busy."""
 _STRAGGLER_TIMEOUT = 16.0
@@ -83,12 +89,17 @@ class _Stream:
     own: Endpoint
     gateway: str = ""
     unavailable: Error | None = None
+    unavailable_since: float = 0.0
     stay_until: float = -inf
     """Until then, that is provisional."""
+    backlog_until: float = -inf
+    """Until then, the gateway may be late with the calls that were held during its outage."""
     search_spacing: float = 0.0
     """The mean time between attempts while its gateway's other streams are looking too, and otherwise zero."""
+    watched: set[str] | None = None
+    """The addresses that those can reach, once the gateway has said."""
     is_hurried: bool = False
-    """That has ended, as it does when one of them has found a gateway."""
+    """Their search has ended, as it does when one of them has found a gateway."""
     young_until: float = -inf
     """A silence that begins before then may be the large frame that silenced the last stream, sent again."""
     is_mid_frame: bool = False
@@ -140,6 +151,8 @@ class _Search:
     """A wait lasts for this fraction of its range, which follows any change in the reason for the search."""
     timeouts: int = 0
     """How many attempts have run out of time."""
+    unwatched_at: float = inf
+    """When to try the next address that a shared search does not watch. Those attempts are no part of a round."""
 
 
 def unreachable(address: str, why: str | None = "it does not answer") -> Unavailable:
@@ -222,11 +235,15 @@ class Planner:
             match notice.WhichOneof("body"):
                 case "welcome":
                     stream.gateway = notice.welcome.gateway
+                    if stream.unavailable:
+                        stream.backlog_until = self._now + min(self._now - stream.unavailable_since, _LONGEST_BACKLOG)
                     stream.unavailable = None
                     self.endpoints.learn(notice.welcome.addresses)
                 case "addresses":
                     self.endpoints.learn(notice.addresses.addresses)
                 case "unavailable":
+                    if stream.unavailable is None:
+                        stream.unavailable_since = self._now
                     if not notice.unavailable.is_provisional:
                         stream.stay_until = self._now
                     elif stream.unavailable is None:
@@ -236,6 +253,8 @@ class Planner:
                     if stream.is_hurried:
                         self._search, self._attempts_made = None, 0
                     stream.unavailable, stream.search_spacing = _wire.error(notice.unavailable.problem), spacing
+                    is_watching = notice.unavailable.HasField("watched")
+                    stream.watched = set(notice.unavailable.watched.addresses) if is_watching else None
                     self.endpoints.learn_if_ignorant(notice.unavailable.addresses)
                 case "go_away":
                     stream.is_told_to_go = True
@@ -273,7 +292,9 @@ class Planner:
             self._search = None
         self._address = attempt.target.address
         self._opened_at = self._now
-        self._stream = _Stream(attempt.target, unavailable=unavailable, young_until=self._now + _STABLE_AFTER)
+        self._stream = _Stream(
+            attempt.target, unavailable=unavailable, unavailable_since=self._now, young_until=self._now + _STABLE_AFTER
+        )
         self.endpoints.forget_refusals()
         return True
 
@@ -287,7 +308,7 @@ class Planner:
             dials.end(attempt.target.address, attempt)
 
     def shares_search(self) -> bool:
-        """Whether the gateway is owed a `Moved`, if its stream is left now."""
+        """Whether the gateway is owed a `Reached` for an attempt that is greeted now, or a `Moved`."""
         return bool(self._stream and self._stream.search_spacing and self._outage_spread() and not self.is_silent())
 
     def poll(self) -> Action | Attempt | Cancel | None:
@@ -320,6 +341,7 @@ class Planner:
             self._attempt_expires_at(),
             self._straggler_expires_at(),
             self._next_attempt_at(),
+            self._search.unwatched_at if self._search else inf,
         )
         return min(*steps, *(at for at in changes if at > self._now))
 
@@ -375,7 +397,29 @@ class Planner:
                 self._attempts_made = 0
             self.endpoints.start_search(self._address, self._stream.try_first if self._stream else "")
             self._search = _Search(self._now)
+        if attempt := self._try_unwatched(self._search):
+            return attempt
         return self._begin_attempt(self._search) if self._now >= self._next_attempt_at() else None
+
+    def _try_unwatched(self, search: _Search) -> Attempt | None:
+        """No news will come of an address that the others cannot reach, so whoever is waiting tries those in turn."""
+        watched = self._stream.watched if self._stream else None
+        unwatched = []
+        if watched is not None and self._need is not Need.NOTHING and self.shares_search():
+            unwatched = [known for known in self.endpoints.worth_trying(self._address) if known.address not in watched]
+        if not unwatched:
+            search.unwatched_at = inf
+            return None
+        gap = _UNWATCHED_ROUND / len(unwatched)
+        wait = gap * RANDOM.random() if search.unwatched_at == inf else gap
+        search.unwatched_at = min(search.unwatched_at, self._now + wait)
+        if self._now < search.unwatched_at:
+            return None
+        search.unwatched_at = self._now + gap
+        if (target := next((known for known in unwatched if not dials.is_busy(known.address)), None)) is None:
+            return None
+        self.endpoints.put_last(target)
+        return self._connect(target)
 
     def _begin_attempt(self, search: _Search) -> Attempt | None:
         """Leaves busy addresses for last, and overlaps no attempt with one of them."""
@@ -439,9 +483,8 @@ class Planner:
     def _head_start_ends_at(self, search: _Search) -> float:
         if not search.latest:
             return search.stepped_at
-        if self._need is Need.DELIVERIES:
-            return search.stepped_at + self._keepalive_timeout * 2 / 5
-        return search.stepped_at + self._keepalive_timeout + self._slack
+        share = self._keepalive_timeout * _HEAD_STARTS / max(len(self._round()) - 1, _HEAD_STARTS)
+        return search.stepped_at + (share * 2 / 5 if self._need is Need.DELIVERIES else share + self._slack)
 
     def _next_attempt_alone_at(self, search: _Search) -> float:
         if self._need is Need.NOTHING:
@@ -457,7 +500,7 @@ class Planner:
             return earliest
         # The spread must leave time to reach the last address, if all the others are dark.
         spent = _NEWS_TAKES if self._stream and self._stream.is_hurried else 0
-        room = longest_round - spent - self._keepalive_timeout * (addresses - 1)
+        room = longest_round - spent - self._keepalive_timeout * min(addresses - 1, _HEAD_STARTS)
         return max(earliest, search.stepped_at + search.fraction * min(self._outage_spread() or self._slack, room))
 
     def _outage_spread(self) -> float | None:
@@ -503,10 +546,12 @@ class Planner:
         return self._stream.waiting_since + self._ping_interval(self._stream)
 
     def _silent_at(self) -> float:
-        if self._stream is None:
-            return inf
+        """In an outage and just after it, a stream has until it is overdue: the other gateways are no better off."""
+        if self._stream is None or self._stream.unavailable:
+            return self._overdue_at()
         timeout = self._keepalive_timeout / 2 + self._slack + 2 * self._stream.smoothed_round_trip
-        return self._ping_due_at(self._stream, min(timeout, self._longest_timeout))
+        due_at = self._ping_due_at(self._stream, min(timeout, self._longest_timeout))
+        return min(max(due_at, self._stream.backlog_until), self._overdue_at())
 
     def _ping_due_at(self, stream: _Stream, timeout: float) -> float:
         """When the ping has had this timeout for its answer, and any patience."""
@@ -521,9 +566,7 @@ class Planner:
         return max(self._stream.ping_sent_at + _PROBE_EVERY / 2, self._stream.probed_at + _PROBE_EVERY)
 
     def is_silent(self) -> bool:
-        """A stream that is unavailable has longer, since it would gain nothing by moving to another like it."""
-        is_serving = self._stream is not None and self._stream.unavailable is None
-        return (is_serving and self._now >= self._silent_at()) or self._now >= self._overdue_at()
+        return self._now >= self._silent_at()
 
     def _give_up_at(self) -> float:
         if self._stream and self._need is Need.DELIVERIES:

@@ -1,5 +1,7 @@
 //! The table of worst cases in docs/protocol.md: ten addresses, of which one serves.
 
+use gavel_proto::Watched;
+
 use super::*;
 
 const ADDRESSES: [&str; 10] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"];
@@ -62,6 +64,18 @@ fn after_a_silence() {
     };
     assert_eq!(worst(Need::Deliveries, story), 1125 + 800);
     assert_eq!(worst(Need::Answers, story), 1125 + 2000);
+}
+
+#[test]
+fn after_a_silence_just_after_an_outage() {
+    let story = |mut scene: Scene, _| {
+        scene.rig.planner.hear(&unavailable(100));
+        scene.rig.pass(ms(20_000));
+        scene.rig.planner.hear(&Replies { ping_after_ms: u32::MAX, ..welcome(&scene.own, &ADDRESSES) });
+        scene.search(Duration::ZERO, false)
+    };
+    assert_eq!(worst(Need::Deliveries, story), 1900 + 900);
+    assert!(worst(Need::Answers, story) <= 1900 + 2250);
 }
 
 #[test]
@@ -129,4 +143,32 @@ fn after_its_own_gateway_has_lost_power_and_is_the_one_that_serves() {
     };
     let (participant, caller) = (worst(Need::Deliveries, story), worst(Need::Answers, story));
     assert!(participant <= 2100 && caller <= 3000, "{participant} and {caller} ms");
+}
+
+#[test]
+fn in_a_shared_search_whose_crowd_cannot_reach_the_one_that_serves() {
+    let story = |mut scene: Scene, seed| {
+        let mut notice = shared_search(u32::MAX);
+        let Some(Body::Unavailable(terms)) = &mut notice.items[0].body else { unreachable!() };
+        terms.watched = Some(Watched { addresses: scene.cut_off.iter().map(|&address| address.into()).collect() });
+        scene.rig.planner.hear(&notice);
+        scene.search(ms(if seed % 2 == 0 { 0 } else { 5 * seed }), true)
+    };
+    let (participant, caller) = (worst(Need::Deliveries, story), worst(Need::Answers, story));
+    assert!(participant <= 1500 && caller <= 1500, "{participant} and {caller} ms");
+}
+
+#[test]
+fn among_many_more_addresses_it_takes_no_longer() {
+    for (addresses, seed) in [11, 24, 256].into_iter().flat_map(|count| (0..10).map(move |seed| (count, seed))) {
+        let names = Vec::from_iter((0..addresses).map(|number| number.to_string()));
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        for (need, limit) in [(Need::Deliveries, 900), (Need::Answers, 3000)] {
+            let (mut rig, own) = Rig::connected(&names, need, seed);
+            rig.planner.hear(&welcome(&own, &names));
+            rig.planner.hear(&unavailable(u32::MAX));
+            let took: Duration = (1..addresses).map(|_| rig.next_attempt().0).sum();
+            assert!(took <= ms(limit), "{took:?} for {addresses} addresses");
+        }
+    }
 }

@@ -1,0 +1,25 @@
+# The end of an outage moved streams
+
+## How it showed
+
+[`tallowbrook-outage`](bug-new-three-workloads-miss-their-limits.md) made 893 connections again at full size, all within 3 s of the replicas' return. At 8% of that size, on three cores, it made 89, and the SDK was made to say why.
+
+## Cause
+
+Every call that was held arrives at once as an outage ends, and each gateway then answers late now and then.
+All 89 had been silent for the 0.25 s, and moved to a gateway that was no better off. 73 were shards and workers. Gateways welcome no newcomers for the first 0.75 s, but the backlog lasts for longer.
+
+By reading: an SDK allowed for its own pause only on a stream that was serving, so one that was paused in an outage could close a stream whose answer was waiting.
+
+## Fix
+
+After an outage, for as long again and up to 10 s, a stream is silent only when it would be in the outage: after 1.9 s. An SDK allows for its own pause before that too.
+
+## Test
+
+`a_gateway_that_is_late_just_after_an_outage_keeps_its_streams` in the simulator; `a_late_answer_moves_nothing_while_an_outages_backlog_clears` and `its_own_pause_in_an_outage_does_not_close_its_stream` in the planner. They fail without the fix.
+The conformance suite has `test_it_bears_a_longer_silence_just_after_an_outage`. The run at 8% then made no connection again, in one run.
+
+## Cost
+
+A gateway that freezes in that time is left after 1.9 s, and not 0.25 s. A worker then claims again within 3.6 s of its lease of 4, and a caller is served within 4.15 s.
