@@ -20,3 +20,7 @@ They have [a bound of their own](bug-new-inventories-without-bound.md), so admis
 ## Cost
 
 After a restore, transactions and lists can take four backlogs, where they took three. `gavel_backlog_bytes` still counts both.
+
+## Attack
+
+By reading. A listed part's row keeps its size through a verdict and a second restore, so the count that admission leaves out stays true. [The bound on lists](bug-new-one-token-takes-the-room-for-lists.md) counted too little, which is fixed.

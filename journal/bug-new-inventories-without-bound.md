@@ -23,5 +23,5 @@ A cluster that is restored with under a third of its old `--backlog-mib` may hav
 ## Attack
 
 By reading and in unit tests. Within the bound, one list still [got every transaction refused](bug-new-a-list-fills-the-backlog.md), which is fixed.
-One name cannot fill the room for lists alone, but a token for several can, and revoking it frees nothing. That is open: `known_issue_shards_that_lie_can_use_up_the_room_for_lists`.
+One name cannot fill the room for lists alone, but a token for several can, and revoking it frees nothing. Each token [now has a share](bug-new-one-token-takes-the-room-for-lists.md).
 Nothing tells a false list from a true one, and an equal share for each of 16,384 names would be too small for an honest shard.

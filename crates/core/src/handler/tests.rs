@@ -5,7 +5,11 @@ use crate::{
     Epoch, Found, JobSpec, KeyId, Keyed, Kind, LogTime, LookUp, Milestone, PartSpec, Position, Record, Retries,
     SessionId, TransactionSpec, UnixMillis, Vote,
     consensus::Entry,
-    state::{Batch, Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Parcel, ShardReport, WorkerReport},
+    sequencer::MOST_ENTRY_STEPS,
+    state::{
+        Batch, Claim, Command, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Parcel, ShardReport,
+        WorkerReport,
+    },
 };
 
 const BOOT: BootId = BootId(1);
@@ -411,7 +415,11 @@ fn no_flood_of_a_participants_messages_holds_up_calls_or_other_participants() {
         (false, 500_000, Request::Departure(Departure { session: SessionId(2), serial: 0, on_behalf_of: None })),
         (true, 550, report(vec![vote; 64], vec![])),
         (true, 70, report(vec![], vec![Sequence(9); 1 << 16])),
-        (true, 500, Request::Inventory(Inventory { highest: Sequence(1), held: vec![held; 1024], total: 9999 })),
+        (
+            true,
+            500,
+            Request::Inventory(Inventory { highest: Sequence(1), held: vec![held; 1024], total: 9999, token: None }),
+        ),
         (true, 450_000, shard_claim("s", 0)),
     ];
     for (kind, (is_shard, count, message)) in floods.into_iter().enumerate() {
@@ -565,4 +573,55 @@ fn claims_on_a_link_that_never_pings_leave_nothing_behind() {
     assert_eq!(fixture.dispatched(), [1]);
     fixture.ping();
     assert_eq!(fixture.dispatched(), [1]);
+}
+
+#[test]
+fn a_long_report_is_split_over_parcels_and_loses_nothing() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.send(SHARD, shard_claim("s", 1));
+    fixture.settle();
+    let vote = (Sequence(1), Vote { yes: true, detail: Default::default() });
+    let applied = Vec::from_iter((1..=10_000).map(Sequence));
+    let report = ShardReport { position: Sequence(0), votes: vec![vote].into(), applied: applied.clone().into() };
+    fixture.send(SHARD, Request::ShardReport(report));
+    fixture.flush();
+
+    let (mut votes, mut logged) = (0, Vec::new());
+    while !fixture.parcels.is_empty() {
+        assert!(fixture.parcels.iter().all(|parcel| parcel.steps <= MOST_ENTRY_STEPS));
+        for command in fixture.parcels.iter().flat_map(Parcel::commands) {
+            let Ok(Command::ShardReport(_, _, report)) = command else { continue };
+            votes += report.votes.len();
+            logged.extend(report.applied);
+        }
+        fixture.commit();
+    }
+    assert!(votes == 1 && logged == applied, "{votes} votes and {} acknowledgements", logged.len());
+}
+
+#[test]
+fn workers_with_very_many_jobs_are_attached_over_several_flushes() {
+    const WORKERS: u64 = 8;
+    let mut fixture = Fixture::new(Settings::default());
+    (1..=WORKERS).for_each(|id| fixture.claim(id, Intent::StartIfFree, 10_000, 0));
+    for nth in 0..WORKERS * 10_000 {
+        fixture.enqueue(&nth.to_string(), 0, Milestone::Saved);
+        if nth % 1000 == 999 {
+            fixture.ping();
+            fixture.replies.clear();
+        }
+    }
+    for id in 1..=WORKERS {
+        let session = fixture.state.worker_session(&id.to_string()).unwrap();
+        fixture.claim(id, Intent::Resume(session), 10_000, u64::MAX);
+    }
+    let announced = |fixture: &Fixture| {
+        let running = |reply: &Reply| if let Reply::Opened { running, .. } = reply { running.len() } else { 0 };
+        fixture.replies.iter().map(|(_, reply)| running(reply)).sum::<usize>()
+    };
+    fixture.flush();
+    fixture.commit();
+    assert_eq!(announced(&fixture), 70_000);
+    fixture.flush();
+    assert_eq!(announced(&fixture), 80_000);
 }

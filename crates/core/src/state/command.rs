@@ -189,6 +189,8 @@ pub struct Inventory {
     pub held: Vec<Held>,
     /// The length of the whole list. Any of its messages may be lost, and it is then asked for again.
     pub total: usize,
+    /// The id of the token that it came with, in a secured cluster.
+    pub token: Option<Name>,
 }
 
 /// A part that awaits its decision.

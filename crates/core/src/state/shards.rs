@@ -12,7 +12,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 pub(super) use forgetting::Tombstones;
-use inventory::Listing;
+use inventory::{Listed, Listing};
 
 use super::{
     Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
@@ -45,6 +45,7 @@ pub(super) struct Shard {
     quarantined: bool,
     /// After a restore, it is sent nothing until it has listed what it holds.
     inventory: Option<Listing>,
+    listed: Option<Listed>,
     /// After it has accepted a loss of data, it is sent nothing until what it was sent before has been written off.
     write_off: Option<WriteOff>,
     /// How many deliveries it had seen that the backup did not have.
@@ -101,6 +102,8 @@ pub(super) struct Shards {
     searched: usize,
     /// How many parts all the inventories in hand list.
     pub(super) listed_parts: usize,
+    /// How many each token has listed, whatever has become of them.
+    pub(super) listed_by_token: BTreeMap<Name, usize>,
     /// The epoch of the entry being applied.
     pub(super) epoch: Epoch,
 }
@@ -136,21 +139,24 @@ impl Shards {
     }
 
     /// Fills a vacancy. Returns the shard that was there.
-    fn put(&mut self, id: ShardId, shard: Shard) -> Option<Shard> {
+    fn put(&mut self, id: ShardId, mut shard: Shard) -> Option<Shard> {
+        let listed = shard.listed.take();
         self.by_name.insert(shard.name.clone(), id);
         if let Some(listing) = &shard.inventory {
             self.owing_inventories.insert(id);
             self.listed_parts += listing.len();
         }
-        let forgotten = if let Some(row) = self.rows.get_mut(id.0) {
+        let forgotten = if let Some(row) = self.rows.get(id.0) {
             self.by_name.remove(&row.name);
             self.unused.remove(&(row.claimed, id));
-            Some(mem::replace(row, shard))
+            self.set_listed(id, None);
+            Some(mem::replace(&mut self.rows[id.0], shard))
         } else {
             self.rows.push(shard);
             self.backlogs.push(Backlog::default());
             None
         };
+        self.set_listed(id, listed);
         self.note_if_unused(id);
         forgotten
     }
@@ -202,6 +208,7 @@ impl Shards {
         for shard in &mut self.rows {
             shard.holder = Holder::NOBODY;
             shard.inventory = Some(Listing::default());
+            shard.listed = None;
             shard.write_off = None;
             shard.lost_deliveries = 0;
         }
@@ -354,6 +361,7 @@ impl State {
                 quarantined: false,
                 // It may have joined the lost cluster after the backup.
                 inventory: self.restoration().map(|_| Listing::default()),
+                listed: None,
                 write_off: None,
                 lost_deliveries: 0,
                 heard: Heard::default(),

@@ -571,6 +571,10 @@ impl State {
         self.transactions.bytes - self.transactions.stray_bytes
     }
 
+    pub(super) fn stray_bytes(&self) -> usize {
+        self.transactions.stray_bytes
+    }
+
     pub fn transaction_bytes(&self) -> usize {
         self.transactions.bytes + self.shards.listed_parts * ROW_BYTES
     }

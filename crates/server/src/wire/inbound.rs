@@ -251,7 +251,8 @@ fn inventory(proto::Inventory { highest, held, total }: proto::Inventory) -> Res
     let held = held.into_iter().map(|proto::inventory::Held { part, transaction_key, voted_yes }| {
         Ok(Held { part: Sequence(part), key: key(&transaction_key)?, voted_yes })
     });
-    Ok(Inventory { highest: Sequence(highest), held: held.collect::<Result<_>>()?, total: total as usize })
+    let held = held.collect::<Result<_>>()?;
+    Ok(Inventory { highest: Sequence(highest), held, total: total as usize, token: None })
 }
 
 fn open_worker(open: proto::OpenWorker) -> Result<OpenWorker> {

@@ -5,17 +5,21 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Code, Name, Refusal, Sequence, SessionId,
-    state::{Dismissal, Effect, Held, Inventory, ShardId, State, Verdict, transactions::Finding},
+    state::{Dismissal, Effect, Held, Inventory, ROW_BYTES, ShardId, State, Verdict, transactions::Finding},
 };
 
 /// Adopting a part adds to several large trees, which takes about as long as this many ordinary steps.
 const STEPS_PER_STRAY: usize = 4;
-/// Parts are listed only while transactions take less than this many backlogs. The backup's and the lost cluster's are two.
+/// The room for lists, and for the rows and verdicts that are made of them. The lost cluster's parts need under two.
 const BACKLOGS: usize = 3;
 /// The lost cluster may have had the default backlog, whatever this one has.
 const LEAST_BACKLOG_BYTES: usize = 512 << 20;
 /// What is kept of a listed key for good.
 const VERDICT_BYTES: usize = 128;
+/// The most that a listed part takes once it has been adopted: its row, the longest key, and a verdict.
+const LISTED_BYTES: usize = ROW_BYTES + 272 + VERDICT_BYTES;
+/// One token's lists may take this many times the room that is left, so a token that lies leaves a third for the rest.
+const SHARE_OF_FREE: usize = 2;
 
 /// A shard's inventory, from the restore until all of it has been taken into the state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,6 +29,13 @@ pub(super) struct Listing {
     /// An operator has accepted that the shard's disk is older than the backup.
     has_lost_data: bool,
     stage: Stage,
+}
+
+/// How many parts a shard has listed since the restore, and whose share of the room they count against.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Listed {
+    token: Name,
+    parts: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,6 +72,21 @@ impl super::Shards {
         let result = change(listing);
         self.listed_parts += listing.len();
         Some(result)
+    }
+
+    /// Keeps the count for each token true.
+    pub(super) fn set_listed(&mut self, shard: ShardId, listed: Option<Listed>) {
+        if let Some(Listed { token, parts }) = self.rows[shard.0].listed.take() {
+            let by_token = self.listed_by_token.get_mut(&token).expect("it was counted");
+            *by_token -= parts;
+            if *by_token == 0 {
+                self.listed_by_token.remove(&token);
+            }
+        }
+        if let Some(listed) = listed.filter(|listed| listed.parts > 0) {
+            *self.listed_by_token.entry(listed.token.clone()).or_default() += listed.parts;
+            self.rows[shard.0].listed = Some(listed);
+        }
     }
 }
 
@@ -115,12 +141,10 @@ impl State {
         if self.shards.holder(id).session != session || !self.shards.is_collecting_inventory(id) {
             return Verdict::Done;
         }
-        let verdicts = self.restoration().map_or(0, |restoration| restoration.verdicts.size());
-        let room = self.head.settings.backlog_bytes.max(LEAST_BACKLOG_BYTES).saturating_mul(BACKLOGS);
-        if !inventory.held.is_empty() && self.transaction_bytes() + verdicts * VERDICT_BYTES >= room {
-            let detail = "shards have listed more parts than the lost cluster can have had open; look for a shard that \
-                          lies, or raise --backlog-mib, and start this one again";
-            return Verdict::Refused(Refusal::new(Code::Overloaded, detail));
+        if !inventory.held.is_empty()
+            && let Err(refusal) = self.check_room_for_list(inventory.token.as_ref())
+        {
+            return Verdict::Refused(refusal);
         }
         let collect = |listing: &mut Listing| {
             for held in inventory.held {
@@ -134,7 +158,10 @@ impl State {
             listing.stage = Stage::Comparing { next: Sequence(0), highest };
             Some(highest)
         };
-        let Some(highest) = self.shards.change_listing(id, collect).flatten() else { return Verdict::Done };
+        let highest = self.shards.change_listing(id, collect).flatten();
+        let parts = self.shards.rows[id.0].inventory.as_ref().map_or(0, Listing::len);
+        self.shards.set_listed(id, inventory.token.map(|token| Listed { token, parts }));
+        let Some(highest) = highest else { return Verdict::Done };
 
         let shard = &mut self.shards.rows[id.0];
         shard.lost_deliveries = highest.0.saturating_sub(shard.issued.0);
@@ -144,6 +171,23 @@ impl State {
         shard.heard.issued_earlier = highest;
         self.head.recovering_shards.push_back(id);
         Verdict::Done
+    }
+
+    /// Nothing tells a false list from a true one, so the room is shared as the backlog is.
+    fn check_room_for_list(&self, token: Option<&Name>) -> Result<(), Refusal> {
+        let verdicts = self.restoration().map_or(0, |restoration| restoration.verdicts.size());
+        let taken = self.shards.listed_parts * LISTED_BYTES + self.stray_bytes() + verdicts * VERDICT_BYTES;
+        let room = self.head.settings.backlog_bytes.max(LEAST_BACKLOG_BYTES).saturating_mul(BACKLOGS);
+        let own = token.and_then(|token| self.shards.listed_by_token.get(token)).copied().unwrap_or(0);
+        let who = match room.saturating_sub(taken) {
+            0 => "shards have listed more parts than the lost cluster can have had open",
+            free if own * LISTED_BYTES / SHARE_OF_FREE >= free => {
+                "shards with this token have listed its share of parts"
+            }
+            _ => return Ok(()),
+        };
+        let detail = format!("{who}; look for a shard that lies, or raise --backlog-mib, and start this one again");
+        Err(Refusal::new(Code::Overloaded, detail))
     }
 
     /// Deals with one part of a complete or abandoned list. Returns how many steps that took, or `None` if there is none.
@@ -169,6 +213,7 @@ impl State {
             Stage::Discarding => {
                 if self.shards.change_listing(id, Listing::pop_first)?.is_none() {
                     self.shards.change_listing(id, |listing| listing.stage = Stage::Collecting);
+                    self.shards.set_listed(id, None);
                     self.challenge(id);
                 }
                 Some(1)

@@ -1,5 +1,7 @@
 //! The work and the memory that one entry can cause are bounded, and what is left over is done in later entries.
 
+use std::ops::Range;
+
 use super::{
     restores::{list, plan, report, settle},
     *,
@@ -503,25 +505,28 @@ fn a_restore_in_the_middle_of_a_write_off_does_not_leave_the_shard_recovering() 
     assert_eq!(log.effects, [Effect::Dismiss(shard.session, Dismissal::Challenged)]);
 }
 
+/// How many parts with the longest keys take 1.5 GiB once they have been adopted.
+const ROOM_FOR_LISTS: usize = (3_usize << 29).div_ceil(ROW_BYTES + 272 + 128);
+
 #[test]
 fn shards_can_list_only_so_many_parts_between_them() {
     let mut log = Log::new();
     log.restore(plan(&log));
     let [liar, empty] = ["liar", "empty"].map(|name| log.shard(name));
     // As if others had listed all but one.
-    log.state.shards.listed_parts += (3 << 20) - 1;
+    log.state.shards.listed_parts += ROOM_FOR_LISTS - 1;
     let mut send = |shard: Grant, parts: &[u64], total| {
         let held = parts.iter().map(|&part| Held { part: Sequence(part), key: "k".into(), voted_yes: true }).collect();
         log.state.execute(Command::Inventory(
             shard_id(shard),
             shard.session,
-            Inventory { highest: Sequence(9), held, total },
+            Inventory { highest: Sequence(9), held, total, token: None },
         ))
     };
     assert_eq!(send(liar, &[1], 9), Verdict::Done);
     assert_eq!(refused(send(liar, &[2], 9)), Code::Overloaded);
     assert_eq!(send(empty, &[], 0), Verdict::Done);
-    assert_eq!(log.state.shards.listed_parts, 3 << 20);
+    assert_eq!(log.state.shards.listed_parts, ROOM_FOR_LISTS);
     assert!(!log.state.wants_inventory(shard_id(empty)));
 }
 
@@ -546,16 +551,58 @@ fn what_a_shard_has_listed_and_left_takes_no_room_from_new_transactions() {
     }
 }
 
+fn listing(shard: Grant, token: &str, parts: Range<u64>, total: usize) -> Command {
+    let held = parts.map(|part| Held { part: Sequence(part), key: "k".into(), voted_yes: true }).collect();
+    let inventory = Inventory { highest: Sequence(1 << 20), held, total, token: Some(token.into()) };
+    Command::Inventory(shard_id(shard), shard.session, inventory)
+}
+
+/// Lists parts for each shard in turn until it is refused, and returns how many were taken. It bypasses the harness,
+/// which would copy them all at every step.
+fn list_until_refused(log: &mut Log, shards: &[Grant], token: &str) -> usize {
+    let messages = shards.iter().flat_map(|&shard| (0..512).map(move |nth| (shard, nth * 2048..(nth + 1) * 2048)));
+    let verdicts = messages.map(|(shard, parts)| log.state.execute(listing(shard, token, parts, 1 << 20)));
+    2048 * verdicts.take_while(|verdict| *verdict == Verdict::Done).count()
+}
+
 #[test]
-#[should_panic(expected = "the honest shard's list is refused")]
-fn known_issue_shards_that_lie_can_use_up_the_room_for_lists() {
+fn a_token_for_many_names_can_list_a_whole_backlog_and_leaves_room_for_other_tokens() {
     let mut log = Log::new();
     log.restore(plan(&log));
-    let honest = log.shard("honest");
-    // As if three names had each listed all that they may.
-    log.state.shards.listed_parts += 3 << 20;
-    let held = vec![Held { part: Sequence(1), key: "k".into(), voted_yes: true }];
-    let inventory = Inventory { highest: Sequence(1), held, total: 1 };
-    let verdict = log.state.execute(Command::Inventory(shard_id(honest), honest.session, inventory));
+    let [honest, liars @ ..] = ["honest", "a", "b", "c", "d"].map(|name| log.shard(name));
+    assert!(list_until_refused(&mut log, &liars, "stolen") > 1 << 20);
+    assert!(list_until_refused(&mut log, &[honest], "own") > 380_000, "the honest shard's list is refused");
+}
+
+#[test]
+fn a_part_counts_once_against_the_latest_token_and_not_once_its_list_is_discarded() {
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    let counts = |log: &Log| format!("{:?}", log.state.shards.listed_by_token);
+    let [a, b] = ["a", "b"].map(|name| log.shard(name));
+    log.entry(Vec::new(), &[listing(a, "old", 1..4, 9), listing(a, "old", 1..6, 9), listing(b, "old", 1..3, 2)]);
+    log.finish_due_work();
+    assert_eq!(counts(&log), r#"{"old": 7}"#);
+    log.run(listing(a, "new", 6..7, 9));
+    assert_eq!(counts(&log), r#"{"new": 6, "old": 2}"#);
+    log.run(open_shard(claim("a", 2, 1, Intent::Replace(a.session)), 0));
+    log.finish_due_work();
+    assert_eq!(counts(&log), r#"{"old": 2}"#);
+    log.restore(plan(&log));
+    assert_eq!(counts(&log), "{}");
+}
+
+#[test]
+#[should_panic(expected = "the honest shard's list is refused")]
+fn known_issue_many_tokens_that_lie_can_use_up_the_room_for_lists() {
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    let [honest, liars @ ..] = ["honest", "a", "b", "c", "d", "e", "f", "g", "h", "i"].map(|name| log.shard(name));
+    for (nth, liar) in liars.into_iter().enumerate() {
+        let token = format!("stolen-{nth}");
+        list_until_refused(&mut log, &[liar], &token);
+        log.state.execute(Command::Order(Order::Revoke(token.into())));
+    }
+    let verdict = log.state.execute(listing(honest, "own", 1..2, 1));
     assert_eq!(verdict, Verdict::Done, "the honest shard's list is refused");
 }

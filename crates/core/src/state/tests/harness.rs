@@ -254,6 +254,7 @@ fn outside_view(state: &State) -> String {
     let workers: BTreeMap<_, _> = state.worker_sessions().map(|session| (session, state.dispatches(session))).collect();
     let totals = (state.transaction_bytes(), state.job_bytes(), state.undelivered_decisions(), state.next_timer());
     let totals = (totals, state.submitted_transaction_bytes(), state.has_due_work(), Vec::from_iter(state.doubts()));
+    let totals = (totals, &state.shards.listed_by_token);
     let shards: Vec<_> = shards.zip(state.shards()).collect();
     format!("{:?}", (state.image().digest(), state.horizon(), totals, shards, workers, state.count_queues().by_name()))
 }

@@ -20,7 +20,7 @@ pub(super) fn report(log: &mut Log, name: &str, highest: u64, held: &[(u64, &str
 /// Sends one message of a list that has `total` parts.
 pub(super) fn list(log: &mut Log, grant: Grant, highest: u64, held: &[(u64, &str, bool)], total: usize) {
     let held = held.iter().map(|&(part, key, voted_yes)| Held { part: Sequence(part), key: key.into(), voted_yes });
-    let inventory = Inventory { highest: Sequence(highest), held: held.collect(), total };
+    let inventory = Inventory { highest: Sequence(highest), held: held.collect(), total, token: None };
     log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
 }
 

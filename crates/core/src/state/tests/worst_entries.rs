@@ -102,7 +102,7 @@ impl Stopwatch {
             let parts = message * REQUEST_ENTRIES + 1..=(message + 1) * REQUEST_ENTRIES;
             let held = |part| Held { part: Sequence(part), key: format!("{part:0255}").into(), voted_yes: true };
             let held = parts.map(held).collect();
-            let inventory = Inventory { highest: Sequence(MILLION), held, total: MILLION as usize };
+            let inventory = Inventory { highest: Sequence(MILLION), held, total: MILLION as usize, token: None };
             Command::Inventory(shard_id(shard), shard.session, inventory)
         });
     }

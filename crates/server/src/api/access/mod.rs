@@ -89,6 +89,9 @@ impl Caller {
             // Whose attempt it is can be told only when the transaction is applied.
             call.on_behalf_of = Some(pass.names.clone());
         }
+        if let handler::Request::Inventory(inventory) = &mut request {
+            inventory.token = Some(pass.claims.id.as_str().into());
+        }
         Ok(request)
     }
 

@@ -139,3 +139,35 @@ fn why_not(Pass { claims, signed_by, .. }: &Pass, revoked: &BTreeSet<Name>, keys
     };
     Some(unauthenticated(format!("token {} {what}; get another from `gavel token create`", claims.id)))
 }
+
+#[cfg(test)]
+mod tests {
+    use gavel_core::handler::Request;
+    use gavel_proto::request::Body;
+    use gavel_trust::{
+        Authority, Files, Identity,
+        token::{Role, Token},
+    };
+
+    use super::{super::Caller, *};
+
+    #[test]
+    fn a_list_of_parts_is_marked_with_its_token() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut authority = Authority::create(&folder.path().join("authority"), "c").unwrap();
+        authority.issue_certificate("a", &[], Duration::from_secs(3600)).unwrap();
+        let identity = Identity::new(&Files::read(&authority.folder_of("a")).unwrap(), "a").unwrap();
+        let Token { claims, text } = authority.sign_token(Role::Shard, "*", None).unwrap();
+        let pass = Pass {
+            token: text.into(),
+            caller: CallerId(1),
+            claims: claims.clone(),
+            names: Names("*".into()),
+            signed_by: identity.token_keys[0],
+            why_lapsed: OnceLock::new(),
+            lapsed: CancellationToken::new(),
+        };
+        let request = Caller(Some(Arc::new(pass))).request(Some(Body::Inventory(Default::default())), "c");
+        assert!(matches!(request, Ok(Request::Inventory(list)) if list.token.as_deref() == Some(&*claims.id)));
+    }
+}
