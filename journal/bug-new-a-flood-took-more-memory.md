@@ -21,8 +21,12 @@ Waiting calls are boxed, so they are not copied. That was not enough. So an unre
 
 ## Test
 
-The same test, unchanged. Nobody else has tried to break this fix.
+The same test, unchanged.
 
 ## Cost
 
 One more allocation for each call and each answer, which was not measured.
+
+## Attack
+
+By reading only. Replies keep their ids, their order and the bytes that they count as, and no call changes its line. Nothing was found.

@@ -24,3 +24,7 @@ The key store counts reads and writes apart.
 ## Cost
 
 A read looks up its token's line; not measured. Writes that overload a gateway can now lose half of its window to reads. Writes still share one line, whoever sends them, and a flood of reads still sheds those of its own token.
+
+## Attack
+
+The queue was read for calls that are lost, miscounted or never admitted, and none was found. Nor was a fault in the key store's two shares. [Padded reads](bug-new-padded-reads.md) still got other tokens' reads shed, which is fixed.

@@ -26,3 +26,7 @@ Replicas' heartbeats have one more field. A leader that shares a crowd with only
 - Any good token, used from 64 addresses, can still displace the spared hosts. They are then treated as everybody else.
 - While a gateway spaces its frames out at all, [slow handshakes](bug-new-slow-handshakes-shut-the-door.md) can still cut the share.
 - Two slow replicas that both have streams take each other for congested, and do not send them away.
+
+## Attack
+
+By reading only, and nothing was found. "Most replicas" means most of those that the leader is in touch with, voters or not. So with two of five down, two slow replicas that have streams do keep a slow leader, but then every majority has both.

@@ -10,7 +10,7 @@ use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use gavel_proto::{
-    Code, LinkReply, Problem, Reply,
+    Code, LinkReply, Problem, Reply, limits,
     link_request::{self, Departure, More, Release},
     reply,
 };
@@ -65,7 +65,11 @@ pub(crate) struct Participant {
 
 impl Gateway {
     pub(crate) fn take_call(&mut self, call: Call) {
-        if self.call_bytes.add(&call) {
+        let has_room = self.call_bytes.add(&call);
+        // The replica checks this too, but by then a padded read has had the room and the turns of thousands.
+        if call.is_read && call.request.len() > limits::READ_BYTES {
+            self.refuse(call, Problem::read_too_large());
+        } else if has_room {
             self.enqueue(call);
         } else {
             self.refuse(call, retry_later(Code::Overloaded, "this gateway has too many requests in hand"));

@@ -43,6 +43,11 @@ impl Problem {
     pub fn new(code: Code, detail: impl Into<String>) -> Self {
         Self { code: code.into(), detail: detail.into(), retry_after_ms: 0 }
     }
+
+    pub fn read_too_large() -> Self {
+        let most = crate::limits::READ_BYTES;
+        Self::new(Code::TooLarge, format!("a read may be {most} bytes at most; send only its key and its wait"))
+    }
 }
 
 impl fmt::Display for Problem {

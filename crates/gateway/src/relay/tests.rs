@@ -2,7 +2,7 @@
 
 use std::{task::Poll, time::Duration};
 
-use gavel_proto::{EncodedRequest, Job, LinkReplies, LinkRequest, LinkStatus, RequestKind};
+use gavel_proto::{EncodedRequest, Job, LinkReplies, LinkRequest, LinkStatus, RequestKind, limits};
 
 use super::*;
 use crate::Settings;
@@ -129,8 +129,9 @@ fn a_participant_whose_reports_the_replica_has_dropped_loses_its_stream() {
 fn calls_hold_only_so_much_and_reads_a_quarter_of_that() {
     let mut fixture = Fixture::new();
     let client = fixture.gateway.open_stream(None);
-    for (kind, room) in [(RequestKind::Read, 63), (RequestKind::Write, 192)] {
-        (0..room + 5).for_each(|_| fixture.send(client, kind.clone(), LARGE));
+    let reads = (64 << 20) / (limits::READ_BYTES + 256);
+    for (kind, bytes, room) in [(RequestKind::Read, limits::READ_BYTES, reads), (RequestKind::Write, LARGE, 191)] {
+        (0..room + 5).for_each(|_| fixture.send(client, kind.clone(), bytes));
         let refusals = Vec::from_iter(fixture.gateway.take_refusals().map(|why| why.code()));
         assert_eq!(refusals, [Code::Overloaded; 5], "{kind:?}");
     }
@@ -142,17 +143,36 @@ fn a_flood_of_reads_sheds_no_write_or_other_tokens_read_and_one_of_writes_no_rea
     for (flood, other, token) in [(Read, Write, None), (Write, Read, None), (Read, Read, Some("other".into()))] {
         let mut fixture = Fixture::new();
         let [flooder, client] = [None, token].map(|token| fixture.gateway.open_stream(token));
+        let (count, bytes) = if flood == Read { (1024, limits::READ_BYTES) } else { (12, 64 << 10) };
         let mut passed = 0;
         // Three frames' worth arrives for each frame that leaves.
         for step in 1..=100 {
             fixture.gateway.set_time(Duration::from_millis(20 * step));
             fixture.send(client, other.clone(), 7);
-            (0..12).for_each(|_| fixture.send(flooder, flood.clone(), 64 << 10));
+            (0..count).for_each(|_| fixture.send(flooder, flood.clone(), bytes));
             fixture.gateway.tick();
             passed += fixture.answer_frame().into_iter().filter(|&bytes| bytes == 7).count();
         }
-        assert!(fixture.gateway.take_refusals().count() > 0, "the flood is shed");
+        assert!(fixture.gateway.take_refusals().any(|why| why.code() == Code::Overloaded), "the flood is shed");
         assert_eq!(passed, 100, "{other:?} beside {flood:?}");
+    }
+}
+
+#[test]
+fn padded_reads_take_neither_the_turns_nor_the_room_of_another_tokens() {
+    for padded_bytes in [limits::READ_BYTES, 64 << 10, LARGE] {
+        let mut fixture = Fixture::new();
+        let [flooder, client] = [None, Some("other".into())].map(|token| fixture.gateway.open_stream(token));
+        let mut passed = 0;
+        for step in 1..=100 {
+            fixture.gateway.set_time(Duration::from_millis(20 * step));
+            // Until the queue is sorted, calls leave in order.
+            (0..if step > 40 { 20 } else { 0 }).for_each(|_| fixture.send(client, RequestKind::Read, 7));
+            (0..LARGE / padded_bytes).for_each(|_| fixture.send(flooder, RequestKind::Read, padded_bytes));
+            fixture.gateway.tick();
+            passed += fixture.answer_frame().into_iter().filter(|&bytes| bytes == 7).count();
+        }
+        assert_eq!(passed, 60 * 20, "beside reads of {padded_bytes} bytes");
     }
 }
 

@@ -47,9 +47,6 @@ const UNREAD_REJECTIONS: usize = 16;
 /// How often participants whose tokens have lapsed are looked for. Their own messages are refused at once.
 const CHECK_TOKENS_EVERY: Duration = Duration::from_millis(250);
 
-/// Any key fits, and all the reads that a replica lets wait fit in the room that a gateway has for reads.
-const READ_BYTES: usize = 512;
-
 type Rejections = mpsc::Sender<Result<LinkReplies, Status>>;
 
 /// Checks a link's requests, and passes them to the core.
@@ -95,9 +92,8 @@ fn closed() -> Status {
 /// A gateway keeps a call as it was sent, with any fields that mean nothing here, for as long as it waits.
 fn weigh(mut request: Request, bytes: usize) -> Result<Request, Problem> {
     if let Request::Call(call) = &mut request {
-        if matches!(call.action, Action::Read) && bytes > READ_BYTES {
-            let detail = format!("a read may be {READ_BYTES} bytes at most; send only its key and its wait");
-            return Err(Problem::new(Code::TooLarge, detail));
+        if matches!(call.action, Action::Read) && bytes > proto::limits::READ_BYTES {
+            return Err(Problem::read_too_large());
         }
         call.relayed_bytes = bytes;
     }
