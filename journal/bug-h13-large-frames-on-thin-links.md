@@ -62,3 +62,6 @@ Its costs:
 - The conformance proxy asks for no pieces, so nothing tested their limit. `test_pieces_are_joined_up_to_a_limit_and_never_with_another_streams` now does, and each SDK passed it as it stood.
 
 `a_stream_whose_frame_trickles_is_ended_and_one_that_is_between_frames_is_not` waited for a stream's trailers without reading its data, and there now is some. It reads that first. Its limit and its assertions are the same.
+
+Somebody else checked that. With idle streams made to time out, it failed three runs of three, so it is as strict. Two gaps were closed all the same: an earlier acknowledgement could
+pass for the answer that shows the idle stream to be open, and an error among the slow stream's data was ignored. The new form failed in those three runs too.

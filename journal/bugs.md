@@ -63,9 +63,11 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a worker's flood of reports stopped its replica from serving](bug-new-a-flood-of-reports.md) | fixed |
 | new | [repeating the key of a large record held up every write](bug-new-repeated-keys-hold-up-writes.md) | fixed |
 | new | [a viewer's lists and histories took memory and the disk without bound](bug-new-lists-without-bounds.md) | fixed |
-| new | [after a restore, shards' lists of parts had no bound](bug-new-inventories-without-bound.md) | fixed, but shards that lie can use up the room |
+| new | [after a restore, shards' lists of parts had no bound](bug-new-inventories-without-bound.md) | fixed |
+| new | [one token could use up the room for lists](bug-new-one-token-takes-the-room-for-lists.md) | fixed; several tokens together still can |
 | new | [after a restore, one shard's list got every transaction refused for good](bug-new-a-list-fills-the-backlog.md) | fixed |
 | new | [a viewer's flood of reads got writes and cancellations shed](bug-new-reads-get-writes-shed.md) | fixed |
+| new | [padded reads got other tokens' reads shed](bug-new-padded-reads.md) | fixed |
 | new | [callers that left, or claimed again, left things behind](bug-new-what-callers-leave-behind.md) | fixed |
 
 ## H. A crash, a hang, or work that is stuck
@@ -166,7 +168,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a test's listener outlived its step, now and then](bug-new-a-test-keeps-a-port.md) | fixed, by inference |
 | new | [two lab runs that began together shared their witnesses](bug-new-two-runs-with-one-name.md) | fixed, by inference |
 | new | [`orphan-suffix` made too few orphans at full size](bug-new-too-few-orphans-at-full-size.md) | the test was wrong, and is replaced |
-| T4 | fixes with no test, and modules that were never mutated | open |
+| T4 | [fixes with no test, and modules that were never mutated](bug-t4-fixes-with-no-test.md) | the tests are added; the mutation runs are not done |
 | T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
 | T6 | [dependencies were not checked against advisories](bug-t6-advisories.md); a late command and two lost leases were never explained | checked up to August 2026; the rest is open |
 

@@ -157,3 +157,28 @@ impl tokio_stream::Stream for Frames {
         if has_ended { Poll::Ready(None) } else { Poll::Pending }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use tokio_stream::Stream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_ping_does_not_wait_for_the_spacing() {
+        let (requests, queued) = mpsc::channel(8);
+        let sending = Arc::new(Sending { frame_spacing_ms: AtomicU32::new(3_600_000), ..Sending::default() });
+        let mut frames = Frames { queued, items: Vec::new(), bytes: 0, owes_ping: false, sending, pause: None };
+        let mut items_sent_after = |body| {
+            requests.try_send(Request { id: 1, body }).unwrap();
+            let frame = Pin::new(&mut frames).poll_next(&mut Context::from_waker(Waker::noop()));
+            frame.map(|frame| frame.unwrap().items.len())
+        };
+        let call = || Some(request::Body::GetJob(Default::default()));
+        assert_eq!(items_sent_after(call()), Poll::Ready(1));
+        assert_eq!(items_sent_after(call()), Poll::Pending);
+        assert_eq!(items_sent_after(None), Poll::Ready(0));
+    }
+}

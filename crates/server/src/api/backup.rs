@@ -157,8 +157,80 @@ fn describe(Doubt { key, is_in_backup, parts }: Doubt) -> listed::Doubt {
 
 #[cfg(test)]
 mod tests {
+    use gavel_core::{
+        BootId, Epoch, Index, Now, UnixMillis,
+        consensus::{HardState, Identity, RecoveredLog, Standing},
+    };
+
     use super::*;
-    use crate::samples::finished_job;
+    use crate::{api::tests::service, group, handle::Event, samples::finished_job};
+
+    fn new_replica() -> Replica {
+        let own = group::member("a", "a:1");
+        let (id, founders) = (own.id, group::founders(vec![own]));
+        let identity = Identity { id, boot: BootId(1), founders, generations: Default::default() };
+        let hard = HardState {
+            term: Epoch(0),
+            vote: None,
+            commit: Index(0),
+            standing: Standing::Confirmed,
+            generation: None,
+            least_claim: 0,
+        };
+        let log = RecoveredLog { hard, base: Index(0), entries: Vec::new() };
+        Replica::new(&identity, Default::default(), log, None, Now { monotonic: Duration::ZERO, wall: UnixMillis(0) })
+    }
+
+    /// Has the key store sweep further at each write.
+    struct Sweeping<'a>(&'a Service, Vec<u8>);
+
+    impl Write for Sweeping<'_> {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0.keys.raise_horizon(UnixMillis((self.0.keys.horizon().0 + 100).min(1500)));
+            while self.0.keys.tidy().unwrap() {}
+            self.1.write(bytes)
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    /// While a fetched snapshot is being installed, the store has later records than the state, and a later horizon.
+    #[tokio::test]
+    async fn a_backup_from_a_store_that_is_ahead_and_sweeping_has_no_later_key_and_refuses_all_that_it_lacks() {
+        let (service, events, _directory) = service();
+        let records = Vec::from_iter((0..2000).map(|nth| {
+            let (id, record) = finished_job(nth, 4096);
+            (id, Record { expires: Some(UnixMillis(nth)), finished_at: Index(nth % 2), ..record })
+        }));
+        service.keys.store(&records).unwrap();
+        let snapshot = Snapshot { term: Epoch(0), image: new_replica().state().image() };
+        std::thread::spawn(move || {
+            if let Ok(Event::Inspect(look)) = events.recv() {
+                look(&new_replica());
+            }
+        });
+        let file = tokio::task::spawn_blocking(move || {
+            let mut out = Sweeping(&service, Vec::new());
+            service.write_backup(&mut out, &snapshot, true).map(|()| out.1)
+        });
+
+        let mut saved = Vec::new();
+        let take = |records: &[(KeyId, Record)]| {
+            saved.extend(records.iter().map(|&(id, _)| id));
+            Ok(())
+        };
+        let horizon = gavel_storage::backup::read(&file.await.unwrap().unwrap()[..], take).unwrap().label.horizon;
+        for (id, record) in records {
+            if record.finished_at == Index(0) {
+                assert!(saved.contains(&id) || record.has_expired(horizon), "a key has been forgotten");
+            } else {
+                assert!(!saved.contains(&id), "a key is from beyond the snapshot");
+            }
+        }
+        assert!((1..1000).contains(&saved.len()) && horizon < UnixMillis(2000), "some must be swept, and not all");
+    }
 
     #[test]
     fn a_backup_that_is_only_skipping_keys_is_not_silent() {

@@ -252,6 +252,18 @@ mod tests {
         }
     }
 
+    /// The kernel ends the connection once a probe has gone unanswered for the user timeout.
+    #[test]
+    fn a_link_that_only_listens_probes_for_its_peer() {
+        let (_port, dial) = listen();
+        let link = dial("b");
+        let socket = socket2::SockRef::from(link.socket());
+        assert!(socket.keepalive().unwrap());
+        let first_probe_after = socket.tcp_keepalive_time().unwrap();
+        let given_up_after = socket.tcp_user_timeout().unwrap().unwrap().max(socket.tcp_keepalive_interval().unwrap());
+        assert!(first_probe_after + given_up_after <= Duration::from_secs(4));
+    }
+
     #[test]
     fn only_so_many_replicas_stay_connected() {
         let (_port, dial) = listen();

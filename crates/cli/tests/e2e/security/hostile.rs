@@ -169,7 +169,9 @@ async fn a_stream_whose_frame_trickles_is_ended_and_one_that_is_between_frames_i
     };
     let end = async {
         // The trailers come behind the gateway's acknowledgements of the frame's parts.
-        while ending.data().await.is_some() {}
+        while let Some(acknowledgement) = ending.data().await {
+            acknowledgement.unwrap();
+        }
         ending.trailers().await
     };
     let trailers = tokio::select! {
@@ -177,6 +179,10 @@ async fn a_stream_whose_frame_trickles_is_ended_and_one_that_is_between_frames_i
         () = drip => unreachable!(),
     };
     assert_mentions(trailers["grpc-message"].to_str().unwrap(), &["arrive"]);
+    // What is left of its earlier answers and acknowledgements must not pass for the next.
+    while let Ok(earlier) = timeout(Duration::from_millis(200), answers.data()).await {
+        earlier.expect("the idle stream has been ended").unwrap();
+    }
     idle.send_data(Bytes::from_static(b"\0\0\0\0\x02\x0a\0"), false).unwrap();
     answers.data().await.unwrap().unwrap();
 }

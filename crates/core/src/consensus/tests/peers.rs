@@ -1,6 +1,7 @@
 //! The failure detector, and what a replica concludes from the others' pulses.
 
 use super::{node::Disk, *};
+use crate::tuning::HEARTBEAT_EVERY;
 
 /// What A makes of B, when the test chooses the moments at which B is heard.
 struct Detector {
@@ -124,4 +125,22 @@ fn a_replica_knows_when_the_others_follow_a_leader_that_it_cannot_reach() {
     cluster.drop_if(|packet| packet.goes(A, B));
     cluster.run(300);
     assert!(cluster[B].is_cut_off_from_leader() && !cluster[C].is_cut_off_from_leader());
+}
+
+#[test]
+fn a_route_that_has_become_longer_passes_for_a_queue_only_for_a_time() {
+    let mut cluster = Cluster::new(3);
+    let (mut now, pulse) = (ms(60_000), cluster[B].pulse(A));
+    let mut delay_after = |time: Duration, round_trip| {
+        for _ in 0..time.div_duration_f64(HEARTBEAT_EVERY) as u32 {
+            now += HEARTBEAT_EVERY;
+            let header = Header { written_at: now, ..cluster[B].header(A) };
+            cluster[A].set_time(now);
+            cluster[A].hear(header);
+            cluster[A].take_pulse(header, Pulse { echo: Some(now - round_trip), ..pulse.clone() });
+        }
+        cluster[A].network_delay().unwrap()
+    };
+    assert!(delay_after(ms(1000), ms(30)) > ms(25));
+    assert_eq!(delay_after(ms(30_000), ms(30)), Duration::ZERO);
 }

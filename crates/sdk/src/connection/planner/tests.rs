@@ -431,6 +431,16 @@ fn after_go_away_it_moves_only_to_another_gateway_that_serves_even_at_the_same_a
 }
 
 #[test]
+fn after_go_away_it_begins_with_the_address_that_was_suggested() {
+    for seed in 0..20 {
+        let (mut rig, first) = Rig::connected(&["a", "b", "c", "d", "e"], Need::Answers, seed);
+        let suggested = if first == "e" { "d" } else { "e" };
+        rig.planner.hear(&frame(Body::GoAway(GoAway { try_first: suggested.into(), ..GoAway::default() })));
+        assert_eq!(rig.next_attempt().1, suggested);
+    }
+}
+
+#[test]
 fn gateways_that_keep_no_stream_are_not_called_in_a_tight_loop() {
     let (mut rig, _) = Rig::connected(&["a", "b"], Need::Deliveries, 0);
     let began = rig.now;

@@ -1,0 +1,164 @@
+//! What a gateway takes for congestion, and what it holds back then.
+
+use gavel_proto::{Directory, Hello, Job, LinkReply, PROTOCOL_VERSION, Reply, Request, request};
+
+use super::*;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// Answers each frame after a round trip.
+struct Replica {
+    link: LinkId,
+    round_trip: Duration,
+    status: LinkStatus,
+    /// When each frame was sent, and its ping.
+    unanswered: VecDeque<(Duration, u64)>,
+    last_request: u64,
+}
+
+/// A gateway with so many streams that it may space their frames out as far as they go.
+struct Fixture {
+    gateway: Gateway,
+    replicas: Vec<Replica>,
+    streams: Vec<StreamId>,
+}
+
+impl Fixture {
+    fn new(replicas: usize, is_embedded: bool) -> Self {
+        let mut gateway = Gateway::new(Settings { is_embedded, ..Settings::default() }, 1, Duration::ZERO);
+        let status = LinkStatus { window_bytes: u32::MAX, ..LinkStatus::default() };
+        let replica = |link| Replica {
+            link,
+            round_trip: Duration::ZERO,
+            status: status.clone(),
+            unanswered: VecDeque::new(),
+            last_request: 0,
+        };
+        let replicas = (0..replicas).map(|_| replica(gateway.open_link())).collect();
+        let streams = Vec::from_iter((0..300).map(|_| gateway.open_stream(None)));
+        let mut fixture = Self { gateway, replicas, streams };
+        fixture.run(ms(2000));
+        for &stream in &fixture.streams {
+            fixture.gateway.greet(stream, 0, Hello { protocol_version: PROTOCOL_VERSION, ..Hello::default() });
+        }
+        fixture
+    }
+
+    fn run(&mut self, time: Duration) {
+        for _ in 0..time.div_duration_f64(TICK) as u32 {
+            let now = self.gateway.clock + TICK;
+            self.gateway.set_time(now);
+            for replica in &mut self.replicas {
+                for item in self.gateway.poll_link(replica.link).unwrap_or_default().items {
+                    match item.body {
+                        Some(link_request::Body::Ping(_)) => replica.unanswered.push_back((now, item.id)),
+                        Some(link_request::Body::Request(_)) => replica.last_request = item.id,
+                        _ => {}
+                    }
+                }
+                while let Some((_, ping)) = replica.unanswered.pop_front_if(|(at, _)| *at + replica.round_trip <= now) {
+                    let status = Some(LinkStatus { ping, ..replica.status.clone() });
+                    self.gateway.take_frame(replica.link, LinkReplies { status, ..LinkReplies::default() });
+                }
+            }
+            self.gateway.tick();
+        }
+    }
+
+    fn is_congested_after(&mut self, time: Duration) -> bool {
+        self.run(time);
+        self.gateway.congestion.is_congested()
+    }
+
+    fn slow_down(&mut self, replicas: usize) {
+        self.replicas[..replicas].iter_mut().for_each(|replica| replica.round_trip = ms(40));
+    }
+
+    fn read(&mut self, stream: StreamId) -> Vec<reply::Body> {
+        let Poll::Ready(Ok(frame)) = self.gateway.poll_stream(stream) else { return Vec::new() };
+        frame.items.into_iter().filter_map(|reply| reply.body).collect()
+    }
+}
+
+#[test]
+fn a_route_that_has_become_longer_passes_for_congestion_only_for_a_time() {
+    let mut fixture = Fixture::new(3, false);
+    fixture.slow_down(3);
+    assert!(fixture.is_congested_after(ms(2000)));
+    assert!(!fixture.is_congested_after(ms(60_000)));
+}
+
+#[test]
+fn one_quick_link_hides_no_congestion_and_one_slow_link_shows_none() {
+    for (links, slow, is_congested) in [(3, 2, true), (3, 1, false), (2, 1, false)] {
+        let mut fixture = Fixture::new(links, false);
+        fixture.slow_down(slow);
+        assert_eq!(fixture.is_congested_after(ms(2000)), is_congested, "{slow} of {links} are slow");
+    }
+}
+
+#[test]
+fn an_embedded_gateway_takes_its_replicas_word_for_the_network() {
+    let mut fixture = Fixture::new(1, true);
+    fixture.replicas[0].status.network_delay_us = Some(0);
+    fixture.slow_down(1);
+    assert!(!fixture.is_congested_after(ms(2000)));
+    fixture.replicas[0].round_trip = Duration::ZERO;
+    fixture.replicas[0].status.network_delay_us = Some(40_000);
+    assert!(fixture.is_congested_after(ms(2000)));
+}
+
+#[test]
+fn an_index_that_was_reported_falsely_makes_no_link_late_for_good() {
+    let mut fixture = Fixture::new(3, false);
+    fixture.replicas[0].status.applied_index = u64::MAX;
+    fixture.run(ms(100));
+    fixture.replicas[0].status.applied_index = 0;
+    assert!(!fixture.is_congested_after(ms(10_000)));
+    assert!(fixture.gateway.links.values().all(|link| link.delay(fixture.gateway.now) < CONGESTION_TARGET));
+}
+
+#[test]
+fn a_congested_gateway_holds_no_answer_back_once_it_has_stopped() {
+    let mut fixture = Fixture::new(1, true);
+    fixture.replicas[0].status.network_delay_us = Some(150_000);
+    assert!(fixture.is_congested_after(ms(2000)));
+    let stream = fixture.streams[150];
+    fixture.gateway.stop();
+    let read = Request { id: 1, body: Some(request::Body::GetJob(Default::default())) };
+    fixture.gateway.take_request(stream, read);
+    fixture.run(DRAIN_WITHIN + 4 * TICK);
+    // As if its turn to be told to go, which also ends the spacing, had not come.
+    fixture.gateway.streams.note_staying();
+    fixture.gateway.take_ping(stream);
+    fixture.read(stream);
+
+    let answer = reply::Body::Job(Job::default());
+    let Replica { link, last_request, .. } = fixture.replicas[0];
+    let item = LinkReply { reply: Some(Reply { id: last_request, body: Some(answer.clone()) }), ..Default::default() };
+    fixture.gateway.take_frame(link, LinkReplies { items: vec![item], ..LinkReplies::default() });
+    assert_eq!(fixture.read(stream), [], "it is held");
+    fixture.run(TICK);
+    assert!(fixture.gateway.has_stopped());
+    assert_eq!(fixture.read(stream), [answer]);
+}
+
+#[test]
+fn streams_that_are_sent_away_are_dealt_out_to_the_other_gateways_that_have_room() {
+    let mut fixture = Fixture::new(1, false);
+    fixture.gateway.settings.address = "own".into();
+    let directory = Some(Directory { underused: ["a", "own", "b"].map(String::from).into(), ..Directory::default() });
+    fixture.gateway.take_frame(fixture.replicas[0].link, LinkReplies { directory, ..LinkReplies::default() });
+    fixture.gateway.stop();
+    fixture.run(DRAIN_WITHIN / 2);
+    let mut sent_to = BTreeMap::<_, usize>::new();
+    for body in fixture.streams.clone().into_iter().flat_map(|stream| fixture.read(stream)) {
+        if let reply::Body::GoAway(notice) = body {
+            *sent_to.entry(notice.try_first).or_default() += 1;
+        }
+    }
+    assert_eq!(Vec::from_iter(sent_to.keys()), ["a", "b"]);
+    assert!(sent_to["a"].abs_diff(sent_to["b"]) <= 1);
+}
