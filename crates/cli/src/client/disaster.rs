@@ -130,7 +130,7 @@ fn describe_restore(contents: &Contents) -> String {
 }
 
 async fn doubts(common: &Common) -> anyhow::Result<Exit> {
-    common.format.print(&common.admin().await?.doubts().await?, describe_doubts);
+    common.format.print(&common.ask(async |admin| admin.doubts().await).await?, describe_doubts);
     Ok(Exit::Success)
 }
 
@@ -176,7 +176,7 @@ impl Settle {
         let (Some(key), Some(outcome)) = (&self.key, self.outcome) else {
             return self.run_file(self.from.as_ref().expect("clap requires a key or a file")).await;
         };
-        self.common.admin().await?.settle(self.request(key, outcome)).await?;
+        self.common.order(async |admin| admin.settle(self.request(key, outcome)).await).await?;
         let state = if outcome == Outcome::Commit { "committed" } else { "aborted" };
         self.common.format.print(&json!({"key": key, "state": state}), |_| format!("{key} is {state}"));
         Ok(Exit::Success)

@@ -9,12 +9,12 @@ use crate::{
 };
 
 pub async fn of_transaction(key: &str, common: &Common) -> anyhow::Result<Exit> {
-    common.format.print(&common.admin().await?.transaction_history(key).await?, tell);
+    common.format.print(&common.ask(async |admin| admin.transaction_history(key).await).await?, tell);
     Ok(Exit::Success)
 }
 
 pub async fn of_job(key: &str, common: &Common) -> anyhow::Result<Exit> {
-    common.format.print(&common.admin().await?.job_history(key).await?, tell);
+    common.format.print(&common.ask(async |admin| admin.job_history(key).await).await?, tell);
     Ok(Exit::Success)
 }
 

@@ -188,7 +188,7 @@ async fn cancel(key: &str, common: &Common) -> anyhow::Result<Exit> {
 }
 
 async fn retry(key: &str, new_key: Option<&str>, common: &Common) -> anyhow::Result<Exit> {
-    let job = common.admin().await?.retry_job(key, new_key).await?;
+    let job = common.order(async |admin| admin.retry_job(key, new_key).await).await?;
     common.format.print(&job, describe);
     Ok(Exit::Success)
 }
@@ -204,7 +204,7 @@ async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
         limit: filter.limit,
         page: filter.page.unwrap_or_default(),
     };
-    let page = common.admin().await?.list_jobs(request).await?;
+    let page = common.ask(async |admin| admin.list_jobs(request.clone()).await).await?;
     common.format.print(&page, |page| describe_page(page, state));
     Ok(Exit::Success)
 }

@@ -76,7 +76,7 @@ async fn add(Peer { name, address }: Peer, replaces: String, common: &Common) ->
     let request = AddReplicaRequest { name: name.clone(), peer_address: address, replaces: replaces.clone() };
     let (give_up_at, mut has_warned) = (Instant::now() + common.timeout(), false);
     let ordered = loop {
-        match common.admin().await?.add_replica(request.clone()).await {
+        match common.order(async |admin| admin.add_replica(request.clone()).await).await {
             // It may still be starting.
             Err(problem) if problem.code() == Code::Recovering && Instant::now() < give_up_at => {
                 if !std::mem::replace(&mut has_warned, true) {
@@ -95,7 +95,7 @@ async fn add(Peer { name, address }: Peer, replaces: String, common: &Common) ->
 }
 
 async fn remove(name: &str, common: &Common) -> anyhow::Result<Exit> {
-    let ordered = common.admin().await?.remove_replica(name).await?;
+    let ordered = common.order(async |admin| admin.remove_replica(name).await).await?;
     see_through(ordered, |status| membership(status, name).is_none(), common).await
 }
 
@@ -112,7 +112,7 @@ async fn see_through(ordered: Status, is_done: impl Fn(&Status) -> bool, common:
 async fn lead(name: &str, common: &Common) -> anyhow::Result<Exit> {
     let give_up_at = Instant::now() + common.timeout();
     while Instant::now() < give_up_at {
-        let ordered = common.admin().await?.move_leadership(name).await?;
+        let ordered = common.order(async |admin| admin.move_leadership(name).await).await?;
         if let Some(status) = watch(ordered, |status| status.leader == name, ASK_TO_LEAD_EVERY, common).await {
             common.format.print(&status, |_| format!("{name} leads"));
             return Ok(Exit::Success);

@@ -3,6 +3,7 @@
 mod backup;
 pub mod cluster;
 mod disaster;
+mod hedge;
 mod history;
 pub mod job;
 mod members;
@@ -52,10 +53,13 @@ impl Common {
         Ok(Client::new(self.endpoints.connect()?).deadline(self.timeout()).retry_for(self.retry_for))
     }
 
-    /// The replica that is best placed to answer.
-    pub async fn admin(&self) -> Result<Admin, Problem> {
-        let address = survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout())).await?;
-        self.endpoints.admin(&address, self.timeout())
+    async fn best_replica(&self) -> Result<String, Problem> {
+        survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout())).await
+    }
+
+    /// For work that stays with one replica. A single call goes through [`Common::ask`] or [`Common::order`].
+    async fn admin(&self) -> Result<Admin, Problem> {
+        self.endpoints.admin(&self.best_replica().await?, self.timeout())
     }
 
     async fn admin_of(&self, replica: &str) -> Result<Admin, Problem> {

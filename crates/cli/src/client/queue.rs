@@ -32,7 +32,7 @@ impl Command {
 }
 
 async fn list(common: &Common) -> anyhow::Result<Exit> {
-    let queues = common.admin().await?.queues().await?;
+    let queues = common.ask(async |admin| admin.queues().await).await?;
     common.format.print(&Queues { queues }, |Queues { queues }| {
         let rows = queues.iter().map(|Queue { name, ready, delayed, running, workers }| {
             format!("{name}\t{ready}\t{delayed}\t{running}\t{workers}")
@@ -46,7 +46,7 @@ async fn workers(common: &Common) -> anyhow::Result<Exit> {
     let row = |WorkerView { name, queues, slots, running, replica, .. }: &WorkerView| {
         format!("{name}\t{}\t{running}\t{slots}\t{}", or_dash(replica.as_ref()), cell(queues.join(", ")))
     };
-    common.format.print(&common.admin().await?.workers().await?, |list| {
+    common.format.print(&common.ask(async |admin| admin.workers().await).await?, |list| {
         let none = "no worker is in session; start one with `gavel worker`";
         titled("WORKER\tATTACHED TO\tRUNNING\tSLOTS\tQUEUES", list.workers.iter().map(row), none)
     });

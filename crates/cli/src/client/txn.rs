@@ -170,7 +170,7 @@ async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
         let (since, waited) = (moment(open.waits_since_at_ms), span(open.waited_ms));
         format!("{}\t{}\t{shards}\t{to}\t{since}\t{waited}", cell(&open.key), open.state().name())
     };
-    common.format.print(&common.admin().await?.list_transactions(request).await?, |list| {
+    common.format.print(&common.ask(async |admin| admin.list_transactions(request.clone()).await).await?, |list| {
         let none = if older_than_ms == 0 { "no transaction is open" } else { "no transaction has been open that long" };
         let more = if list.more { "\nthese are the oldest; there are more (see --limit and --shard)" } else { "" };
         titled("KEY\tSTATE\tWAITS FOR\tTO\tSINCE\tWAITED", list.transactions.iter().map(row), none) + more

@@ -77,7 +77,7 @@ impl Command {
 }
 
 async fn revoke(id: &str, common: &Common) -> anyhow::Result<Exit> {
-    common.admin().await?.revoke_token(id).await?;
+    common.order(async |admin| admin.revoke_token(id).await).await?;
     common.format.print(&json!({"revoked": id}), |_| format!("token {id} is revoked"));
     Ok(Exit::Success)
 }

@@ -2,8 +2,13 @@
 
 use std::{fs, time::Duration};
 
+use gavel_sdk::JobSpec;
 use nix::sys::signal::Signal::SIGSTOP;
 use serde_json::json;
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+};
 
 use crate::harness::*;
 
@@ -105,4 +110,35 @@ async fn with_nothing_listening_every_command_says_so_promptly() {
         refused.complains(6, &["no_quorum", &address]);
     }
     run(gavel(["job", "get", "j", "--endpoints", "no-port"])).await.complains(2, &["no-port", "host:port"]);
+}
+
+#[tokio::test]
+async fn a_command_whose_leader_stalls_after_the_survey_goes_to_the_next() {
+    for command in ["job retry failed", "queue list"] {
+        let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+        let mut worker = ManualWorker::start(&cluster.connect(), &["default"], 1);
+        cluster.client().enqueue(JobSpec::new("default", "").key("failed").at_most_once()).await.unwrap();
+        worker.next().await.fail("on purpose");
+        cluster.cli("job get failed --wait finished").await.exits(3);
+
+        let (leader, followers) = cluster.roles().await;
+        let address =
+            |name: &String| cluster.endpoints().remove(cluster.replicas().iter().position(|it| it == name).unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoints = [listener.local_addr().unwrap().to_string(), address(&followers[0]), address(&followers[1])];
+        // The survey's connection gets through, and the call's finds the leader stopped.
+        let proxy = async {
+            let (mut survey, _) = listener.accept().await.unwrap();
+            let mut replica = TcpStream::connect(address(&leader).trim_start_matches("http://")).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut survey, &mut replica).await });
+            let _call = listener.accept().await.unwrap();
+            cluster.signal(&leader, SIGSTOP);
+            std::future::pending::<()>().await;
+        };
+        let line = format!("{command} --endpoints {} --timeout 30s --retry-for 20s", endpoints.join(","));
+        tokio::select! {
+            run = cluster.cli(&line) => drop(run.exits(0)),
+            () = proxy => unreachable!(),
+        }
+    }
 }

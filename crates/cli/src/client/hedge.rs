@@ -1,0 +1,64 @@
+//! A call to the best replica, which is sent to another as well if that one stalls and is replaced.
+//!
+//! The first copy is never given up, since its replica may only be busy.
+
+use std::{cell::Cell, time::Duration};
+
+use gavel_sdk::{Admin, Code, Problem};
+use tokio::time::sleep;
+
+use super::{Common, survey::best_replica};
+
+const LOOK_ELSEWHERE_EVERY: Duration = Duration::from_millis(500);
+/// This doubles with each further copy.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Common {
+    pub async fn ask<T>(&self, call: impl AsyncFn(Admin) -> Result<T, Problem>) -> Result<T, Problem> {
+        self.hedge(call, &Cell::new(false)).await
+    }
+
+    /// For a call that has an effect. It must be safe to repeat.
+    pub async fn order<T>(&self, call: impl AsyncFn(Admin) -> Result<T, Problem>) -> Result<T, Problem> {
+        let is_in_doubt = Cell::new(false);
+        self.hedge(call, &is_in_doubt).await.map_err(|problem| {
+            // A refusal speaks for one copy only.
+            let covers_every_copy = matches!(problem.code(), Code::KeyReused | Code::KeyExpired | Code::OutcomeUnknown);
+            if !is_in_doubt.get() || covers_every_copy {
+                return problem;
+            }
+            let detail = format!("it was sent to two replicas, and may yet take effect; run it again ({problem})");
+            Problem::new(Code::OutcomeUnknown, detail)
+        })
+    }
+
+    /// `is_in_doubt` says whether a copy besides the one that was answered may take effect.
+    async fn hedge<T>(
+        &self,
+        call: impl AsyncFn(Admin) -> Result<T, Problem>,
+        is_in_doubt: &Cell<bool>,
+    ) -> Result<T, Problem> {
+        let first = self.best_replica().await?;
+        let elsewhere = async {
+            let mut patience = FIRST_PATIENCE;
+            loop {
+                sleep(LOOK_ELSEWHERE_EVERY).await;
+                let best = best_replica(&self.endpoints, Duration::ZERO).await.ok();
+                let Some(other) = best.filter(|best| *best != first) else { continue };
+                let was_in_doubt = is_in_doubt.replace(true);
+                match call(self.endpoints.admin(&other, patience)?).await {
+                    Err(problem) if problem.code() == Code::OutcomeUnknown => {
+                        patience = (2 * patience).min(self.timeout());
+                    }
+                    Err(problem) if problem.code().is_retryable() => is_in_doubt.set(was_in_doubt),
+                    answer => return answer,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = call(self.endpoints.admin(&first, self.timeout())?) => answer,
+            answer = elsewhere => answer,
+        }
+    }
+}
