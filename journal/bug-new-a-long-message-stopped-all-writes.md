@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The leader of five could send 5 Mbit/s, and the others were sound. After one job of 1 MB, nothing was saved for over 5 s, in 3 runs of 4.
+The leader of five could send 5 Mbit/s, and the others were sound. After one job of 1 MB, nothing was saved for over 5 s, in 4 runs of 8. The rest had an early election.
 
 ## Cause
 

@@ -138,7 +138,7 @@ pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Re
                 records.extend(more);
             }
             Chunk::Snapshot(bytes) => encoded.extend_from_slice(&bytes),
-            Chunk::NoShortcut => return Err(io::Error::other("it would have to scan its tables; the log is quicker")),
+            Chunk::NoShortcut => return Err(io::Error::other("it would have to scan every key; the log is quicker")),
             Chunk::End => return snapshot::decode(&encoded).map(Box::new).map_err(io::Error::other),
         }
     }
