@@ -181,7 +181,7 @@ def an_abort_is_applied(h):
 
 @forges(effects.applied_means_applied)
 def applied_is_said_early(h):
-    return ([(stock, {"count": 0})] for stock in h.events["stock"] if stock.get("after") == "committed")
+    return ([(stock, {"count": 0})] for stock in effects.reads_after_applied(h) if stock["after"] == "committed")
 
 
 @forges(effects.aborts_have_a_cause)

@@ -25,16 +25,19 @@ def transactions_apply_once_everywhere_or_nowhere(history, expect):
             expect(known and stock["reserved"] == 0, "left reserved, or never asked for", stock)
 
 
-def applied_means_applied(history, expect):
-    # While a shard has been put on another disk, its HTTP port shows that disk.
+def reads_after_applied(history):
+    """But for those of a shard that had been put on another disk, since its HTTP port then shows that disk."""
     swaps = grouped((fault for fault in history.events["fault"] if fault["verb"] == "swap_disk"), "node")
     for stock in history.events["stock"]:
         if "after" in stock and not any(
             f["asked"] - SKEW_S < stock["at"] < f["at"] + SKEW_S for f in swaps[stock["shard"]]
         ):
-            expect(
-                stock["count"] == (stock["after"] == "committed") and not stock["reserved"], "not on the shard", stock
-            )
+            yield stock
+
+
+def applied_means_applied(history, expect):
+    for stock in reads_after_applied(history):
+        expect(stock["count"] == (stock["after"] == "committed") and not stock["reserved"], "not on the shard", stock)
 
 
 def aborts_have_a_cause(history, expect):

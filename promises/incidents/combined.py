@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import random
 import time
 from contextlib import AsyncExitStack
 
@@ -14,6 +15,17 @@ from .rig import harms
 HARM_S = RESUME_S + 1.5
 # What each exit code of a command says of its request.
 EXIT_CODES = {0: "ok", 6: "no_quorum", 7: "outcome_unknown"}
+
+
+def _own_rng(cluster):
+    """The load draws from the scene's as time passes, so that one would not give the same rounds again."""
+    return random.Random(cluster.site.rng.random())
+
+
+async def _home_or_other(cluster, rng, gateways, leader):
+    """A follower. If it can be, it is the home of one of those gateways."""
+    homes = [await cluster.home_of(name) for name in gateways]
+    return next(name for name in homes + rng.sample(cluster.members, 2) if name != leader)
 
 
 def _turns(rng, choices):
@@ -35,16 +47,14 @@ async def _recover(cluster):
 
 async def minority_and_gateways_fail_together(cluster, load):
     """The leader, one more replica, and every gateway but one, within a second."""
-    site, rng = cluster.site, cluster.site.rng
-    names = await cluster.found()
+    site, rng = cluster.site, _own_rng(cluster)
+    await cluster.found()
     await load.start_everywhere()
     of_leader, of_follower = _turns(rng, harms.OF_A_REPLICA), _turns(rng, harms.OF_A_REPLICA)
     of_gateway = _turns(rng, harms.OF_ANY_NODE)
     for _ in harms.OF_A_REPLICA:
         leader, gateways = await cluster.leader(), rng.sample(site.gateways, len(site.gateways))
-        # If it can be, the other is the home of the one gateway that is left.
-        homes = [await cluster.home_of(name) for name in gateways[:1]]
-        other = next(name for name in homes + rng.sample(names, 2) if name != leader)
+        other = await _home_or_other(cluster, rng, gateways[:1], leader)
         victims = [(next(of_leader), leader), (next(of_follower), other)]
         victims += [(next(of_gateway), name) for name in gateways[1:]]
         async with AsyncExitStack() as stack:
@@ -78,7 +88,7 @@ async def _write_in_vain(cluster, load, endpoints, seconds):
 
 async def majority_fails_in_mixed_ways(cluster, load):
     """Three replicas fail, each in its own way, and then one returns. In half the rounds, a gateway's links come and go."""
-    site, rng = cluster.site, cluster.site.rng
+    site, rng = cluster.site, _own_rng(cluster)
     names = await cluster.found()
     await load.start_everywhere()
     ways = _turns(rng, harms.DISABLING)
@@ -100,6 +110,41 @@ async def majority_fails_in_mixed_ways(cluster, load):
                         await _inflict(cluster, brief, harms.flapping, rng.choice(running))
                     await _write_in_vain(cluster, load, running, 3)
             await asyncio.sleep(HARM_S)
+        await _recover(cluster)
+
+
+async def leader_loses_large_packets(cluster, load):
+    """Just after all gateways but one have failed, and that one's home, so that leases are already running out."""
+    site, rng = cluster.site, _own_rng(cluster)
+    await cluster.found()
+    await load.start_everywhere()
+    for harm in [harms.hung, harms.dark, harms.killed] * 2:
+        leader, gateways = await cluster.leader(), rng.sample(site.gateways, len(site.gateways))
+        follower = await _home_or_other(cluster, rng, gateways[:1], leader)
+        async with AsyncExitStack() as stack:
+            for of_gateway, name in zip([harms.paused, harms.deaf], gateways[1:], strict=False):
+                await _inflict(cluster, stack, of_gateway, name)
+            await asyncio.sleep(0.6)
+            await _inflict(cluster, stack, harm, follower)
+            await _inflict(cluster, stack, harms.small_packets_only, leader)
+            await asyncio.sleep(HARM_S)
+        await _recover(cluster)
+
+
+async def leader_hangs_as_two_fail(cluster, load):
+    """It has two followers left, so only its own disk stands between it and a majority."""
+    site = cluster.site
+    names = await cluster.found()
+    await load.start_everywhere()
+    for harm in harms.killed, harms.paused, harms.cut_off, harms.deaf:
+        leader = await cluster.leader()
+        victims = site.rng.sample([name for name in names if name != leader], 2)
+        with site.outage():
+            async with AsyncExitStack() as stack:
+                for name in victims:
+                    await _inflict(cluster, stack, harm, name)
+                await _inflict(cluster, stack, harms.hung, leader)
+                await _write_in_vain(cluster, load, [name for name in site.endpoints if name not in victims], 2)
         await _recover(cluster)
 
 
@@ -136,6 +181,8 @@ async def every_link_loses_packets(cluster, load):
 INCIDENTS = [
     minority_and_gateways_fail_together,
     majority_fails_in_mixed_ways,
+    leader_loses_large_packets,
+    leader_hangs_as_two_fail,
     elections_recur,
     every_link_loses_packets,
 ]
