@@ -4,6 +4,7 @@ import asyncio
 import json
 import shutil
 import time
+from functools import partial
 
 from ..plan import POSTGRES_SHARDS
 from ..record import ending, postgres
@@ -204,10 +205,9 @@ async def dead_shards_and_unserved_queues(cluster, load):
         work.body["parts"][0]["payload"] |= {"item": padding or "x"}
         return work
 
-    await asyncio.gather(
-        *(fill(lambda padding, n=n: job(f"unserved-{n}", padding)) for n in range(6)),
-        *(fill(lambda padding, name=name: transaction(name, padding)) for name in dead),
-    )
+    await asyncio.gather(*(fill(partial(transaction, name)) for name in dead))
+    for n in range(16):
+        await fill(partial(job, f"unserved-{n}"))
     await asyncio.sleep(7)
     await cluster.start(*dead[:2])
     for sdk in "rust", "go":
