@@ -10,13 +10,17 @@ At full size, `slow-link` had a p99 of 2.73 times the usual from 5 s into a foll
 
 ## Fix
 
-A gateway also stays away for 30 s from a replica that it has seen over 100 ms late while half of the group was four times quicker, whoever's home that was. It is still used if the others are worse.
+A gateway also stays away for 30 s from the last replica that it saw over 100 ms late while three others were four times quicker, whoever's home that was. It is still used if the others are worse.
 
 ## Test
 
 `gateways_do_not_take_turns_to_try_a_follower_that_all_have_seen_to_be_late`, in the simulator, fails without it.
-In the next run of `slow-link`, on a machine that was 23% busy, the ratio beside the follower was 1.37. [Beside the leader](bug-new-three-workloads-miss-their-limits.md) it was not met.
+In the next run of `slow-link`, on a machine that was 23% busy, the ratio beside the follower was 1.37. [Beside the leader](bug-new-three-workloads-miss-their-limits.md) it was 37: every replica stalled 12 s into that fault, as a thousand other processes started on the machine.
 
 ## Cost
 
 A replica that had such a hiccup gets no gateway for 30 s, unless the others are slow.
+
+## Attack
+
+The first form remembered every such replica, so hiccups could herd all gateways onto one follower. `hiccups_of_all_followers_but_one_do_not_herd_the_gateways_there` fails with that form.

@@ -64,8 +64,9 @@ pub(crate) struct Home {
     slow: BTreeSet<LinkId>,
     /// Newest first.
     avoided: VecDeque<Avoided>,
-    /// When each replica was last far later than most, whoever's home it was. Newest first.
-    seen_late: VecDeque<(String, Duration)>,
+    /// The last replica to stand out as late, whoever's home it was, so that gateways need not each try it in turn.
+    /// There is only one, or hiccups would herd them all onto whichever had had none.
+    seen_late: Option<(String, Duration)>,
     random: fastrand::Rng,
 }
 
@@ -78,7 +79,7 @@ impl Home {
             backoff: None,
             slow: BTreeSet::new(),
             avoided: VecDeque::new(),
-            seen_late: VecDeque::new(),
+            seen_late: None,
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -86,8 +87,8 @@ impl Home {
     /// Changes the home if that is due, and says why.
     pub(crate) fn review(&mut self, links: &BTreeMap<LinkId, Link>, slack: Duration, now: Duration) -> Option<Cause> {
         self.find_slow(links, now);
-        for link in links.values().filter(|link| stands_out_as_late(link, links, now)) {
-            self.note_lateness(&link.directory.replica, now);
+        if let Some(link) = links.values().find(|link| stands_out_as_late(link, links, now)) {
+            self.seen_late = Some((link.directory.replica.clone(), now));
         }
         let rated = self.rate(links, now);
         let current = rated.iter().find(|&&(id, _)| Some(id) == self.link).map(|&(_, drawbacks)| drawbacks);
@@ -140,17 +141,10 @@ impl Home {
         self.avoided.push_front(Avoided { replica: replica.into(), since: now, span });
     }
 
-    /// Otherwise each gateway would have to find out for itself, one after another.
-    fn note_lateness(&mut self, replica: &str, now: Duration) {
-        self.seen_late.retain(|(name, at)| name != replica && now < *at + AVOID_FOR);
-        self.seen_late.truncate(REPLICAS_REMEMBERED - 1);
-        self.seen_late.push_front((replica.into(), now));
-    }
-
     fn is_avoided(&self, link: &Link, now: Duration) -> bool {
         let replica = &link.directory.replica;
         self.avoided.iter().any(|it| it.replica == *replica && now < it.since + it.span)
-            || self.seen_late.iter().any(|(name, at)| name == replica && now < *at + AVOID_FOR)
+            || self.seen_late.as_ref().is_some_and(|(name, at)| name == replica && now < *at + AVOID_FOR)
     }
 
     /// It doubles with each failover that follows soon after another. A new home has every session to open and every
@@ -199,9 +193,9 @@ pub(crate) fn is_failing(link: &Link, links: &BTreeMap<LinkId, Link>, now: Durat
     count_far_better(link, links, now) > 0
 }
 
-/// Whether a serving replica is failing beside most of the others, so that the leader cannot be the cause.
+/// Whether a serving replica is failing beside the leader and two more. So it is itself the cause, and can be spared.
 fn stands_out_as_late(link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) -> bool {
-    link.is_serving(now) && 2 * count_far_better(link, links, now) >= links.len()
+    link.is_serving(now) && count_far_better(link, links, now) >= 3
 }
 
 fn count_far_better(link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) -> usize {

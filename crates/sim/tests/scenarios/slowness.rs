@@ -1,6 +1,6 @@
 //! Replicas and gateways that are slow or lag, and are routed around.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use gavel_core::Kind;
 use gavel_gateway::HomePolicy;
@@ -298,6 +298,26 @@ fn gateways_do_not_take_turns_to_try_a_follower_that_all_have_seen_to_be_late() 
         world.inject(SpeedUp(slow));
         assert!(!world.run_until(ms(20_000), is_a_home), "nobody must go there so soon");
         assert!(world.run_until(ms(15_000), is_a_home), "it must be used again in the end");
+        world.finish();
+    }
+}
+
+#[test]
+fn hiccups_of_all_followers_but_one_do_not_herd_the_gateways_there() {
+    for (replicas, least_homes) in [(3, 2), (5, 3)] {
+        let mut world = World::calm_with_gateways(replicas, 8, HomePolicy::Follower, 0);
+        let gateways = replicas..replicas + 8;
+        let homes = |world: &World| BTreeSet::from_iter(gateways.clone().filter_map(|it| world.home_of(it)));
+        gateways.clone().for_each(|gateway| _ = world.add_client(gateway));
+        world.run(ms(5000));
+        for follower in homes(&world).into_iter().skip(1) {
+            world.inject(SlowDown(follower, Slowness::Link(ms(150))));
+            world.run(ms(500));
+            world.inject(SpeedUp(follower));
+            world.run(ms(1000));
+        }
+        world.run(ms(8000));
+        assert!(homes(&world).len() >= least_homes, "{:?}", homes(&world));
         world.finish();
     }
 }
