@@ -21,3 +21,7 @@ So the suffix is longer, and the 5 s have 0.9 s less to spare. `orphan_suffix_wi
 ## Cost
 
 None: the server is unchanged.
+
+## Review
+
+It was found as strict as before. Only the small test now has the default timeouts.

@@ -31,22 +31,32 @@ With 567b055, on a machine that was idle but for four cores, one run each:
 | as it is | 251 | 116 | 19,731 | 131.7 |
 | 50 | 66 | 77 | 16,224 | 3.1 |
 
-So the pause follows the number of clients in a load process, and the replicas commit nothing meanwhile because nobody is connected to send. It was counted against them because the lab lost two races:
+That run spread its drops over 850 ms, so it cleared no gateway. The last run below does. The generator's pause was counted against the cluster because the lab lost two races:
 
 - **The election beat the storm.** Making the burst and dropping the connections took until 364 ms after the pause, and the new epoch opened at 165. Some clients were answered first, so too few were waiting, and service had "resumed" before the dials began.
 - **An old answer could pass for a new one,** if it was read over 50 ms after the pause.
 
 ## Fix
 
-The other replicas are stopped together with the leader, and go on once the last connection has been dropped. That is the order which the workload always described.
-Service has resumed with the first acknowledgement of something that was due after the pause, which the old leader cannot have sent. The load, the burst, the seed and all four limits are the same.
+- The other replicas are stopped together with the leader, and go on once the last connection has been dropped. That is the order which the workload always described.
+- Service has resumed with the first acknowledgement of something that was due after the pause, which the old leader cannot have sent.
+- A sixteenth load process, with 1,334 more clients, keeps its connections. So somebody can send while the 20,000 dial, and a stall of the gateways or replicas in that time shows.
 
-The time until the first client is connected again is in `longest_gap`, which only the 5 s bound, as before. It was 843 ms in the first run, of which the replicas stood still for 166.
+The rates, the seed, the number of gateways and all four limits are the same.
 
 ## Test
 
-`scripts/full-size-faults retry-storm`. Its first run, on a machine that was 27% busy, had all 20,000 waiting and a gap of 53 ms once resumed, and broke no promise.
-`an_old_answer_that_is_read_late_does_not_show_that_service_has_resumed` is the figure's own test.
+`scripts/full-size-faults retry-storm`. `an_old_answer_that_is_read_late_does_not_show_that_service_has_resumed` is the figure's own test. All 20,000 were waiting in both of these runs, and no promise was broken:
+
+| | machine busy | gap once resumed, ms | at the replicas, in the 5 s after the election |
+| --- | --: | --: | --: |
+| without the sixteenth process | 27% | 53 | 443 |
+| with it | 38% | 33 | 88 |
+
+## Review
+
+The first form had only the first two changes, and was found less strict: nothing was acknowledged until the dials were over, so a stall among them was not measured. The reviewer proposed the third.
+In the old test and the new, the time before the first acknowledgement is bound only by the 5 s.
 
 ## Cost
 

@@ -100,7 +100,9 @@ impl<'a> Timetable<'a> {
             Target::VictimsOf(earlier) => return Ok(Some(victims_of(earlier).into())),
         };
         let excepted = self.workload.excepted(index).map(victims_of).unwrap_or_default();
-        let clients = (0..self.workload.cluster.clients).map(|index| Node { kind, index });
+        let last_process = self.workload.hosted(Kind::Client, self.workload.processes(Kind::Client) - 1);
+        let clients = if fault.spare_a_process { last_process.start } else { last_process.end };
+        let clients = (0..clients).map(|index| Node { kind, index });
         let mut others = if kind == Kind::Client { clients.collect() } else { rig.nodes(kind) };
         others.retain(|node| Some(*node) != spared && !excepted.contains(node));
         // A copy, so that waiting does not change what this fault or a later one draws.

@@ -27,6 +27,8 @@ pub struct Fault {
     pub abandon_burst: bool,
     /// The burst has tiny payloads, so that a limit on the bytes in flight admits as much of it as it can.
     pub small_burst: bool,
+    /// For clients: leave out those of the last load process, so that it can time the cluster while the others dial.
+    pub spare_a_process: bool,
     /// For `corrupt`: only damage a file whose path in the data directory starts with this.
     pub file: Option<String>,
     /// Once the node is down, note every key that its files hold.
@@ -51,6 +53,7 @@ impl Default for Fault {
             burst: 0,
             abandon_burst: false,
             small_burst: false,
+            spare_a_process: false,
             file: None,
             search_disk: false,
             running_ms: 20,

@@ -112,6 +112,10 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
         "a shard that does not sync keeps no promise through a power loss; set cluster.shard_sync = true"
     );
     ensure!(
+        !fault.spare_a_process || (kind == Kind::Client && workload.processes(kind) > 1),
+        "spare_a_process needs clients as the target, and two load processes"
+    );
+    ensure!(
         !fault.search_disk || (fault.action == Kill && kind == Kind::Replica && workload.keys.style == KeyStyle::Text),
         "search_disk needs a replica to be killed, and keys.style = \"text\""
     );
