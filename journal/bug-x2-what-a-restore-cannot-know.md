@@ -11,7 +11,7 @@ A restore is for when a majority is gone, and with it the only record of what ca
 **A key with no time.** In one history, job `order-1` is submitted after the backup, runs, and its answer is lost. Its worker keeps nothing on disk, and restarts. In the other, the request is lost on its way.
 Then the cluster is lost and restored, and the client resends the same bytes. The backup, the shards, the workers and the request are identical. To run the job is a second effect in the first history; to refuse it
 refuses a key that was never used, and by the same argument every untimed key, for ever. A timed key escapes only because it carries the evidence.
-A caller that stays up could bring evidence too, by remembering which cluster it first asked. That would spare an SDK's own retries across a restore, and no request from a new process or over HTTP. It needs a change to the protocol, and was not tried.
+So does a caller that stays up, and that part is fixed.
 
 **`committed`, and then aborted.** In one history, every shard votes yes, the cluster commits and tells the client, and is lost before any shard hears. In the other, the last vote is too late, and the client is told `aborted`.
 Every shard holds the same prepared part in both. So the restore decides neither: the transaction is in doubt, and only a person, who can ask the client, settles it. A wrong verdict cannot be noticed, since nothing is left to check it against.
@@ -21,16 +21,24 @@ as soon as they meet anything new: a shard or worker that has seen the restored 
 
 ## Fix
 
-None is possible within these. Each would take a record that outlives the majority: shards and workers that keep every key for good, an answer only after the shards have applied the decision, or a lease from an authority outside the group.
+**A caller that stays up.** Each `Welcome` names the cluster's *lineage*, which only a restore changes, and each call carries one. A replica of another lineage answers from its records as usual, but gives `key_expired`
+for a key that it does not know, and so enqueues none of a transaction's jobs either. An SDK keeps a key to the lineage of its first try with an unknown outcome. It does so after the call has ended too, since a restore
+usually outlasts a deadline, and the error says to try again. A try that was refused binds nothing. A gateway keeps its own copies of a call to one lineage, whoever the caller is.
+
+Keys that were answered are not kept: that would be every key, for good. To keep a whole client to its first lineage would refuse all its untimed keys until it was restarted, and then protect none.
+
+**The rest.** No fix is possible within the three arguments. Each would take a record that outlives the majority: shards and workers that keep every key for good, an answer only after the shards have applied the decision, or a lease from an authority outside the group.
 The second is there for those who want it: wait for `applied`.
 
 ## Test
 
-`untimed_key_runs_again_after_a_restore`, in `regressions/`, is expected to fail.
+`sdk/conformance/test_lineage.py` takes every SDK through a restore. `a_call_in_doubt_is_not_sent_on_to_a_restored_cluster` and `a_client_is_welcomed_again_by_a_home_of_another_lineage` are the gateway's.
+Each failed without its part of the fix. `untimed_key_runs_again_after_a_restore`, in `regressions/`, uses HTTP, and is expected to fail.
 
 ## Cost
 
-None.
+Three bytes in each call, or eight after a restore, and a look-up in the SDK. A client holds up to 131,072 keys that have been in doubt. Such a key is refused after a restore even if it never ran,
+and so is a job with the same key as such a transaction.
 
 ## Attack
 

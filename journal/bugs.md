@@ -148,7 +148,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | | what happened | state |
 | --- | --- | --- |
 | X1 | [a witness that is restored together with its disk](bug-x1-a-witness-restored-with-its-disk.md) | open |
-| X2 | [what a restore cannot know](bug-x2-what-a-restore-cannot-know.md) | open |
+| X2 | [what a restore cannot know](bug-x2-what-a-restore-cannot-know.md) | fixed for a caller that stays up; the rest is open |
 | X3 | [after a restore, a delayed job starts late by the backup's age](bug-x3-a-delayed-job-is-late-after-a-restore.md) | open |
 | X4 | [a dead shard delays transactions that need rows which its own have locked](bug-x4-a-dead-shard-holds-up-others.md) | open, and made rarer |
 

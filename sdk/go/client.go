@@ -44,7 +44,8 @@ type Options struct {
 // All the clients in a process share one budget for retries after [Overloaded].
 // The errors that come of a call are of type [*Error].
 type Client struct {
-	link *link.Link
+	link       *link.Link
+	unanswered unanswered
 }
 
 // NewClient starts connecting in the background. It fails only if an endpoint is not an address, or a file cannot be read.

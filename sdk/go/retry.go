@@ -1,6 +1,7 @@
 package gavel
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -31,9 +32,13 @@ func call[T any](ctx context.Context, c *Client, key string, answerIn func(*pb.R
 		return nil, failure(ctx, key, problem, false)
 	}
 	deadline, _ := ctx.Deadline()
-	request := func() *pb.Request {
+	var lineage uint64
+	request := func(latestLineage uint64) *pb.Request {
 		left := max(time.Until(deadline), 0)
-		return build(new(uint64((left - min(answerMargin, left/2)).Milliseconds())))
+		built := build(new(uint64((left - min(answerMargin, left/2)).Milliseconds())))
+		lineage = cmp.Or(c.unanswered.lineageOf(key), latestLineage)
+		built.Lineage = lineage
+		return built
 	}
 
 	inDoubt := false
@@ -50,6 +55,9 @@ func call[T any](ctx context.Context, c *Client, key string, answerIn func(*pb.R
 		}
 		isUnknown := problem.Code == pb.Code_CODE_OUTCOME_UNKNOWN
 		inDoubt = inDoubt || isUnknown
+		if isUnknown && !isRead {
+			c.unanswered.note(key, lineage)
+		}
 		if hasFreeRetry && isUnknown && problem.RetryAfterMs == 0 && ctx.Err() == nil {
 			// The first time that a stream is lost, the wait for the next one is backoff enough.
 			hasFreeRetry = false

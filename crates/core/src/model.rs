@@ -245,6 +245,14 @@ impl Refusal {
         );
         Self::new(Code::KeyExpired, detail)
     }
+
+    pub(crate) fn key_of_another_lineage(key: &str) -> Self {
+        let detail = format!(
+            "key {key:?} was first sent on the other side of a restore from a backup; it may have run once, and was \
+             not run now. Look for its effect before using a new key"
+        );
+        Self::new(Code::KeyExpired, detail)
+    }
 }
 
 /// The codes of the public protocol that a replica's core can give.

@@ -22,6 +22,8 @@ pub(crate) struct Call {
     pub(crate) undelivered_since: Duration,
     /// A copy has reached a replica, and was not definitely refused. This never clears: the copy may yet commit.
     is_in_doubt: bool,
+    /// That of the replica that had the latest copy.
+    lineage: u64,
     /// The latest state reported by a replica that could not see the wait through.
     pub(crate) state_so_far: Option<Box<reply::Body>>,
 }
@@ -38,6 +40,7 @@ impl Call {
             arrived_at: now,
             undelivered_since: now,
             is_in_doubt: false,
+            lineage: 0,
             state_so_far: None,
         }
     }
@@ -49,6 +52,14 @@ impl Call {
     /// Notes that a copy's fate is unknown. A read has no effect to be in doubt about.
     pub(crate) fn doubt(&mut self) {
         self.is_in_doubt = !self.is_read;
+    }
+
+    /// Returns whether a copy may go to this lineage, which knows nothing of what another did with an earlier one.
+    pub(crate) fn bind_to(&mut self, lineage: u64) -> bool {
+        if !self.is_in_doubt {
+            self.lineage = lineage;
+        }
+        self.lineage == lineage
     }
 
     /// A replica calls the second copy of a request a duplicate, but the caller sent only one and must not be misled.

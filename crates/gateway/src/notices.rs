@@ -64,8 +64,12 @@ impl Gateway {
         // What the newcomer is told must have been announced, or its end would not be.
         self.announce_state(false);
         let Some(stream) = self.streams.live(from) else { return };
-        stream.greeting =
-            Some(Greeting { leader_only: hello.leader_only, told: Told::Unavailable, search: Terms::default() });
+        stream.greeting = Some(Greeting {
+            leader_only: hello.leader_only,
+            told: Told::Unavailable,
+            search: Terms::default(),
+            lineage: 0,
+        });
         let is_new = self.streams.greeted.insert(from);
         self.streams.never_welcomed.insert(from);
         if hello.shares_search {
@@ -127,9 +131,10 @@ impl Gateway {
 
     fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
         let (told, search) = (self.what_to_tell(unavailable.is_some()), self.search_terms_of(to));
+        let lineage = self.lineage();
         let Some(stream) = self.streams.live(to) else { return };
         let Some(greeting) = stream.greeting.as_mut() else { return };
-        (greeting.told, greeting.search) = (told, search);
+        (greeting.told, greeting.search, greeting.lineage) = (told, search, lineage);
         if told == Told::Welcome {
             self.streams.never_welcomed.remove(&to);
         }
@@ -138,6 +143,7 @@ impl Gateway {
                 cluster: self.settings.cluster.clone(),
                 gateway: self.settings.name.clone(),
                 addresses: self.addresses.clone(),
+                lineage,
             }),
             Some(problem) => {
                 let rivals = self.streams.rivals_of(to);
@@ -171,7 +177,7 @@ impl Gateway {
         };
         let has_new_terms = self.shared_search.review(conditions, self.now);
         let is_home_silent = self.is_home_silent();
-        let state = [is_serving, self.home_follows(), is_home_silent, self.is_settling()];
+        let state = ([is_serving, self.home_follows(), is_home_silent, self.is_settling()], self.lineage());
         if std::mem::replace(&mut self.announced, state) == state && !has_new_home && !has_new_terms {
             return;
         }
@@ -192,11 +198,11 @@ impl Gateway {
     /// Returns whether there was any.
     fn tell_any_news(&mut self, id: StreamId, must_claim: bool) -> bool {
         let greeting = self.streams.live(id).and_then(|stream| stream.greeting.as_ref());
-        let Some(&Greeting { leader_only, told, search }) = greeting else { return false };
+        let Some(&Greeting { leader_only, told, search, lineage }) = greeting else { return false };
         let unavailable = self.unavailable_to(leader_only);
         let is_news = match unavailable {
             None if told != Told::Welcome => !self.is_home_silent(),
-            None => must_claim,
+            None => must_claim || lineage != self.lineage(),
             Some(_) if search != self.search_terms_of(id) => true,
             Some(_) => told != Told::Unavailable && told != self.what_to_tell(true),
         };
@@ -420,7 +426,7 @@ mod tests {
     #[test]
     fn a_crowd_looks_slowly_except_just_after_one_of_it_has_moved() {
         let (mut fixture, streams) = cut_off_with(100);
-        let moved = Request { id: 0, body: Some(request::Body::Moved(Moved {})) };
+        let moved = Request { id: 0, lineage: 0, body: Some(request::Body::Moved(Moved {})) };
         fixture.gateway.take_request(streams[0], moved);
         for (millis, news) in [(20, &["unavailable"][..]), (3900, &[]), (200, &["look slowly"])] {
             fixture.wait(Duration::from_millis(millis));
@@ -431,7 +437,7 @@ mod tests {
     impl Fixture {
         fn report(&mut self, stream: StreamId, address: &str) {
             let reached = request::Body::Reached(Reached { address: address.into() });
-            self.gateway.take_request(stream, Request { id: 0, body: Some(reached) });
+            self.gateway.take_request(stream, Request { id: 0, lineage: 0, body: Some(reached) });
         }
 
         /// The last notice since the stream was read.
@@ -506,6 +512,20 @@ mod tests {
         assert!(fixture.gateway.poll_stream(stream).is_ready());
         fixture.gateway.take_ping(stream);
         assert!(fixture.gateway.poll_stream(stream).is_pending());
+    }
+
+    #[test]
+    fn a_client_is_welcomed_again_by_a_home_of_another_lineage() {
+        let mut fixture = Fixture::serving();
+        let stream = fixture.connect();
+        fixture.news(stream);
+
+        let status = Some(LinkStatus { lineage: 7, ..LinkStatus::default() });
+        let restored = fixture.gateway.open_link();
+        fixture.gateway.take_frame(restored, LinkReplies { status, ..LinkReplies::default() });
+        fixture.gateway.close_link(fixture.link);
+        let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(stream) else { panic!("it was not told") };
+        assert!(matches!(&frame.items[0].body, Some(Body::Welcome(Welcome { lineage: 7, .. }))));
     }
 
     #[test]

@@ -109,11 +109,15 @@ impl Gateway {
 
     /// Adds to a frame for the home as many calls as its window has room for.
     pub(crate) fn admit_calls(&mut self, home: LinkId, frame: &mut Frame) {
-        let link = self.links.get_mut(&home).expect("the home has a link");
+        let lineage = self.lineage();
         while frame.has_room()
-            && link.has_window()
-            && let Some(call) = self.queue.admit(self.now)
+            && let Some(link) = self.links.get_mut(&home).filter(|link| link.has_window())
+            && let Some(mut call) = self.queue.admit(self.now)
         {
+            if !call.bind_to(lineage) {
+                self.refuse(call, Problem::new(Code::Recovering, "the cluster has been restored from a backup"));
+                continue;
+            }
             let Some(stream) = self.streams.live(call.stream) else {
                 self.call_bytes.remove(&call);
                 continue;

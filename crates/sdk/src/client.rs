@@ -166,7 +166,7 @@ impl Client {
         let mut has_free_move = true;
         let mut doubt = Doubt::default();
         let problem = loop {
-            let problem = match self.attempt(&request, give_up_at, deadline).await {
+            let problem = match self.attempt(key, &request, give_up_at, deadline).await {
                 Ok(reply::Body::Problem(problem)) | Err(problem) => problem,
                 Ok(body) => match expected(body) {
                     Some(answer) => {
@@ -216,6 +216,7 @@ impl Client {
 
     async fn attempt(
         &self,
+        key: &str,
         request: impl Fn(Option<u64>) -> request::Body,
         connect_by: Instant,
         deadline: Instant,
@@ -226,7 +227,7 @@ impl Client {
                 .await
                 .map_err(|_| self.connection.trouble())??;
         }
-        let call = self.send(request, deadline)?.answer();
+        let call = self.send(key, request, deadline)?.answer();
         let unknown = |why| Problem::new(Code::OutcomeUnknown, format!("{why}; try again with the same key"));
         match timeout_at(deadline, call).await {
             Ok(Some(answer)) => Ok(answer),
@@ -235,14 +236,19 @@ impl Client {
         }
     }
 
-    fn send(&self, request: impl Fn(Option<u64>) -> request::Body, deadline: Instant) -> Result<Call<'_>, Problem> {
+    fn send<'a>(
+        &'a self,
+        key: &'a str,
+        request: impl Fn(Option<u64>) -> request::Body,
+        deadline: Instant,
+    ) -> Result<Call<'a>, Problem> {
         let left = deadline.saturating_duration_since(Instant::now());
         let body = request(Some((left - ANSWER_MARGIN.min(left / 2)).as_millis() as u64));
         if body.encoded_len() > LARGEST_REQUEST {
             let detail = format!("a request's payloads may total {} bytes; send less", limits::PAYLOAD_BYTES);
             return Err(Problem::new(Code::TooLarge, detail));
         }
-        self.connection.call(body)
+        self.connection.call(key, body)
     }
 }
 

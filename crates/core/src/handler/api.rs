@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use crate::{
-    CallerId, Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Milestone, Name, Names, Refusal, Sequence,
-    SessionId, Status, TransactionSpec,
+    CallerId, Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Lineage, Milestone, Name, Names, Refusal,
+    Sequence, SessionId, Status, TransactionSpec,
     state::{Delivery, Dismissal, Dispatch, Inventory, OpenShard, OpenWorker, Order, ShardReport, State, WorkerReport},
 };
 
@@ -67,6 +67,7 @@ pub struct LinkStatus {
     pub saved_through: u64,
     pub window_bytes: usize,
     pub applied: Index,
+    pub lineage: Lineage,
     pub unavailable: Option<Refusal>,
     pub is_leaving: bool,
     pub leads: bool,
@@ -110,6 +111,8 @@ pub struct Call {
     pub on_behalf_of: Option<Names>,
     /// The size of the request that its gateway keeps, which may be far more than its contents.
     pub relayed_bytes: usize,
+    /// The only history in which its key may be taken for new, if its caller named one.
+    pub lineage: Option<Lineage>,
 }
 
 #[derive(Clone, Debug)]

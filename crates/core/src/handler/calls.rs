@@ -238,6 +238,9 @@ impl Handler {
             // This needs no copy, and the host reads only a few megabytes of records for each step.
             return self.answer_with(ticket, Wait::Over, record.fingerprint, 0, || record.status);
         }
+        if call.lineage.is_some_and(|lineage| lineage != state.lineage()) {
+            return self.answer(ticket, Reply::Refused(Refusal::key_of_another_lineage(&call.key)));
+        }
         let Stage::Checking(through) = *stage else {
             let refusal = if state.is_beyond_recall(call.id) {
                 Refusal::key_expired(&call.key)

@@ -11,7 +11,7 @@ use std::{
 
 use super::{Address, Directory, Frame, GatewayId, GatewayReport, LARGE_ANSWER_BYTES, LinkStatus, Reply, balance};
 use crate::{
-    Index, Name, Output, Refusal, StreamId, Ticket,
+    Index, Lineage, Name, Output, Refusal, StreamId, Ticket,
     tuning::{FRAME_SPACING, HOLD, LONGEST_FRAME_SPACING, SLOW_MARGIN, WORK_BYTES_PER_PING},
 };
 
@@ -70,6 +70,7 @@ pub(super) struct Availability {
     pub(super) is_leaving: bool,
     pub(super) leads: bool,
     pub(super) follows: bool,
+    pub(super) lineage: Lineage,
 }
 
 #[derive(Default)]
@@ -331,7 +332,7 @@ impl Links {
                 gateway.next_frame_at = now + (FRAME_SPACING * busy_gateways as u32).min(LONGEST_FRAME_SPACING);
             }
 
-            let Availability { unavailable, is_leaving, leads, follows } = self.announced.clone();
+            let Availability { unavailable, is_leaving, leads, follows, lineage } = self.announced.clone();
             if gateway.interruption.is_some() && gateway.interruption != unavailable {
                 self.due.insert(stream);
             }
@@ -340,6 +341,7 @@ impl Links {
                 saved_through: link.unsaved.first_key_value().map_or(gateway.ping, |(&id, _)| id.saturating_sub(1)),
                 window_bytes,
                 applied,
+                lineage,
                 unavailable: gateway.interruption.take().or(unavailable),
                 is_leaving,
                 leads,

@@ -335,6 +335,7 @@ impl Handler {
             is_leaving: self.is_leaving(),
             leads: leadership == Leadership::Leads,
             follows: leadership == Leadership::Follows,
+            lineage: state.lineage(),
         };
         self.links.flush(availability, (state.applied(), self.settings.window_bytes), self.now, out);
     }

@@ -100,7 +100,16 @@ impl Fixture {
         let (id, wait) = (KeyId::new(kind, key), Duration::from_secs(3600));
         self.send(
             self.last_id,
-            Request::Call(Call { key: key.into(), id, action, until, wait, on_behalf_of: None, relayed_bytes: 0 }),
+            Request::Call(Call {
+                key: key.into(),
+                id,
+                action,
+                until,
+                wait,
+                on_behalf_of: None,
+                relayed_bytes: 0,
+                lineage: None,
+            }),
         );
         self.last_id
     }

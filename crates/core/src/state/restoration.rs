@@ -123,6 +123,11 @@ impl State {
         self.head.restoration.as_deref()
     }
 
+    /// What callers know this history by. The founders' own lineage is not in the state, so 1 stands for it.
+    pub fn lineage(&self) -> Lineage {
+        self.restoration().and(self.head.roster.as_ref()).map_or(Lineage(1), |roster| roster.lineage)
+    }
+
     pub(super) fn verdicts_mut(&mut self) -> &mut RedBlackTreeMapSync<KeyId, Option<bool>> {
         &mut Arc::make_mut(self.head.restoration.as_mut().expect("only a restored cluster has doubts")).verdicts
     }

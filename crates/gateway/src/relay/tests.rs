@@ -218,3 +218,23 @@ fn a_new_home_is_told_of_only_so_many_departures_and_only_of_recent_ones() {
     fixture.gateway.departures.age(Duration::from_millis(3001));
     assert!(sessions_told(&mut fixture).is_empty());
 }
+
+#[test]
+fn a_call_in_doubt_is_not_sent_on_to_a_restored_cluster() {
+    for (lineage, copies) in [(0, 1), (7, 0)] {
+        let mut fixture = Fixture::new();
+        let caller = fixture.gateway.open_stream(None);
+        fixture.send(caller, RequestKind::Write, 100);
+        assert_eq!(fixture.sizes_in(1), [100]);
+
+        let lost = mem::replace(&mut fixture.link, fixture.gateway.open_link());
+        let status = Some(LinkStatus { lineage, window_bytes: u32::MAX, ..LinkStatus::default() });
+        fixture.gateway.take_frame(fixture.link, LinkReplies { status, ..LinkReplies::default() });
+        fixture.gateway.close_link(lost);
+        assert_eq!(fixture.sizes_in(1).len(), copies);
+        assert_eq!(
+            fixture.gateway.take_refusals().filter(|why| why.code() == Code::OutcomeUnknown).count(),
+            1 - copies
+        );
+    }
+}

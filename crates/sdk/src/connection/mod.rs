@@ -11,10 +11,11 @@ mod options;
 pub mod planner;
 mod stream;
 mod tls;
+mod unanswered;
 
 use std::{fmt, sync::Arc};
 
-use gavel_proto::{Problem, reply, request};
+use gavel_proto::{Code, Problem, reply, request};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -77,10 +78,12 @@ impl Connection {
         self.multiplexer.service.borrow().clone().err().unwrap_or_else(moving)
     }
 
-    /// Sends one request. An error here means that it was not sent.
-    pub(crate) fn call(&self, body: request::Body) -> Result<Call<'_>, Problem> {
-        let (id, answer) = self.multiplexer.place_call(body)?;
-        Ok(Call { multiplexer: &self.multiplexer, id, answer })
+    /// Sends one request about a key. An error here means that it was not sent.
+    pub(crate) fn call<'a>(&'a self, key: &'a str, body: request::Body) -> Result<Call<'a>, Problem> {
+        let is_read = matches!(body, request::Body::GetTransaction(_) | request::Body::GetJob(_));
+        let lineage = self.multiplexer.lineage_for(key);
+        let (id, answer) = self.multiplexer.place_call(lineage, body)?;
+        Ok(Call { multiplexer: &self.multiplexer, id, answer, in_doubt: (!is_read).then_some((key, lineage)) })
     }
 
     /// Registers a shard or a worker.
@@ -101,12 +104,18 @@ pub(crate) struct Call<'a> {
     multiplexer: &'a Multiplexer,
     id: u64,
     answer: oneshot::Receiver<reply::Body>,
+    /// A write's key and lineage, until its outcome is known.
+    in_doubt: Option<(&'a str, u64)>,
 }
 
 impl Call<'_> {
     /// The reply, or `None` if the stream was lost first.
     pub(crate) async fn answer(mut self) -> Option<reply::Body> {
-        (&mut self.answer).await.ok()
+        let answer = (&mut self.answer).await.ok()?;
+        if !matches!(&answer, reply::Body::Problem(problem) if problem.code() == Code::OutcomeUnknown) {
+            self.in_doubt = None;
+        }
+        Some(answer)
     }
 }
 
@@ -114,6 +123,9 @@ impl Drop for Call<'_> {
     fn drop(&mut self) {
         if !self.answer.is_terminated() {
             self.multiplexer.forget(self.id);
+        }
+        if let Some((key, lineage)) = self.in_doubt {
+            self.multiplexer.note_unanswered(key, lineage);
         }
     }
 }

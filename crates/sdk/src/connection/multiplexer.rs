@@ -9,7 +9,10 @@ use foldhash::HashMap;
 use gavel_proto::{Code, Problem, Reply, Request, reply, request};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use super::planner::{Need, Planner};
+use super::{
+    planner::{Need, Planner},
+    unanswered::Unanswered,
+};
 use crate::participant::Event;
 
 /// The most calls in flight on one connection.
@@ -36,6 +39,9 @@ struct Users {
     participants: HashMap<u64, mpsc::Sender<Event>>,
     /// The driver wants to hear of the next call.
     wakes_on_call: bool,
+    /// That of the latest `Welcome`.
+    lineage: u64,
+    unanswered: Unanswered,
 }
 
 /// The problem of a call that comes just as its stream is lost.
@@ -54,11 +60,25 @@ impl Multiplexer {
         self.users.lock().expect("nothing panics under this lock")
     }
 
-    pub(super) fn place_call(&self, body: request::Body) -> Result<(u64, oneshot::Receiver<reply::Body>), Problem> {
+    /// The only lineage that may take this key for new.
+    pub(super) fn lineage_for(&self, key: &str) -> u64 {
+        let users = self.users();
+        users.unanswered.lineage_of(key).unwrap_or(users.lineage)
+    }
+
+    pub(super) fn note_unanswered(&self, key: &str, lineage: u64) {
+        self.users().unanswered.note(key, lineage);
+    }
+
+    pub(super) fn place_call(
+        &self,
+        lineage: u64,
+        body: request::Body,
+    ) -> Result<(u64, oneshot::Receiver<reply::Body>), Problem> {
         let users = &mut *self.users();
         let stream = users.stream.as_ref().filter(|stream| !stream.is_closed()).ok_or_else(moving)?;
         let id = users.last_id + 1;
-        if users.calls.len() >= MAX_CALLS || stream.try_send(Request { id, body: Some(body) }).is_err() {
+        if users.calls.len() >= MAX_CALLS || stream.try_send(Request { id, lineage, body: Some(body) }).is_err() {
             return Err(Problem::new(Code::Overloaded, "this connection has too many calls in flight; send fewer"));
         }
         let (reply, answer) = oneshot::channel();
@@ -90,7 +110,8 @@ impl Multiplexer {
 
     /// A participant's message is either sent or followed by a `Welcome`, never silently dropped.
     pub(super) fn send(&self, id: u64, body: Option<request::Body>) {
-        let failed = self.users().stream.as_ref().is_some_and(|to| to.try_send(Request { id, body }).is_err());
+        let failed =
+            self.users().stream.as_ref().is_some_and(|to| to.try_send(Request { id, lineage: 0, body }).is_err());
         if failed {
             self.give_up_stream();
         }
@@ -166,6 +187,7 @@ impl Multiplexer {
                     if users.participants.values().any(|events| events.try_send(Event::Connected).is_err()) {
                         users.stream = None;
                     }
+                    users.lineage = welcome.lineage;
                     _ = self.service.send_replace(Ok(welcome.gateway));
                 }
                 Some(body) => {
@@ -229,7 +251,7 @@ mod tests {
         }
 
         fn call(&self) -> (u64, oneshot::Receiver<reply::Body>) {
-            self.multiplexer.place_call(request::Body::GetJob(Default::default())).unwrap()
+            self.multiplexer.place_call(0, request::Body::GetJob(Default::default())).unwrap()
         }
     }
 

@@ -91,7 +91,9 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     let retired = CancellationToken::new();
     let client = endpoint.connect(retired.clone()).await.map_err(|error| unreachable(&error))?;
     let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
-    requests.try_send(Request { id: 0, body: Some(request::Body::Hello(hello)) }).expect("the channel is new");
+    requests
+        .try_send(Request { id: 0, lineage: 0, body: Some(request::Body::Hello(hello)) })
+        .expect("the channel is new");
     let mut client = client.max_decoding_message_size(LARGEST_FRAME_BYTES);
     let sending = Arc::new(Sending::default());
     let frames =

@@ -10,7 +10,7 @@ use std::{
 
 use foldhash::HashMap;
 use gavel_core::{
-    CallerId,
+    CallerId, Lineage,
     handler::{Action, GatewayId, Request},
 };
 use gavel_proto::{
@@ -274,7 +274,12 @@ impl Reader {
                 let checked = caller.and_then(|caller| {
                     caller.why_lapsed().map_or(Ok(()), Err)?;
                     let bytes = request.len();
-                    weigh(caller.request(decode::relayed(request)?, &self.service.sender.cluster)?, bytes)
+                    let proto::Request { body, lineage, .. } = decode::relayed(request)?;
+                    let mut request = caller.request(body, &self.service.sender.cluster)?;
+                    if let Request::Call(call) = &mut request {
+                        call.lineage = (lineage != 0).then_some(Lineage(lineage));
+                    }
+                    weigh(request, bytes)
                 });
                 // Refusing only this call would read as a refusal of the earlier one, which may yet take effect.
                 if matches!(checked, Ok(Request::Call(_))) && id <= std::mem::replace(&mut self.last_call, id) {

@@ -88,7 +88,7 @@ impl GatewayHandle {
     /// Relays one unary or HTTP call.
     pub(crate) async fn call(&self, token: Option<Arc<str>>, body: request::Body) -> Result<reply::Body, Problem> {
         let stream = self.open_stream(token);
-        self.with(|gateway| gateway.take_request(stream.id, Request { id: 0, body: Some(body) }));
+        self.with(|gateway| gateway.take_request(stream.id, Request { id: 0, lineage: 0, body: Some(body) }));
         let Replies { mut items, .. } = poll_fn(|cx| stream.poll_frame(cx)).await?;
         match items.pop().and_then(|reply| reply.body).expect("a stream that never pings gets no empty frame") {
             reply::Body::Problem(problem) => Err(problem),

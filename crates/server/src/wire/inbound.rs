@@ -116,7 +116,7 @@ pub(super) fn same_cluster(expected: &str, cluster: &str) -> Result<()> {
 
 fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u64>) -> Request {
     let wait = Duration::from_millis(wait_ms.unwrap_or(limits::DEFAULT_WAIT_MS));
-    Request::Call(Call { key, id, action, until, wait, on_behalf_of: None, relayed_bytes: 0 })
+    Request::Call(Call { key, id, action, until, wait, on_behalf_of: None, relayed_bytes: 0, lineage: None })
 }
 
 fn enqueue(job: Keyed<JobSpec>, until: Milestone, wait_ms: Option<u64>) -> Request {

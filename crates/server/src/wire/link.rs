@@ -54,6 +54,7 @@ impl Sender {
             saved_through: status.saved_through,
             window_bytes: status.window_bytes.try_into().unwrap_or(u32::MAX),
             applied_index: status.applied.0,
+            lineage: status.lineage.0,
             unavailable: status.unavailable.map(problem),
             is_leaving: status.is_leaving,
             leads: status.leads,

@@ -140,11 +140,14 @@ func (d *driver) takeFrame(ctx context.Context, frame *pb.Replies) {
 		return
 	}
 	d.hear(frame)
-	d.publish(d.current, d.problem())
 	for _, reply := range frame.Items {
 		if welcome := reply.GetWelcome(); welcome != nil {
 			d.options.Cluster = welcome.Cluster
+			d.lineage.Store(welcome.Lineage)
 		}
+	}
+	d.publish(d.current, d.problem())
+	for _, reply := range frame.Items {
 		if reply.Id == 0 {
 			d.options.Endpoints = d.endpoints.addresses()
 			d.onward.Store(new(d.options))

@@ -26,6 +26,7 @@ type Link struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	onward  atomic.Pointer[Options]
+	lineage atomic.Uint64 // that of the latest Welcome
 
 	mu      sync.Mutex
 	stream  *stream
@@ -100,7 +101,7 @@ func (l *Link) Send(request *pb.Request) {
 
 // Call waits for a gateway that serves, sends one request and waits for its reply.
 // Once the request is on its way, the only problem that the link itself reports is outcome_unknown.
-func (l *Link) Call(ctx context.Context, build func() *pb.Request) (*pb.Reply, *pb.Problem) {
+func (l *Link) Call(ctx context.Context, build func(lineage uint64) *pb.Request) (*pb.Reply, *pb.Problem) {
 	answer := make(chan *pb.Reply, 1)
 	s, id, problem := l.place(ctx, build, answer)
 	if problem != nil {
@@ -119,7 +120,7 @@ func (l *Link) Call(ctx context.Context, build func() *pb.Request) (*pb.Reply, *
 }
 
 // place returns the stream on which it has sent the request, and the id that it gave it.
-func (l *Link) place(ctx context.Context, build func() *pb.Request, answer chan *pb.Reply) (*stream, uint64, *pb.Problem) {
+func (l *Link) place(ctx context.Context, build func(lineage uint64) *pb.Request, answer chan *pb.Reply) (*stream, uint64, *pb.Problem) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	trySend(l.wanted, struct{}{})
@@ -140,7 +141,7 @@ func (l *Link) place(ctx context.Context, build func() *pb.Request, answer chan 
 		return nil, 0, pb.Problemf(pb.Code_CODE_NO_QUORUM, "the context ended before the request was sent")
 	}
 	l.lastID++
-	request := build()
+	request := build(l.lineage.Load())
 	request.Id = l.lastID
 	if len(l.calls) >= maxCalls || !trySend(l.stream.requests, request) {
 		return nil, 0, pb.Problemf(pb.Code_CODE_OVERLOADED, "this client has too many calls in flight; send fewer")

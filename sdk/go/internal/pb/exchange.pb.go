@@ -232,7 +232,10 @@ type Request struct {
 	//	*Request_Inventory
 	//	*Request_Moved
 	//	*Request_Reached
-	Body          isRequest_Body `protobuf_oneof:"body"`
+	Body isRequest_Body `protobuf_oneof:"body"`
+	// For a call: that of the Welcome under which its key was first left unanswered, or else that of the latest.
+	// A cluster of another lineage answers `key_expired` if it does not know the key. With 0, any may take it for new.
+	Lineage       uint64 `protobuf:"varint,20,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +399,13 @@ func (x *Request) GetReached() *Reached {
 		}
 	}
 	return nil
+}
+
+func (x *Request) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 type isRequest_Body interface {
@@ -803,7 +813,9 @@ type Welcome struct {
 	// The gateway's name. One that is embedded in a replica has that replica's.
 	Gateway string `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// The host:port of each gateway that could take this stream instead.
-	Addresses     []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Changes when the cluster is restored from a backup, and at no other time. See Request.
+	Lineage       uint64 `protobuf:"varint,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +869,13 @@ func (x *Welcome) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *Welcome) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 // Replaces the list in the last Welcome.
@@ -2428,7 +2447,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMs\x12 \n" +
 	"\fis_mid_frame\x18\b \x01(\bR\n" +
 	"isMidFrame\x12\x14\n" +
-	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\x90\x06\n" +
+	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xaa\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +
@@ -2448,7 +2467,8 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\rworker_report\x18\v \x01(\v2\x16.gavel.v1.WorkerReportH\x00R\fworkerReport\x123\n" +
 	"\tinventory\x18\f \x01(\v2\x13.gavel.v1.InventoryH\x00R\tinventory\x12'\n" +
 	"\x05moved\x18\r \x01(\v2\x0f.gavel.v1.MovedH\x00R\x05moved\x12-\n" +
-	"\areached\x18\x0e \x01(\v2\x11.gavel.v1.ReachedH\x00R\areachedB\x06\n" +
+	"\areached\x18\x0e \x01(\v2\x11.gavel.v1.ReachedH\x00R\areached\x12\x18\n" +
+	"\alineage\x18\x14 \x01(\x04R\alineageB\x06\n" +
 	"\x04body\"\xf8\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
@@ -2473,11 +2493,12 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\vleader_only\x18\x03 \x01(\bR\n" +
 	"leaderOnly\x12#\n" +
 	"\rshares_search\x18\x05 \x01(\bR\fsharesSearch\x12!\n" +
-	"\fwants_pieces\x18\x06 \x01(\bR\vwantsPiecesJ\x04\b\x04\x10\x05\"[\n" +
+	"\fwants_pieces\x18\x06 \x01(\bR\vwantsPiecesJ\x04\b\x04\x10\x05\"u\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
-	"\taddresses\x18\x03 \x03(\tR\taddresses\")\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x18\n" +
+	"\alineage\x18\x04 \x01(\x04R\alineage\")\n" +
 	"\tAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xd8\x01\n" +
 	"\vUnavailable\x12+\n" +

@@ -37,7 +37,7 @@ class Caller:
         has_free_retry = True
         while True:
             try:
-                reply = await self._link.call(lambda: _waiting(request, deadline - now()), deadline)
+                reply = await self._link.call(key, lambda: _waiting(request, deadline - now()), deadline)
             except Error as error:
                 last = error
             else:

@@ -134,7 +134,8 @@ async fn keep_sending(address: String) {
 
     let hello = Body::Hello(Hello { protocol_version: PROTOCOL_VERSION, ..Default::default() });
     let bodies = [hello, Body::GetJob(Default::default()), Body::OpenShard(Default::default())];
-    let items = (0..30).zip(bodies.iter().cycle()).map(|(id, body)| Request { id, body: Some(body.clone()) });
+    let items =
+        (0..30).zip(bodies.iter().cycle()).map(|(id, body)| Request { id, lineage: 0, body: Some(body.clone()) });
     let frame = Requests { items: items.collect() };
     loop {
         let frames = tokio_stream::iter(vec![frame.clone(); 5]).throttle(Duration::from_millis(2));

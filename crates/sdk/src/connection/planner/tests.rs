@@ -16,7 +16,7 @@ fn frame(body: Body) -> Replies {
 
 fn welcome(gateway: &str, listed: &[&str]) -> Replies {
     let addresses = listed.iter().map(|&address| address.into()).collect();
-    frame(Body::Welcome(Welcome { cluster: "c".into(), gateway: gateway.into(), addresses }))
+    frame(Body::Welcome(Welcome { cluster: "c".into(), gateway: gateway.into(), addresses, lineage: 1 }))
 }
 
 fn unavailable(retry_after_ms: u32) -> Replies {

@@ -9,7 +9,7 @@ mod lists;
 use std::marker::PhantomData;
 
 use bytes::{Buf, Bytes};
-use gavel_proto::{Code, Problem, Request, limits, request};
+use gavel_proto::{Code, Problem, Request, limits};
 use prost::{DecodeError, Message, Name};
 use tonic::{
     Status,
@@ -37,11 +37,11 @@ impl<T: Message + Name + Default + 'static> Incoming for T {
 }
 
 /// Decodes a request that a gateway has relayed. A bad one is refused alone, because a link has many users.
-pub(super) fn relayed(bytes: Bytes) -> Result<Option<request::Body>, Problem> {
+pub(super) fn relayed(bytes: Bytes) -> Result<Request, Problem> {
     let unparsable = |why| Problem::new(Code::Invalid, format!("this request does not parse: {why}"));
     match lists::check::<Request>(&bytes, limits::ITEM_ENTRIES).map_err(unparsable)? {
         Some(too_much) => Err(too_much),
-        None => Ok(Request::decode(bytes).map_err(unparsable)?.body),
+        None => Request::decode(bytes).map_err(unparsable),
     }
 }
 

@@ -15,6 +15,7 @@ from ..v1 import exchange_pb2 as pb
 from .options import Options
 from .planner import Action, Attempt, Cancel, Need, Planner, unreachable
 from .stream import Stream
+from .unanswered import Unanswered
 
 _PARTICIPANT_ID = 1
 _MAX_CALLS = 1 << 17
@@ -59,6 +60,9 @@ class Link:
         self._is_settled = asyncio.Event()
         """Calls can be sent now, or never will be."""
         self._is_closed = False
+        self._lineage = 0
+        """That of the latest `Welcome`."""
+        self._unanswered = Unanswered()
 
     def poll(self) -> None:
         """Does whatever is due. The first time, that is to connect."""
@@ -98,8 +102,8 @@ class Link:
         request.id = _PARTICIPANT_ID
         self._send_or_leave(request)
 
-    async def call(self, build: Callable[[], pb.Request], deadline: float) -> pb.Reply:
-        """Waits for a gateway that serves, sends one request and waits for its reply."""
+    async def call(self, key: str, build: Callable[[], pb.Request], deadline: float) -> pb.Reply:
+        """Waits for a gateway that serves, sends one request about a key and waits for its reply."""
         self._held += 1
         try:
             if self._planner.is_relaxed():
@@ -110,8 +114,13 @@ class Link:
             self._held -= 1
         request = build()
         request.id = next(self._ids)
+        request.lineage = self._unanswered.lineage_of(key) or self._lineage
         try:
             return await self._exchange(stream, request, deadline)
+        except (OutcomeUnknown, asyncio.CancelledError):
+            if request.WhichOneof("body") not in ("get_job", "get_transaction"):
+                self._unanswered.note(key, request.lineage)
+            raise
         finally:
             stream.calls.pop(request.id, None)
 
@@ -218,6 +227,8 @@ class Link:
         onward.endpoints = self._planner.endpoints.addresses()
         onward.cluster = notice.welcome.cluster or onward.cluster
         self.onward = onward
+        if notice.HasField("welcome"):
+            self._lineage = notice.welcome.lineage
         if notice.HasField("welcome") and self._participant:
             self._participant.connected()
 
