@@ -35,15 +35,19 @@ With 43 supervisors killed at random among 80 jobs, no failed job had its effect
 If the worker and the supervisor were both killed, only the program's group went. A second shell now kills whatever has inherited the attempt's mark in its environment (`guards.rs`), at the cost of one more process for each attempt.
 `a_process_outside_the_group_ends_with_a_worker_and_a_supervisor_that_are_killed_together` failed before.
 
-**Still open:** both are killed, and the process has left the group and also cleared or hidden its environment, or is another user's; or the shells are killed too. Any watcher can be killed with the rest, so only the kernel can close this.
+That missed a process under `env -i`, or one that overwrites its environment to set its title. So the mark is now also the soft limit on file locks, which Linux inherits and shows but does not enforce, and which needs no rights.
+The same test has such a process now, and failed before.
+
+**Still open:** both are killed, and the process has left the group and shed both marks, or is another user's; or the shells are killed too. Any watcher can be killed with the rest, so only the kernel can close this.
 
 | means | why it is not used |
 | --- | --- |
 | a PID namespace for each attempt | tried, with `unshare --pid --fork --kill-child --mount-proc` around the program. The escaped process died. But every attempt has the same process id, so of two jobs that used `tmp.$$`, one succeeded with the other's result; and a program cannot signal anything outside |
 | a cgroup | it kills nothing when its owner dies, so it needs a watcher that outlives the worker, and rights. That is what systemd or a container provides |
+| the same, once for the whole worker | not tried: that is a container. It needs rights or a user namespace, in which `sudo` fails, and two workers' programs would again share ids |
 | tracing, with `PTRACE_O_EXITKILL` | not tried: setuid programs would lose their rights, and debuggers and sanitizers could not attach |
 
-Test: `known_issue_a_process_with_no_group_or_environment_outlives_a_worker_and_a_supervisor`.
+Test: `known_issue_a_process_with_no_group_or_mark_outlives_a_worker_and_a_supervisor`.
 
-The mark was read by somebody else. It holds a process id and a time in nanoseconds, and is looked for only if the supervisor dies, so only a process that was given this attempt's environment is killed.
+The mark was read by somebody else. It was then a process id and a time, and is now 62 random bits. It is looked for only if the supervisor dies, so only a process that was given this attempt's environment is killed.
 A process id could be reused in the moment between the search and the signal.

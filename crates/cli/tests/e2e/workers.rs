@@ -249,21 +249,24 @@ async fn a_process_outside_the_group_ends_with_a_worker_and_a_supervisor_that_ar
     cluster.client().enqueue(JobSpec::new("next-door", "")).await.unwrap();
     let bystander = grandchild(&cluster, 2).await;
 
-    let doomed = worker(&cluster, ESCAPES);
+    let without = |prefix, n| format!("{prefix} setsid sh -c 'echo $$ > grandchild-{n}; exec sleep 100' &");
+    let script = [without("env -i", 3), without("prlimit --locks=100", 4), ESCAPES.into()].join(" ");
+    let doomed = worker(&cluster, &script);
     cluster.client().enqueue(job("j")).await.unwrap();
-    let (escaped, supervisor) = (grandchild(&cluster, 1).await, Pid::from_raw(grandchild(&cluster, 0).await));
+    let escaped = [grandchild(&cluster, 1).await, grandchild(&cluster, 3).await, grandchild(&cluster, 4).await];
+    let supervisor = Pid::from_raw(grandchild(&cluster, 0).await);
     doomed.signal(SIGSTOP);
     kill(supervisor, SIGKILL).unwrap();
     doomed.signal(SIGKILL);
-    until("it is gone", async || !is_running(escaped)).await;
+    until("they are gone", async || !escaped.into_iter().any(is_running)).await;
     assert!(is_running(bystander));
 }
 
 #[tokio::test]
 #[should_panic(expected = "it has outlived its attempt")]
-async fn known_issue_a_process_with_no_group_or_environment_outlives_a_worker_and_a_supervisor() {
+async fn known_issue_a_process_with_no_group_or_mark_outlives_a_worker_and_a_supervisor() {
     let cluster = Cluster::start(NO_WORKERS).await;
-    let doomed = worker(&cluster, &ESCAPES.replace("setsid", "env -i setsid"));
+    let doomed = worker(&cluster, &ESCAPES.replace("setsid", "env -i prlimit --locks=100 setsid"));
     cluster.client().enqueue(job("j")).await.unwrap();
     let (escaped, supervisor) = (grandchild(&cluster, 1).await, Pid::from_raw(grandchild(&cluster, 0).await));
     kill(supervisor, SIGSTOP).unwrap();

@@ -1,21 +1,26 @@
 //! Two shells that end a program if its supervisor is killed, and the worker with it. Each waits for a pipe to close.
 //!
-//! One kills the program's group at once. The other then looks for what has left the group, by a mark in the
-//! environment that it has inherited. It cannot be the same shell, which dies with the group.
+//! One kills the program's group at once. The other then looks for what has left the group, by a mark that it has
+//! inherited. It cannot be the same shell, which dies with the group.
+//!
+//! The mark is in the environment, and is also the soft limit on file locks. Linux has ignored that limit since 2.4.25,
+//! but passes it on, and shows it even for a process whose environment has been cleared, overwritten or hidden.
 
 use std::{
+    hash::{BuildHasher, RandomState},
     io,
     os::unix::process::CommandExt,
-    process::{self, Child, Command, Stdio},
-    time::SystemTime,
+    process::{Child, Command, Stdio},
 };
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const MARK_VARIABLE: &str = "GAVEL_SUPERVISOR";
 const AWAIT_END: &str = "trap '' HUP INT TERM; read -r _";
 const KILL_GROUP: &str = "kill -s KILL 0";
 /// It looks again, since a process may have forked meanwhile, but not for ever, since one may be unable to die.
 const KILL_MARKED: &str = r#"for _ in $(seq 100); do
-    marked=$(grep -lsF "$0" /proc/[0-9]*/environ | cut -d/ -f3)
+    marked=$(grep -lsE "$0" /proc/[0-9]*/environ /proc/[0-9]*/limits | cut -d/ -f3)
     [ -n "$marked" ] || exit
     kill -s STOP $marked; kill -s KILL $marked
 done"#;
@@ -27,11 +32,13 @@ pub struct Guards {
 impl Guards {
     /// Also puts the program, which has yet to be started, in their care.
     pub fn start(program: &mut Command) -> io::Result<Self> {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let mark = format!("{}-{:020}", process::id(), since_1970.as_nanos());
+        // Random, and always of 19 digits, so that none begins with another.
+        let mark = RandomState::new().hash_one(()) >> 2 | 1 << 62;
         let of_group = shell(KILL_GROUP).spawn()?;
-        let of_marked = shell(KILL_MARKED).arg(format!("{MARK_VARIABLE}={mark}")).spawn()?;
-        program.process_group(of_group.id().cast_signed()).env(MARK_VARIABLE, mark);
+        let of_marked = shell(KILL_MARKED).arg(format!("({MARK_VARIABLE}=|^Max file locks +){mark}")).spawn()?;
+        // After the shells have started, so that they lack it. Under a lower hard limit, the environment must do.
+        let _ = setrlimit(Resource::Locks, Rlimit { current: Some(mark), ..getrlimit(Resource::Locks) });
+        program.process_group(of_group.id().cast_signed()).env(MARK_VARIABLE, mark.to_string());
         Ok(Self { _shells: [of_group, of_marked] })
     }
 }
