@@ -14,17 +14,18 @@ The backup's time is [the median](bug-h8-one-wrong-clock.md), and `--trust-clock
 
 A fast clock still gives a high epoch, which does no harm until the next restore. The state records how far its epochs are ahead of its time, and a restore of its backups adds that. An earlier backup cannot know, so `--epoch-above` tells it.
 
-What remains: the first epoch must be chosen before anybody else can be asked. If a slow clock makes it too low, shards ignore the new cluster until it is restored again.
-It must read before an earlier restore, so it takes the same backup twice, an older one, or `--trust-clock`. An election into a higher epoch, once the new replicas agree on the time, would mend groups of more than one.
-It would cost every restore an election, since a slow clock looks like a late start, and was not tried.
+A slow clock that read before an earlier restore gave too low an epoch, and shards ignored the cluster. But the first replica campaigns only when every other has answered, and their heartbeats carry their clocks.
+So it skips to the cluster's time at its own start, which costs no further election. Sessions are numbered from that epoch.
+
+What remains: a group of one has [no other clock](bug-w4-fast-clients-key-runs-again.md). It takes the same backup twice, an older one, or `--trust-clock`.
 
 ## Test
 
-`a_backup_whose_time_is_ahead_makes_a_cluster_that_takes_new_keys` and `epochs_and_tokens_keep_rising_after_a_restore_under_a_fast_clock`, in `crates/core/src/state/tests/clocks.rs`. The simulator now restores a backup whatever its time. What remains has a test in that file that is expected to fail.
+`a_backup_whose_time_is_ahead_makes_a_cluster_that_takes_new_keys` and `epochs_and_tokens_keep_rising_after_a_restore_under_a_fast_clock`, in `crates/core/src/state/tests/clocks.rs`. The simulator now restores a backup whatever its time. Its scenario `a_second_restore_under_a_clock_that_reads_before_the_first_gets_a_higher_epoch` failed before the fix, and what remains has one beside it that is expected to fail.
 
 ## Cost
 
-Two options.
+Two options. In a restored group of two, either replica's fast clock now gives a high epoch, as it already gave high tokens.
 
 ## Attack
 

@@ -56,6 +56,17 @@ impl World {
         self.restore(&backup, slow_by);
     }
 
+    /// Restores one backup twice, the second time on a machine whose clock is slow.
+    pub fn restore_twice(&mut self, slow_by: Duration) {
+        let backup = self.back_up(0).expect("a calm replica gives a backup");
+        for slow_by in [Duration::ZERO, slow_by] {
+            self.lose_cluster();
+            self.run(backup.wait_before_restore);
+            self.restore(&backup, slow_by);
+            self.run(ms(4000));
+        }
+    }
+
     /// Runs for a random time. If the seed has bursts, the time often ends in the middle of one.
     fn run_up_to_a_moment(&mut self) {
         let longest = [ms(100), ms(1000), ms(2000)][self.env.random.usize(..3)];
@@ -119,9 +130,7 @@ impl World {
 
     fn restore(&mut self, backup: &Backup, slow_by: Duration) {
         let right_clock = true_wall(self.env.now).0;
-        // A clock that is behind an earlier restore gives too low an epoch.
-        let earliest = (self.env.referee.log.latest_epoch().0 + 1).min(right_clock);
-        let now = UnixMillis((right_clock - slow_by.as_millis() as u64).max(earliest));
+        let now = UnixMillis(right_clock - slow_by.as_millis() as u64);
         let Snapshot { image, .. } = snapshot::decode(&backup.encoded_snapshot).expect("a backup is readable");
         let replicas = self.env.profile.replicas;
         let first = self.env.random.usize(..replicas);

@@ -6,7 +6,7 @@ use raft::StateRole;
 
 use super::{Consensus, Standing};
 use crate::{
-    BootId, Index, Position, ReplicaId,
+    BootId, Epoch, Index, Position, ReplicaId,
     tuning::{COMMIT_STALL, DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD, LONG_MESSAGE},
 };
 
@@ -40,6 +40,8 @@ pub(super) struct Timers {
     retiring: bool,
     /// Those that would only hand it back.
     leavers: Vec<ReplicaId>,
+    /// It campaigns only for terms above this.
+    skipped_term: Epoch,
 }
 
 impl Timers {
@@ -60,6 +62,7 @@ impl Timers {
             making_way: false,
             retiring: false,
             leavers: Vec::new(),
+            skipped_term: Epoch(0),
         }
     }
 
@@ -146,11 +149,18 @@ impl Consensus {
             // Those that follow a leader refuse however long it waits.
             self.timers.campaigns = if self.is_cut_off_from_leader() { 0 } else { self.timers.campaigns + 1 };
             self.timers.wait_for_election(self.now);
+            if self.term() < self.timers.skipped_term {
+                self.node.raft.become_follower(self.timers.skipped_term.0, raft::INVALID_ID);
+            }
             self.node.campaign().expect("a member may campaign");
         } else {
             // Several replicas may be waiting for the same thing, and must not all start at once when it comes.
             self.timers.campaign_at = self.now + STAGGER.mul_f64(4.0 * self.timers.random.f64());
         }
+    }
+
+    pub(crate) fn skip_terms_through(&mut self, term: Epoch) {
+        self.timers.skipped_term = term;
     }
 
     /// The term, the vote or the leader has changed.

@@ -200,6 +200,7 @@ impl Replica {
 
     /// Does all the work that is due, and hands each output to `out` as soon as it is known.
     pub fn drain(&mut self, out: &mut impl FnMut(Output)) {
+        self.skip_lost_epochs();
         if self.consensus.tick() {
             self.exchange_reports(out);
         }

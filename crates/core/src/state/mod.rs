@@ -128,6 +128,9 @@ impl State {
         std::mem::swap(&mut self.out, out);
         assert_eq!(entry.position.index, self.head.applied.index.next(), "entries are applied in order");
         let opens_epoch = entry.position.epoch > self.epoch();
+        if self.awaits_first_epoch() {
+            self.skip_lost_sessions(entry.position.epoch);
+        }
         self.head.applied = entry.position;
         if opens_epoch {
             if self.head.epochs.len() == EPOCH_HISTORY {

@@ -4,7 +4,7 @@
 //! may have decided is decided again: its open transactions are in doubt, its open jobs are lost, and every number that
 //! it may have issued is skipped. Each shard says what it still holds before it is sent anything.
 //!
-//! The restoring machine cannot tell whether its clock is right. So which keys and tokens the lost cluster may have used
+//! The restoring machine cannot tell whether its clock is right. So which epochs, keys and tokens the lost cluster may have used
 //! is decided later, by the time on which the new replicas agree.
 
 use std::{sync::Arc, time::Duration};
@@ -51,7 +51,7 @@ pub struct Restoration {
     resumed: LogTime,
     /// The cluster's time at `resumed`, once a client's clock has agreed with the cluster's.
     resumed_wall: Option<UnixMillis>,
-    /// Its tokens began at a thousand times this, and its epochs no later than this.
+    /// Its tokens began at a thousand times this, and so did its epochs, roughly.
     numbered_from: u64,
     /// How far the lost cluster's numbers were ahead of its time. It is taken once the new replicas have all joined.
     lost_lead: Option<u64>,
@@ -81,9 +81,6 @@ impl Image {
         let term = state.epoch_after_restore(&plan);
         state.head.wall = plan.now;
         state.head.retention.raise_horizon(plan.horizon);
-
-        let counters = &mut state.head.counters;
-        counters.session = counters.session.max(SessionId(term.0 * 1000));
 
         state.doubt_open_transactions();
         state.lose_open_jobs(plan.rerun_jobs);
@@ -161,6 +158,22 @@ impl State {
         }
     }
 
+    /// Whether it is as a restore left it.
+    pub(crate) fn awaits_first_epoch(&self) -> bool {
+        self.restoration().is_some() && self.epoch().0 < self.lineage().0
+    }
+
+    /// The most that the lost cluster's epoch can have been, given the cluster's time when the restored one `started`.
+    /// The restore has skipped epochs too, but by one machine's clock.
+    pub(crate) fn last_lost_epoch(&self, started: UnixMillis) -> Epoch {
+        Epoch(started.0 + self.restoration().and_then(|restoration| restoration.lost_lead).unwrap_or_default())
+    }
+
+    /// Sessions are numbered from the epochs that were skipped before the `first`.
+    pub(super) fn skip_lost_sessions(&mut self, first: Epoch) {
+        self.head.counters.session = self.head.counters.session.max(SessionId((first.0 - 1) * 1000));
+    }
+
     /// No cluster issues a token each microsecond. So the time is past the lost cluster's last token, as soon as there
     /// are replicas to outvote a slow clock.
     pub(super) fn skip_lost_tokens(&mut self) {
@@ -178,7 +191,8 @@ impl State {
     fn lead_of_numbers(&self) -> u64 {
         let Some(restoration) = self.restoration() else { return 0 };
         let own = restoration.numbered_from.saturating_sub(self.resumed_wall(restoration).0);
-        own.max(restoration.lost_lead.unwrap_or_default())
+        let of_epoch = self.epoch().0.saturating_sub(self.wall().0);
+        own.max(of_epoch).max(restoration.lost_lead.unwrap_or_default())
     }
 
     /// No cluster opens an epoch each millisecond, so the time is past the lost cluster's last.

@@ -40,3 +40,21 @@ fn a_cut_off_by_late_heartbeats_still_covers_the_last_key_of_the_fastest_client(
         world.finish();
     }
 }
+
+/// The referee checks that no epoch, session or token is used again.
+#[test]
+fn a_second_restore_under_a_clock_that_reads_before_the_first_gets_a_higher_epoch() {
+    for (replicas, seed) in [2, 3].into_iter().flat_map(|replicas| (0..2).map(move |seed| (replicas, seed))) {
+        let mut world = World::calm(replicas, seed);
+        world.restore_twice(ms(25_000));
+        world.save(0, "after");
+        world.finish();
+    }
+}
+
+/// H9. There is no other clock to ask.
+#[test]
+#[should_panic(expected = "a restored cluster must reuse no epoch")]
+fn known_issue_a_lone_replica_that_is_restored_again_under_a_slow_clock_gets_too_low_an_epoch() {
+    World::calm(1, 0).restore_twice(ms(25_000));
+}

@@ -194,20 +194,3 @@ fn known_issue_fast_replicas_and_a_client_that_agrees_with_them_get_right_keys_r
     assert_eq!(submit(&mut log, START.0 + MONTH), Verdict::Accepted);
     assert_eq!(submit(&mut log, START.0), Verdict::Accepted, "a new key from a right clock must be taken");
 }
-
-/// H9. The first epoch is chosen before any other clock can be asked.
-#[test]
-#[should_panic(expected = "the new epoch must pass the fence")]
-fn known_issue_a_backup_that_is_restored_again_under_a_slow_clock_gets_too_low_an_epoch() {
-    let mut log = Log::new();
-    let (backup, slow_clock) = (log.backup(), plan(&log));
-    log.wait(seconds(3600));
-    log.restore(RestorePlan { now: log.wall, ..plan(&log) });
-    let (fence, right_clock) = (log.state.epoch(), log.wall);
-
-    log.restore_from(backup, slow_clock);
-    log.wall = right_clock;
-    log.wait(seconds(1));
-    log.elect();
-    assert!(log.state.epoch() > fence, "the new epoch must pass the fence");
-}
