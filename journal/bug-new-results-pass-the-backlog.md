@@ -10,13 +10,13 @@ Such a result is kept in case the transaction aborts, and a report cannot be ref
 
 ## Fix
 
-If the backlog is full and the result is over 512 bytes, the transaction is aborted as `stale_attempt`, unless its votes decide it first. That is what it would have got had the report come first. The job ends with its result.
+If the backlog is full and the result is over 512 bytes, it is not kept, and the attempt's timeout stops. Its worker holds it anyway, until the attempt is settled. If the transaction aborts, that worker's stream is ended,
+so that it claims and reports again, and the timeout starts afresh. The first fix aborted the transaction as `stale_attempt`, although that had been saved before the report.
 
 ## Test
 
-`results_that_wait_for_transactions_stay_within_the_backlog`, in `crates/core/src/state/tests/admission.rs`, failed before the fix.
+`results_that_wait_for_transactions_stay_within_the_backlog`, in `crates/core/src/state/tests/admission.rs`, failed before the first fix, and `a_result_that_has_no_room_to_wait_is_asked_for_again_if_its_transaction_aborts` before the second.
 
 ## Cost
 
-While the backlog is full, a handler that returns before its own transaction is decided can have that aborted.
-That is a known issue, with a test: `known_issue_a_large_result_aborts_its_completing_transaction_while_the_backlog_is_full`.
+While the backlog is full, such an abort costs the worker its stream. If it dies or the job is cancelled first, the attempt ends as if it had not reported.

@@ -141,7 +141,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P17 | [a call on a silent stream could wait over 2 s for its error](bug-p17-late-errors.md) | fixed |
 | new | [a command waited for a stalled replica until its timeout](bug-new-a-command-stays-with-a-stalled-replica.md) | fixed |
 | new | [a healthy PostgreSQL shard passed for gone](bug-new-a-busy-shard-passed-for-gone.md) | fixed |
-| new | [results that waited for transactions took memory past `--backlog-mib`](bug-new-results-pass-the-backlog.md) | fixed, but for a known issue |
+| new | [results that waited for transactions took memory past `--backlog-mib`](bug-new-results-pass-the-backlog.md) | fixed |
 
 ## X. Limits that are beyond repair
 

@@ -287,6 +287,11 @@ impl Handler {
                     line.settle(dispatch);
                 }
             }
+            Effect::RepeatEndings(session) => {
+                if let Some(address) = participants.lines.get(&session).map(|line| line.address) {
+                    self.cut_off(address, "there was no room to keep a job's result, and it is needed now");
+                }
+            }
             Effect::SessionMoved(session) => _ = participants.detach(session),
             Effect::Dismiss(session, why) => self.dismiss(session, why),
         }

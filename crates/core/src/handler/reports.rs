@@ -40,10 +40,15 @@ impl Handler {
     pub(super) fn limit_waiting_reports(&mut self) {
         while self.waiting_reports.bytes() > WAITING_BYTES {
             let (fullest, _) = self.waiting_reports.remove_fullest().expect("there is too much");
-            self.release(fullest);
-            let detail = "shards and workers report faster than the log takes it, and this one has most; connect again";
-            self.links.send(fullest, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
+            self.cut_off(fullest, "shards and workers report faster than the log takes it, and this one has most");
         }
+    }
+
+    /// Has its gateway end a participant's stream.
+    pub(super) fn cut_off(&mut self, participant: Address, why: &str) {
+        self.release(participant);
+        let refusal = Refusal::new(Code::OutcomeUnknown, format!("{why}; connect again"));
+        self.links.send(participant, Reply::Refused(refusal));
     }
 
     pub(super) fn admit_reports(&mut self) {

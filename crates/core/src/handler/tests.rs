@@ -173,6 +173,18 @@ fn a_worker_that_hangs_up_during_an_outage_gets_no_more_jobs() {
 }
 
 #[test]
+fn a_worker_whose_endings_are_needed_again_loses_its_stream() {
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.claim_worker();
+    fixture.settle();
+    fixture.replies.clear();
+    let effect = crate::state::Effect::RepeatEndings(fixture.handler.attached()[0]);
+    fixture.handler.take_effect(effect, &fixture.state);
+    fixture.settle();
+    assert!(matches!(fixture.answer_to(WORKER), Some(Reply::Refused(why)) if why.code == Code::OutcomeUnknown));
+}
+
+#[test]
 fn a_worker_that_hangs_up_just_before_an_outage_gets_no_more_jobs() {
     let mut fixture = Fixture::new(Settings::default());
     fixture.claim_worker();

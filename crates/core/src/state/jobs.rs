@@ -55,11 +55,12 @@ pub(super) struct Attempt {
 }
 
 /// An undecided transaction may complete the attempt, so nothing else can end it yet.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Pin {
-    transaction: KeyId,
     /// How it ends if the transaction aborts.
     deferred: Option<Ending>,
+    /// The worker has reported an ending that there was no room to keep. It holds that until the attempt is settled.
+    is_ending_owed: bool,
     cancelled: bool,
 }
 
@@ -368,21 +369,25 @@ impl State {
     }
 
     fn defer_ending(&mut self, slot: Slot, ending: Ending) {
+        // To set room aside for the largest in every transaction would leave little else.
+        let fits = ending.bytes() <= ROW_BYTES || self.jobs.bytes + ending.bytes() <= self.head.settings.backlog_bytes;
         self.change_attempt(slot, |attempt| {
             let pin = attempt.pin.as_mut().expect("the attempt is pinned");
             match ending {
                 Ending::Cancelled => pin.cancelled = true,
-                ending => _ = pin.deferred.get_or_insert(ending),
+                ending if fits => _ = pin.deferred.get_or_insert(ending),
+                _ => (pin.is_ending_owed, attempt.deadline) = (true, None),
             }
         });
+    }
 
-        // A report cannot be refused, and to keep room for the largest in every transaction would leave little else.
-        if let Some(Attempt { pin: Some(pin), .. }) = self.jobs.rows[slot].attempt()
-            && pin.deferred.as_ref().is_some_and(|ending| ending.bytes() > ROW_BYTES)
-            && self.jobs.bytes > self.head.settings.backlog_bytes
-        {
-            self.transactions.overtake(pin.transaction, self.head.time);
-        }
+    /// The attempt ended in time, so its timeout starts afresh, and leaves its worker time to connect again.
+    fn ask_for_ending_again(&mut self, slot: Slot) {
+        let job = &self.jobs.rows[slot];
+        let timeout = job.submission.spec.timeout.map(|timeout| timeout.max(self.head.settings.worker_lease));
+        let deadline = timeout.map(|timeout| self.head.outages.deadline(self.time() + timeout));
+        self.out.effects.extend(job.attempt().map(|attempt| Effect::RepeatEndings(attempt.worker)));
+        self.change_attempt(slot, |attempt| attempt.deadline = deadline);
     }
 
     /// A report cannot be refused, and an error can be eight times the size of the job that was admitted. So when a
@@ -410,7 +415,7 @@ impl State {
         Verdict::Done
     }
 
-    pub(super) fn pin_attempt(&mut self, completion: &Completion, transaction: KeyId, by: Option<&Names>) -> Pinning {
+    pub(super) fn pin_attempt(&mut self, completion: &Completion, by: Option<&Names>) -> Pinning {
         let Some(&slot) = self.jobs.by_key.get(&completion.job) else { return Pinning::Stale };
         let attempt = self.jobs.rows[slot].attempt().filter(|attempt| attempt.token == completion.token);
         let Some(attempt) = attempt else { return Pinning::Stale };
@@ -424,7 +429,7 @@ impl State {
         if by.is_some_and(|by| !self.workers.is_among(attempt.worker, by)) {
             return Pinning::Foreign;
         }
-        self.change_attempt(slot, |attempt| attempt.pin = Some(Pin { transaction, deferred: None, cancelled: false }));
+        self.change_attempt(slot, |attempt| attempt.pin = Some(Pin::default()));
         Pinning::Pinned
     }
 
@@ -437,6 +442,7 @@ impl State {
             Pin { deferred: Some(success @ Ending::Succeeded(_)), .. } => success,
             Pin { cancelled: true, .. } => Ending::Cancelled,
             Pin { deferred: Some(ending), .. } => ending,
+            Pin { is_ending_owed: true, .. } => return self.ask_for_ending_again(slot),
             Pin { deferred: None, .. } => return,
         };
         self.end_attempt(slot, ending);

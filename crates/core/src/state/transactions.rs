@@ -60,8 +60,6 @@ pub(super) struct Voting {
     deadline: Deadline,
     /// When it is next looked at: at its deadline, or sooner if there may be a decision to make.
     due: LogTime,
-    /// The attempt that it would complete has ended, and there is no room for that to wait.
-    is_overtaken: bool,
     jobs: Vec<Keyed<JobSpec>>,
     completes: Option<Box<Completion>>,
 }
@@ -211,13 +209,6 @@ impl Transactions {
     fn make_due(&mut self, slot: Slot, now: LogTime) {
         self.change_voting(slot, |voting| voting.due = voting.due.min(now));
     }
-
-    /// Has it aborted as due work, unless its votes decide it first.
-    pub(super) fn overtake(&mut self, id: KeyId, now: LogTime) {
-        let slot = self.by_key[&id];
-        self.change_voting(slot, |voting| voting.is_overtaken = true);
-        self.make_due(slot, now);
-    }
 }
 
 impl State {
@@ -231,7 +222,7 @@ impl State {
         }
         self.note_accepted(submission.id);
         submission.spec.jobs.iter().for_each(|job| self.note_accepted(job.id));
-        match submission.spec.completes.as_deref().map(|completion| self.pin_attempt(completion, submission.id, by)) {
+        match submission.spec.completes.as_deref().map(|completion| self.pin_attempt(completion, by)) {
             None | Some(Pinning::Pinned) => self.start_voting(submission, shards),
             Some(Pinning::Stale) => self.abort_unasked(submission),
             Some(Pinning::Foreign) => {
@@ -299,7 +290,6 @@ impl State {
                 timeout: spec.vote_timeout,
                 deadline,
                 due: deadline.at,
-                is_overtaken: false,
                 jobs: spec.jobs,
                 completes: spec.completes,
             }),
@@ -515,8 +505,6 @@ impl State {
 
             if let Some(decision) = self.decision_due(transaction) {
                 self.decide(slot, decision);
-            } else if voting.is_overtaken {
-                self.decide(slot, Decision::Abort(AbortCause::StaleAttempt));
             } else if voting.deadline.at > self.time() {
                 // A quarantine began while its commit waited for budget.
                 self.transactions.change_voting(slot, |voting| voting.due = voting.deadline.at);

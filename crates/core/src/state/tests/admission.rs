@@ -1,5 +1,7 @@
 //! What is stuck takes only its share of memory, and what is full can still drain.
 
+use bytes::Bytes;
+
 use super::*;
 
 const BACKLOG: usize = 1 << 20;
@@ -120,25 +122,37 @@ fn results_that_wait_for_transactions_stay_within_the_backlog() {
         log.end(worker, number.0, Ending::Succeeded(vec![0; 64 << 10].into()));
         assert!(log.state.job_bytes() <= BACKLOG);
     }
-    assert_eq!((log.transaction("0").decision, log.job("0")), (None, Some(JobState::Running)));
-    assert_eq!(log.transaction("39").decision, Some(Decision::Abort(AbortCause::StaleAttempt)));
-    assert!(matches!(log.job("39"), Some(JobState::Succeeded(result)) if result.len() == 64 << 10));
+    for key in ["0", "39"] {
+        assert_eq!((log.transaction(key).decision, log.job(key)), (None, Some(JobState::Running)));
+    }
 }
 
-/// The result cannot be refused, and there is no room for it to wait.
 #[test]
-#[should_panic(expected = "a report must not abort a transaction that was saved before it")]
-fn known_issue_a_large_result_aborts_its_completing_transaction_while_the_backlog_is_full() {
+fn a_result_that_has_no_room_to_wait_is_asked_for_again_if_its_transaction_aborts() {
     let mut log = with_small_backlog();
-    log.shard("slow");
-    let worker = log.worker("w", &["q"], 40);
-    (0..40).for_each(|number| _ = log.enqueue(&number.to_string(), job_in("q")));
+    let (shard, worker) = (log.shard("slow"), log.worker("w", &["q"], 40));
+    let job = JobSpec { timeout: Some(seconds(5)), ..job_in("q") };
+    (1..=40).for_each(|number| _ = log.enqueue(&number.to_string(), job.clone()));
+    let result = || Bytes::from(vec![0; 64 << 10]);
     for Dispatch { number, job, token, .. } in log.state.dispatches(worker).1 {
         log.begin(&job, TransactionSpec { completes: completing(&job, token), ..across(&["slow"]) });
-        log.end(worker, number.0, Ending::Succeeded(vec![0; 64 << 10].into()));
+        log.end(worker, number.0, Ending::Succeeded(result()));
         let decision = log.transaction(&job).decision;
         assert_eq!(decision, None, "a report must not abort a transaction that was saved before it");
     }
+    log.wait(seconds(6));
+    log.vote(shard, 40, true);
+    assert_eq!(log.job("40"), Some(JobState::Succeeded("by transaction".into())));
+
+    log.vote(shard, 39, false);
+    assert!(log.effects.contains(&Effect::RepeatEndings(worker)));
+    log.vote(shard, 38, false);
+    log.wait(seconds(3));
+    log.end(worker, 39, Ending::Succeeded(result()));
+    assert_eq!(log.job("39"), Some(JobState::Succeeded(result())));
+    assert_eq!(log.job("38"), Some(JobState::Running));
+    log.wait(seconds(2));
+    assert_eq!(log.job("38"), Some(JobState::Waiting), "one that is not repeated times out after all");
 }
 
 #[test]
