@@ -37,3 +37,7 @@ So about 0.5 s of an outage can count, and not 0.1 s, and a stall of under 750 m
 **The two replaced tests** in `deadlines.rs` were reviewed. They counted time with no service against a timeout, which was the bug. The vote's is as exact as before, and ends sooner.
 The attempt's takes 10 to 12 s, where it took exactly 12: the upper bound is the same, and the grace is held by `a_second_outage_takes_no_time_from_an_attempts_grace`.
 The old schedule, with no service at all, lives on in `a_vote_timeout_ends_even_if_every_entry_follows_an_outage`. Together they are as strict.
+
+**Still open: leases.** With an election every 2 s, the promise check saw a killed worker's job stay `running` for 19.7 s (seed 3801). Leaders alone hear heartbeats, and each starts afresh.
+Silence could be carried over in the log, but a worker's heartbeats are also what recurring elections lose, so that would cost healthy workers their `at_most_once` jobs. A session whose stream has closed looks no different, since every outage of its replica closes it.
+That was not tried. Test: `known_issue_a_dead_worker_keeps_its_jobs_while_elections_come_more_often_than_its_lease`.
