@@ -21,7 +21,8 @@ and storage is given none. That mends a group of one as well.
 If *most* clocks went fast later, the horizon gained an eighth on real time, and after eight retention periods new keys were refused. It now gains only up to the latest time that a client's key has confirmed, and otherwise keeps pace with the log.
 
 What remains: most replicas *and* a client are fast together, as on one machine. That is just what a long outage looks like, after which keys must expire again. So the horizon follows them, and it cannot fall, since records behind it may be gone.
-That costs availability, and never a second effect. Tracking the newest key that has really been forgotten would let right keys in again if the clocks were set within a retention period. That was not tried.
+That costs availability, and never a second effect. Tracking the newest key that has really been forgotten would let right keys in again if the clocks were set within a retention period. That was not tried:
+it helps only in a cluster's first retention period, and lets a delayed copy of a request run after its `key_expired`, which callers take to hold for every copy. That is possible today only until the first timed key is accepted.
 
 ## Test
 

@@ -48,3 +48,5 @@ A roll call waits for every replica's *disk*, and not only its answer. A directo
 
 The argument was read against the code: the order in which generations and the log are synced, replies that wait for a write, and restarts. No hole was found, and what cannot be fixed is indeed so. The original script holds.
 After the last changes, 300 fresh seeds each of the plain, regrouping and restoring kinds kept every promise.
+
+**A second look.** It is a proof. Only `d`, `e` or the old directory could hold the evidence, and the copy can reach none of them, or it would need no trust. The one way out is to remove `trust-disk`, and then the same three serve beside a restore. No fix is left to try.

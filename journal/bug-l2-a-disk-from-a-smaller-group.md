@@ -40,3 +40,5 @@ The first version let a disk that had served alone rejoin, if it was started onc
 It kept entries of its own at positions where the group had others. `a_disk_that_has_served_alone_does_not_rejoin_after_another_start` failed, and now passes.
 The argument for what cannot be fixed was read, and holds. The fix for [H15](bug-h15-a-newcomer-that-never-came.md) had widened that gap, and was undone.
 Both original scripts hold, and the test on real processes fails without its fix.
+
+**A second look.** It is a proof. A group of one could demand `trust-disk` after every reboot, but that only has its operator make the same claim each time, and a group of three that had grown to seven would be as before. No fix is left to try.

@@ -43,3 +43,5 @@ The child process had brought two bugs: [the program's own types](bug-new-a-pyth
 
 **Still open:** one call that keeps the lock for over a minute. Any limit has such a case, and without one a hung worker's jobs would never move. Use of the processor does not tell them apart, since a call can spin for ever or sleep for a while.
 Test: `very_long_python_call_loses_the_lease`.
+
+**A second look.** It is a proof: a call that holds the lock for 75 s, and one that holds it for ever, are the same for 75 s. The job is then retried or `lost`, as its promise allows for a silent worker, so none runs twice that may not. No fix is left to try.

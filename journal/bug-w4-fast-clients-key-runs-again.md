@@ -47,3 +47,5 @@ The simulator's checker took the cut-off from the state under test, excused any 
 A restore that does not wait, a cut-off by the restoring machine's clock, and one that is too late are planted bugs. Somebody else ran them, and the 45th, fourth and first restoring seeds caught them.
 
 The checker now excuses a key from the last 100 ms before a restore, but only if the lost cluster never took it. Every key that it did take must be refused, which is stricter than before.
+
+**A second look.** Both are proofs, for a request that brings only its key. An SDK's unanswered key now also brings [its lineage](bug-x2-what-a-restore-cannot-know.md), which owes nothing to any clock, so neither case can strike that. No fix is left to try for the rest.

@@ -51,3 +51,5 @@ Test: `known_issue_a_process_with_no_group_or_mark_outlives_a_worker_and_a_super
 
 The mark was read by somebody else. It was then a process id and a time, and is now 62 random bits. It is looked for only if the supervisor dies, so only a process that was given this attempt's environment is killed.
 A process id could be reused in the moment between the search and the signal.
+
+**A second look.** A fix was left, and is the second mark above. What remains needs the kernel to end the processes, and each way to have it do so breaks programs that work today, or is the container or service that the README advises.

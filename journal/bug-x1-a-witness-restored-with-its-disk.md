@@ -23,3 +23,5 @@ up to date, the others may have rebooted, and the revert may go back by less tha
 ## Attack
 
 The argument was read, and holds.
+
+**A second look.** It is a proof: it uses only a pause and a minority's crash, which the brief demands service through. The one way out is a commit on four of five, which breaks that promise instead. No fix is left to try.

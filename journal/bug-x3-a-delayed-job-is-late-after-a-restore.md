@@ -25,3 +25,5 @@ Counting the age was tried: 20 of 10,000 restoring seeds of the simulator then f
 ## Test
 
 `regressions/cases/delayed_job_is_late_after_a_restore.py`, which is expected to fail.
+
+**A second look.** It is a proof. The medians of three clocks would make the second history rare, but a job would then start early because clocks were wrong, which the guarantees forbid. Only the 12 s that `restore` waits are known by a monotonic clock, and counting those would leave the backup's age.
