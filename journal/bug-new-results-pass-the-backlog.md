@@ -15,7 +15,8 @@ so that it claims and reports again, and the timeout starts afresh. The first fi
 
 ## Test
 
-`results_that_wait_for_transactions_stay_within_the_backlog`, in `crates/core/src/state/tests/admission.rs`, failed before the first fix, and `a_result_that_has_no_room_to_wait_is_asked_for_again_if_its_transaction_aborts` before the second.
+`results_that_wait_for_transactions_stay_within_the_backlog`, in `crates/core/src/state/tests/admission.rs`, failed before the first fix, and `a_result_that_has_no_room_to_wait_is_asked_for_again_if_its_transaction_aborts`, once a known issue, before the second.
+That, and `a_worker_whose_endings_are_needed_again_loses_its_stream`, also fail if the worker is not asked again.
 
 ## Cost
 

@@ -36,3 +36,7 @@ The original script holds. Read, and not run: a second loss during a write-off, 
 The first fix aborted such a transaction at once, even if the shard then returned on its own disk. That broke D13, and [the promise check met it](promise-check-runs.md). The wait replaced it.
 
 Somebody else read the change that makes a transaction wait, with its referees, and found nothing. A write-off still aborts what has waited, and the referee is stricter, since it now forbids a commit during a quarantine.
+
+Five of the wait's tests had never been seen to fail, so each was run against a broken state. With the abort at once put back, `accepting_the_loss_aborts_a_transaction_that_waited_for_the_disk`, `a_transaction_waits_for_every_quarantine_to_end`
+and `transactions_that_waited_for_a_quarantine_commit_when_it_ends` fail. The other two pass then, since they guard against mistakes that only a wait can make: `a_no_does_not_wait_for_a_quarantine_to_end` fails if a no waits too,
+and `a_loss_that_is_accepted_just_after_the_disk_returned_still_aborts` if the commit is made as the shard's claim is granted.
