@@ -68,7 +68,7 @@ def test_an_unanswered_key_does_not_run_again_after_a_restore(
         if reply.job.key.endswith("given-up"):
             unknown = types.Problem(code=types.CODE_OUTCOME_UNKNOWN, retry_after_ms=2 * FOR_EVER_MS)
             return [pb.Reply(id=reply.id, problem=unknown)]
-        return [reply] if reply.id == 0 else []
+        return [] if reply.WhichOneof("body") in ("job", "transaction") else [reply]
 
     def refuse(stream: Stream, request: pb.Request) -> bool:
         is_refused = request.submit_job.job.key.endswith("refused")
