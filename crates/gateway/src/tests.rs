@@ -127,7 +127,7 @@ fn a_congested_gateway_holds_no_answer_back_once_it_has_stopped() {
     assert!(fixture.is_congested_after(ms(2000)));
     let stream = fixture.streams[150];
     fixture.gateway.stop();
-    let read = Request { id: 1, body: Some(request::Body::GetJob(Default::default())) };
+    let read = Request { id: 1, lineage: 0, body: Some(request::Body::GetJob(Default::default())) };
     fixture.gateway.take_request(stream, read);
     fixture.run(DRAIN_WITHIN + 4 * TICK);
     // As if its turn to be told to go, which also ends the spacing, had not come.

@@ -174,7 +174,7 @@ mod tests {
         let sending = Arc::new(Sending { frame_spacing_ms: AtomicU32::new(3_600_000), ..Sending::default() });
         let mut frames = Frames { queued, items: Vec::new(), bytes: 0, owes_ping: false, sending, pause: None };
         let mut items_sent_after = |body| {
-            requests.try_send(Request { id: 1, body }).unwrap();
+            requests.try_send(Request { id: 1, lineage: 0, body }).unwrap();
             let frame = Pin::new(&mut frames).poll_next(&mut Context::from_waker(Waker::noop()));
             frame.map(|frame| frame.unwrap().items.len())
         };
