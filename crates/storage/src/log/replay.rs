@@ -112,8 +112,8 @@ impl Replay {
     fn compare_with(&mut self, witnessed: Option<Mark>) {
         let hard = self.summary.hard;
         if witnessed == Some(self.summary.mark) {
-            (self.testimony, self.witnessed) =
-                (Testimony::Reached(hard.standing), Some(hard).filter(|it| it.standing == Standing::Confirmed));
+            self.testimony = Testimony::Reached(self.summary.hard.standing);
+            self.witnessed = Some(hard).filter(|it| it.standing == Standing::Confirmed);
         } else if self.witnessed.is_some_and(|then| {
             then.least_claim < hard.least_claim && hard.generation.is_some_and(|now| Some(now) != then.generation)
         }) {
