@@ -336,7 +336,7 @@ const BUGS: &[Bug] = &[
                 link.push_urgent(Outgoing { id, body: link_request::Body::Request(old), token: None });
             }
             link.push_urgent(Outgoing { id, body: link_request::Body::Request(message), token });", caught_by: Tests { filter: "take_a_session_back", verdict: "must never speak", ..SCENARIOS } },
-    Bug { name: "not telling participants to claim at a new home", file: "gateway/src/notices.rs", sound: "None => must_claim,", broken: "None => must_claim && !PLANTED,", caught_by: Tests { filter: "claims_again", verdict: "must", ..SCENARIOS } },
+    Bug { name: "not telling participants to claim at a new home", file: "gateway/src/notices.rs", sound: "None => must_claim ||", broken: "None => (must_claim && !PLANTED) ||", caught_by: Tests { filter: "claims_again", verdict: "must", ..SCENARIOS } },
     Bug { name: "an old home's detach that undoes a new claim", file: "core/src/state/workers.rs", sound: ".is_some_and(|holder| holder.serial == serial) {\n            self.workers.change(session, |entry| entry.worker.slots = 0);", broken: ".is_some_and(|holder| PLANTED || holder.serial == serial) { self.workers.change(session, |entry| entry.worker.slots = 0);", caught_by: Tests { filter: "detaches_a_worker_late", verdict: "must keep its slots", ..SCENARIOS } },
     Bug { name: "a gateway's ping that renews its workers' leases", file: "core/src/handler/mod.rs", sound: "(Request::Ping(report), _) => self.links.take_ping(from, report, self.now),", broken: "(Request::Ping(report), _) => {
                 if PLANTED { let attached = self.attached(); self.participants.alive.extend(attached); }
