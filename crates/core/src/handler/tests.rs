@@ -7,7 +7,7 @@ use crate::{
     consensus::Entry,
     sequencer::MOST_ENTRY_STEPS,
     state::{
-        Batch, Claim, Command, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Parcel, ShardReport,
+        Batch, Claim, Command, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Order, Parcel, ShardReport,
         WorkerReport,
     },
 };
@@ -645,4 +645,63 @@ fn workers_with_very_many_jobs_are_attached_over_several_flushes() {
     assert_eq!(announced(&fixture), 70_000);
     fixture.flush();
     assert_eq!(announced(&fixture), 80_000);
+}
+
+#[test]
+fn an_outage_refuses_a_call_only_if_it_can_have_had_no_effect() {
+    let mut fixture = Fixture::new(Settings::default());
+    let waiting = fixture.enqueue("waiting", 0, Milestone::Finished);
+    fixture.enqueue("open", 0, Milestone::Saved);
+    fixture.settle();
+    let applied = fixture.call(Kind::Job, "open", Action::Cancel, Milestone::Finished);
+    fixture.flush();
+    // Only the cancellation commits, and its record has yet to be read.
+    let parcels = std::mem::take(&mut fixture.parcels);
+    let sent = fixture.enqueue("sent", 0, Milestone::Saved);
+    let read = fixture.call(Kind::Job, "waiting", Action::Read, Milestone::Saved);
+    fixture.flush();
+    fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
+    let unsent = fixture.enqueue("unsent", 0, Milestone::Saved);
+    let order = 99;
+    fixture.send(order, Request::Order(Order::Revoke("token".into())));
+
+    fixture.close();
+    fixture.flush();
+    let code = |call| if let Some(Reply::Refused(why)) = fixture.answer_to(call) { Some(why.code) } else { None };
+    assert_eq!([applied, sent, order].map(code), [Some(Code::OutcomeUnknown); 3]);
+    assert_eq!([read, unsent].map(code), [Some(Code::NoQuorum); 2]);
+    assert!(matches!(fixture.answer_to(waiting), Some(Reply::Status { is_interrupted: true, .. })));
+}
+
+#[test]
+fn a_repeat_is_a_duplicate_and_another_request_under_its_key_is_refused_without_waiting() {
+    let mut fixture = Fixture::new(Settings::default());
+    let calls = [(0, Milestone::Saved), (0, Milestone::Saved), (1, Milestone::Finished)].map(|(bytes, until)| {
+        let call = fixture.enqueue("j", bytes, until);
+        fixture.settle();
+        call
+    });
+    let [first, repeat, other] = calls.map(|call| fixture.answer_to(call));
+    assert!(matches!(first, Some(Reply::Status { duplicate: false, .. })));
+    assert!(matches!(repeat, Some(Reply::Status { duplicate: true, .. })));
+    assert!(matches!(other, Some(Reply::Refused(why)) if why.code == Code::KeyReused));
+}
+
+#[test]
+fn a_cancellation_is_not_answered_with_the_end_of_a_job_that_came_after_it() {
+    let mut fixture = Fixture::new(Settings::default());
+    let early = fixture.call(Kind::Job, "j", Action::Cancel, Milestone::Finished);
+    fixture.flush();
+    let parcels = std::mem::take(&mut fixture.parcels);
+    fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
+    let ticket = fixture.handler.calls.take_look_ups(Duration::ZERO).unwrap()[0].ticket;
+    fixture.enqueue("j", 0, Milestone::Saved);
+    fixture.settle();
+    fixture.call(Kind::Job, "j", Action::Cancel, Milestone::Finished);
+    fixture.settle();
+
+    let record = Some(fixture.records[0].1.clone().into());
+    fixture.handler.take_found(Found { ticket, record, taken_job: None }, &fixture.state);
+    fixture.flush();
+    assert!(matches!(fixture.answer_to(early), Some(Reply::Refused(why)) if why.code == Code::NotFound));
 }

@@ -2,7 +2,9 @@
 
 use std::{task::Poll, time::Duration};
 
-use gavel_proto::{EncodedRequest, Job, LinkReplies, LinkRequest, LinkStatus, RequestKind, limits};
+use gavel_proto::{
+    EncodedRequest, Hello, Job, LinkReplies, LinkRequest, LinkStatus, PROTOCOL_VERSION, RequestKind, limits,
+};
 
 use super::*;
 use crate::Settings;
@@ -236,5 +238,41 @@ fn a_call_in_doubt_is_not_sent_on_to_a_restored_cluster() {
             fixture.gateway.take_refusals().filter(|why| why.code() == Code::OutcomeUnknown).count(),
             1 - copies
         );
+    }
+}
+
+/// The ways in which a replica can fail to see a write through, after which it may still take effect.
+#[test]
+fn a_write_that_a_replica_may_have_saved_is_never_refused() {
+    let unknown = Some(reply::Body::Problem(Problem::new(Code::OutcomeUnknown, "")));
+    let interrupted = Some(reply::Body::Job(Job::default()));
+    for (way, body) in [("its link closes", None), ("it is unknown", unknown), ("it is interrupted", interrupted)] {
+        let mut fixture = Fixture::new();
+        let client = fixture.gateway.open_stream(None);
+        fixture.gateway.greet(client, 0, Hello { protocol_version: PROTOCOL_VERSION, ..Hello::default() });
+        fixture.send(client, RequestKind::Write, 7);
+        let id = fixture.frame()[0].0;
+
+        let (other, why) = (fixture.gateway.open_link(), Problem::new(Code::NoQuorum, ""));
+        let reply =
+            |body, is_interrupted| LinkReply { reply: Some(Reply { id, body }), is_interrupted, has_more: false };
+        let items = vec![reply(Some(reply::Body::Problem(why.clone())), false)];
+        // It was never sent there.
+        fixture.gateway.take_frame(other, LinkReplies { items, ..LinkReplies::default() });
+        if body.is_some() {
+            let status = Some(LinkStatus { unavailable: Some(why.clone()), ..LinkStatus::default() });
+            // Another replica serves meanwhile, and then stops too.
+            let serving = Some(LinkStatus::default());
+            fixture.gateway.take_frame(other, LinkReplies { status: serving, ..LinkReplies::default() });
+            let items = vec![reply(body, way == "it is interrupted")];
+            fixture.gateway.take_frame(fixture.link, LinkReplies { status, items, ..LinkReplies::default() });
+            fixture.gateway.close_link(other);
+        } else {
+            fixture.gateway.close_link(fixture.link);
+        }
+
+        let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(client) else { panic!("it has no answer") };
+        let answer = frame.items.into_iter().find(|reply| reply.id == 1).and_then(|reply| reply.body);
+        assert!(matches!(&answer, Some(reply::Body::Problem(why)) if why.code() == Code::OutcomeUnknown), "{way}");
     }
 }

@@ -144,6 +144,19 @@ mod tests {
     }
 
     #[test]
+    fn starts_nothing_that_is_another_sessions_or_has_been_revoked_or_has_ended() {
+        let mut docket = Docket::default();
+        open(&mut docket, 1, &[1]);
+        open(&mut docket, 1, &[]);
+        assert_eq!(started(&mut docket, 2, &[1]), Ok(vec![]));
+
+        let dispatches = vec![Dispatch { number: 2, ..Default::default() }];
+        let work = Assignments { cluster: "c".into(), epoch: 2, session: 7, dispatches, ..Default::default() };
+        assert_eq!(docket.receive(Assignments { session: 6, ..work.clone() }).err(), Some(Rejection::Misaddressed));
+        assert!(docket.receive(Assignments { revoked: vec![2], ..work }).unwrap().start.is_empty());
+    }
+
+    #[test]
     fn a_new_stream_brings_what_was_missed_and_reruns_nothing() {
         let mut docket = Docket::default();
         open(&mut docket, 0, &[]);

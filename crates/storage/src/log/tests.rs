@@ -111,6 +111,24 @@ fn a_log_that_falls_short_of_the_snapshot_or_contradicts_it_gives_no_entries() {
 }
 
 #[test]
+fn a_log_that_continues_from_an_earlier_snapshot_gives_no_entries() {
+    let mut fixture = Fixture::new(ONE_SEGMENT, &[(1, 1..=3)]);
+    fixture.write(Some(at(2, 5)), Vec::new());
+    assert_eq!(fixture.replay(at(2, 7)).unwrap(), None);
+}
+
+#[test]
+fn a_log_with_no_sound_preamble_does_not_pass_for_none() {
+    let fixture = Fixture::new(ONE_SEGMENT, &[(1, 1..=99)]);
+    fixture.edit(1, |bytes| bytes[persisted::RECORD_BYTES + frame::HEADER_BYTES] ^= 1);
+    assert!(Replay::run(&fixture.disk, NO_SNAPSHOT, None).is_err());
+
+    let fixture = Fixture::new(TINY, &[(1, 1..=3)]);
+    [1, 2].into_iter().for_each(|segment| fixture.edit(segment, |bytes| bytes.truncate(5)));
+    assert!(Replay::run(&fixture.disk, NO_SNAPSHOT, None).is_err());
+}
+
+#[test]
 fn a_cut_torn_at_any_byte_leaves_the_old_suffix_whole() {
     let mut fixture = Fixture::new(ONE_SEGMENT, &[(1, 1..=9)]);
     let synced = fixture.bytes(1).len();

@@ -121,3 +121,51 @@ fn nothing_is_read_from_a_disk_that_the_cluster_has_not_accepted() {
     ledger.open_session(&SessionOpened { cluster: "c".into(), epoch: 1, ..Default::default() }).unwrap();
     assert_eq!(ledger.get("diary").unwrap().unwrap(), "prepare1 ");
 }
+
+fn opened(epoch: u64, position: u64) -> SessionOpened {
+    SessionOpened { cluster: "c".into(), epoch, position, ..Default::default() }
+}
+
+#[test]
+fn a_session_raises_the_fence_and_never_lowers_it_and_another_cluster_does_not_pass() {
+    let mut ledger = started();
+    for epoch in [5, 3] {
+        ledger.open_session(&opened(epoch, 0)).unwrap();
+        assert_eq!(deliver(&mut ledger, 4, vec![prepare(1, "")]), Err(Rejection::Fenced));
+    }
+    let foreign = Deliveries { cluster: "other".into(), epoch: 9, floor: 0, items: vec![prepare(1, "")] };
+    assert_eq!(ledger.receive(foreign).unwrap(), Err(Rejection::Misaddressed));
+}
+
+#[test]
+fn the_position_never_goes_back_is_claimed_only_once_saved_and_skips_only_an_accepted_loss() {
+    let mut ledger = started();
+    deliver(&mut ledger, 1, vec![prepare(1, ""), prepare(2, ""), prepare(1, "")]).unwrap();
+    assert_eq!(ledger.position(), 2);
+    let unsaved = Deliveries { cluster: "c".into(), epoch: 1, floor: 0, items: vec![prepare(3, "")] };
+    ledger.receive(unsaved).unwrap().unwrap();
+    assert_eq!(ledger.open_request(Claim::default()).position, 2);
+
+    ledger.open_session(&opened(1, 9)).unwrap();
+    assert_eq!(ledger.position(), 3);
+    let mut ledger = ledger.accept_data_loss();
+    ledger.open_session(&opened(1, 9)).unwrap();
+    assert_eq!(ledger.position(), 9);
+}
+
+#[test]
+fn only_a_part_below_the_floor_is_released() {
+    let mut ledger = started();
+    let items = vec![prepare(1, ""), prepare(2, "")];
+    ledger.receive(Deliveries { cluster: "c".into(), epoch: 1, floor: 2, items }).unwrap().unwrap();
+    ledger.save().unwrap();
+    assert_eq!(diary(&ledger), "prepare1 prepare2 abort1 ");
+}
+
+#[test]
+fn nothing_is_saved_or_answered_after_a_step_has_failed() {
+    let mut ledger = started();
+    let items = vec![prepare(1, ""), Delivery { step: None, ..prepare(2, "") }];
+    assert!(ledger.receive(Deliveries { cluster: "c".into(), epoch: 1, floor: 0, items }).is_err());
+    assert!(ledger.save().is_err());
+}
