@@ -29,10 +29,30 @@ Each test was run with the code in the first column switched off, and failed. Tw
 
 The last reads the socket's options, and cuts no link. The backup's test puts the key store in the state that a fetch leaves it in, and runs no fetch.
 
+## Mutants planted by hand
+
+We chose 64 conditions and statements that bear on safety, and switched each off in turn. They were judged by their own crate's tests of that module alone, so the simulator may have caught some that survived.
+
+| | planted | survived | after new tests |
+| --- | --: | --: | --: |
+| the handler: refused or unknown, duplicates, cancellations | 15 | 9 | 4 |
+| the gateway: a refusal only if no copy can take effect | 6 | 6 | 0 |
+| the Rust SDK's fence, ledger and docket | 25 | 11 | 0 |
+| the log's replay | 18 | 7 | 4 |
+
+Five more of the handler's fell to `an_outage_refuses_a_call_only_if_it_can_have_had_no_effect`, which was written first. No bug was found in the code here either.
+
+| the 8 survivors | |
+| --- | --- |
+| 3 in the handler: an expired record is given, `not_found` in place of `key_expired`, and a waiting cancellation gets the state so far | The handler's tests have no clock that moves, and no pinned attempt. |
+| 1 in the outbox: doubt outlasts its epoch | It only turns a refusal into `outcome_unknown`. |
+| 3 in the replay: the tail is not written again, or it or the directory is not synced | Not examined. The first matters only after a failed sync. |
+| 1 in the replay: segments that were replayed are trimmed | Not examined. |
+
 ## Cost
 
 None.
 
 ## Not done
 
-`scripts/mutants` has still not been run on the handler, the sequencer, `replica`, the gateway, the log's recovery, or the SDKs' ledgers and fences. [The 26 survivors](mutation-testing.md) elsewhere were left as they are.
+`scripts/mutants`, which tries every line, has still not been run on those modules. Nothing was planted in `replica`, in `recovery.rs`, or in the Go and Python SDKs. [The 26 survivors](mutation-testing.md) elsewhere were left as they are.

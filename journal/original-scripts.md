@@ -1,4 +1,6 @@
-# The scripts that first showed the bugs, on 334717c
+# The scripts that first showed the bugs
+
+## On 334717c
 
 Each row of [bugs.md](bugs.md) came with its scripts, which are kept outside the project. Somebody who wrote none of the fixes ran all 99 for the L, W, S, H and P rows, on a debug build and a busy machine.
 Most ran three at a time, on two cores each. One rig was given `--alone` where it founds a group of one, and nothing that it checks was changed. The full-size runs of P1 and P5 are not among them.
@@ -17,9 +19,25 @@ Most ran three at a time, on two cores each. One rig was given `--alone` where i
 
 P1's model of a crowd holds by its own limits, but 3 of its 222 errors took over 2 s (D23).
 
-## Seed 2007701399
+### Seed 2007701399
 
 It fails with "all work must finish", and not with the missed 5 s that the known issue describes. A minute after everything was healed, 2 transactions and 5 jobs were open, and eight clients were waiting.
 The three replicas were confirmed, and had the same commit index. The only gateway, with 400 idle clients and 4,000 packets a second, had been stopped and started just before.
 
 [Nothing was stuck.](bug-new-a-backlog-outlasts-a-seed.md) Later changes give the seed another story, so see it on 334717c: `gavel-lab sim --seed 2007701399`.
+
+## On 85956c9
+
+A release build, on three cores of a busy machine, two scripts at a time beside builds. The same rig was given `--alone`. The X rows have no scripts.
+
+| rows | result | in that commit's known issues |
+| --- | --- | --- |
+| every L, W, S, H and P row that has scripts, but for those below | all 90 scripts hold | only what is left of some, which these scripts do not reach |
+| S10 | one holds. The other timed out in setting up its 600,000 queues, which are over the bound. With 32,000 it holds | no |
+| H3 | it gave no result twice, finding its load too slow beside builds. With the cores to itself it holds | no |
+| H15 | it now holds, because `gavel cluster add` refuses its newcomer, which is not running | what is left: a newcomer that dies after it is added |
+| P15 | **both stand:** nothing was saved for 8.8 s, and for 7.0 s | yes |
+| P16 | **both stand** | yes |
+| P2 | not run | |
+
+P1's model of a crowd had 221 errors, and none took over 2 s. So every result agrees with the known issues. The fixes that came after 85956c9 were not run against these scripts.
