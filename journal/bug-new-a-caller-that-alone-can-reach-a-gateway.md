@@ -22,7 +22,8 @@ Dials that nobody answers fill no gateway's network, and an address that does an
 ## Test
 
 In the simulator, `a_caller_that_alone_can_reach_the_gateway_that_serves_finds_it_within_five_seconds` and `a_caller_or_worker_that_alone_can_reach_a_gateway_finds_it_within_a_lease_of_its_return`. Both fail while the gateway sends no `watched`.
-The second also holds the dials that arrive to the old limit. The planner has `in_a_shared_search_whose_crowd_cannot_reach_the_one_that_serves`, and the conformance suite `test_in_a_shared_search_it_tries_what_the_crowd_cannot_reach_and_says_what_it_can`.
+The second also holds the dials that arrive to the old limit. The planner has `in_a_shared_search_whose_crowd_cannot_reach_the_one_that_serves`, and the conformance suite `test_in_a_shared_search_it_tries_what_the_crowd_cannot_reach_and_says_what_it_can`, which fails with the Go and Python SDKs from before.
+One run of `short-of-packets-and-replicas` made 1,427 attempts, as many as before.
 
 The promise check's crowd follows the new rules. It now also keeps a straggler, and looks alone as soon as an SDK would.
 

@@ -18,7 +18,15 @@ After an outage, for as long again and up to 10 s, a stream is silent only when 
 ## Test
 
 `a_gateway_that_is_late_just_after_an_outage_keeps_its_streams` in the simulator; `a_late_answer_moves_nothing_while_an_outages_backlog_clears` and `its_own_pause_in_an_outage_does_not_close_its_stream` in the planner. They fail without the fix.
-The conformance suite has `test_it_bears_a_longer_silence_just_after_an_outage`. The run at 8% then made no connection again, in one run.
+The conformance suite has `test_it_bears_a_longer_silence_just_after_an_outage`.
+
+At full size, one run then made no connection again, on a machine that was half busy. At 8%, on three busy cores, five runs of six made none. The other made 708, while its load generator ran 2 s late. Its logs were not kept, so the cause is not known.
+
+## The late error
+
+That is not fixed: the slowest took 2.04 s at full size, where it had taken 2.57 s. It is timed in the load generator, each of whose processes releases about 30,000 held calls at once, and ran 1.2 s late.
+At 8%, with two such processes, it was 1.5 to 2.6 s in five runs, and the generator 1.2 to 3.6 s late. With eight it was 1.4 s, and 0.2 s late, in one run.
+The gateway's part is up to 0.9 s in its queue, and the spacing of frames each way, which reached 0.46 s there.
 
 ## Cost
 

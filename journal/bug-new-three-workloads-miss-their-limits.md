@@ -17,11 +17,11 @@ The first and the last may have been made worse by other fixes. One run cannot t
 
 ## Cause
 
-Not traced.
+Traced only for `tallowbrook-outage`.
 
 ## Fix
 
-None has been tried.
+[The reconnects have been fixed](bug-new-the-end-of-an-outage-moves-streams.md), and the late error partly traced.
 
 ## Test
 
