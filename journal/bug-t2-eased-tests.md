@@ -19,6 +19,9 @@ At a tenth, on the leader's own gateway, `leader-stall` met every expectation; `
 At a twentieth, through three gateways whose home was the leader, neither broke a promise, but neither situation arose: there were 7 undelivered decisions, and no orphan that stayed absent.
 Presumably the gateways leave the leader, and send their calls again. So these scenarios need the embedded gateway.
 
+**`short-of-packets` and `short-of-packets-and-replicas`, without gateways.** CI still excuses the 2 s and the 5 s in both. Each was run once with nothing excused, on 85956c9, in a release build on three cores.
+The first passed, with a median of 406 ms. One pass does not show that it would be steady in CI, so it was left. The second failed: 18 probes had no answer in 3 s while the majority was down. That is part of [P1](bug-p1-the-crowd.md), and the known issues now say so.
+
 ## Review
 
 `orphan_suffix_that_fills_the_default_window` was read by somebody else. It replaces nothing: the test with the whole burst keeps its 12,000. Its floor is five sixths of what the window holds, and its ceiling shows that the window was the limit. It is sound.

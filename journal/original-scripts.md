@@ -38,6 +38,6 @@ A release build, on three cores of a busy machine, two scripts at a time beside 
 | H15 | it now holds, because `gavel cluster add` refuses its newcomer, which is not running | what is left: a newcomer that dies after it is added |
 | P15 | **both stand:** nothing was saved for 8.8 s, and for 7.0 s | yes |
 | P16 | **both stand** | yes |
-| P2 | not run | |
+| P2 | it holds: its five seeds, and all 1,500 from 2007700000 | a rarer failure, which these seeds no longer draw |
 
 P1's model of a crowd had 221 errors, and none took over 2 s. So every result agrees with the known issues. The fixes that came after 85956c9 were not run against these scripts.
