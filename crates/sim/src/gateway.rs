@@ -229,7 +229,7 @@ impl GatewayProcess {
                     self.gateway.take_ping(id);
                 }
                 for request in requests {
-                    self.referee.note_request(&request);
+                    self.referee.note_request(id, &request);
                     self.gateway.take_request(id, request);
                 }
             }

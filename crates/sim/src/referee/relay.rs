@@ -1,6 +1,6 @@
 //! A gateway passes on what participants and their home replica say to each other, and adds or changes nothing.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use gavel_gateway::StreamId;
 use gavel_proto::{LinkReplies, LinkRequests, Replies, Request, link_request, reply, request};
@@ -14,7 +14,11 @@ pub(crate) struct RelayReferee {
     /// For each stream, the place in `from_home` after the last work that it was sent.
     places: BTreeMap<StreamId, usize>,
     /// The participants' messages that have not been passed on.
-    from_participants: VecDeque<request::Body>,
+    from_participants: Vec<request::Body>,
+    /// All that each stream has said. Streams take turns, so only each one's messages are in order.
+    said: BTreeMap<StreamId, Vec<request::Body>>,
+    /// For each participant on the links, the streams that could be its own, and the place that it has reached in each.
+    sources: BTreeMap<u64, Vec<(StreamId, usize)>>,
 }
 
 fn is_work(body: &reply::Body) -> bool {
@@ -40,8 +44,11 @@ impl RelayReferee {
         self.places.insert(stream, self.from_home.len());
     }
 
-    pub(crate) fn note_request(&mut self, request: &Request) {
-        self.from_participants.extend(request.body.iter().filter(|body| is_participants(body)).cloned());
+    pub(crate) fn note_request(&mut self, stream: StreamId, request: &Request) {
+        if let Some(body) = request.body.as_ref().filter(|body| is_participants(body)) {
+            self.from_participants.push(body.clone());
+            self.said.entry(stream).or_default().push(body.clone());
+        }
     }
 
     /// Checks a frame as it leaves for a stream.
@@ -63,10 +70,17 @@ impl RelayReferee {
                 && let Some(body) = &Request::decode(encoded.clone()).expect("it is a request").body
                 && is_participants(body)
             {
-                let Some(skipped) = self.from_participants.iter().position(|said| said == body) else {
+                let Some(place) = self.from_participants.iter().rposition(|said| said == body) else {
                     panic!("a gateway must never speak for a participant, and has said {body:?}");
                 };
-                self.from_participants.drain(..=skipped);
+                self.from_participants.remove(place);
+                let any_stream = || self.said.keys().map(|&stream| (stream, 0)).collect();
+                let sources = self.sources.entry(item.id).or_insert_with(any_stream);
+                sources.retain_mut(|(stream, place)| {
+                    let skipped = self.said[stream][*place..].iter().position(|said| said == body);
+                    skipped.map(|skipped| *place += skipped + 1).is_some()
+                });
+                assert!(!sources.is_empty(), "a gateway must never speak for a participant out of order: {body:?}");
             }
         }
     }
