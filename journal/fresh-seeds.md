@@ -30,3 +30,15 @@ The wait before a restore has a second to spare for such delays. `a_cut_off_by_l
 
 **3040000036 comes of the simulator's budget, which no server can be given.** One transaction was late, beside 575 that were open, and every entry from 9 s to 12.5 s left work undone.
 With the servers' budget of 4,096 steps from the heal on, and all before it the same, it finished in 1.5 s. So it is no known issue. The simulator's limit stays as it is.
+
+## After the lasting witness, and the limit on long messages
+
+| first seed | of | result |
+| --: | --: | --- |
+| 57,000,000 | 2,500 | 57001406 failed, by the referee's mistake. With that mended, it and the 1,099 after it passed |
+| 1,057,000,000 | 1,000 | passed |
+| 2,057,000,000 | 300 | passed |
+| 3,057,000,000 | 1,000 | passed |
+
+The referee held a gateway to one order among all its participants' messages, but streams take turns when they outrun the link. It now demands that each message is passed on once at most, and that
+those of each participant come from one stream, in that stream's order.
