@@ -166,3 +166,55 @@ Each cell gives the exit code, the faults that were not as planned, the longest 
 ### After the fix of the quarantine's aborts, on 732fb57
 
 A debug build. `faults`, embedded, with seed 3101, which had shown the bug, exited with 0. Its longest gap was 1.06 s. W2's original script holds. The runs of `crowd` are [with its bug](bug-p1-the-crowd.md#three-seeds-that-were-named-beforehand).
+
+### The whole check, on 85956c9
+
+A debug build, seed 3801, which was named beforehand. One scenario ran at a time, on six cores and at a raised priority, while the machine's load average was 49 to 210. `crowd` is not among these.
+Each run was made once. **No check of safety or of timing failed.** The cells are as above.
+
+| what | standalone | embedded |
+| --- | --- | --- |
+| `faults` | 0; 0.76 s; 0.52 s | 0; 1.02 s; 0.30 s |
+| `members` | 2 (3); 1.14 s; 1.39 s | 2 (2); 0.87 s; 0.86 s |
+| `restore` | 0; 0.40 s; 0.54 s | 0; 0.52 s; 0.60 s |
+| `overload` | 2 (1); 1.18 s; 0.84 s | 2 (1); 0.74 s; 0.30 s |
+| `fences` | 0 | 0 |
+| the 40 incidents that there were | 0 | 0 |
+
+- **The four with code 2 are not passes.** All seven of their late faults were cuts of about a second, in the storm, for which `nft` took 0.4 to 1.0 s to run. They were not run again.
+- In `members`, embedded, the forgery `applied_is_said_early` was also missed. It could doctor a read that its check leaves out, from a shard that is on another disk. It now takes one that is judged, and is caught in the same record.
+
+### Sixteen more incidents
+
+They mix faults, and cover promises that had no check. Seed 3801, on 85956c9 by both routes, and on e58a434 through standalone gateways with 85956c9's SDKs.
+
+| incident | e58a434 | 85956c9 |
+| --- | --- | --- |
+| `elections_recur` | **3** | **3** by both routes |
+| `leader_loses_large_packets` | **3.** Saves took 8.0 s, and 10 jobs were lost or run again | 0. With seeds 3802 to 3805, standalone: **3**, 0, 0, 0 |
+| `minority_and_gateways_fail_together` | **3.** Saves took 7.1 s, and 9 jobs were lost or run again | 0, but see below |
+| `job_is_retried_by_many_hands` | 0 | **3,** embedded. Its first form did not time the commands, and gave 0 by both routes |
+| `programs_end_with_their_attempts` | **1.** Processes outlived their attempts | 0 |
+| `dead_shards_and_unserved_queues` | **3.** Saves took 7.8 s | only its first form was run: 0, embedded. That filled too few queues, and held on e58a434 too |
+| the other ten | 0, so their checks have failed only on forged records, or in other incidents | 0. `sdk_shards_are_killed` ran only embedded |
+
+Three promises were broken on 85956c9.
+
+- **D21.** With an election about every 2 s, a killed worker kept its job for as long as they went on, which was 20 s. Each new leader grants every worker a full lease.
+- **D17 and D20.** The leader lost its large packets, beside a hung follower and with two of three gateways out. Two healthy workers' at-most-once jobs ended `lost`. The recorder stalled for 0.05 s at most.
+  By the logs, each home that the sound gateway tried lost touch with the leader, and took 1.5 s in all to refuse requests. Meanwhile the others let the leader commit the ends of the leases, and it stepped down only after 3.2 s.
+  A first form of the incident, with every gateway sound, held by both routes.
+- **B13.** `gavel job retry` waited out its whole timeout of 40 s at a paused leader, in 2 of 20 commands. 88ff5f7 fixed that.
+
+In the very first run, standalone, the Go shard was given no directory, so `sdk_shards_are_killed` and `dead_shards_and_unserved_queues` exited with 1 through the check's own fault.
+
+**Twelve runs at once, on six cores, were too many:** recorders stalled for up to 1.54 s. They were `minority_and_gateways_fail_together` and `majority_fails_in_mixed_ways`, by both routes, with seeds 3802 to 3804. No check of safety failed, and five exited with 3.
+
+- Two of the first, both standalone, had saves of 5.2 and 5.3 s, and healthy workers lost jobs. Both rounds that were traced had a leader that lost its large packets, which is how that bug was found.
+- In one of the second, two errors took 2.04 and 2.06 s, when the leader's disk hung as two followers failed. `leader_hangs_as_two_fail` stages that, and on cores that were not starved its errors took 1.22 s at most.
+- In three of the second, five commands with a timeout of 2 s took 3.0 to 4.6 s, counted from before their processes started. That was not traced, and no other run has shown it.
+
+### Part of the third round, on 88ff5f7
+
+A debug build, seed 3806. The sixteen new incidents ran by both routes, and the other forty through standalone gateways. **`elections_recur` exited with 3** by both routes, and all others with 0.
+`leader_loses_large_packets` held, though nothing had been done about it.
