@@ -20,13 +20,18 @@ Welcoming the *newest* newcomer first made one stream move after 5 s in `gateway
 
 Replicas' heartbeats have one more field. A leader that shares a crowd with only a minority hands over again. The crowd was not run on this change.
 
-## What is left, by reading
+## Three more, found by reading
 
-- The doorman's tables are bounded, at 64 hosts and 1,024 networks. Its share rises to all within 5 s once the dials or the congestion have gone.
-- Any good token, used from 64 addresses, can still displace the spared hosts. They are then treated as everybody else.
-- While a gateway spaces its frames out at all, [slow handshakes](bug-new-slow-handshakes-shut-the-door.md) can still cut the share.
-- Two slow replicas that both have streams take each other for congested, and do not send them away.
+Each test was seen to fail without its fix.
 
-## Attack
+| cause | fix | test |
+| --- | --- | --- |
+| Any good token, used from 64 addresses, displaced the spared hosts | The token with most hosts makes way | `one_token_at_many_addresses…` |
+| While a gateway spaced its frames out at all, [slow handshakes](bug-new-slow-handshakes-shut-the-door.md) still cut the share | A handshake's delay counts only as far as the gateway's own links show it too | `slow_handshakes_keep_nobody_out…` |
+| Two slow replicas that both had streams took each other for congested, and kept them | That excuses a minority for 3 s, in which a real crowd would have reached the others | `two_slow_replicas_both_send_their_streams_away` |
 
-By reading only, and nothing was found. "Most replicas" means most of those that the leader is in touch with, voters or not. So with two of five down, two slow replicas that have streams do keep a slow leader, but then every majority has both.
+Without tokens all callers are one, and the newest hosts are spared as before. A congested gateway none of whose links answers still goes by handshakes alone. It cannot serve then.
+
+## What is left
+
+A leader with a slow link stays while most replicas are congested. That is a known issue, with a marked test. Handing over was what the crowd's fix had to stop: the fullest replica looks just the same, and its election took 3 s.

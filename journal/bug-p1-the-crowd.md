@@ -1,6 +1,6 @@
 # P1: a crowd collapsed gateways that were short of packets
 
-**Partly fixed. Five gateways of their own can pass, with little margin while their homes keep changing. Embedded ones no longer collapse, but do not pass the whole check.**
+**Fixed for gateways of their own. Embedded ones no longer collapse, but pass the whole check only now and then.**
 
 ## How it showed
 
@@ -84,14 +84,11 @@ Release builds, on 16 cores or more. The first four runs are of fbc4f05, on a ma
 The last was run to tell the machine's load from the system's own fault, and does not cancel the second. Its gateways still dropped up to 7,232 packets each.
 
 In both failures, workers were expired at or just after the end of "gateways keep changing home". In that step one gateway of 2812 lost its links again and again for 17 s, which is longer than a stretched lease.
-Why its network stayed full was not traced. Each change of home has every participant claim again, with no pacing, and sends every call again. Whether the shared search made it worse is not known.
+That is traced [in a file of its own](bug-p1-links-in-a-full-queue.md), with the later runs.
 
 ## What is still open
 
-Three replicas cannot carry 2,100 streams at a spacing much under 750 ms. A call then waits for its stream's next frame, and its answer for the one after, so more than half take over 1 s.
-For the same reason the doorman keeps some streams out until the others return, and few over half leave a minority in 5 s, or few under. No run has passed every check.
-
-Not tried: delayed acknowledgements between replicas, whose bare ones are a tenth of a replica's packets; and closing streams when the queue overflows at the longest spacing.
+Embedded gateways. [The arithmetic](bug-p1-links-in-a-full-queue.md#what-is-still-open) leaves three replicas almost nothing to spare.
 
 A dial's first packet does not say what it is for. So a host that has never called before, or that mostly opens streams, as a shard's does, can still be ignored in a storm.
 

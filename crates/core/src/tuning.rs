@@ -52,6 +52,11 @@ pub(crate) const LONG_MESSAGE: Duration = Duration::from_millis(3500);
 /// Otherwise, on slow disks, they would miss the next sync. Metric: `gavel_log_sync_duration_seconds_bucket`.
 pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(100);
 
+/// The time between two entries while a crowd keeps the leader's own gateway congested. The log would otherwise take
+/// every packet that the streams give up, and a replica that is behind hardly gains through a queue that never empties.
+/// Metric: `gavel_gateway_frame_spacing_seconds`.
+pub(crate) const CROWDED_ENTRY_SPACING: Duration = Duration::from_millis(40);
+
 /// How long requests are held while nothing commits, as during an election, before they get errors. While there is a
 /// majority whose syncs are not overdue, two of its usual syncs are added.
 /// Metric: `gavel_serving`.

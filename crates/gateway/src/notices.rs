@@ -529,6 +529,26 @@ mod tests {
     }
 
     #[test]
+    fn a_congested_gateway_keeps_a_silent_link_for_longer_but_refuses_calls_as_soon() {
+        for (is_congested, kept_ms) in [(false, 1000), (true, 3000)] {
+            let mut fixture = Fixture::serving();
+            if is_congested {
+                (0..300).for_each(|_| _ = fixture.connect());
+                (0..10).for_each(|_| fixture.gateway.congestion.observe(Some(MOVE_AFTER), 300, MOVE_AFTER));
+                fixture.gateway.congestion.confirm(Some(MOVE_AFTER), true);
+            }
+            fixture.gateway.poll_link(fixture.link).unwrap();
+            fixture.wait(Duration::from_millis(1000));
+            for _ in (1000..kept_ms).step_by(100) {
+                fixture.wait(Duration::from_millis(100));
+                assert!(fixture.gateway.unavailable().is_some() && !fixture.gateway.has_timed_out(fixture.link));
+            }
+            fixture.wait(TICK);
+            assert!(fixture.gateway.has_timed_out(fixture.link));
+        }
+    }
+
+    #[test]
     fn a_few_streams_look_for_themselves() {
         cut_off_with(31);
         let (mut fixture, streams) = cut_off_with(32);

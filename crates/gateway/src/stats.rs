@@ -25,6 +25,8 @@ pub struct Stats {
     pub queue_delay: Duration,
     /// How much the gateway itself delays its traffic, which replicas compare among gateways.
     pub own_delay: Duration,
+    /// How long the queue in its own network is, if any link can tell.
+    pub network_delay: Option<Duration>,
     /// How long it has clients' frames wait, because its network is full.
     pub frame_spacing: Duration,
     pub links: Vec<LinkStats>,
@@ -73,6 +75,7 @@ impl Gateway {
             forwarded_calls: self.forwarded.len(),
             queue_delay: self.queue.delay(self.now),
             own_delay: self.own_delay(),
+            network_delay: self.network_delay(),
             frame_spacing: self.congestion.frame_spacing(),
             links: links.collect(),
             counters: self.counters,

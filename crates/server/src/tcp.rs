@@ -13,11 +13,12 @@ pub(crate) fn send_bursts_at_once(socket: SockRef) {
     let _ = socket.set_tcp_congestion(b"reno");
 }
 
-/// Has the connections that a listener accepts wait for an answer to carry their acknowledgements.
+/// Has a connection, or those that a listener accepts, wait for an answer to carry an acknowledgement, until none has come.
 ///
-/// A new connection would acknowledge each of its first packets at once, which doubles what a dial costs.
-pub(crate) fn acknowledge_with_answers(listener: SockRef) {
-    let _ = listener.set_tcp_quickack(false);
+/// A new connection would acknowledge each of its first packets at once, which doubles what a dial costs. One that is
+/// only read would do so for ever.
+pub(crate) fn acknowledge_with_answers(socket: SockRef) {
+    let _ = socket.set_tcp_quickack(false);
 }
 
 /// Has the kernel send a lost packet again well within the failure timeout, rather than after its usual 200 ms.
@@ -62,10 +63,10 @@ pub(crate) fn deaf_twin(listener: SockRef) -> io::Result<Socket> {
     Ok(twin)
 }
 
-/// Leaves the listener `share` of the dials, and all from the `spared` hosts. The rest go to its twin, at random.
+/// Leaves the listener `share` of the dials, but `spared_share` of the `spared` hosts'. The rest go to its twin, at random.
 ///
 /// The kernel runs this program to choose between the two, which it numbers in the order of their opening.
-pub(crate) fn divert_dials(twin: &Socket, share: f64, spared: impl Iterator<Item = IpAddr>) -> io::Result<()> {
+pub(crate) fn divert_dials(twin: &Socket, share: f64, spared: &[IpAddr], spared_share: f64) -> io::Result<()> {
     use libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JGE, BPF_JGT, BPF_JMP, BPF_LD, BPF_RET, BPF_W, sock_filter};
     let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, k, jt, jf };
     let load = |size, offset: i32| step(BPF_LD | BPF_ABS | size, offset.cast_unsigned(), 0, 0);
@@ -78,15 +79,20 @@ pub(crate) fn divert_dials(twin: &Socket, share: f64, spared: impl Iterator<Item
         step(BPF_JMP | libc::BPF_JA, 1, 0, 0),
         load(BPF_W, libc::SKF_NET_OFF + 20),
     ];
+    let draw = |share: f64| {
+        let random = load(BPF_W, libc::SKF_AD_OFF + libc::SKF_AD_RANDOM);
+        [random, step(BPF_JMP | BPF_JGT, (share * f64::from(u32::MAX)) as u32, 1, 0), to_listener, to_twin]
+    };
     for host in spared {
         let last_bytes = match host {
             IpAddr::V4(address) => address.to_bits(),
             IpAddr::V6(address) => address.to_bits() as u32,
         };
-        steps.extend([step(BPF_JMP | BPF_JEQ, last_bytes, 0, 1), to_listener]);
+        let its_draw = draw(spared_share);
+        steps.push(step(BPF_JMP | BPF_JEQ, last_bytes, 0, its_draw.len() as u8));
+        steps.extend(its_draw);
     }
-    let draw = load(BPF_W, libc::SKF_AD_OFF + libc::SKF_AD_RANDOM);
-    steps.extend([draw, step(BPF_JMP | BPF_JGT, (share * f64::from(u32::MAX)) as u32, 1, 0), to_listener, to_twin]);
+    steps.extend(draw(share));
     let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
     set_option(twin, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
 }

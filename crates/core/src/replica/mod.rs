@@ -55,6 +55,10 @@ pub struct Replica {
     clocks: Clocks,
     /// This machine's clock is far from the cluster's time, and that has been logged.
     has_wrong_clock: bool,
+    /// Since when the others have found it slow, without a break.
+    slow_since: Option<Duration>,
+    /// Since when this replica has served, and one that is in touch has not.
+    laggard_since: Option<Duration>,
     health: health::Health,
     snapshots: snapshots::Snapshots,
     story: story::Story,
@@ -97,6 +101,8 @@ impl Replica {
             reports: BTreeMap::new(),
             clocks: Clocks::new(ClusterSettings::from(&settings).clock_tolerance()),
             has_wrong_clock: false,
+            slow_since: None,
+            laggard_since: None,
             health: health::Health::default(),
             story: story::Story::default(),
             bulletins: BTreeMap::new(),

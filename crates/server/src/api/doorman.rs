@@ -5,7 +5,9 @@
 //! its caller tries again, or finds a machine that has room.
 //!
 //! That holds only for streams, which search. Operators, HTTP clients and gateways' links want this very machine, so the
-//! hosts that they have come from are [`Spared`].
+//! hosts that they have come from are [`Spared`], until the queue stays long in spite of everything else. An HTTP client
+//! opens a connection for each call that is waiting, and repeats those that fail, so its packets rise as the links'
+//! are crowded out, and no spacing of frames reaches it.
 
 use std::{
     collections::HashMap,
@@ -15,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use gavel_core::CallerId;
 use gavel_gateway::{
     Stats,
     tuning::{CONGESTION_TARGET, LONGEST_FRAME_SPACING},
@@ -43,7 +46,13 @@ const QUEUE_REMEMBERED_FOR: u32 = 4;
 /// The share that is let in shrinks by the first at each turn while the queue is long, and otherwise grows by the second.
 const CUT: f64 = 0.6;
 const RISE: f64 = 0.01;
+/// And by this factor too, while it lets in only a few.
+const LEAP: f64 = 1.25;
 const LEAST_SHARE: f64 = 0.01;
+/// By so many turns of a long queue, every stream has spaced its frames out as far as it will.
+const OVERFLOW_AFTER: u32 = LONGEST_FRAME_SPACING.div_duration_f64(TURN) as u32;
+/// The share of everybody's dials comes back sooner, since an operator's may be waiting.
+const OVERFLOW_RISE: f64 = 2.0 * RISE;
 const NETWORKS_REMEMBERED: usize = 1024;
 
 #[derive(Default)]
@@ -64,8 +73,13 @@ impl Doorman {
         self.door().strain != Strain::None
     }
 
-    pub(super) fn note_connection(&self, from: IpAddr, is_stream: bool, is_known: bool) {
-        self.door().spared.note_connection(from, is_stream, is_known);
+    /// Whether HTTP clients must dial for each call, so that ignoring their dials slows their calls.
+    pub(super) fn is_overflowing(&self) -> bool {
+        self.door().overflow.is_on
+    }
+
+    pub(super) fn note_connection(&self, from: IpAddr, is_stream: bool, caller: Option<CallerId>) {
+        self.door().spared.note_connection(from, is_stream, caller);
     }
 
     /// Never returns.
@@ -73,8 +87,8 @@ impl Doorman {
         let (mut twin, mut has_warned) = (None, false);
         loop {
             tokio::time::sleep(TURN).await;
-            let strain = gateway.with(|gateway| Strain::of(&gateway.stats(), gateway.is_embedded()));
-            let share = self.door().end_turn(strain);
+            let (stats, is_embedded) = gateway.with(|gateway| (gateway.stats(), gateway.is_embedded()));
+            let share = self.door().end_turn(Strain::of(&stats, is_embedded), stats.network_delay);
             if let Err(error) = self.let_in(share, listener, &mut twin)
                 && !std::mem::replace(&mut has_warned, true)
             {
@@ -87,8 +101,10 @@ impl Doorman {
         let earlier = twin.take();
         if share < 1.0 {
             let deaf = earlier.map_or_else(|| tcp::deaf_twin(listener.into()), Ok)?;
-            let spared = Vec::from_iter(self.door().spared.hosts());
-            tcp::divert_dials(&deaf, share, spared.into_iter())?;
+            let door = self.door();
+            let (spared, spared_share) = (Vec::from_iter(door.spared.hosts()), door.overflow.share);
+            drop(door);
+            tcp::divert_dials(&deaf, share, &spared, spared_share)?;
             *twin = Some(deaf);
         }
         Ok(())
@@ -124,8 +140,30 @@ impl Strain {
     }
 }
 
+/// The last resort, which spares nobody.
+struct Overflow {
+    share: f64,
+    is_on: bool,
+    /// For how many turns the queue has been long.
+    turns: u32,
+    dials: u32,
+}
+
+impl Overflow {
+    fn end_turn(&mut self, queue: Duration) {
+        let dials = f64::from(std::mem::take(&mut self.dials));
+        self.turns = if queue > LONG_QUEUE { self.turns.saturating_add(1) } else { 0 };
+        // Linux lets a connection have two packets in the queue, and small ones if it was made while that was long.
+        // So a new link carries next to nothing until the queue has all but gone.
+        self.is_on = self.turns > OVERFLOW_AFTER || (queue > SHORT_QUEUE && self.share < 1.0);
+        let share = if self.is_on && dials > FEW_DIALS { self.share * CUT } else { self.share + OVERFLOW_RISE };
+        self.share = share.clamp(LEAST_SHARE, 1.0);
+    }
+}
+
 struct Door {
     share: f64,
+    overflow: Overflow,
     strain: Strain,
     /// The quickest handshake from each network, which is its distance.
     distances: HashMap<[u8; 4], Duration>,
@@ -142,6 +180,7 @@ impl Default for Door {
     fn default() -> Self {
         Self {
             share: 1.0,
+            overflow: Overflow { share: 1.0, is_on: false, turns: 0, dials: 0 },
             strain: Strain::None,
             distances: HashMap::new(),
             queue: None,
@@ -168,11 +207,12 @@ impl Door {
         let distance = self.distances.entry(network(from)).or_insert(took);
         *distance = took.min(*distance);
         self.queue = Some(self.queue.unwrap_or(Duration::MAX).min(took - *distance));
+        self.overflow.dials += 1;
         self.dials += u32::from(!self.spared.note_dial(from));
     }
 
-    /// Returns the share of the next turn's dials that are to be answered.
-    fn end_turn(&mut self, strain: Strain) -> f64 {
+    /// Returns the share of the next turn's dials that are to be answered, from hosts that are not spared.
+    fn end_turn(&mut self, strain: Strain, links_queue: Option<Duration>) -> f64 {
         self.strain = strain;
         self.spared.end_turn();
         let dials = f64::from(std::mem::take(&mut self.dials));
@@ -180,6 +220,10 @@ impl Door {
         let (earlier, age) = self.last_queue;
         self.last_queue = self.queue.take().map_or((earlier, age.saturating_add(1)), |queue| (queue, 0));
         let (queue, age) = self.last_queue;
+        // Callers can make their handshakes slow, and replicas their links. Only our own queue does both.
+        let queue = queue.min(links_queue.unwrap_or(queue));
+        let is_known = strain != Strain::None && age < QUEUE_REMEMBERED_FOR;
+        self.overflow.end_turn(if is_known { queue } else { Duration::ZERO });
         let is_storm = self.average_dials > FEW_DIALS;
         let longest = if self.share < 1.0 { SHORT_QUEUE } else { LONG_QUEUE };
         let has_queue = age < QUEUE_REMEMBERED_FOR && queue > SHORT_QUEUE;
@@ -192,10 +236,12 @@ impl Door {
             Strain::Full(_) if has_queue => kept,
             Strain::Crowded(most) | Strain::Full(most) if self.average_dials > most as f64 => kept,
             Strain::OutOfAction if dials > 0.0 => cut / dials,
+            // Callers try seldom, so each that is kept out while there is room waits for seconds.
+            Strain::Congested | Strain::Crowded(_) | Strain::Full(_) if !is_storm && !has_queue => risen * LEAP,
             _ => risen,
         };
         self.share = share.clamp(LEAST_SHARE, 1.0);
-        self.share
+        self.share.min(self.overflow.share)
     }
 }
 
@@ -213,7 +259,7 @@ mod tests {
     fn turns(door: &mut Door, count: usize, (from, dials, millis): ([u8; 4], usize, u64)) -> f64 {
         let mut turn = |_| {
             (0..dials).for_each(|_| door.note_handshake(from.into(), Duration::from_millis(millis)));
-            door.end_turn(Strain::Congested)
+            door.end_turn(Strain::Congested, None)
         };
         (0..count).map(&mut turn).fold(0.0, |_, share| share)
     }
@@ -234,7 +280,7 @@ mod tests {
         let mut door = Door::default();
         let mut turn = |dials| {
             (0..dials).for_each(|_| door.note_handshake(NEAR.into(), Duration::from_millis(1)));
-            door.end_turn(Strain::OutOfAction)
+            door.end_turn(Strain::OutOfAction, None)
         };
         assert_eq!([2; 20].map(&mut turn)[19], 1.0);
         assert_eq!([50; 20].map(&mut turn)[19], LEAST_SHARE);
@@ -249,7 +295,7 @@ mod tests {
                 door.note_handshake(NEAR.into(), Duration::from_millis(millis));
                 (owed, total) = (owed - 1.0, total + 1);
             }
-            door.end_turn(strain);
+            door.end_turn(strain, None);
         }
         total
     }
@@ -263,6 +309,53 @@ mod tests {
         assert!(let_in(&mut door, Strain::Full(5), 50) < 20);
         let_in(&mut door, Strain::Full(5), 1);
         assert!((80..200).contains(&let_in(&mut door, Strain::Full(5), 1)));
+    }
+
+    #[test]
+    fn the_door_is_open_a_second_after_a_storm() {
+        let mut door = Door::default();
+        turns(&mut door, 1, (NEAR, 1, 1));
+        assert_eq!(turns(&mut door, 20, (NEAR, 50, 150)), LEAST_SHARE);
+        assert_eq!(turns(&mut door, 25, (NEAR, 1, 1)), door.overflow.share);
+    }
+
+    #[test]
+    fn slow_handshakes_keep_nobody_out_while_the_links_show_no_queue() {
+        for strain in [Strain::Congested, Strain::Full(50)] {
+            let mut door = Door::default();
+            turns(&mut door, 1, (NEAR, 1, 1));
+            for _ in 0..100 {
+                (0..30).for_each(|_| door.note_handshake(NEAR.into(), Duration::from_millis(150)));
+                assert_eq!(door.end_turn(strain, Some(Duration::from_millis(5))), 1.0);
+            }
+        }
+    }
+
+    /// The figures are a gateway's whose links had been crowded out: 2,000 packets a second through a queue of 500,
+    /// three quarters of them taken whatever it does, and five hosts whose HTTP calls keep failing.
+    #[test]
+    fn spared_hosts_cannot_keep_the_queue_overflowing() {
+        let mut door = Door::default();
+        let hosts = [1, 2, 3, 4, 5].map(|host| IpAddr::from([10, 1, 0, host]));
+        for host in hosts {
+            door.note_handshake(host, Duration::ZERO);
+            door.spared.note_connection(host, false, Some(CallerId::default()));
+        }
+        let (mut queued, mut owed) = (500.0, 0.0);
+        for turn in 0..400 {
+            let queue = Duration::from_secs_f64(queued / 2000.0);
+            assert!(turn < 60 || queued < 400.0, "after {turn} turns the queue is still {queue:?}");
+            assert!(turn > 10 || door.overflow.share == 1.0, "a burst must cost no spared host its dial");
+            assert!(turn != 20 || door.overflow.is_on, "HTTP connections must be closed after their answers");
+            owed += door.overflow.share;
+            let callers = if owed >= 1.0 { &hosts[..] } else { &[] };
+            owed %= 1.0;
+            callers.iter().for_each(|&host| door.note_handshake(host, queue));
+            queued = (queued + 75.0 + 6.0 * callers.len() as f64 - 100.0).clamp(0.0, 500.0);
+            door.end_turn(Strain::Congested, Some(queue));
+        }
+        assert_eq!(turns(&mut door, 50, (NEAR, 0, 0)), 1.0);
+        assert!(!door.overflow.is_on);
     }
 
     #[test]
@@ -281,12 +374,14 @@ mod tests {
             dials.iter().filter(|socket| socket.peer_addr().is_ok()).count()
         };
         let twin = tcp::deaf_twin((&listener).into()).unwrap();
-        tcp::divert_dials(&twin, 0.25, [NEAR.into()].into_iter()).unwrap();
+        tcp::divert_dials(&twin, 0.25, &[NEAR.into()], 1.0).unwrap();
         assert!((10..=100).contains(&answered()));
         assert!(std::net::TcpListener::bind(address).is_err());
-        tcp::divert_dials(&twin, 0.0, [NEAR.into(), address.ip()].into_iter()).unwrap();
+        tcp::divert_dials(&twin, 0.0, &[NEAR.into(), address.ip()], 1.0).unwrap();
         assert_eq!(answered(), 200, "this host is spared");
-        tcp::divert_dials(&twin, 0.0, [].into_iter()).unwrap();
+        tcp::divert_dials(&twin, 0.0, &[address.ip(), NEAR.into()], 0.25).unwrap();
+        assert!((10..=100).contains(&answered()));
+        tcp::divert_dials(&twin, 0.0, &[], 1.0).unwrap();
         drop(twin);
         assert_eq!(answered(), 200);
     }

@@ -9,14 +9,17 @@ use std::{
     collections::BTreeMap,
     io,
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender, TrySendError};
-use gavel_core::{Envelope, Input, ReplicaId, consensus::Member};
+use gavel_core::{Envelope, Input, Message, ReplicaId, consensus::Member};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -60,6 +63,8 @@ struct Shared {
     keys: KeyKeeper,
     /// Each peer's latest connection to us.
     inbound: Mutex<BTreeMap<ReplicaId, Arc<TcpStream>>>,
+    /// What this replica's heartbeats say of its own gateway.
+    is_crowded: AtomicBool,
 }
 
 pub(crate) struct Peers {
@@ -70,13 +75,18 @@ pub(crate) struct Peers {
 impl Peers {
     pub(crate) fn start(listener: TcpListener, group: Arc<Group>, core: Handle, keys: KeyKeeper) -> io::Result<Self> {
         let _ = group.source.set(listener.local_addr()?.ip());
-        let shared = Arc::new(Shared { group, core, keys, inbound: Mutex::default() });
+        let shared = Arc::new(Shared { group, core, keys, inbound: Mutex::default(), is_crowded: false.into() });
         let acceptor = shared.clone();
         spawn("peer-accept", move || acceptor.accept(&listener));
         Ok(Self { shared, queues: BTreeMap::new() })
     }
 
     pub(crate) fn send(&mut self, to: ReplicaId, envelopes: Vec<Envelope>) {
+        for envelope in &envelopes {
+            if let Message::Pulse(_, report) = &envelope.message {
+                self.shared.is_crowded.store(report.is_crowded, Relaxed);
+            }
+        }
         let queue = self.queues.entry(to).or_insert_with(|| {
             let (shared, (queue, queued)) = (self.shared.clone(), crossbeam_channel::bounded(QUEUED_BATCHES));
             spawn("peer-out", move || shared.keep_sending(to, &queued));
@@ -170,6 +180,10 @@ impl Shared {
             let _ = earlier.shutdown(Shutdown::Both);
         }
         let error = loop {
+            // Each message would otherwise cost this machine a packet, which is a fifth of what a crowded leader has.
+            if self.is_crowded.load(Relaxed) {
+                tcp::acknowledge_with_answers((&*socket).into());
+            }
             match link.receive_if_known::<Envelope>(|message_bytes| {
                 self.core.send(Input::PeerSending { peer, message_bytes })
             }) {

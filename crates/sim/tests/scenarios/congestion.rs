@@ -203,9 +203,8 @@ fn congested_gateways_share_their_streams_with_an_empty_one() {
     }
 }
 
-/// It is slower than the rest only for having more streams, and an election across full networks takes seconds.
-#[test]
-fn a_leader_that_shares_a_crowd_with_its_followers_keeps_the_lead() {
+/// Returns the leader and the crowd, which every replica has a share of.
+fn slow_a_leader_in_a_crowd() -> (World, usize, Vec<usize>) {
     let mut world = World::calm_with_gateways(5, 0, HomePolicy::Follower, 0);
     let leader = world.leader().expect("the world is calm");
     let clients = REPLICAS.into_iter().flat_map(|replica| [replica; CLIENTS_PER_GATEWAY]);
@@ -216,10 +215,72 @@ fn a_leader_that_shares_a_crowd_with_its_followers_keeps_the_lead() {
     }
     assert_eq!(world.leader(), Some(leader));
     world.inject(SlowDown(leader, Slowness::Link(ms(30))));
+    (world, leader, clients)
+}
+
+/// It is slower than the rest only for having more streams, and an election across full networks takes seconds.
+#[test]
+fn a_leader_that_shares_a_crowd_with_its_followers_keeps_the_lead() {
+    let (mut world, leader, clients) = slow_a_leader_in_a_crowd();
     for _ in 0..40 {
         read_for(&mut world, &clients, "meanwhile", ms(100));
         assert_eq!(world.leader(), Some(leader), "it must not hand over");
     }
+}
+
+/// Here the delay is a fault of its link, which looks the same.
+#[test]
+#[should_panic(expected = "a slow leader must hand over within 5 s")]
+fn known_issue_a_leader_with_a_slow_link_stays_while_most_replicas_are_congested() {
+    let (mut world, leader, clients) = slow_a_leader_in_a_crowd();
+    read_for(&mut world, &clients, "meanwhile", ms(5000));
+    assert_ne!(world.leader(), Some(leader), "a slow leader must hand over within 5 s");
+}
+
+#[test]
+fn a_crowded_leader_makes_few_entries() {
+    let (mut world, leader, clients) = slow_a_leader_in_a_crowd();
+    world.inject(SlowDown(leader, Slowness::Link(Duration::ZERO)));
+    let last = |world: &World| world.replica(leader).expect("it is running").status().last.0;
+    let before = last(&world);
+    for nth in 0..10 {
+        for (place, &client) in clients.iter().step_by(10).enumerate() {
+            world.submit(client, [Order::job(&format!("x-{nth}-{place}"))]);
+        }
+        read_for(&mut world, &clients, "meanwhile", ms(100));
+    }
+    let entries = last(&world) - before;
+    assert!((5..=26).contains(&entries), "it made {entries} in a second");
+}
+
+/// The simulator has no such limit on new connections as Linux has, so this shows only what the gateway is told.
+#[test]
+fn a_crowded_replica_tolerates_no_queue_while_another_catches_up() {
+    let (mut world, leader, _) = slow_a_leader_in_a_crowd();
+    let laggard = (leader + 1) % 5;
+    world.all(REPLICAS.map(SpeedUp));
+    world.inject(Crash(laggard, Loss::Power));
+    world.run(ms(1000));
+    let seems_queued = |world: &World| world.gateway_stats(leader).network_delay >= Some(ms(18));
+    assert!(!seems_queued(&world));
+    world.all([SlowDown(laggard, Slowness::Link(ms(50))), Start(laggard)]);
+    assert!(world.run_until(ms(1000), seems_queued), "the gateway must make way");
+    world.inject(SpeedUp(laggard));
+    assert!(world.run_until(ms(2000), |world| !seems_queued(world)), "that must end when the replica serves");
+}
+
+/// Each takes its slow link for congestion, and hears that the other is congested too.
+#[test]
+fn two_slow_replicas_both_send_their_streams_away() {
+    let mut world = World::calm_with_gateways(5, 0, HomePolicy::Follower, 0);
+    let leader = world.leader().expect("the world is calm");
+    let slow = [1, 2].map(|place| (leader + place) % 5);
+    let clients = Vec::from_iter(slow.repeat(20).into_iter().map(|node| world.add_client(node)));
+    world.run(ms(1000));
+    world.all(slow.map(|node| SlowDown(node, Slowness::Link(ms(30)))));
+    read_for(&mut world, &clients, "meanwhile", ms(5000));
+    let left = slow.map(|node| clients.iter().filter(|&&client| world.gateway_of(client) == Some(node)).count());
+    assert_eq!(left, [0, 0], "their streams must have moved within 5 s");
 }
 
 /// A gateway takes its own machine's slow link for congestion, with only a few streams, even idle ones.
