@@ -218,3 +218,10 @@ In the very first run, standalone, the Go shard was given no directory, so `sdk_
 
 A debug build, seed 3806. The sixteen new incidents ran by both routes, and the other forty through standalone gateways. **`elections_recur` exited with 3** by both routes, and all others with 0.
 `leader_loses_large_packets` held, though nothing had been done about it.
+
+### More of the third round, on 6d1fad7
+
+A debug build, seed 3807. All 56 incidents ran through standalone gateways. No check of safety failed. `elections_recur` and `majority_fails_in_mixed_ways` exited with **3,** and the others with 0. No scenario was run.
+
+- **D23 was broken.** One of 288 writes in outages got its `outcome_unknown` after 2.15 s, at a gateway whose links came and went. The recorder stalled for 0.06 s at most, so load does not explain it.
+  The replicas held requests for 1.15 s before they refused them, and that gateway gave up its home 1.0 s after the others. So it seems to have been cut off just before the refusal, and the two waits added up.
