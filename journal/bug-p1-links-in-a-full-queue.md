@@ -55,6 +55,7 @@ Release builds on 11 cores, of a machine with a load average of 26 to 390. The r
 | embedded | 2812 | the same | 2 | 2.55 | 1,835 of 11,920 | the same |
 | embedded | 2812 | and making way for a laggard | 2 | 1.46 | 271 of 8,460 | the same |
 | embedded | 2811 | the same | 0 | 0.52 | 496 of 8,489 | none |
+| embedded | 2813 | a15af9e | 2 | 1.42 | 47 of 9,437 | most calls over 1 s on one replica, a fault that missed the leader |
 
 The third and fourth of each kind also spaced frames out further while streams were arriving. That made calls slower and left packets unused, and was dropped.
 
