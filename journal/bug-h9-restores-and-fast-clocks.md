@@ -31,3 +31,8 @@ Two options. In a restored group of two, either replica's fast clock now gives a
 
 The first fix left [tokens to the restoring machine's clock](bug-new-tokens-after-a-second-restore.md).
 Both original scripts hold. The test of epochs fails if a restore ignores how far ahead the backup's were.
+
+## Attack on the first epoch
+
+Both original scripts hold. Two restores, the second 14 s, 25 s or an hour slow, passed in 48 simulated groups of two to five. [`--trust-disk` skipped the wait for the other clocks](bug-new-a-restored-disk-was-trusted.md), which is fixed.
+The expected failure that this fix replaced drove a state alone, and so could not see an election. Its successors restore twice in the simulator, whose slow restoring clock is no longer held above the last epoch.

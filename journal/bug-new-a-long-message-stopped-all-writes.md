@@ -19,3 +19,8 @@ A follower gives its leader up once no whole message has come for 3.5 s. If ever
 ## Cost
 
 Where every link is under about 10 Mbit/s, a job of 1 MB can be lost to an election before it is saved, and must be sent again. The SDKs do that.
+
+## Attack
+
+With every one of five replicas at 5 Mbit/s, a job of 1 MB was resent until it was saved, and then a small one. In four runs each, that took 9.2 to 9.5 s and two elections before the fix, and 14.5 to 21.4 s and four to six after it.
+So where all links are thin, the pause is about twice as long. The job always got through.

@@ -21,3 +21,7 @@ A run could have kept its generation to itself until that was durable, but the r
 ## Cost
 
 Six bytes in each write to the log, and no sync.
+
+## Attack
+
+By reading, nothing was found. The two changed storage tests still compare the whole state, and now the number too. The original scripts of L1 and L2 hold.

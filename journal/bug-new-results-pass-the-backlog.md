@@ -21,3 +21,8 @@ That, and `a_worker_whose_endings_are_needed_again_loses_its_stream`, also fail 
 ## Cost
 
 While the backlog is full, such an abort costs the worker its stream. If it dies or the job is cancelled first, the attempt ends as if it had not reported.
+
+## Attack
+
+A real worker held 40 at-most-once jobs with results of 60 kB, against a backlog of 1 MiB, while their transactions timed out one by one. Every job succeeded once, with its result: also when the leader or every replica
+was killed meanwhile, or the worker was told to stop. So did 120 jobs, some of whose transactions were refused, which cost the worker its stream 5 and 8 times, with and without a gateway. Only the Rust SDK was run.

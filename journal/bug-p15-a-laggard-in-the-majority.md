@@ -30,3 +30,10 @@ Neither can lead by Raft's rule, so a leader would have to collect its log from 
 ## Cost
 
 Up to about 2 KiB in each checkpoint.
+
+## Attack
+
+No key was missed. By reading, the engine keeps a write's number through ingestion, merges and moves, and restarts its count above every table, unless its empty journal is gone, which is already refused as damage.
+Real replicas with a log of 1 MiB fetched eight snapshots, from senders that had been restarted, and some rebuilt, and half of the laggards were killed as they came back. Each then had all of up to 2,600 keys.
+
+A history that ignored the flushes between checkpoints passed every test of the key store, and misses keys. `a_laggard_is_sent_every_key_whatever_the_order_of_fetches_flushes_and_crashes` fails on it.

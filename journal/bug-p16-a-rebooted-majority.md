@@ -29,8 +29,16 @@ One more sync in each write, for those who choose it; that was not measured. It 
 ## Test
 
 `rebooted_majority_never_serves`, in `regressions/`, is expected to fail. `lasting_witness_outlives_a_reboot` gives the replica a new boot id, once on its own disk and once on an old copy.
-No test cuts the power of the witness's device, and the simulator has no lasting witness. `a_lasting_witness_is_not_believed_once_a_run_has_done_without_it` covers the new danger.
+No test cuts the power of the witness's device, though one shows that it is synced, and the simulator has no lasting witness. `a_lasting_witness_is_not_believed_once_a_run_has_done_without_it` covers the new danger.
 
 ## Attack
 
 Both pairs of runs were read, and hold.
+
+## Attack on the lasting witness
+
+The witness was put on a loop device with ext4, whose power was cut by going on with a copy of its image, under a new boot id. A file that was not synced was lost each time.
+Twelve cuts under load each left a bare majority serving within 5 s. After twelve more, a copy of the disk that lacked one saved job was found out each time, and counted for nothing, even after a further cut.
+Nor did an old copy count after the flag had been turned off, the power cut, and the flag turned on again. A witness on the data's file system is refused.
+
+Nothing tested that the mark is synced: `a_mark_is_synced_only_if_the_witness_is_lasting_and_a_failure_is_reported` fails if it is not. The test of a witness that was set aside fails without its rule.

@@ -64,7 +64,10 @@ pub fn recover<D: Disk, W: Witness>(
     let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
         Some(mut replay) => {
             may_lack_last_write = replay.was_hasty() && replay.testimony != Testimony::Reached(Standing::Confirmed);
-            let standing = judge(replay.hard(), replay.testimony, replay.last(), trust_disk && !may_lack_last_write);
+            // A restored disk is merely new too, and must hear the others' clocks before it chooses its first epoch.
+            let is_new = replay.last() == position && snapshot.is_some_and(|it| it.image.awaits_first_epoch());
+            let is_trusted = trust_disk && !may_lack_last_write && !is_new;
+            let standing = judge(replay.hard(), replay.testimony, replay.last(), is_trusted);
             let is_witnessed = standing == Standing::Confirmed && replay.testimony == Testimony::Reached(standing);
             let generation = replay.hard().generation.filter(|_| is_witnessed);
             let (hard, entries) = (HardState { standing, generation, ..replay.hard() }, replay.entries.take());

@@ -85,3 +85,21 @@ impl Witness for WitnessFile {
         if self.is_lasting { self.file.sync_data() } else { Ok(()) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `/dev/null` takes every write, and fails every sync.
+    #[test]
+    fn a_mark_is_synced_only_if_the_witness_is_lasting_and_a_failure_is_reported() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("witness");
+        std::os::unix::fs::symlink("/dev/null", &path).unwrap();
+        let record = |is_lasting| {
+            let mut witness = WitnessPlace { path: path.clone(), is_lasting }.open("replica").unwrap();
+            witness.record(Mark::default())
+        };
+        assert!(record(false).is_ok() && record(true).is_err());
+    }
+}

@@ -22,7 +22,7 @@ use crate::{
 /// Cheap to take, and unaffected by later entries, so another thread can save it at leisure.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Image {
-    head: Head,
+    pub(super) head: Head,
     keys: KeyRows,
     shards: Vec<Shard>,
     pools: Vec<Arc<[Name]>>,

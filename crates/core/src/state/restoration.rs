@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
-use super::{Image, State, Wish};
+use super::{Head, Image, State, Wish};
 use crate::{
     Epoch, KeyId, Lineage, LogTime, Record, ReplicaId, SessionId, Snapshot, Token, UnixMillis,
     consensus::{Member, Roster},
@@ -66,7 +66,18 @@ impl Restoration {
     }
 }
 
+impl Head {
+    fn awaits_first_epoch(&self) -> bool {
+        self.restoration.is_some() && self.roster.as_ref().is_some_and(|it| self.applied.epoch.0 < it.lineage.0)
+    }
+}
+
 impl Image {
+    /// Whether it is as a restore left it.
+    pub fn awaits_first_epoch(&self) -> bool {
+        self.head.awaits_first_epoch()
+    }
+
     /// How long must pass between the lost cluster's end and the new one's start. By then the time in every key that
     /// the lost cluster can have taken is past, although the time of each cluster may be off by the tolerance.
     pub fn wait_before_restore(&self) -> Duration {
@@ -160,7 +171,7 @@ impl State {
 
     /// Whether it is as a restore left it.
     pub(crate) fn awaits_first_epoch(&self) -> bool {
-        self.restoration().is_some() && self.epoch().0 < self.lineage().0
+        self.head.awaits_first_epoch()
     }
 
     /// The most that the lost cluster's epoch can have been, given the cluster's time when the restored one `started`.

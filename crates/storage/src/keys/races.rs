@@ -112,3 +112,55 @@ fn no_live_key_is_missed_amid_sweeps_and_kills() {
         check(&store, saved, || UnixMillis(saved.saturating_sub(PERIOD)));
     }
 }
+
+/// Applies, fetches, checkpoints, merges and crashes, in an order that the seed decides.
+fn check_a_history_of_reads_for_laggards(seed: u64) {
+    let mut rolls = 0;
+    let mut roll = |faces: u64| {
+        rolls += 1;
+        let dice = KeyId::new(Kind::Job, &format!("{seed} {rolls}"));
+        u64::from(crc32fast::hash(&dice.0)) % faces
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let open = |saved| KeyStore::open_with_tables_of(TABLE_BYTES, &directory.path().join("keys"), Index(saved));
+    let (mut store, mut saved, mut applied) = (open(0).unwrap(), 0, 0);
+    for _ in 0..80 {
+        let mut next = Vec::from_iter((applied + 1..=applied + roll(KEYS_PER_SNAPSHOT)).map(key));
+        match roll(8) {
+            0 | 1 => {
+                store.store(&next).unwrap();
+                applied += next.len() as u64;
+            }
+            // A fetch that is cut short.
+            2 => {
+                next.retain(|_| roll(2) == 0);
+                store.store(&next).unwrap();
+            }
+            3 => store.flush().unwrap(),
+            4 | 5 => {
+                store.checkpoint(Index(applied)).unwrap();
+                saved = if roll(5) > 0 { applied } else { saved };
+            }
+            6 => {
+                store.raise_horizon(UnixMillis(saved.saturating_sub(PERIOD)));
+                (0..roll(10)).for_each(|_| _ = store.tidy().unwrap());
+            }
+            _ => {
+                drop(store);
+                (store, applied) = (open(saved).unwrap(), saved);
+            }
+        }
+        for since in [KEYS_PER_SNAPSHOT, PERIOD].map(|most| saved.saturating_sub(roll(most))) {
+            let read = BTreeMap::from_iter(store.records_since(Index(since)).map(Result::unwrap));
+            for (id, record) in (since + 1..=saved).map(key) {
+                let has_expired = record.has_expired(UnixMillis(saved.saturating_sub(PERIOD)));
+                assert!(has_expired || read.get(&id) == Some(&record), "seed {seed} misses a key after {since}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_laggard_is_sent_every_key_whatever_the_order_of_fetches_flushes_and_crashes() {
+    (0..4).for_each(check_a_history_of_reads_for_laggards);
+}

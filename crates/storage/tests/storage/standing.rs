@@ -3,11 +3,12 @@
 use std::{fs, ops::RangeInclusive};
 
 use gavel_core::{
-    Index,
+    Index, ReplicaId, UnixMillis,
     consensus::{
-        HardState,
+        HardState, Member,
         Standing::{Confirmed, Stale, Unvouched},
     },
+    state::RestorePlan,
 };
 use gavel_storage::{Recovered, Witness, WitnessFile, frame, log::Mark};
 
@@ -261,6 +262,24 @@ fn an_operators_trust_stands_in_for_a_missing_witness_but_overrules_no_evidence(
         machine.trust_disk = true;
         assert_eq!(machine.standing(), standing);
     }
+}
+
+#[test]
+fn a_restored_disk_is_not_trusted_until_it_has_opened_an_epoch_however_often_it_is_started() {
+    let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
+    let (now, horizon) = (UnixMillis(5000), UnixMillis(0));
+    let plan = RestorePlan { now, first, others: Vec::new(), horizon, rerun_jobs: false, epoch_above: None };
+    let (snapshot, _) = samples::snapshot(3).image.restore_from_backup(plan);
+    let mut machine = Machine::empty();
+    let directory = machine.lock().unwrap();
+    directory.format_from(&snapshot, &directory.create_keys().unwrap()).unwrap();
+    drop(directory);
+
+    machine.trust_disk = true;
+    assert_eq!([machine.standing(), machine.standing()], [Unvouched; 2]);
+    machine.acknowledge(4..=4);
+    machine.reboot();
+    assert_eq!(machine.standing(), Confirmed);
 }
 
 #[test]
