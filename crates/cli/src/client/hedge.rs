@@ -44,13 +44,17 @@ impl Common {
             loop {
                 sleep(LOOK_ELSEWHERE_EVERY).await;
                 let best = best_replica(&self.endpoints, Duration::ZERO).await.ok();
-                let Some(other) = best.filter(|best| *best != first) else { continue };
+                let Some(other) = best.filter(|best| best.address != first) else { continue };
                 let was_in_doubt = is_in_doubt.replace(true);
-                match call(self.endpoints.admin(&other, patience)?).await {
+                match call(self.endpoints.admin(&other.address, patience)?).await {
                     Err(problem) if problem.code() == Code::OutcomeUnknown => {
                         patience = (2 * patience).min(self.timeout());
                     }
                     Err(problem) if problem.code().is_retryable() => is_in_doubt.set(was_in_doubt),
+                    // A gateway says this of the calls that only a replica takes.
+                    Err(problem) if problem.code() == Code::Invalid && other.of_replica().is_none() => {
+                        is_in_doubt.set(was_in_doubt);
+                    }
                     answer => return answer,
                 }
             }

@@ -1,9 +1,9 @@
 //! `gavel job`: jobs.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use gavel_sdk::{
-    Job, JobSpec, JobState, JobWait, Problem,
+    Admin, Job, JobSpec, JobState, JobWait, Problem,
     proto::{ListJobsRequest, ListJobsResponse},
 };
 
@@ -188,7 +188,14 @@ async fn cancel(key: &str, common: &Common) -> anyhow::Result<Exit> {
 }
 
 async fn retry(key: &str, new_key: Option<&str>, common: &Common) -> anyhow::Result<Exit> {
-    let job = common.order(async |admin| admin.retry_job(key, new_key).await).await?;
+    let copies = Cell::new(0);
+    let send = async |admin: Admin| {
+        copies.set(copies.get() + 1);
+        admin.retry_job(key, new_key).await
+    };
+    let mut job = common.order(send).await?;
+    // The original may have been this command's other copy.
+    job.resent |= job.duplicate && copies.get() > 1;
     common.format.print(&job, describe);
     Ok(Exit::Success)
 }

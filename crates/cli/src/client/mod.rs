@@ -54,7 +54,7 @@ impl Common {
     }
 
     async fn best_replica(&self) -> Result<String, Problem> {
-        survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout())).await
+        Ok(survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout())).await?.address)
     }
 
     /// For work that stays with one replica. A single call goes through [`Common::ask`] or [`Common::order`].

@@ -17,6 +17,7 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(750);
 const SLOW_ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
+#[derive(Clone)]
 pub struct Sighting {
     pub address: String,
     /// Absent if nothing answered, or it refused the token.
@@ -84,9 +85,8 @@ async fn survey_within(
     Ok(sightings)
 }
 
-/// The leader's address, as it knows the most, or else that of any replica that is in touch with it, or
-/// else a gateway's.
-pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<String, Problem> {
+/// The leader, as it knows the most, or else any replica that is in touch with it, or else a gateway.
+pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<Sighting, Problem> {
     let started = Instant::now();
     loop {
         let asked = Instant::now();
@@ -96,7 +96,7 @@ pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<
             .filter(|seen| seen.takes_writes())
             .max_by_key(|seen| (seen.leads(), seen.of_replica().is_some()))
         {
-            return Ok(best.address.clone());
+            return Ok(best.clone());
         }
         let trouble = trouble(&sightings);
         if !trouble.code().is_retryable() || started.elapsed() + ASK_AGAIN_AFTER + asked.elapsed() >= retry_for {

@@ -1,6 +1,6 @@
 //! What the client commands print, and how they exit.
 
-use std::{fs, time::Duration};
+use std::{fs, net::SocketAddr, time::Duration};
 
 use gavel_sdk::JobSpec;
 use nix::sys::signal::Signal::SIGSTOP;
@@ -140,5 +140,73 @@ async fn a_command_whose_leader_stalls_after_the_survey_goes_to_the_next() {
             run = cluster.cli(&line) => drop(run.exits(0)),
             () = proxy => unreachable!(),
         }
+    }
+}
+
+const PATIENTLY: &str = "--timeout 30s --retry-for 20s";
+
+async fn listen() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").await.unwrap()
+}
+
+async fn pass_on((mut caller, _): (TcpStream, SocketAddr), cluster: &Cluster, to: &str) {
+    let mut node = TcpStream::connect(cluster.http(to).0.trim_start_matches("http://")).await.unwrap();
+    tokio::spawn(async move { copy_bidirectional(&mut caller, &mut node).await });
+}
+
+/// Runs a command whose first copy is never answered, and whose second gets through.
+async fn sent_twice(cluster: &Cluster, command: &str) -> Run {
+    let (stalled, other) = (listen().await, listen().await);
+    let proxy = async {
+        pass_on(stalled.accept().await.unwrap(), cluster, "replica-1").await;
+        let _call = stalled.accept().await.unwrap();
+        loop {
+            pass_on(other.accept().await.unwrap(), cluster, "replica-1").await;
+        }
+    };
+    let endpoints = [&stalled, &other].map(|listener| listener.local_addr().unwrap().to_string());
+    let line = format!("{command} --endpoints {} {PATIENTLY}", endpoints.join(","));
+    tokio::select! {
+        run = cluster.cli(&line) => run,
+        () = proxy => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn the_answer_to_a_commands_second_copy_does_not_speak_for_the_first() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let mut worker = ManualWorker::start(&cluster.connect(), &["default"], 1);
+    cluster.client().enqueue(JobSpec::new("default", "").key("failed").at_most_once()).await.unwrap();
+    worker.next().await.fail("on purpose");
+    cluster.cli("job get failed --wait finished").await.exits(3);
+
+    cluster.cli("job retry absent").await.exits(4);
+    sent_twice(&cluster, "job retry absent").await.complains(7, &["may yet take effect", "not_found"]);
+    sent_twice(&cluster, "job history absent").await.exits(4);
+
+    let flags = |run: Run| ["duplicate", "resent"].map(|flag| run.json()[flag] == true);
+    assert_eq!(flags(sent_twice(&cluster, "job retry failed --json").await), [false, false]);
+    assert_eq!(flags(cluster.cli("job retry failed --json").await), [true, false]);
+    assert_eq!(flags(sent_twice(&cluster, "job retry failed --json").await), [true, true]);
+}
+
+#[tokio::test]
+async fn a_gateway_that_takes_no_such_command_does_not_end_the_wait_for_a_slow_replica() {
+    let cluster = Cluster::start("--replicas 1 --gateways 1 --shards 0 --workers 0").await;
+    cluster.until_serving("gateway-1").await;
+    let slow = listen().await;
+    let proxy = async {
+        pass_on(slow.accept().await.unwrap(), &cluster, "replica-1").await;
+        let call = slow.accept().await.unwrap();
+        // The command looks elsewhere a second time only once the gateway has answered.
+        let _surveys = [slow.accept().await.unwrap(), slow.accept().await.unwrap()];
+        pass_on(call, &cluster, "replica-1").await;
+        std::future::pending::<()>().await;
+    };
+    let endpoints = format!("{},{}", slow.local_addr().unwrap(), cluster.http("gateway-1").0);
+    let line = format!("cluster lead replica-1 --endpoints {endpoints} {PATIENTLY}");
+    tokio::select! {
+        run = cluster.cli(&line) => drop(run.exits(0)),
+        () = proxy => unreachable!(),
     }
 }
