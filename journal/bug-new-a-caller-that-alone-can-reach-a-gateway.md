@@ -37,3 +37,12 @@ The promise check's crowd follows the new rules. It now also keeps a straggler, 
 - **A congested gateway sends no `watched`.** Gateways that are short of packets lose or ignore dials, so they would pass for out of reach, and every stream would dial them. That is the old bug, which was worse.
 - **A token can lie.** Posing as a crowd is no longer enough, since a crowd that reports nothing leaves every address to each stream. But it can report addresses that it has not reached, and it can still send a false `Moved`.
   A search for each token would close both, but callers that each have a token would then share nothing. Believing only reports from several tokens fails where all have the same.
+
+## Attack
+
+`minority-holds-clients` holds: the longest wait was 2.9 s. The whole conformance suite passes.
+
+Read: all three SDKs use `watched` only to pass over addresses that they know, so none can be injected. A gateway keeps 2 KiB of made-up ones. A token does see the others' addresses, and can have every stream told anew four times a second
+while the outage lasts, or until that congests the gateway. docs/security.md now says so.
+
+The three known issues that were deleted are replaced by tests with limits as tight or tighter. They give the notice a `watched`; the case with none is the congested gateway's known issue.

@@ -16,10 +16,21 @@ All these calls are safe to repeat. While another copy of a write may take effec
 ## Test
 
 `a_command_whose_leader_stalls_after_the_survey_goes_to_the_next` stops the leader between the survey and the call, for a write and for a read. It fails with the copies switched off.
-No test covers the change of a refusal to `outcome_unknown`, and nobody else has tried to break this fix.
+`the_answer_to_a_commands_second_copy_does_not_speak_for_the_first` fails if a refusal is not changed to `outcome_unknown`.
 
 ## Cost
 
-A slow call is accompanied by a request for each endpoint's status every 0.5 s. A retry that was sent twice may be reported as already on record.
+A slow call is accompanied by a request for each endpoint's status every 0.5 s. A retry that was sent twice may be reported as already on record, with `resent`.
 
 A backup and `settle --from` still stay with one replica. So does any command if no other endpoint serves.
+
+## Attack
+
+It brought two bugs, both fixed, and each with a test that failed before.
+
+- With a gateway among the endpoints, a replica that was slow for a second had the copy go there. The gateway takes no call such as `cluster lead`, and its `invalid` ended the command, with exit code 7, though the replica would have answered.
+  That answer is now ignored. Test: `a_gateway_that_takes_no_such_command_does_not_end_the_wait_for_a_slow_replica`.
+- A retry that was sent twice could be called a duplicate of itself without `resent`. The test of the second copy's answer covers it.
+
+Read, and not run: a second `add`, `replace`, `remove`, `settle` or `revoke` changes nothing, and `trust-disk` is never sent twice. But the first copy can now arrive after the command has succeeded, as it always could after a timeout.
+A late `lead` hands over once more. A late `add` or `remove` can undo the opposite order, only if that was given before the newcomer was in the roster.

@@ -18,7 +18,7 @@ A list that is discarded counts against nobody. A cluster with no tokens has onl
 ## Test
 
 `a_token_for_many_names_can_list_a_whole_backlog_and_leaves_room_for_other_tokens` fails with the share taken out. `a_part_counts_once_against_the_latest_token…` fails if a discarded list still counts,
-and `a_list_of_parts_is_marked_with_its_token` if the replica does not mark it. It was not shown on real processes, and nobody else has tried to break it.
+and `a_list_of_parts_is_marked_with_its_token` if the replica does not mark it. It was not shown on real processes.
 
 `shards_can_list_only_so_many_parts_between_them` has the new count of parts, which is lower. Its assertions are otherwise the same.
 
@@ -33,3 +33,8 @@ Several tokens that all lie can still use the room up, and revoking them frees n
 - *Drop what a revoked token has listed.* Honest tokens are revoked too, whenever they are replaced, and a part that is dropped never gets its decision.
   The shard would have to list again, but a list resets its numbers, which is safe only behind the fence of a restore.
 - *Keep it, and stop counting it.* A machine that is given each new token could then fill every replica's memory.
+
+## Attack
+
+Read. No way was found for one token to shed its count and keep its parts: a discarded list frees both, and a shard that an open transaction names is not forgotten. The bound's test is as strict as before.
+The known issue's test now fills the room with real lists, where it set a counter.

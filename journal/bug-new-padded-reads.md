@@ -22,3 +22,7 @@ for each frame, now demands that the refusal is `overloaded`, and still fails if
 ## Cost
 
 A read whose key is far too long is `too_large` even during an outage.
+
+## Attack
+
+Read. The longest key that can be read is 271 bytes, so a read fits with its lineage. A key of about 500 bytes or more gets `too_large`, where a shorter one that is too long gets `invalid`. The two changed tests are as strict as before.

@@ -31,3 +31,8 @@ The gateway's part is up to 0.9 s in its queue, and the spacing of frames each w
 ## Cost
 
 A gateway that freezes in that time is left after 1.9 s, and not 0.25 s. A worker then claims again within 3.6 s of its lease of 4, and a caller is served within 4.15 s.
+
+## Attack
+
+Read. The longer silence never passes the moment at which calls are given up, so no error is later. But it takes no account of the lease. With a `--worker-lease` of 2 s, a gateway that freezes just after an outage now costs its workers their jobs.
+Such a lease was already too short for a gateway that is cut off. This was not run, and is not fixed.

@@ -53,3 +53,5 @@ The mark was read by somebody else. It was then a process id and a time, and is 
 A process id could be reused in the moment between the search and the signal.
 
 **A second look.** A fix was left, and is the second mark above. What remains needs the kernel to end the processes, and each way to have it do so breaks programs that work today, or is the container or service that the README advises.
+
+**The second mark** was read. The supervisor sets it on itself after the shells have started, and then starts only the program. So a process has it only by descent, or by copying it from `/proc` on purpose.

@@ -43,3 +43,11 @@ and so is a job with the same key as such a transaction.
 ## Attack
 
 Read. The three arguments stand. The second is impossible only while `committed` is answered before any shard has stored the decision.
+
+**The lineage** was run through two restores from one backup, with embedded gateways and every SDK. A call that was waiting across either got `key_expired`, as did a cancellation of the first one's key. A call made during the outage, one tried again after `no_quorum`,
+and an idle client's new key were all taken. A key that had been answered with its state so far was taken again, as the limits say.
+
+An idle client whose stream has died silently sends its next key under the old lineage, and gets `key_expired` although the key is new, and timed. Its next call works. That is kept, since the client cannot tell
+that the old cluster did not take it, and is now among the limits.
+
+Read: with no restore every replica's lineage is 1, a gateway welcomes only while it has a home, and a replica serves only once it has applied its leader's first entry. So no key is refused without a restore.
