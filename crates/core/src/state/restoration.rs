@@ -209,7 +209,9 @@ impl State {
     /// No cluster opens an epoch each millisecond, so the time is past the lost cluster's last.
     fn epoch_after_restore(&self, plan: &RestorePlan) -> Epoch {
         let by_clock = plan.now.0 + self.lead_of_numbers();
-        let by_operator = plan.epoch_above.map_or(0, |epoch| epoch.0 + EPOCH_GAP);
+        // The backup's age keeps a repeat of the same command above the last.
+        let age = plan.now.0.saturating_sub(self.wall().0);
+        let by_operator = plan.epoch_above.map_or(0, |epoch| epoch.0 + EPOCH_GAP + age);
         Epoch(by_clock.max(by_operator).max(self.epoch().0 + 1))
     }
 }

@@ -130,6 +130,18 @@ fn epochs_and_tokens_keep_rising_after_a_restore_under_a_fast_clock() {
 }
 
 #[test]
+fn a_restore_that_is_repeated_with_the_same_epoch_above_reuses_no_number() {
+    let mut log = Log::new();
+    let epoch_above = Some(Epoch(START.0 + MONTH));
+    let [first, second] = [log.backup(), log.backup()].map(|backup| {
+        log.wait(seconds(60));
+        log.restore_from(backup, RestorePlan { epoch_above, ..plan(&log) });
+        [log.state.lineage().0, log.state.epoch().0, next_token(&mut log).0]
+    });
+    assert!(first.iter().zip(second).all(|(&first, second)| second > first), "{first:?}, and then {second:?}");
+}
+
+#[test]
 fn a_restored_cluster_that_is_restored_under_a_slow_clock_reuses_no_token() {
     let voter = |id| Member { id: ReplicaId(id), name: format!("r{id}").into(), address: "r:1".into(), votes: true };
     let mut log = Log::new();
