@@ -25,3 +25,8 @@ Six bytes in each write to the log, and no sync.
 ## Attack
 
 By reading, nothing was found. The two changed storage tests still compare the whole state, and now the number too. The original scripts of L1 and L2 hold.
+
+## A test that it blunted
+
+Two starts on empty disks no longer write the same frame, so `a_start_on_an_empty_disk_does_not_make_a_backup_look_current` passed with its guard taken out, and `planted_bugs` said so.
+The story now gives both starts the same clock reading, and fails without the guard again.

@@ -33,11 +33,14 @@ fn an_amnesiac_cannot_elect_those_who_never_knew() {
 fn a_start_on_an_empty_disk_does_not_make_a_backup_look_current() {
     story(|world, replicas @ [_, _, c, d, e]| {
         // The backup's history begins with a start on an empty disk too.
-        world.all([Crash(c, Loss::Disk), Start(c)]);
+        let first_start = world.now();
+        world.all([SetClockError(c, 0), Crash(c, Loss::Disk), Start(c)]);
         world.await_service(c);
         commit_on_a_bare_majority(world, replicas);
-        world.all([Crash(c, Loss::Disk), Partition(vec![c, d, e]), Start(c)]);
-        world.all([Crash(c, Loss::SinceBackup), Start(c)]);
+        // A start writes down the time, so only with the same time do the two histories begin alike.
+        let since = world.now().as_millis() as i64 - first_start.as_millis() as i64;
+        world.all([SetClockError(c, -since), Crash(c, Loss::Disk), Partition(vec![c, d, e]), Start(c)]);
+        world.all([SetClockError(c, 0), Crash(c, Loss::SinceBackup), Start(c)]);
         world.expect_no_service(&[c, d, e]);
     });
 }
