@@ -123,6 +123,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
 | P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed |
 | new | [overlapping attempts starved each other](bug-new-attempts-starve-each-other.md) | fixed |
+| new | [a short lease runs out before a silent gateway is left](bug-new-a-short-lease-and-a-silent-gateway.md) | open |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
 | P5 | [`retry-storm` failed at full size](bug-p5-retry-storm-at-full-size.md) | the test was wrong, and is replaced |
 | new | [gateways took turns to try a slow follower](bug-new-gateways-take-turns-at-a-slow-follower.md) | fixed |

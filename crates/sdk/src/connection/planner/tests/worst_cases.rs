@@ -78,6 +78,20 @@ fn after_a_silence_just_after_an_outage() {
     assert!(worst(Need::Answers, story) <= 1900 + 2250);
 }
 
+/// The planner is not told of the lease, which can be as short as 1 s.
+#[test]
+#[should_panic(expected = "it must have found another within its lease")]
+fn known_issue_a_short_lease_runs_out_before_a_silent_gateway_is_left() {
+    let story = |mut scene: Scene, _| {
+        scene.rig.planner.hear(&unavailable(100));
+        scene.rig.pass(ms(20_000));
+        scene.rig.planner.hear(&welcome(&scene.own, &ADDRESSES));
+        scene.search(Duration::ZERO, false)
+    };
+    let took = worst(Need::Deliveries, story);
+    assert!(took <= 2000, "it must have found another within its lease of 2 s, not after {took} ms");
+}
+
 #[test]
 fn after_a_closed_connection() {
     let story = |mut scene: Scene, _| {
