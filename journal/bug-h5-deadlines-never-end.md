@@ -13,7 +13,7 @@ The leader called it a stall whenever its state was 750 ms old, although entries
 A stall is now what keeps participants from being heard: the leader did not run for 750 ms, or its state is that old *and* most replicas are not serving. To spare healthy workers under overload, a lease's silence
 is counted up to the last entry applied, and not up to now, so a queue that delays heartbeats delays their deadline as well.
 
-Timeouts count the time in which the cluster served (`state/deadline.rs`). Besides, a vote timeout starts afresh once, and an attempt gets until 2 s after an election or stall, once. Leases still start afresh with each leader, since an election must rerun nothing.
+Timeouts count the time in which the cluster served (`state/deadline.rs`). Besides, a vote timeout starts afresh once, and an attempt gets until 2 s after an election or stall, once. Leases start afresh with each leader, since an election must rerun nothing, but [not for ever](bug-h5-a-dead-worker-outlived-every-leader.md).
 
 ## Test
 
@@ -37,7 +37,3 @@ So about 0.5 s of an outage can count, and not 0.1 s, and a stall of under 750 m
 **The two replaced tests** in `deadlines.rs` were reviewed. They counted time with no service against a timeout, which was the bug. The vote's is as exact as before, and ends sooner.
 The attempt's takes 10 to 12 s, where it took exactly 12: the upper bound is the same, and the grace is held by `a_second_outage_takes_no_time_from_an_attempts_grace`.
 The old schedule, with no service at all, lives on in `a_vote_timeout_ends_even_if_every_entry_follows_an_outage`. Together they are as strict.
-
-**Still open: leases.** With an election every 2 s, the promise check saw a killed worker's job stay `running` for 19.7 s (seed 3801). Leaders alone hear heartbeats, and each starts afresh.
-Silence could be carried over in the log, but a worker's heartbeats are also what recurring elections lose, so that would cost healthy workers their `at_most_once` jobs. A session whose stream has closed looks no different, since every outage of its replica closes it.
-That was not tried. Test: `known_issue_a_dead_worker_keeps_its_jobs_while_elections_come_more_often_than_its_lease`.

@@ -79,6 +79,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H3 | [expired keys stayed on the disk once the store passed 256 MiB](bug-h3-expired-keys-stayed-on-disk.md) | fixed |
 | H4 | [no replica could be rebuilt while the leader stepped over expired keys](bug-h4-expired-keys-blocked-a-rebuild.md) | fixed |
 | H5 | [slow commits or recurring elections stopped every deadline](bug-h5-deadlines-never-end.md) | fixed, but for a known issue |
+| H5 | [a dead worker kept its jobs while elections recurred](bug-h5-a-dead-worker-outlived-every-leader.md) | fixed, but for a known issue |
 | H6 | [with slow disks all round, leaders stepped down for ever](bug-h6-slow-disks-all-round.md) | fixed, but for a known issue |
 | H7 | [dispatches had no flow control](bug-h7-dispatches-without-flow-control.md) | fixed |
 | H8 | [one wrong clock spoiled a new cluster](bug-h8-one-wrong-clock.md) | fixed, but for a known issue |
@@ -144,6 +145,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a thin leader's long message stopped all writes](bug-new-a-long-message-stopped-all-writes.md) | fixed |
 | P17 | [a call on a silent stream could wait over 2 s for its error](bug-p17-late-errors.md) | fixed |
 | new | [a command waited for a stalled replica until its timeout](bug-new-a-command-stays-with-a-stalled-replica.md) | fixed |
+| new | [healthy workers lost their leases while their homes could not reach the leader](bug-new-leases-ended-behind-a-wedged-home.md) | fixed |
 | new | [a healthy PostgreSQL shard passed for gone](bug-new-a-busy-shard-passed-for-gone.md) | fixed |
 | new | [results that waited for transactions took memory past `--backlog-mib`](bug-new-results-pass-the-backlog.md) | fixed |
 

@@ -15,6 +15,7 @@ pub mod handler;
 mod ids;
 mod io;
 mod key;
+mod leases;
 mod model;
 mod replica;
 mod sequencer;

@@ -6,7 +6,7 @@ use super::{Action, Consensus, Generation, Header, Pulse, Standing, slow_leader:
 use crate::{
     BootId, Index, ReplicaId,
     tuning::HEARTBEAT_EVERY,
-    tuning::{COMMIT_STALL, LONGEST_FAILURE_TIMEOUT, OUT_OF_TOUCH_AFTER, TIMEOUT_DECAY_DIVISOR},
+    tuning::{COMMIT_STALL, HOLD, LONGEST_FAILURE_TIMEOUT, OUT_OF_TOUCH_AFTER, TIMEOUT_DECAY_DIVISOR},
 };
 
 const FORGET_STRANGER_AFTER: Duration = Duration::from_secs(5);
@@ -228,6 +228,13 @@ impl Consensus {
     /// Whether messages have lately got through in both directions.
     pub(crate) fn is_in_touch(&self, id: ReplicaId) -> bool {
         id == self.id || (self.hears(id) && self.pulse_of(id).is_some_and(|pulse| pulse.hears_you))
+    }
+
+    /// On the leader, whether a peer is passing nothing on, and may not yet have noticed and sent its gateways away.
+    pub(crate) fn may_serve_unheard(&self, id: ReplicaId) -> bool {
+        let Some(Peer { pulse: Some(pulse), pulse_heard_at, .. }) = self.peers.get(&id) else { return false };
+        let silence = self.now - *pulse_heard_at;
+        (silence > OUT_OF_TOUCH_AFTER || pulse.leader != Some(self.id)) && silence < LONGEST_FAILURE_TIMEOUT + HOLD
     }
 
     pub(super) fn pulse_of(&self, id: ReplicaId) -> Option<&Pulse> {

@@ -51,6 +51,10 @@ pub enum Directive {
     ExpireWorker(SessionId),
     /// Names the leader, in its first batch.
     Introduce(Name),
+    /// The leader has not heard from this worker since it was elected or stalled, although it should have.
+    MissWorker(SessionId),
+    /// A worker that was missed has been heard from.
+    HearWorker(SessionId),
 }
 
 /// Commands from one handler, encoded there and not opened until they are applied.

@@ -32,6 +32,11 @@ impl Outages {
         self.last_ended = now;
     }
 
+    /// What a clock that stands still during outages reads at `now`.
+    pub(super) fn served(&self, now: LogTime) -> Duration {
+        now.since(LogTime(0)).saturating_sub(self.total)
+    }
+
     pub(super) fn deadline(&self, at: LogTime) -> Deadline {
         Deadline { at, allows_for: self.total, has_had_grace: false }
     }

@@ -30,6 +30,8 @@ pub(super) struct Worker {
     /// How long it may be silent. This never changes, because the worker times its heartbeats by what it was told,
     /// and word of a shorter lease might not reach it in time.
     lease: Duration,
+    /// How long the cluster had served when a leader first missed it, unless one has heard from it since.
+    missed_at: Option<Duration>,
     /// The number of its latest dispatch.
     issued: Sequence,
     latest_token: Token,
@@ -182,6 +184,7 @@ impl State {
                 self.workers.change(holder.session, |entry| {
                     entry.worker.holder = holder;
                     entry.worker.slots = slots;
+                    entry.worker.missed_at = None;
                 });
                 self.note_moved(holder);
                 holder
@@ -202,6 +205,7 @@ impl State {
                     pool,
                     slots,
                     lease: self.head.settings.worker_lease,
+                    missed_at: None,
                     issued: Sequence(0),
                     latest_token: Token(0),
                     life: Life::Open,
@@ -216,6 +220,15 @@ impl State {
         if self.workers.holder(session).is_some_and(|holder| holder.serial == serial) {
             self.workers.change(session, |entry| entry.worker.slots = 0);
         }
+    }
+
+    pub(super) fn miss_worker(&mut self, session: SessionId) {
+        let served = self.head.outages.served(self.head.time);
+        self.workers.change(session, |entry| _ = entry.worker.missed_at.get_or_insert(served));
+    }
+
+    pub(super) fn hear_worker(&mut self, session: SessionId) {
+        self.workers.change(session, |entry| entry.worker.missed_at = None);
     }
 
     pub(super) fn take_worker_report(&mut self, session: SessionId, report: WorkerReport) {
@@ -284,6 +297,12 @@ impl State {
     /// How long an open session may be silent.
     pub fn worker_lease(&self, session: SessionId) -> Option<Duration> {
         self.workers.open(session).map(|entry| entry.worker.lease)
+    }
+
+    /// How long the cluster has served since a leader missed the worker, unless one has heard from it since.
+    pub fn worker_missed_for(&self, session: SessionId) -> Option<Duration> {
+        let missed_at = self.workers.open(session)?.worker.missed_at?;
+        Some(self.head.outages.served(self.head.time).saturating_sub(missed_at))
     }
 
     pub fn review_workers(&self) -> Vec<WorkerReview> {

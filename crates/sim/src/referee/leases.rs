@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gavel_core::{
-    Epoch, JobState, KeyId, Kind, SessionId, Status,
-    state::{Dismissal, Effect, State},
+    Epoch, JobState, KeyId, Kind, LogTime, SessionId, Status,
+    state::{Directive, Dismissal, Effect, State},
 };
 
 use super::{Referee, log::AppliedBatch};
@@ -12,6 +12,8 @@ use super::{Referee, log::AppliedBatch};
 /// The SDK sends five heartbeats in a lease. A worker counts as healthy unless the leader has gone this share of the
 /// lease without one, which leaves room for the time that a replica takes to pass them on.
 const HEALTHY_SILENCE: f64 = 0.4;
+/// One heartbeat's share is enough for a worker that leaders have been missing for two leases.
+const MISSED_SILENCE: f64 = 0.2;
 
 #[derive(Default)]
 pub(crate) struct LeaseReferee {
@@ -19,6 +21,8 @@ pub(crate) struct LeaseReferee {
     leases: BTreeMap<SessionId, Duration>,
     /// What each epoch's leader has heard of each session.
     heartbeats: BTreeMap<(Epoch, SessionId), Heartbeats>,
+    /// When each session was reported missing, unless it has been reported heard since.
+    missed: BTreeMap<SessionId, LogTime>,
     /// The session that got each job's latest attempt.
     holders: BTreeMap<KeyId, SessionId>,
 }
@@ -58,7 +62,14 @@ impl LeaseReferee {
 }
 
 impl Referee {
-    pub(super) fn check_leases(&mut self, AppliedBatch { position, applied, .. }: &AppliedBatch, now: Duration) {
+    pub(super) fn check_leases(&mut self, AppliedBatch { position, batch, applied, .. }: &AppliedBatch, now: Duration) {
+        for directive in &batch.directives {
+            match *directive {
+                Directive::MissWorker(session) => _ = self.leases.missed.entry(session).or_insert(batch.time),
+                Directive::HearWorker(session) => _ = self.leases.missed.remove(&session),
+                _ => {}
+            }
+        }
         for effect in &applied.effects {
             match *effect {
                 Effect::Dismiss(session, Dismissal::Expired(_)) => self.check_expiry(position.epoch, session, now),
@@ -84,8 +95,10 @@ impl Referee {
     fn check_expiry(&mut self, epoch: Epoch, session: SessionId, now: Duration) {
         let Some(&lease) = self.leases.leases.get(&session) else { return };
         let silence = self.leases.heartbeats[&(epoch, session)].longest_silence(now);
+        let missed = self.leases.missed.remove(&session);
+        let is_long_missed = missed.is_some_and(|at| self.log.model.time().since(at) > 2 * lease);
         assert!(
-            silence > lease.mul_f64(HEALTHY_SILENCE),
+            silence > lease.mul_f64(if is_long_missed { MISSED_SILENCE } else { HEALTHY_SILENCE }),
             "a healthy worker must keep its session, and {session:?} was told {lease:?} and was silent for {silence:?}"
         );
         self.count("leases expired");

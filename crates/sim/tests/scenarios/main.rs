@@ -5,6 +5,7 @@ mod congestion;
 mod disks;
 mod large_frames;
 mod leadership;
+mod leases;
 mod membership;
 mod overload;
 mod participants;

@@ -48,25 +48,6 @@ fn an_election_reruns_nothing_however_long_it_takes() {
     }
 }
 
-/// H5. Each new leader grants every worker a full lease.
-#[test]
-#[should_panic(expected = "a dead worker's lease must end")]
-fn known_issue_a_dead_worker_keeps_its_jobs_while_elections_come_more_often_than_its_lease() {
-    let mut world = World::calm(5, 0);
-    world.set_job_length(WORKER, ms(500));
-    world.save(0, "x");
-    world.run(ms(100));
-    world.inject(CrashParty(WORKER, ms(60_000)));
-    for _ in 0..10 {
-        let Some(leader) = world.leader() else { panic!("there is no leader") };
-        world.inject(Crash(leader, Loss::Nothing));
-        world.run(ms(1000));
-        world.inject(Start(leader));
-        world.run(ms(1000));
-    }
-    assert_eq!(world.count("leases expired"), 1, "a dead worker's lease must end");
-}
-
 #[test]
 fn a_worker_that_wakes_after_its_lease_cannot_complete_its_job() {
     story(|world, [a, ..]| {

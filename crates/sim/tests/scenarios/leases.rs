@@ -1,0 +1,106 @@
+//! Whose fault a worker's silence is, while homes cannot reach the leader or elections recur.
+
+use std::time::Duration;
+
+use gavel_gateway::HomePolicy;
+use gavel_sim::{Fault::*, Loss, World, ms};
+
+use crate::{GATEWAY, Script, WORKER, story};
+
+fn with_worker_at_gateway(seed: u64) -> World {
+    let mut world = World::calm_with_gateways(5, 1, HomePolicy::Follower, seed);
+    world.attach(WORKER, GATEWAY);
+    world
+}
+
+/// Each home that the gateway tries stops reaching the leader, as when its first large packet is lost.
+fn wedge_homes(world: &mut World, span: Duration) {
+    let (leader, end) = (world.leader().expect("there is a leader"), world.now() + span);
+    while world.now() < end {
+        let home = world.home_of(GATEWAY).expect("the gateway has a home");
+        world.all([Heal, Cut(home, leader)]);
+        world.run_until(end - world.now(), |world| world.home_of(GATEWAY) != Some(home));
+    }
+    world.inject(Heal);
+    assert_eq!(world.leader(), Some(leader));
+}
+
+fn replace_leaders(world: &mut World, count: usize, every: Duration) {
+    for _ in 0..count {
+        let leader = world.leader().expect("there is a leader");
+        world.inject(Crash(leader, Loss::Nothing));
+        world.run(every / 2);
+        world.inject(Start(leader));
+        world.run(every / 2);
+    }
+}
+
+#[test]
+fn a_worker_keeps_its_lease_while_one_home_after_another_cannot_reach_the_leader() {
+    for seed in 0..4 {
+        let mut world = with_worker_at_gateway(seed);
+        wedge_homes(&mut world, ms(10_000));
+        world.run(ms(5000));
+        assert_eq!(world.count("leases expired"), 0, "a healthy worker must keep its lease");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_dead_workers_lease_ends_although_homes_keep_failing() {
+    let mut world = with_worker_at_gateway(0);
+    world.inject(CrashParty(WORKER, ms(60_000)));
+    wedge_homes(&mut world, ms(12_500));
+    assert_eq!(world.count("leases expired"), 1);
+}
+
+#[test]
+fn a_replica_that_stays_down_delays_a_lease_only_at_first() {
+    let mut world = with_worker_at_gateway(0);
+    let home = world.home_of(GATEWAY).expect("the gateway has a home");
+    world.inject(Crash(home, Loss::Nothing));
+    world.run(ms(2500));
+    world.inject(CrashParty(WORKER, ms(60_000)));
+    world.run(ms(4500));
+    assert_eq!(world.count("leases expired"), 1);
+}
+
+#[test]
+fn a_dead_workers_lease_ends_although_elections_come_more_often() {
+    for (count, every) in [(9, 1500), (6, 2000), (4, 3500)] {
+        let mut world = World::calm(5, 0);
+        world.inject(CrashParty(WORKER, ms(60_000)));
+        replace_leaders(&mut world, count, ms(every));
+        assert_eq!(world.count("leases expired"), 1, "a dead worker's lease must end");
+    }
+}
+
+/// H5. No leader lasts long enough to miss a heartbeat.
+#[test]
+#[should_panic(expected = "a dead worker's lease must end")]
+fn known_issue_a_dead_worker_keeps_its_jobs_while_elections_come_as_often_as_its_heartbeats() {
+    let mut world = World::calm(5, 0);
+    world.inject(CrashParty(WORKER, ms(60_000)));
+    replace_leaders(&mut world, 25, ms(800));
+    assert_eq!(world.count("leases expired"), 1, "a dead worker's lease must end");
+}
+
+#[test]
+fn elections_that_recur_cost_a_healthy_worker_nothing() {
+    for every in [800, 1300, 1600, 2400] {
+        let mut world = World::calm(5, every);
+        replace_leaders(&mut world, 15, ms(every));
+        assert_eq!(world.count("leases expired"), 0);
+    }
+}
+
+#[test]
+fn a_worker_that_is_heard_again_gets_a_full_lease_from_the_next_leader() {
+    story(|world, _| {
+        for _ in 0..3 {
+            world.inject(PauseParty(WORKER, ms(3500)));
+            replace_leaders(world, 1, ms(6000));
+        }
+        assert_eq!(world.count("leases expired"), 0);
+    });
+}

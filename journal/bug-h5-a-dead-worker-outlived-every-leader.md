@@ -1,0 +1,33 @@
+# H5: a dead worker kept its jobs while elections recurred
+
+## How it showed
+
+In the promise check's `elections_recur`, with an election every 2 s, a killed worker's job stayed `running` for 19.7 s, until 4 s after the last election (seed 3801).
+
+## Cause
+
+Leaders alone hear heartbeats, and each granted every worker a full lease.
+
+## Fix
+
+A leader that has not heard from a worker at all, in the time in which a connected one must be heard (a fifth of the lease, and 200 ms), says so in the log (`MissWorker`). A heartbeat takes that back (`HearWorker`), and so does a claim.
+Once the mark has stood for two leases of service, which leaves out elections and stalls, the first leader that also misses the worker ends its session.
+
+So an election still reruns nothing: a worker that any leader has heard, and lived to log, gets a full lease from the next. One that loses its jobs has been unheard for over twice its lease while the cluster served.
+
+## Test
+
+In the simulator's `scenarios/leases.rs`, `a_dead_workers_lease_ends_although_elections_come_more_often` failed without the fix.
+`elections_that_recur_cost_a_healthy_worker_nothing` and `a_worker_that_is_heard_again_gets_a_full_lease_from_the_next_leader` guard the other side. The second fails if a heartbeat does not take the mark back.
+The simulator's checker wanted two heartbeats of silence under the leader that ends a session. For a worker that has been marked for two leases, it now wants one.
+
+The incident then held with seeds 3801, 3806 and 3807, by both routes. The lease ended 10.3 to 13.7 s after the first leader was harmed, where the incident allows 15.
+
+## Cost
+
+Two more directives in the log, and a field in a worker's row. After an election, each worker that takes over a second to be heard costs one of each. A cluster with no elections or stalls logs none for a worker that it has heard.
+
+## Still open
+
+A leader that serves for less than a heartbeat cannot tell a dead worker from a healthy one. Adding up such terms would end the lease, but a healthy worker's heartbeats can all fall into the elections between them, and sparing it comes first.
+Test: `known_issue_a_dead_worker_keeps_its_jobs_while_elections_come_as_often_as_its_heartbeats`.
