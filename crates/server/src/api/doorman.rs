@@ -78,6 +78,11 @@ impl Doorman {
         self.door().overflow.is_on
     }
 
+    #[cfg(test)]
+    pub(super) fn set_overflowing(&self, is_on: bool) {
+        self.door().overflow.is_on = is_on;
+    }
+
     pub(super) fn note_connection(&self, from: IpAddr, is_stream: bool, caller: Option<CallerId>) {
         self.door().spared.note_connection(from, is_stream, caller);
     }
