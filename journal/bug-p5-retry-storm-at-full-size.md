@@ -58,6 +58,10 @@ The rates, the seed, the number of gateways and all four limits are the same.
 The first form had only the first two changes, and was found less strict: nothing was acknowledged until the dials were over, so a stall among them was not measured. The reviewer proposed the third.
 In the old test and the new, the time before the first acknowledgement is bound only by the 5 s.
 
+A second reviewer read the second form. The gap is now measured through the storm, exactly 20,000 are still dropped, and there are still nine gateways. **It was less strict in one way:**
+the 5 s ask only that some work is acknowledged, so the clients that stay connected would meet them even if none of the 20,000 got back in. A fifth limit restores that: the p99 of what was due in the 5 s from the failover is at most 5 s.
+The two runs above had 3.0 and 3.5 s. With it, the test is as strict as the old one.
+
 ## Cost
 
 None: the server is unchanged.
