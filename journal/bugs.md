@@ -171,6 +171,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | T3 | [a failed run's logs could be lost](bug-t3-a-failed-run-lost-its-logs.md) | fixed; the laggard that did not serve is unexplained |
 | new | [a test read one replica's view after waiting for another's](bug-new-a-test-waits-for-the-wrong-view.md) | fixed |
 | new | [the promise check could take a shard's current disk for its old one](bug-new-the-check-swaps-in-a-current-disk.md) | fixed |
+| new | [an error came after 2 s when a link fell silent late in a replica's hold](bug-new-two-waits-add-up.md) | fixed |
 | new | [a backlog of refused calls outlasts a seed](bug-new-a-backlog-outlasts-a-seed.md) | open |
 | new | [a test's listener outlived its step, now and then](bug-new-a-test-keeps-a-port.md) | fixed, by inference |
 | new | [two lab runs that began together shared their witnesses](bug-new-two-runs-with-one-name.md) | fixed, by inference |

@@ -224,4 +224,9 @@ A debug build, seed 3806. The sixteen new incidents ran by both routes, and the 
 A debug build, seed 3807. All 56 incidents ran through standalone gateways. No check of safety failed. `elections_recur` and `majority_fails_in_mixed_ways` exited with **3,** and the others with 0. No scenario was run.
 
 - **D23 was broken.** One of 288 writes in outages got its `outcome_unknown` after 2.15 s, at a gateway whose links came and went. The recorder stalled for 0.06 s at most, so load does not explain it.
-  The replicas held requests for 1.15 s before they refused them, and that gateway gave up its home 1.0 s after the others. So it seems to have been cut off just before the refusal, and the two waits added up.
+  The replicas held requests for 1.15 s before they refused them, and that gateway gave up its home 1.0 s after the others. So it seems to have been cut off just before the refusal, and the two waits added up. [That was so, and is fixed](bug-new-two-waits-add-up.md).
+
+### A review of two changes to the check
+
+Both were read, and are as strict as before. `applied_is_said_early` forges only a read that the check judges; the check's own condition is unchanged, and the forgery must still be caught.
+Agents get the same tokens by `GAVEL_TOKEN_FILE`, which `tokens_are_revoked` still needs to be refused. `GAVEL_TOKEN` is left to the conformance suite.

@@ -10,7 +10,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    iter,
+    iter, mem,
     ops::Bound,
     sync::Arc,
     time::Duration,
@@ -18,7 +18,7 @@ use std::{
 
 use crate::{
     call::Call,
-    tuning::{QUEUE_INTERVAL, QUEUE_TARGET},
+    tuning::{OVERDUE_AFTER, QUEUE_INTERVAL, QUEUE_TARGET},
 };
 
 type Token = Option<Arc<str>>;
@@ -35,6 +35,8 @@ pub(crate) struct AdmissionQueue {
     last_reader: Token,
     /// How many more bytes of reads than of writes have been admitted while both were waiting.
     lead_of_reads: isize,
+    /// No call here has been unsaved for longer. One that was taken back from a replica is older than its place shows.
+    unsaved_since: Duration,
     /// Added to the interval, because a window frees more slowly across a full network.
     pub(crate) slack: Duration,
 }
@@ -53,6 +55,7 @@ impl AdmissionQueue {
 
     pub(crate) fn push(&mut self, call: Call, token: impl FnOnce() -> Token, now: Duration) {
         let (token, call) = (call.is_read.then(token).flatten(), Box::new(call));
+        self.unsaved_since = self.unsaved_since.min(call.unsaved_since);
         if self.len() == 0 {
             self.last_empty_at = now;
         } else if self.unsorted.is_empty() {
@@ -129,6 +132,31 @@ impl AdmissionQueue {
         });
         self.waiting_reads -= overdue.len();
         overdue.extend(iter::from_fn(|| self.writes.shed(now, self.slack)));
+        overdue
+    }
+
+    /// Removes the calls that have been unsaved for [`OVERDUE_AFTER`], wherever they stand.
+    pub(crate) fn take_overdue(&mut self, now: Duration) -> Vec<Call> {
+        let mut overdue = Vec::new();
+        if now <= self.unsaved_since + OVERDUE_AFTER {
+            return overdue;
+        }
+        self.unsaved_since = now;
+        let mut keep = |call: Box<Call>| {
+            if now > call.unsaved_since + OVERDUE_AFTER {
+                overdue.push(*call);
+                return None;
+            }
+            self.unsaved_since = self.unsaved_since.min(call.unsaved_since);
+            Some(call)
+        };
+        let unsorted = mem::take(&mut self.unsorted).into_iter();
+        self.unsorted = unsorted.filter_map(|(at, call, token)| Some((at, keep(call)?, token))).collect();
+        for Line { calls, .. } in self.reads.values_mut().chain([&mut self.writes]) {
+            *calls = mem::take(calls).into_iter().filter_map(|(at, call)| Some((at, keep(call)?))).collect();
+        }
+        self.reads.retain(|_, line| !line.calls.is_empty());
+        self.waiting_reads = self.reads.values().map(|line| line.calls.len()).sum();
         overdue
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct Call {
     arrived_at: Duration,
     /// When it arrived, or was last known to be with a replica.
     pub(crate) undelivered_since: Duration,
+    /// When it arrived, or was last known to be saved and only waiting.
+    pub(crate) unsaved_since: Duration,
     /// A copy has reached a replica, and was not definitely refused. This never clears: the copy may yet commit.
     is_in_doubt: bool,
     /// That of the replica that had the latest copy.
@@ -39,6 +41,7 @@ impl Call {
             is_read: kind == RequestKind::Read,
             arrived_at: now,
             undelivered_since: now,
+            unsaved_since: now,
             is_in_doubt: false,
             lineage: 0,
             state_so_far: None,

@@ -6,7 +6,8 @@ use gavel_proto::{Directory, LinkPing, LinkRequest, LinkRequests, LinkStatus, Pr
 
 use crate::{
     MovingAverage,
-    tuning::{FRAMES_IN_FLIGHT, LINK_TIMEOUT},
+    call::Call,
+    tuning::{FRAMES_IN_FLIGHT, LINK_TIMEOUT, OVERDUE_AFTER},
 };
 
 /// Enough to measure a delay of a second. A replica that is further behind is measured by its oldest pings alone.
@@ -36,6 +37,20 @@ struct Ping {
     needs_index: u64,
 }
 
+/// A call that counts against the window.
+struct Unsaved {
+    id: u64,
+    bytes: usize,
+    since: Duration,
+}
+
+/// The ids up to which a replica has had every item of its link, and has saved or answered every call.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Progress {
+    pub(crate) acknowledged: u64,
+    pub(crate) saved: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Link {
     /// The latest, once there has been one.
@@ -46,8 +61,7 @@ pub(crate) struct Link {
     /// Participants' messages and releases, which go ahead of calls and need no room in the window.
     urgent: VecDeque<Outgoing>,
     pub(crate) urgent_bytes: usize,
-    /// The id and the size of each call that counts against the window.
-    unsaved: VecDeque<(u64, usize)>,
+    unsaved: VecDeque<Unsaved>,
     unsaved_bytes: usize,
     /// How many calls the replica has yet to answer.
     pub(crate) calls: usize,
@@ -145,8 +159,8 @@ impl Link {
         }
         self.last_delay = longest.unwrap_or(self.last_delay);
 
-        while let Some((_, bytes)) = self.unsaved.pop_front_if(|(id, _)| *id <= status.saved_through) {
-            self.unsaved_bytes -= bytes;
+        while let Some(call) = self.unsaved.pop_front_if(|call| call.id <= status.saved_through) {
+            self.unsaved_bytes -= call.bytes;
         }
         self.status = Some(status);
     }
@@ -169,6 +183,11 @@ impl Link {
 
     pub(crate) fn unsaved_bytes(&self) -> usize {
         self.unsaved_bytes
+    }
+
+    /// Some of them may have been answered.
+    pub(crate) fn overdue_calls(&self, now: Duration) -> impl Iterator<Item = u64> {
+        self.unsaved.iter().filter(move |call| now > call.since + OVERDUE_AFTER).map(|call| call.id)
     }
 
     /// Whether a frame should be sent now, given whether the gateway has more for this link than it holds.
@@ -194,11 +213,11 @@ impl Link {
         }
     }
 
-    pub(crate) fn add_call(&mut self, frame: &mut Frame, call: Outgoing, bytes: usize, waited: Duration) {
-        self.unsaved.push_back((call.id, bytes));
-        self.unsaved_bytes += bytes;
+    pub(crate) fn add_call(&mut self, frame: &mut Frame, item: Outgoing, call: &Call, now: Duration) {
+        self.unsaved.push_back(Unsaved { id: item.id, bytes: call.bytes, since: call.unsaved_since });
+        self.unsaved_bytes += call.bytes;
         self.calls += 1;
-        self.add(frame, call, bytes, waited);
+        self.add(frame, item, call.bytes, call.waited(now));
     }
 
     fn add(&mut self, frame: &mut Frame, Outgoing { id, body, token }: Outgoing, bytes: usize, waited: Duration) {

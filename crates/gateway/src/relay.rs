@@ -18,9 +18,9 @@ use gavel_proto::{
 use crate::{
     Gateway, LinkId, StreamId,
     call::Call,
-    link::{Frame, Outgoing},
+    link::{Frame, Link, Outgoing, Progress},
     retry_later,
-    tuning::RESEND_WITHIN,
+    tuning::{FAILOVER_DELAY, RESEND_WITHIN, STANDSTILL},
 };
 
 /// The most memory that calls may hold, whether they are queued or forwarded.
@@ -125,7 +125,7 @@ impl Gateway {
             let id = self.ids.next();
             stream.forwarded.insert(id);
             let body = link_request::Body::Request(call.request.clone());
-            link.add_call(frame, Outgoing { id, body, token: stream.token.clone() }, call.bytes, call.waited(self.now));
+            link.add_call(frame, Outgoing { id, body, token: stream.token.clone() }, &call, self.now);
             self.forwarded.insert(id, Forwarded { link: home, call });
         }
     }
@@ -192,6 +192,7 @@ impl Gateway {
         call.qualify_duplicate(&mut answer);
         let reply::Body::Problem(why) = answer else {
             if is_interrupted {
+                call.unsaved_since = self.now;
                 call.doubt();
                 call.state_so_far = Some(Box::new(answer));
                 return self.enqueue(call);
@@ -214,17 +215,18 @@ impl Gateway {
         }
     }
 
-    /// Gives up waiting for a link's answers, and sends its calls elsewhere. The replica had those up to `acknowledged`.
-    pub(crate) fn recall_calls(&mut self, link: LinkId, acknowledged: u64) {
+    /// Gives up waiting for a link's answers, and sends its calls elsewhere.
+    pub(crate) fn recall_calls(&mut self, link: LinkId, progress: Progress) {
         let on_link = self.forwarded.iter().filter(|(_, forwarded)| forwarded.link == link);
         let mut ids: Vec<_> = on_link.map(|(&id, _)| id).collect();
         ids.sort_unstable();
         for id in ids {
-            let mut call = self.take_forwarded(link, id).expect("it was just listed");
-            call.doubt();
-            self.release(link, id);
-            if id <= acknowledged {
+            let mut call = self.withdraw(link, id).expect("it was just listed");
+            if id <= progress.acknowledged {
                 call.undelivered_since = self.now;
+            }
+            if id <= progress.saved {
+                call.unsaved_since = self.now;
             }
             if self.now > call.undelivered_since + RESEND_WITHIN {
                 self.refuse(call, self.unavailable().unwrap_or_else(crate::unreachable));
@@ -232,6 +234,31 @@ impl Gateway {
                 self.enqueue(call);
             }
         }
+    }
+
+    /// In an outage, a replica's refusal may be stuck on a link that has not been silent for long enough to be given up.
+    pub(crate) fn refuse_overdue_calls(&mut self) {
+        if self.now <= self.furthest.1 + STANDSTILL {
+            return;
+        }
+        let is_silent = |link: &Link| link.silence(self.now) > FAILOVER_DELAY;
+        let silent = self.links.iter().filter(|(_, link)| link.calls > 0 && is_silent(link));
+        let overdue = silent.flat_map(|(&on, link)| link.overdue_calls(self.now).map(move |id| (on, id)));
+        let forwarded = Vec::from_iter(overdue);
+        let mut calls =
+            if self.home_link().is_some_and(is_silent) { self.queue.take_overdue(self.now) } else { Vec::new() };
+        calls.extend(forwarded.into_iter().filter_map(|(link, id)| self.withdraw(link, id)));
+        for call in calls {
+            self.refuse(call, crate::unreachable());
+        }
+    }
+
+    /// Takes a call back from a replica, which may yet save it.
+    fn withdraw(&mut self, link: LinkId, id: u64) -> Option<Call> {
+        let mut call = self.take_forwarded(link, id)?;
+        call.doubt();
+        self.release(link, id);
+        Some(call)
     }
 
     /// Forgets every participant, so that nothing more from their old home reaches them.
@@ -289,5 +316,7 @@ impl Gateway {
     }
 }
 
+#[cfg(test)]
+mod outages;
 #[cfg(test)]
 mod tests;

@@ -36,6 +36,14 @@ pub const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Metric: `gavel_refusals_total`.
 pub const RESEND_WITHIN: Duration = Duration::from_millis(750);
 
+/// How long a call may go unsaved before a short silence of its link is enough for an error. In an outage a replica holds
+/// it for most of the 2 s, which leaves no time for [`LINK_TIMEOUT`] as well. Metric: `gavel_refusals_total`.
+pub const OVERDUE_AFTER: Duration = Duration::from_millis(1650);
+
+/// Nor may any replica have been seen to apply an entry for this long. A full network delays calls too, and errors would
+/// only bring it more. Metric: `gavel_refusals_total`.
+pub const STANDSTILL: Duration = Duration::from_millis(400);
+
 /// How long a gateway stays away from a replica that it left for being slow, unless the others are worse. It doubles
 /// each time that the replica is tried again in vain. Metric: `gavel_gateway_home_changes_total{why="balance"}`.
 pub const AVOID_FOR: Duration = Duration::from_secs(30);

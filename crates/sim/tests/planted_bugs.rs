@@ -319,7 +319,7 @@ const BUGS: &[Bug] = &[
         broken: "(at > deadline.at && !PLANTED)",
         caught_by: SEEDS,
     },
-    Bug { name: "doubt that a change of home clears", file: RELAY, sound: "call.doubt();\n            self.release(link, id);", broken: "if !PLANTED { call.doubt(); } self.release(link, id);", caught_by: SEEDS },
+    Bug { name: "doubt that a change of home clears", file: RELAY, sound: "call.doubt();\n        self.release(link, id);", broken: "if !PLANTED { call.doubt(); } self.release(link, id);", caught_by: SEEDS },
     Bug { name: "a new home's refusal that hides an earlier copy", file: RELAY, sound: "self.fail(call, why);\n        }", broken: "if PLANTED { self.answer(call, reply::Body::Problem(why)) } else { self.fail(call, why) }\n}", caught_by: Tests { filter: "by_the_next_home", verdict: "must", ..SCENARIOS } },
     Bug { name: "doubt that shedding clears", file: CALL, sound: "if !self.is_in_doubt ||", broken: "if (PLANTED && problem.code() == Code::Overloaded) || !self.is_in_doubt ||", caught_by: Tests { filter: "being_shed", verdict: "must", ..SCENARIOS } },
     Bug { name: "doubt that a deadline clears", file: CALL, sound: "|| covers_every_copy {", broken: "|| covers_every_copy || (PLANTED && problem.detail.contains(\"cannot reach any\")) {", caught_by: Tests { filter: "a_deadline", verdict: "must", ..SCENARIOS } },
