@@ -24,3 +24,6 @@ A replica that had such a hiccup gets no gateway for 30 s, unless the others are
 ## Attack
 
 The first form remembered every such replica, so hiccups could herd all gateways onto one follower. `hiccups_of_all_followers_but_one_do_not_herd_the_gateways_there` fails with that form.
+
+A reviewer read the second form, and found it sound: it affects only the choice among replicas that serve, ranks below every other drawback but the number of gateways, and never moves a gateway from its home.
+It does nothing in a group of three, and remembers only one of two slow followers. There each gateway still finds out for itself, as before the fix.

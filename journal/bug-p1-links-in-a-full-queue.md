@@ -29,9 +29,9 @@ Every packet of each gateway was recorded. Participants' claims and repeated cal
 | A crowded replica tolerates hardly any queue while another catches up, for up to 15 s | `a_crowded_replica_tolerates_no_queue…` |
 | A crowded replica delays its acknowledgements to its peers | only the crowd shows it |
 
-Each test was seen to fail without its fix. They hold the rules, and not the kernel's part, which only the crowd shows. Nor does any test see the closing of an HTTP connection.
+Each test was seen to fail without its fix. They hold the rules, and not the kernel's part, which only the crowd shows.
 
-**Should a live gateway that hears its workers ever cost them their leases?** Only if it reaches no replica for a whole lease, which is 16 s while it is congested. The cluster cannot tell that from its death.
+**Should a live gateway that hears its workers ever cost them their leases?** Only if it reaches no replica for a whole lease, which is 16 s while the replicas hear of congestion at any gateway, and otherwise 4 s. The cluster cannot tell that from its death.
 It then tells its workers that it is unavailable, and they look elsewhere. It cannot vouch for them, since only a heartbeat may renew a lease. The bug was that it cut itself off.
 
 ## Runs
@@ -81,3 +81,19 @@ Not tried: passing workers, who cost three times as much as clients, to emptier 
 - In an overflow that lasts, an operator's or an HTTP client's dial can go unanswered too, beyond 60 a second.
 - Under a crowded leader each round of consensus takes up to 40 ms longer.
 - While a replica catches up, calls on crowded replicas wait longer for their frames.
+
+## Attack
+
+**Kept links.** In the simulator, the only gateway was made short of packets and then cut off for 1.5 to 5 s, in 20 ways, each with and without the keeping.
+The same jobs were lost either way, and it was back within 0.4 s of the healing. `keeping_silent_links_delays_no_error_and_costs_no_lease` holds one case. Two things showed that are older than this fix:
+
+- **Errors took up to 5.2 s while its queue still overflowed,** and up to 5.5 s without the keeping. With 300 clients on 2,000 packets a second, it had dropped 44,000 in the 3 s before the cut.
+  Where the queue had emptied they took under 1.8 s. No fix was tried; it is `known_issue_errors_are_late_while_a_gateways_queue_overflows`.
+- Cuts of 5 s, and some of 3.3 s, cost the worker its job. A lease is stretched only for half a lease after the last news of congestion, and this file had said 16 s. It and the guarantees are corrected.
+
+**Closing HTTP connections.** It is only a header on an answer. `an_overflow_closes_an_http_connection_after_a_whole_answer_and_takes_no_further_call` begins an overflow in the middle of a request, with another behind it:
+the first is answered in full, and the second is never taken. It fails without the header.
+By reading, slow handshakes cannot start an overflow, since the links must show the same queue. A stranger who really fills the network can, as before, and operators' dials are then no longer spared.
+
+**Only read:** entries are spaced by less than the 100 ms for which they may gather, full ones and rosters are not held, and heartbeats do not depend on them.
+A delayed acknowledgement holds back no message, and a connection is given up only after 2 s without one. It can make the resending of a lost packet later, which was not measured.

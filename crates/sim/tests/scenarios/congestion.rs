@@ -118,6 +118,41 @@ fn known_issue_a_dead_workers_job_waits_four_leases_while_a_gateway_is_congested
     assert_eq!(state, (JobState::Waiting, 1), "a dead worker's job must move on within seconds");
 }
 
+/// Returns the slowest answer meanwhile. The job "x" is running, and its worker has nowhere else to go.
+fn cut_off_the_only_gateway_while_congested(packets: u32, congested_for: Duration) -> (World, Duration) {
+    let mut world = World::calm_with_gateways(3, 1, HomePolicy::Follower, 0);
+    let gateway = 3;
+    let clients = Vec::from_iter((0..300).map(|_| world.add_client(gateway)));
+    world.attach(WORKER, gateway);
+    world.set_job_length(WORKER, ms(60_000));
+    world.save(0, "x");
+    world.inject(SlowDown(gateway, Slowness::Packets(packets)));
+    read_for(&mut world, &clients, "before", congested_for);
+    assert!(world.gateway_stats(gateway).frame_spacing > ms(100), "it must be congested");
+
+    world.all((0..3).flat_map(|replica| [Cut(replica, gateway), Cut(gateway, replica)]));
+    read_for(&mut world, &clients, "cut", ms(2200));
+    world.inject(Heal);
+    read_for(&mut world, &clients, "after", ms(5000));
+    let answers = clients.iter().flat_map(|&client| world.answers(client));
+    let slowest = answers.filter(|it| it.key == "cut").map(|it| it.took).max().expect("some were answered");
+    (world, slowest)
+}
+
+#[test]
+fn keeping_silent_links_delays_no_error_and_costs_no_lease() {
+    let (mut world, slowest) = cut_off_the_only_gateway_while_congested(4000, ms(5000));
+    assert!(slowest < ms(2000), "each must be answered in 2 s, and one took {slowest:?}");
+    assert_eq!(progress(world.job(0, "x")), (JobState::Running, 1));
+}
+
+#[test]
+#[should_panic(expected = "each must be answered in 2 s")]
+fn known_issue_errors_are_late_while_a_gateways_queue_overflows() {
+    let (_, slowest) = cut_off_the_only_gateway_while_congested(2000, ms(3000));
+    assert!(slowest < ms(2000), "each must be answered in 2 s, and one took {slowest:?}");
+}
+
 /// Each stream that is sent away dials the only gateway that it knows, over and over.
 #[test]
 fn the_only_gateway_restarts_under_a_crowd_without_filling_its_network() {
