@@ -19,6 +19,7 @@ The first form lacked the last condition, so it also refused calls on a gateway 
 ## Test
 
 `crates/gateway/src/relay/outages.rs` cuts the links just before the refusal, and in 3,000 random ways. Both fail without the fix, the second with an error after 2.085 s. Two more hold what must not be refused.
+The incident was run again once with the same seed. It held, and its slowest error took 1.66 s.
 
 ## Cost
 
