@@ -1,5 +1,7 @@
 //! How soon calls get their errors, when the links come and go in an outage.
 
+#![allow(clippy::single_range_in_vec_init, reason = "a link may be cut only once")]
+
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
