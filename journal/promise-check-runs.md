@@ -230,3 +230,23 @@ A debug build, seed 3807. All 56 incidents ran through standalone gateways. No c
 
 Both were read, and are as strict as before. `applied_is_said_early` forges only a read that the check judges; the check's own condition is unchanged, and the forgery must still be caught.
 Agents get the same tokens by `GAVEL_TOKEN_FILE`, which `tokens_are_revoked` still needs to be refused. `GAVEL_TOKEN` is left to the conformance suite.
+
+### The third round, on 16b9963 and 6b76d56
+
+Debug builds, seed 3821, which was named beforehand. Scenarios ran two at a time on ten cores, at a raised priority, while the machine's load average was 14 to 186. 6b76d56 adds the fix of the leases.
+Each run was made once. **No check of safety or of timing failed,** and every forgery was caught. `crowd` was not run, nor was any later commit, such as dfec6d3.
+
+Each cell gives the commit, the exit code, the faults that were not as planned, the longest time with no save, and the recorders' longest stall.
+
+| what | standalone | embedded |
+| --- | --- | --- |
+| `restore` | 16b9963: 0; 0.64 s; 1.11 s | 16b9963: 2 (1); 0.31 s; 0.81 s |
+| `faults` | 16b9963: 2 (1); 1.32 s; 0.32 s | 16b9963: 0; 1.01 s; 0.43 s |
+| `members` | 6b76d56: 2 (5); 1.27 s; 1.28 s | 16b9963: 2 (3); 0.87 s; 0.75 s |
+| `overload` | 6b76d56: 0; 0.45 s; 0.24 s | 6b76d56: 0; 0.31 s; 0.60 s |
+| `fences` | 6b76d56: 0 | 6b76d56: 0 |
+| all 56 incidents | 6b76d56: 0 | 6b76d56: 0 |
+
+- **The four with code 2 are not passes.** Ten of their 570 faults began so late that they were cut by half. They were not run again. So `members` has no pass in this round or the second.
+- `elections_recur` held by both routes. So did `leader_loses_large_packets` and `majority_fails_in_mixed_ways`, but that says little, since they also held in most runs before.
+- The longest wait for a save in any incident was 3.48 s, in `all_disks_slow`, and the slowest error in an outage took 1.21 s.
