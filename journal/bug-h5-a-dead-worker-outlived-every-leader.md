@@ -31,3 +31,14 @@ Two more directives in the log, and a field in a worker's row. After an election
 
 A leader that serves for less than a heartbeat cannot tell a dead worker from a healthy one. Adding up such terms would end the lease, but a healthy worker's heartbeats can all fall into the elections between them, and sparing it comes first.
 Test: `known_issue_a_dead_worker_keeps_its_jobs_while_elections_come_as_often_as_its_heartbeats`.
+
+## Attack
+
+**The mark undid the wait for wedged homes.** After one election, a healthy worker whose homes could not reach the leader was marked, and lost its session after 9 s, where it had 12 s with no election.
+The mark now only cuts short a lease that has not yet run its length. `an_election_does_not_shorten_the_wait_for_homes_that_cannot_reach_the_leader` failed without that.
+A second election can still end it after 9 s. Every crashed leader makes the next one deaf for a while, so waiting there too would keep a dead worker's jobs for three leases whenever elections recur.
+
+In the simulator, twelve outages or paused leaders in a row, with 1.1 to 1.8 s between them, cost a healthy worker nothing, with a gateway or without.
+
+By reading: no mark outlives a logged heartbeat, and the directives depend only on the entry and the state. A mark that shares an entry with the end of a stall is dated late by that stall, which only delays it.
+The simulator's checker believes the log's marks, and counts outages towards their age. So it would not notice a mark that a heartbeat failed to clear; only the scenario above does.

@@ -95,8 +95,10 @@ impl Leases {
             return Some(Directive::ExpireWorker(session));
         }
         let is_missed = !lease.is_heard && silence > beat;
+        // The mark only cuts a fresh lease short. One that has run its length is waiting for a replica.
+        let is_forfeit = |span| is_missed && silence <= length && span > length * LEASES_ACROSS_LEADERS;
         match state.worker_missed_for(session) {
-            Some(span) if is_missed && span > length * LEASES_ACROSS_LEADERS => Some(Directive::ExpireWorker(session)),
+            Some(span) if is_forfeit(span) => Some(Directive::ExpireWorker(session)),
             Some(_) if lease.is_heard && !lease.is_reported => Some(Directive::HearWorker(session)),
             None if is_missed && !lease.is_reported => Some(Directive::MissWorker(session)),
             _ => None,

@@ -47,6 +47,21 @@ fn a_worker_keeps_its_lease_while_one_home_after_another_cannot_reach_the_leader
 }
 
 #[test]
+fn an_election_does_not_shorten_the_wait_for_homes_that_cannot_reach_the_leader() {
+    let mut world = with_worker_at_gateway(0);
+    let old = world.leader().expect("there is a leader");
+    // The pause keeps the new leader from hearing the worker before the first home fails.
+    world.inject(PauseParty(WORKER, ms(1400)));
+    world.run(ms(400));
+    world.all([Crash(old, Loss::Nothing), Start(old)]);
+    world.run(ms(900));
+    wedge_homes(&mut world, ms(9500));
+    world.run(ms(5000));
+    assert_eq!(world.count("leases expired"), 0, "a healthy worker must keep its lease");
+    world.finish();
+}
+
+#[test]
 fn a_dead_workers_lease_ends_although_homes_keep_failing() {
     let mut world = with_worker_at_gateway(0);
     world.inject(CrashParty(WORKER, ms(60_000)));
