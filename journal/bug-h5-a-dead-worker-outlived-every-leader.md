@@ -41,4 +41,6 @@ A second election can still end it after 9 s. Every crashed leader makes the nex
 In the simulator, twelve outages or paused leaders in a row, with 1.1 to 1.8 s between them, cost a healthy worker nothing, with a gateway or without.
 
 By reading: no mark outlives a logged heartbeat, and the directives depend only on the entry and the state. A mark that shares an entry with the end of a stall is dated late by that stall, which only delays it.
-The simulator's checker believes the log's marks, and counts outages towards their age. So it would not notice a mark that a heartbeat failed to clear; only the scenario above does.
+The simulator's checker believed the log's marks, so it would not have noticed one that a heartbeat failed to clear. It now goes by when a leader really last heard the worker, though outages still count towards the two leases.
+
+The second election's case was found by reading. Eighteen timings were tried in the simulator, and none showed it.

@@ -16,6 +16,7 @@ A gateway also stays away for 30 s from the last replica that it saw over 100 ms
 
 `gateways_do_not_take_turns_to_try_a_follower_that_all_have_seen_to_be_late`, in the simulator, fails without it.
 In the next run of `slow-link`, on a machine that was 23% busy, the ratio beside the follower was 1.37. [Beside the leader](bug-new-three-workloads-miss-their-limits.md) it was 37: every replica stalled 12 s into that fault, as a thousand other processes started on the machine.
+A later run, on an idle machine, had 2.27: the follower was slow, but never 100 ms late.
 
 ## Cost
 

@@ -97,3 +97,18 @@ By reading, slow handshakes cannot start an overflow, since the links must show 
 
 **Only read:** entries are spaced by less than the 100 ms for which they may gather, full ones and rosters are not held, and heartbeats do not depend on them.
 A delayed acknowledgement holds back no message, and a connection is given up only after 2 s without one. It can make the resending of a lost packet later, which was not measured.
+
+## Three seeds that were named beforehand
+
+Release builds of e1b217b, three runs side by side on ten cores each. No check of safety failed, and no healthy worker lost a job.
+
+| gateways | seed | exit code | longest gap, s | searches over 5 s | longest search, s | checks that failed |
+| --- | --- | --- | --: | --- | --: | --- |
+| five | 3811 | 0 | 0.12 | 0 of 6,722 | 3.21 | none |
+| five | 3812 | 0 | 0.33 | 0 of 6,796 | 3.82 | none |
+| five | 3813 | 0 | 0.10 | 0 of 6,439 | 4.56 | none |
+| embedded | 3811 | 2 | 1.67 | 343 of 9,544 | 10.23 | most calls over 1 s; not every fault was as planned |
+| embedded | 3812 | 2 | 0.60 | 202 of 7,713 | 7.50 | the same |
+| embedded | 3813 | 2 | 1.50 | 881 of 10,186 | 13.66 | the same, and streams slow to leave a minority |
+
+So it is fixed for five gateways, and open for embedded ones.

@@ -46,12 +46,13 @@ The rates, the seed, the number of gateways and all four limits are the same.
 
 ## Test
 
-`scripts/full-size-faults retry-storm`. `an_old_answer_that_is_read_late_does_not_show_that_service_has_resumed` is the figure's own test. All 20,000 were waiting in both of these runs, and no promise was broken:
+`scripts/full-size-faults retry-storm`. `an_old_answer_that_is_read_late_does_not_show_that_service_has_resumed` is the figure's own test. All 20,000 were waiting in each of these runs, and no promise was broken:
 
 | | machine busy | gap once resumed, ms | at the replicas, in the 5 s after the election |
 | --- | --: | --: | --: |
 | without the sixteenth process | 27% | 53 | 443 |
 | with it | 38% | 33 | 88 |
+| as it stands, on e1b217b | 0% | 76 | 61 |
 
 ## Review
 

@@ -28,6 +28,16 @@ The same comparison, with the later fixes. Again all six runs passed.
 
 The median p50 is 11% longer. That is within the spread of the runs, but it was longer in each of the three pairs.
 
+Once more, after the fixes to lineages, catching up and the crowd, but before those to leases. All six runs passed.
+
+| | e58a434 | 87afcfa |
+| --- | --- | --- |
+| decided, p50, ms | 92, 98, 59 | 106, 95, 70 |
+| decided, p99, ms | 263, 271, 162 | 358, 281, 172 |
+| processor time of the whole run, s | 3,175, 3,019, 3,046 | 3,082, 3,043, 3,080 |
+
+The median p50 is 3% longer, and the processor time 1%. Both are within the spread of the runs.
+
 ## The three failures of the brief
 
 One run each of `scripts/full-size-faults`, on an idle machine. None broke a promise.
@@ -38,11 +48,14 @@ One run each of `scripts/full-size-faults`, on an idle machine. None broke a pro
 | `retry-storm` | failed, as [is known](bug-p5-retry-storm-at-full-size.md) |
 | `orphan-suffix` | **failed:** it made 6,161 orphans of the 12,000 that it wants. On the same machine, e58a434 made 4,305, though it has passed elsewhere |
 
-The burst of `orphan-suffix` probably races the 200 ms in which the leader notices the split. That is still to be mended. In CI, `orphan_suffix_with_its_whole_burst` gives the leader a second, and makes its 12,000;
+The burst of `orphan-suffix` probably races the 200 ms in which the leader notices the split. In CI, `orphan_suffix_with_its_whole_burst` gives the leader a second, and makes its 12,000;
 it fell short once, with 11,376, while the machine was far overloaded.
 
 On 567b055, again one run each, `leader-stall` passed, with 12,666 decisions undelivered. [`retry-storm`](bug-p5-retry-storm-at-full-size.md) and [`orphan-suffix`](bug-new-too-few-orphans-at-full-size.md) failed as before,
 and so did [`slow-link`, `lossy-leader` and `tallowbrook-outage`](bug-new-three-workloads-miss-their-limits.md).
+
+On e1b217b all three passed, in one run each on an idle machine: `leader-stall` with 12,683 decisions undelivered, `orphan-suffix` with 20,002 orphans, and `retry-storm` with a gap of 76 ms.
+The last two are the replacements that their pages describe, and the server was not changed for them.
 
 ## Simulator
 

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gavel_core::{
-    Epoch, JobState, KeyId, Kind, LogTime, SessionId, Status,
-    state::{Directive, Dismissal, Effect, State},
+    Epoch, JobState, KeyId, Kind, SessionId, Status,
+    state::{Dismissal, Effect, State},
 };
 
 use super::{Referee, log::AppliedBatch};
@@ -12,7 +12,7 @@ use super::{Referee, log::AppliedBatch};
 /// The SDK sends five heartbeats in a lease. A worker counts as healthy unless the leader has gone this share of the
 /// lease without one, which leaves room for the time that a replica takes to pass them on.
 const HEALTHY_SILENCE: f64 = 0.4;
-/// One heartbeat's share is enough for a worker that leaders have been missing for two leases.
+/// One heartbeat's share is enough for a worker that no leader has heard for two leases.
 const MISSED_SILENCE: f64 = 0.2;
 
 #[derive(Default)]
@@ -21,8 +21,8 @@ pub(crate) struct LeaseReferee {
     leases: BTreeMap<SessionId, Duration>,
     /// What each epoch's leader has heard of each session.
     heartbeats: BTreeMap<(Epoch, SessionId), Heartbeats>,
-    /// When each session was reported missing, unless it has been reported heard since.
-    missed: BTreeMap<SessionId, LogTime>,
+    /// When any leader last heard each session, or first knew of it. The log's own marks are not believed.
+    last_heard: BTreeMap<SessionId, Duration>,
     /// The session that got each job's latest attempt.
     holders: BTreeMap<KeyId, SessionId>,
 }
@@ -51,6 +51,7 @@ impl LeaseReferee {
     pub(super) fn note_open_sessions(&mut self, epoch: Epoch, state: &State, now: Duration) {
         for session in state.worker_sessions() {
             self.heartbeats.entry((epoch, session)).or_insert(Heartbeats::since(now));
+            self.last_heard.entry(session).or_insert(now);
         }
     }
 
@@ -58,18 +59,12 @@ impl LeaseReferee {
         let heartbeats = self.heartbeats.entry((epoch, session)).or_insert(Heartbeats::since(now));
         heartbeats.longest_gap = heartbeats.longest_silence(now);
         heartbeats.latest = now;
+        self.last_heard.insert(session, now);
     }
 }
 
 impl Referee {
-    pub(super) fn check_leases(&mut self, AppliedBatch { position, batch, applied, .. }: &AppliedBatch, now: Duration) {
-        for directive in &batch.directives {
-            match *directive {
-                Directive::MissWorker(session) => _ = self.leases.missed.entry(session).or_insert(batch.time),
-                Directive::HearWorker(session) => _ = self.leases.missed.remove(&session),
-                _ => {}
-            }
-        }
+    pub(super) fn check_leases(&mut self, AppliedBatch { position, applied, .. }: &AppliedBatch, now: Duration) {
         for effect in &applied.effects {
             match *effect {
                 Effect::Dismiss(session, Dismissal::Expired(_)) => self.check_expiry(position.epoch, session, now),
@@ -95,8 +90,7 @@ impl Referee {
     fn check_expiry(&mut self, epoch: Epoch, session: SessionId, now: Duration) {
         let Some(&lease) = self.leases.leases.get(&session) else { return };
         let silence = self.leases.heartbeats[&(epoch, session)].longest_silence(now);
-        let missed = self.leases.missed.remove(&session);
-        let is_long_missed = missed.is_some_and(|at| self.log.model.time().since(at) > 2 * lease);
+        let is_long_missed = now - self.leases.last_heard[&session] > 2 * lease;
         assert!(
             silence > lease.mul_f64(if is_long_missed { MISSED_SILENCE } else { HEALTHY_SILENCE }),
             "a healthy worker must keep its session, and {session:?} was told {lease:?} and was silent for {silence:?}"
