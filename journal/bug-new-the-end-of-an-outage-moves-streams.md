@@ -24,7 +24,7 @@ At full size, one run then made no connection again, on a machine that was half 
 
 ## The late error
 
-At full size the slowest took 2.04 s on a busy machine and 1.81 s on an idle one, where it had taken 2.57 s. It is timed in the load generator, each of whose processes releases about 30,000 held calls at once, and ran 1.2 s late.
+At full size the slowest took 2.04 s on a busy machine and 1.81 s on an idle one, where it had taken 2.57 s. It is timed in the load generator, each of whose processes releases about 30,000 held calls at once, and ran 1.2 and 0.4 s late.
 At 8%, with two such processes, it was 1.5 to 2.6 s in five runs, and the generator 1.2 to 3.6 s late. With eight it was 1.4 s, and 0.2 s late, in one run.
 The gateway's part is up to 0.9 s in its queue, and the spacing of frames each way, which reached 0.46 s there.
 

@@ -250,3 +250,8 @@ Each cell gives the commit, the exit code, the faults that were not as planned, 
 - **The four with code 2 are not passes.** Ten of their 570 faults began so late that they were cut by half. They were not run again. So `members` has no pass in this round or the second.
 - `elections_recur` held by both routes. So did `leader_loses_large_packets` and `majority_fails_in_mixed_ways`, but that says little, since they also held in most runs before.
 - The longest wait for a save in any incident was 3.48 s, in `all_disks_slow`, and the slowest error in an outage took 1.21 s.
+
+## On a quiet machine
+
+Release builds of e1b217b, seed 3831, three runs side by side on ten cores each. `members` exited 0 by both routes, and so did `faults` with gateways of their own.
+The simulator's tests ran beside them for part of the time. The crowd's six runs are in [its own page](bug-p1-links-in-a-full-queue.md#three-seeds-that-were-named-beforehand).
