@@ -1,6 +1,6 @@
 # Bugs
 
-Every bug that was known at e58a434, by class. Each page says how it showed, its cause, the fix, the test and the cost.
+Every bug that was known at e58a434, by class, and as *new* those that were found since. Each page says how it showed, its cause, the fix, the test and the cost.
 Whatever is still open in Gavel itself is in the README's [known issues](../README.md#known-issues), with a test that is [expected to fail](../regressions/README.md#expected-failures) unless it says that there is none.
 
 ## L. Saved work is lost
@@ -118,11 +118,11 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [the end of an outage moved streams](bug-new-the-end-of-an-outage-moves-streams.md) | fixed |
 | new | [a silent stream hid the only gateway that served](bug-new-a-silent-stream-hides-its-gateway.md) | fixed |
 | new | [a long greeting in pieces was never taken](bug-new-a-greeting-in-pieces.md) | fixed |
-| new | [idle streams kept a slow leader, and four more faults of the crowd's fixes](bug-new-what-congestion-excused.md) | fixed |
+| new | [idle streams kept a slow leader, and four more faults of the crowd's fixes](bug-new-what-congestion-excused.md) | fixed, but for a known issue |
 | new | [a trusted disk was taken for stale](bug-new-a-trusted-disk-under-a-slow-clock.md) | fixed |
 | new | [a replica that was behind refused a sound `add`](bug-new-an-add-refused-by-a-replica-that-is-behind.md) | fixed |
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
-| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed |
+| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for three known issues, which have rows of their own |
 | new | [overlapping attempts starved each other](bug-new-attempts-starve-each-other.md) | fixed |
 | new | [a short lease runs out before a silent gateway is left](bug-new-a-short-lease-and-a-silent-gateway.md) | open |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
@@ -145,7 +145,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a thin leader's long message stopped all writes](bug-new-a-long-message-stopped-all-writes.md) | fixed |
 | P17 | [a call on a silent stream could wait over 2 s for its error](bug-p17-late-errors.md) | fixed |
 | new | [a command waited for a stalled replica until its timeout](bug-new-a-command-stays-with-a-stalled-replica.md) | fixed |
-| new | [healthy workers lost their leases while their homes could not reach the leader](bug-new-leases-ended-behind-a-wedged-home.md) | fixed |
+| new | [healthy workers lost their leases while their homes could not reach the leader](bug-new-leases-ended-behind-a-wedged-home.md) | fixed, but for a known issue |
 | new | [a healthy PostgreSQL shard passed for gone](bug-new-a-busy-shard-passed-for-gone.md) | fixed |
 | new | [results that waited for transactions took memory past `--backlog-mib`](bug-new-results-pass-the-backlog.md) | fixed |
 

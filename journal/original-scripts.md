@@ -40,4 +40,13 @@ A release build, on three cores of a busy machine, two scripts at a time beside 
 | P16 | **both stand** | yes |
 | P2 | it holds: its five seeds, and all 1,500 from 2007700000 | a rarer failure, which these seeds no longer draw |
 
-P1's model of a crowd had 221 errors, and none took over 2 s. So every result agrees with the known issues. The fixes that came after 85956c9 were not run against these scripts.
+P1's model of a crowd had 221 errors, and none took over 2 s. So every result agrees with the known issues. The H and P scripts were not run on any later commit.
+
+## On b11f841
+
+The 40 scripts of the L, W and S rows were run again. The same rig was given `--alone`.
+
+| rows | result |
+| --- | --- |
+| every L, W and S row that has scripts, but for S10 | all 38 scripts hold |
+| S10 | one holds. The other, `scrape-stalls-core`, cannot set up its 600,000 queues, which are over the bound. It held on 85956c9 when cut to 32,000 |
