@@ -42,12 +42,35 @@ We chose 64 conditions and statements that bear on safety, and switched each off
 
 Five more of the handler's fell to `an_outage_refuses_a_call_only_if_it_can_have_had_no_effect`, which was written first. No bug was found in the code here either.
 
-| the 8 survivors | |
-| --- | --- |
-| 3 in the handler: an expired record is given, `not_found` in place of `key_expired`, and a waiting cancellation gets the state so far | The handler's tests have no clock that moves, and no pinned attempt. |
-| 1 in the outbox: doubt outlasts its epoch | It only turns a refusal into `outcome_unknown`. |
-| 3 in the replay: the tail is not written again, or it or the directory is not synced | Not examined. The first matters only after a failed sync. |
-| 1 in the replay: segments that were replayed are trimmed | Not examined. |
+### The eight that were left
+
+All eight now fall to a test. The code was right in each case.
+
+| mutant | what it would do | test |
+| --- | --- | --- |
+| The replay does not write the tail again | After a failed sync, a segment is only in the page cache. A power cut then breaks the log | `no_power_cut_harms_a_log_that_was_recovered_after_a_kill_or_a_failed_sync` |
+| It does not sync the tail, or the directory | The new segment can be durable before the one that it follows | the same |
+| It trims segments that it replayed | After a second crash the witness's mark is gone, and a sound disk is stale | `a_start_trims_no_segment_that_the_next_needs_to_find_the_witnesses_mark` |
+| The handler gives an expired record, or `not_found` for `key_expired` | The answer depends on who has swept, or says that the key never ran | `a_key_that_has_expired_gets_one_answer_whether_or_not_its_record_has_been_swept` |
+| A waiting cancellation gets the state so far | Its caller takes the job for ended | `a_cancellation_that_waits_for_a_transaction_never_succeeds_with_the_state_so_far` |
+| Doubt outlasts its epoch | A refusal becomes `outcome_unknown` | `a_call_that_was_sent_only_in_an_epoch_that_is_over_is_no_longer_in_doubt` |
+
+The first test has a disk with a page cache. It kills the process, or fails the operation, at every step. It then restarts the process, and cuts the power at every step of that, with each unsynced name kept or lost.
+
+### Code that had never been mutated
+
+62 more were planted. Those in Rust were judged by the storage crate's own tests. Those in the SDKs were judged by the conformance tests of shards, workers and restores that apply, and by Go's ledger tests.
+
+| | planted | survived | after new tests |
+| --- | --: | --: | --: |
+| `recovery.rs` | 19 | 6 | 0 |
+| `witness.rs` | 6 | 1 | 0 |
+| the key store's history | 5 | 1 | 1 |
+| the Go SDK's fence, claims, ledger and docket | 21 | 7 | 0 |
+| the Python SDK's fence, claims and docket | 11 | 3 | 0 |
+
+No bug was found. The worst survivors forgot a vote when a snapshot had the same term, formatted a log that was in use, let a fence fall, and started a dispatch twice.
+The last makes a milestone's sequence number one too high. Two too high is caught, so the engine probably skips a number between one write of records and the next. That was not shown.
 
 ## Cost
 
@@ -55,4 +78,4 @@ None.
 
 ## Not done
 
-`scripts/mutants`, which tries every line, has still not been run on those modules. Nothing was planted in `replica`, in `recovery.rs`, or in the Go and Python SDKs. [The 26 survivors](mutation-testing.md) elsewhere were left as they are.
+`scripts/mutants`, which tries every line, has still not been run on those modules. Nothing was planted in `replica`. [The 26 survivors](mutation-testing.md) elsewhere were left as they are.

@@ -176,7 +176,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a test's listener outlived its step, now and then](bug-new-a-test-keeps-a-port.md) | fixed, by inference |
 | new | [two lab runs that began together shared their witnesses](bug-new-two-runs-with-one-name.md) | fixed, by inference |
 | new | [`orphan-suffix` made too few orphans at full size](bug-new-too-few-orphans-at-full-size.md) | the test was wrong, and is replaced |
-| T4 | [fixes with no test, and modules that were never mutated](bug-t4-fixes-with-no-test.md) | the tests are added; only 64 chosen mutants were run |
+| T4 | [fixes with no test, and modules that were never mutated](bug-t4-fixes-with-no-test.md) | the tests are added; only 126 chosen mutants were run |
 | T5 | [the simulator's checker took `key_expired` for "had no effect"](bug-t5-key-expired-taken-for-no-effect.md) | fixed |
 | T6 | [dependencies were not checked against advisories](bug-t6-advisories.md); a late command and two lost leases were never explained | checked up to August 2026; the rest is open |
 

@@ -102,4 +102,20 @@ mod tests {
         };
         assert!(record(false).is_ok() && record(true).is_err());
     }
+
+    /// No test can reboot, so this writes the file as each kind of run would have.
+    #[test]
+    fn a_mark_is_tied_to_its_replica_and_unless_it_is_lasting_to_this_boot() {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        let is_recalled = |is_lasting, written_as: &str| {
+            let mut bytes = Vec::new();
+            frame::append(&mut bytes, crc32fast::hash(written_as.as_bytes()), &Mark::default());
+            fs::write(&path, bytes).unwrap();
+            WitnessPlace { path: path.to_path_buf(), is_lasting }.open("a").unwrap().recall().is_some()
+        };
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+        let writers = ["a", "b", &format!("{boot}a"), &format!("{boot}b")];
+        assert_eq!(writers.map(|writer| is_recalled(true, writer)), [true, false, false, false]);
+        assert_eq!(writers.map(|writer| is_recalled(false, writer)), [false, false, true, false]);
+    }
 }

@@ -180,3 +180,29 @@ func TestOddKeysAndValuesOnARealDisk(t *testing.T) {
 		t.Errorf("opening it twice: got %v", err)
 	}
 }
+
+func TestOnlyAcceptingALossSkipsDeliveries(t *testing.T) {
+	for accept, want := range map[bool]uint64{false: 0, true: 7} {
+		l := open(t, diary{}, &flaky{})
+		if err := l.openSession(&pb.SessionOpened{Cluster: "c", Position: 7}, accept); err != nil || l.head.Position != want {
+			t.Errorf("accepting: %v; got position %d and %v, want %d", accept, l.head.Position, err, want)
+		}
+	}
+}
+
+// The floor is above a part whose commit is in the gap.
+func TestAFloorBeyondAGapReleasesNothing(t *testing.T) {
+	disk, err := OpenDisk(filepath.Join(t.TempDir(), "data"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer disk.Close()
+	prepare := func(number uint64) *pb.Delivery {
+		return &pb.Delivery{Number: number, Part: number, Step: &pb.Delivery_Prepare{Prepare: []byte("yes")}}
+	}
+	l := open(t, diary{}, disk)
+	gap, err := l.receive(&pb.Deliveries{Floor: 3, Items: []*pb.Delivery{prepare(1), prepare(3)}})
+	if _, isHeld := l.voted[1]; !gap || err != nil || !isHeld {
+		t.Errorf("got a gap: %v; the part held: %v; %v", gap, isHeld, err)
+	}
+}

@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::{
-    Epoch, Found, JobSpec, KeyId, Keyed, Kind, LogTime, LookUp, Milestone, PartSpec, Position, Record, Retries,
-    SessionId, TransactionSpec, UnixMillis, Vote,
+    Completion, Epoch, Found, JobSpec, KeyId, Keyed, Kind, LogTime, LookUp, Milestone, PartSpec, Position, Record,
+    Retries, SessionId, TransactionSpec, UnixMillis, Vote,
     consensus::Entry,
     sequencer::MOST_ENTRY_STEPS,
     state::{
@@ -24,6 +24,8 @@ struct Fixture {
     replies: Vec<(u64, Reply)>,
     records: Vec<(KeyId, Record)>,
     last_id: u64,
+    /// Both the log's time and the cluster's, as of the next `settle`.
+    now: Duration,
 }
 
 fn job(key: &str, payload_bytes: usize) -> Keyed<JobSpec> {
@@ -42,8 +44,15 @@ fn job(key: &str, payload_bytes: usize) -> Keyed<JobSpec> {
 impl Fixture {
     fn new(settings: Settings) -> Self {
         let handler = Handler::new(BOOT, settings);
-        let mut fixture =
-            Self { handler, state: State::default(), parcels: vec![], replies: vec![], records: vec![], last_id: 100 };
+        let mut fixture = Self {
+            handler,
+            state: State::default(),
+            parcels: vec![],
+            replies: vec![],
+            records: vec![],
+            last_id: 100,
+            now: Duration::ZERO,
+        };
         fixture.apply(Default::default());
         fixture.handler.open();
         fixture.send(0, Request::Hello(GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: true }));
@@ -89,7 +98,8 @@ impl Fixture {
         self.flush();
         while !self.parcels.is_empty() {
             let parcels = std::mem::take(&mut self.parcels);
-            self.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
+            let (time, wall) = (LogTime(self.now.as_micros() as u64), UnixMillis(self.now.as_millis() as u64));
+            self.apply(Batch { time, wall, directives: vec![], parcels }.encode());
             self.flush();
         }
     }
@@ -704,4 +714,77 @@ fn a_cancellation_is_not_answered_with_the_end_of_a_job_that_came_after_it() {
     fixture.handler.take_found(Found { ticket, record, taken_job: None }, &fixture.state);
     fixture.flush();
     assert!(matches!(fixture.answer_to(early), Some(Reply::Refused(why)) if why.code == Code::NotFound));
+}
+
+#[test]
+fn a_key_that_has_expired_gets_one_answer_whether_or_not_its_record_has_been_swept() {
+    const KEY: &str = "016f5e66-e800-7000-8000-000000000000";
+    let mut fixture = Fixture::new(Settings::default());
+    fixture.now = Duration::from_millis(0x016f_5e66_e800);
+    fixture.enqueue(KEY, 0, Milestone::Saved);
+    fixture.settle();
+    let cancellation = fixture.call(Kind::Job, KEY, Action::Cancel, Milestone::Finished);
+    fixture.settle();
+    assert!(matches!(fixture.answer_to(cancellation), Some(Reply::Status { .. })));
+
+    fixture.now += 2 * Settings::default().key_retention;
+    for _ in 0..2 {
+        let read = fixture.call(Kind::Job, KEY, Action::Read, Milestone::Saved);
+        fixture.settle();
+        let retry = fixture.enqueue(KEY, 0, Milestone::Saved);
+        fixture.settle();
+        for answer in [read, retry].map(|call| fixture.answer_to(call)) {
+            assert!(matches!(answer, Some(Reply::Refused(why)) if why.code == Code::KeyExpired), "{answer:?}");
+        }
+        fixture.records.clear();
+    }
+}
+
+#[test]
+fn a_cancellation_that_waits_for_a_transaction_never_succeeds_with_the_state_so_far() {
+    let endings: [fn(&mut Fixture); 2] = [Fixture::close, |it| it.handler.set_time(Duration::from_secs(3600))];
+    for end_the_wait in endings {
+        let mut fixture = Fixture::new(Settings::default());
+        fixture.claim_worker();
+        fixture.send(SHARD, shard_claim("s", 1));
+        fixture.enqueue("j", 0, Milestone::Saved);
+        fixture.settle();
+        let token = fixture.replies.iter().find_map(|(_, reply)| match reply {
+            Reply::Assignments(work) => work.dispatches.first().map(|dispatch| dispatch.token),
+            _ => None,
+        });
+        let attempt = Completion { job: KeyId::new(Kind::Job, "j"), token: token.unwrap(), result: Default::default() };
+        let parts = [PartSpec { shard: "s".into(), payload: Default::default() }].into_iter().collect();
+        let spec = TransactionSpec {
+            parts,
+            jobs: vec![],
+            completes: Some(attempt.into()),
+            vote_timeout: Duration::from_secs(1),
+        };
+        let begin = Action::Begin(Box::new(Keyed::new(Kind::Transaction, "t".into(), spec)));
+        fixture.call(Kind::Transaction, "t", begin, Milestone::Saved);
+        fixture.settle();
+        let cancellation = fixture.call(Kind::Job, "j", Action::Cancel, Milestone::Finished);
+        fixture.settle();
+        assert!(fixture.answer_to(cancellation).is_none());
+
+        end_the_wait(&mut fixture);
+        fixture.flush();
+        let answer = fixture.answer_to(cancellation);
+        assert!(matches!(answer, Some(Reply::Refused(why)) if why.code == Code::OutcomeUnknown), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_call_that_was_sent_only_in_an_epoch_that_is_over_is_no_longer_in_doubt() {
+    let mut fixture = Fixture::new(Settings::default());
+    let call = fixture.enqueue("j", 0, Milestone::Saved);
+    fixture.flush();
+    let position = Position { epoch: Epoch(2), index: fixture.state.applied().next() };
+    let mut applied = Applied::default();
+    fixture.state.apply(&Entry { position, data: Default::default() }, BOOT, &mut applied);
+    fixture.handler.take_applied(&mut applied, &fixture.state);
+    fixture.close();
+    fixture.flush();
+    assert!(matches!(fixture.answer_to(call), Some(Reply::Refused(why)) if why.code == Code::NoQuorum));
 }

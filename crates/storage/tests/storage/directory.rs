@@ -83,6 +83,15 @@ fn formatting_again_is_refused_and_changes_nothing() {
 }
 
 #[test]
+fn nor_is_a_log_formatted_that_makes_no_sense_without_its_snapshot() {
+    let machine = Machine::used();
+    machine.save_snapshot(10);
+    machine.acknowledge(11..=12);
+    assert_unusable(machine.lock().unwrap().format(), "choose an empty directory");
+    assert_eq!(machine.start().entries, entries(11..=12));
+}
+
+#[test]
 fn a_log_with_no_identity_is_not_adopted() {
     let machine = Machine::used();
     fs::remove_file(machine.data().join("identity")).unwrap();

@@ -3,17 +3,17 @@
 use std::{fs, ops::RangeInclusive};
 
 use gavel_core::{
-    Index, ReplicaId, UnixMillis,
+    Epoch, Index, ReplicaId, Snapshot, UnixMillis,
     consensus::{
         HardState, Member,
         Standing::{Confirmed, Stale, Unvouched},
     },
     state::RestorePlan,
 };
-use gavel_storage::{Recovered, Witness, WitnessFile, frame, log::Mark};
+use gavel_storage::{Recovered, Witness, WitnessFile, WitnessPlace, frame, log::Mark, snapshot};
 
 use crate::{
-    machine::{Machine, edit, rot_last_byte},
+    machine::{LIMITS, Machine, edit, rot_last_byte},
     samples::{self, EPOCH, entries},
 };
 
@@ -307,6 +307,51 @@ fn a_fetched_snapshot_raises_the_term_but_confirms_nothing() {
     machine.save_snapshot(10);
     let hard = machine.start().hard;
     assert_eq!((hard.term, hard.vote, hard.standing), (EPOCH, None, Stale));
+}
+
+#[test]
+fn a_snapshot_clears_the_vote_only_if_its_term_is_later() {
+    let voted = samples::write(1..=3).hard.vote;
+    for (term, vote) in [(EPOCH, voted), (Epoch(EPOCH.0 + 1), None)] {
+        let machine = Machine::used();
+        machine.save_snapshot(2);
+        snapshot::save(&machine.lock().unwrap().root(), &Snapshot { term, ..samples::snapshot(2) }).unwrap();
+        let hard = machine.start().hard;
+        assert_eq!((hard.term, hard.vote), (term, vote));
+    }
+}
+
+#[test]
+fn a_disk_that_has_recorded_a_doubt_keeps_it_although_the_witness_has_not_heard() {
+    let machine = Machine::used();
+    let mut log = machine.open().unwrap().recovered.log;
+    let earlier = fs::read(machine.witness()).unwrap();
+    let mut write = samples::write(4..=4);
+    write.hard.standing = Unvouched;
+    log.append(&write);
+    log.sync().unwrap();
+    fs::write(machine.witness(), earlier).unwrap();
+    assert_eq!(machine.standing(), Unvouched);
+}
+
+#[test]
+fn a_hasty_log_lacks_nothing_if_it_reaches_its_witness() {
+    let machine = Machine::used();
+    let mut log = machine.open().unwrap().recovered.log;
+    log.set_haste(true).unwrap();
+    log.append(&samples::write(4..=4));
+    log.sync().unwrap();
+    assert!(!machine.open().unwrap().recovered.may_lack_last_write);
+    machine.reboot();
+    assert!(machine.open().unwrap().recovered.may_lack_last_write);
+}
+
+#[test]
+fn the_least_claim_rises_with_each_start_and_follows_the_clock_only_upwards() {
+    let machine = Machine::used();
+    let witness = WitnessPlace { path: machine.witness(), is_lasting: false };
+    let start = |wall| machine.lock().unwrap().open(&witness, LIMITS, false, UnixMillis(wall)).unwrap();
+    assert_eq!([5000, 10].map(|wall| start(wall).recovered.contents.hard.least_claim), [5000, 5001]);
 }
 
 #[test]

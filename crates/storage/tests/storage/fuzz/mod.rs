@@ -3,6 +3,7 @@
 
 mod full_disk;
 mod memory;
+mod page_cache;
 mod power_cuts;
 mod segments;
 mod values;
