@@ -27,6 +27,13 @@ pub(crate) const ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
 /// Metrics: `gavel_peer_delay_seconds`, `gavel_gateway_draining`.
 pub(crate) const SLOW_MARGIN: Duration = Duration::from_millis(10);
 
+/// How long a replica must be found slow before it warns gateways off. Metric: `gavel_peer_delay_seconds`.
+pub(crate) const HICCUP: Duration = Duration::from_millis(500);
+
+/// How long it goes on warning them, since it looks quick once they have left it, or it has stopped leading.
+/// Metric: `gavel_gateway_home_changes_total{why="balance"}`.
+pub(crate) const ADMIT_SLOWNESS_FOR: Duration = Duration::from_secs(30);
+
 /// How long most followers must find their leader slow before it hands over. Metric: `gavel_epoch`.
 pub(crate) const SLOW_LEADER_FOR: Duration = Duration::from_secs(1);
 

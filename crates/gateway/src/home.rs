@@ -3,7 +3,7 @@
 //! Consensus does not wait for its slowest replica, and neither should anybody else. So the home is a replica that is
 //! about as quick as the quickest, and among those the one with the fewest gateways. A home that fails is left at once;
 //! one that is merely worse is left when that has lasted. A replica that is slow only under load looks quick once it has
-//! been left, so it is remembered, by every gateway that saw it late.
+//! been left, so it is remembered, by every gateway that saw it late, and it says so itself if its peers found it slow.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -43,6 +43,8 @@ struct Drawbacks {
     is_leaving: bool,
     is_against_policy: bool,
     is_slow: bool,
+    /// A slow leader makes its followers late by turns, so the replicas' verdict outranks what a gateway remembers.
+    was_found_slow: bool,
     was_slow: bool,
     other_gateways: u32,
 }
@@ -172,6 +174,9 @@ impl Home {
     }
 
     fn rate(&self, links: &BTreeMap<LinkId, Link>, now: Duration) -> Vec<(LinkId, Drawbacks)> {
+        // The leader and two more must be left, or hiccups would herd every gateway onto one follower.
+        let serving = links.values().filter(|link| link.is_serving(now)).filter_map(|link| link.status.as_ref());
+        let can_spare_the_slow = serving.filter(|status| !status.was_found_slow).count() >= 3;
         let rate = |id: LinkId, link: &Link| {
             let status = link.status.as_ref().expect("a serving replica has sent one");
             Drawbacks {
@@ -179,6 +184,7 @@ impl Home {
                 is_leaving: status.is_leaving,
                 is_against_policy: self.is_against_policy(link),
                 is_slow: self.slow.contains(&id),
+                was_found_slow: self.link != Some(id) && status.was_found_slow && can_spare_the_slow,
                 was_slow: self.link != Some(id) && self.is_avoided(link, now),
                 other_gateways: status.other_gateways,
             }

@@ -70,6 +70,7 @@ pub struct LinkStatus {
     pub lineage: Lineage,
     pub unavailable: Option<Refusal>,
     pub is_leaving: bool,
+    pub was_found_slow: bool,
     pub leads: bool,
     pub follows: bool,
     pub other_gateways: usize,

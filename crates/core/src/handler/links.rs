@@ -83,6 +83,7 @@ pub(super) struct Links {
     announced: Availability,
     directory: Arc<Directory>,
     pub(super) network_delay: Option<Duration>,
+    pub(super) was_found_slow: bool,
 }
 
 impl LinkedGateway {
@@ -344,6 +345,7 @@ impl Links {
                 lineage,
                 unavailable: gateway.interruption.take().or(unavailable),
                 is_leaving,
+                was_found_slow: self.was_found_slow,
                 leads,
                 follows,
                 other_gateways: busy_gateways - usize::from(gateway.is_busy_here()),

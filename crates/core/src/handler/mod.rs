@@ -236,6 +236,10 @@ impl Handler {
         self.links.network_delay = delay;
     }
 
+    pub(crate) fn set_found_slow(&mut self, lately: bool) {
+        self.links.was_found_slow = lately;
+    }
+
     pub(crate) fn gateways(&self) -> impl Iterator<Item = &LinkedGateway> {
         self.links.gateways()
     }

@@ -57,6 +57,8 @@ pub struct Replica {
     has_wrong_clock: bool,
     /// Since when the others have found it slow, without a break.
     slow_since: Option<Duration>,
+    /// When that had last gone on for longer than a hiccup.
+    was_slow_at: Option<Duration>,
     /// Since when this replica has served, and one that is in touch has not.
     laggard_since: Option<Duration>,
     health: health::Health,
@@ -102,6 +104,7 @@ impl Replica {
             clocks: Clocks::new(ClusterSettings::from(&settings).clock_tolerance()),
             has_wrong_clock: false,
             slow_since: None,
+            was_slow_at: None,
             laggard_since: None,
             health: health::Health::default(),
             story: story::Story::default(),

@@ -57,6 +57,7 @@ impl Sender {
             lineage: status.lineage.0,
             unavailable: status.unavailable.map(problem),
             is_leaving: status.is_leaving,
+            was_found_slow: status.was_found_slow,
             leads: status.leads,
             follows: status.follows,
             other_gateways: status.other_gateways as u32,

@@ -302,6 +302,25 @@ fn gateways_do_not_take_turns_to_try_a_follower_that_all_have_seen_to_be_late() 
     }
 }
 
+/// Neither is ever late enough to stand out, and each is quick again as soon as it has less to do.
+#[test]
+fn gateways_stay_away_from_a_follower_or_a_former_leader_that_its_peers_found_slow() {
+    for (seed, was_leader) in [(0, false), (1, false), (2, false), (0, true), (1, true), (2, true)] {
+        let mut world = World::calm_with_gateways(5, 8, HomePolicy::Follower, seed);
+        (5..13).for_each(|gateway| _ = world.add_client(gateway));
+        world.run(ms(5000));
+        let slow = if was_leader { world.leader() } else { world.home_of(GATEWAY) }.expect("it serves");
+        let is_a_home = |world: &World| (5..13).any(|gateway| world.home_of(gateway) == Some(slow));
+        world.inject(SlowDown(slow, Slowness::Link(ms(20))));
+        let is_relieved = |world: &World| world.leader().is_some_and(|it| it != slow) && !is_a_home(world);
+        assert!(world.run_until(ms(5000), is_relieved), "it must be left");
+        world.inject(SpeedUp(slow));
+        assert!(!world.run_until(ms(20_000), is_a_home), "nobody must go there so soon, seed {seed}, {was_leader}");
+        assert!(world.run_until(ms(15_000), is_a_home), "it must be used again in the end");
+        world.finish();
+    }
+}
+
 #[test]
 fn hiccups_of_all_followers_but_one_do_not_herd_the_gateways_there() {
     for (replicas, least_homes) in [(3, 2), (5, 3)] {
