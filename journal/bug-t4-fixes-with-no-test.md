@@ -56,6 +56,7 @@ All eight now fall to a test. The code was right in each case.
 | Doubt outlasts its epoch | A refusal becomes `outcome_unknown` | `a_call_that_was_sent_only_in_an_epoch_that_is_over_is_no_longer_in_doubt` |
 
 The first test has a disk with a page cache. It kills the process, or fails the operation, at every step. It then restarts the process, and cuts the power at every step of that, with each unsynced name kept or lost.
+It was also run once with a second death in the first 32 steps of the restart, and with some or all unsynced writes reaching the disk. That passed, and takes 19 s, so it is not kept.
 
 ### Code that had never been mutated
 

@@ -14,4 +14,4 @@ On 2027-01-02, the locked versions were compared with copies of three databases.
 | RUSTSEC-2025-0057 | `fxhash`, through `raft`, is unmaintained | No flaw is listed |
 | RUSTSEC-2026-0215 | `smallstr` is unmaintained | Likewise |
 
-The rest of T6, a late command and two lost leases, is still unexplained.
+The rest of T6, a late command and two lost leases, is still unexplained, and is among the README's known issues. The command was not late again in 6,675 calls under the same fault.
