@@ -28,10 +28,11 @@ class Faults:
             act for act in step.acts if self.site.is_mine(act.node) and (act.node in self.nodes or act.verb == "power")
         ]
         await sleep_until(start + step.at - LEAD_S)
-        if step.leader and self.site.is_mine(step.leader):
-            await self._aim(step.leader, index, start + step.at)
-        # Losing a disk is fair only while no other is in doubt.
-        may_lose = any(act.verb in ("wipe", "rollback") for act in acts) and await self._all_confirmed(step.members)
+        async with asyncio.TaskGroup() as group:
+            if step.leader and self.site.is_mine(step.leader):
+                group.create_task(self._aim(step.leader, index, start + step.at))
+            # Losing a disk is fair only while no other is in doubt. To ask any later might find this step's other victim.
+            may_lose = any(act.verb in ("wipe", "rollback") for act in acts) and await self._all_confirmed(step.members)
         async with asyncio.TaskGroup() as group:
             for act in acts:
                 group.create_task(self._act(act, index, start + step.at, may_lose))
@@ -110,10 +111,12 @@ class Faults:
     async def power(self, _):
         running = [node for node in self.nodes.values() if node.running]
         await asyncio.gather(*(node.kill() for node in running))
-        await self.disk.lose_power()
         for node in running:
             node.witness.unlink(missing_ok=True)
+        # The machine is down already, however long its disk takes to be mounted again.
+        remounting = asyncio.create_task(self.disk.lose_power())
         yield
+        await remounting
         for node in running:
             await node.start()
 

@@ -62,7 +62,7 @@ class GatewayMachine:
     async def _break(self, start):
         site = self.site
         self.gateway.note_privileges()
-        faults = Faults(site, self.client, {self.gateway.name: self.gateway}, host.Disk(site))
+        faults = Faults(site, self.client, {self.gateway.name: self.gateway}, host.Disk(site.disk))
         await sleep_until(start)
         async with host.short_of_packets(site) if site.options.scenario == "crowd" else contextlib.nullcontext():
             for index, step in enumerate(self.steps):

@@ -1,12 +1,15 @@
 """The machine's own disk and firewall. Both need root."""
 
 import asyncio
+import ctypes
 import fcntl
 import json
 import os
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
+from functools import cache
 from pathlib import Path
 
 from .site import API_PORT, GATEWAY_PORT, PEER_PORT, SHARD_PORT, command
@@ -24,8 +27,8 @@ FLUSH_S = 125
 class Disk:
     """A file system in a file, which can lose whatever has not been synced. Failing that, a plain folder."""
 
-    def __init__(self, site):
-        self.path, self.image, self.can_lose_power = site.disk, site.data / "disk.img", False
+    def __init__(self, path):
+        self.path, self.image, self.can_lose_power = path, path.with_suffix(".img"), False
 
     async def create(self):
         self.path.mkdir(parents=True)
@@ -49,17 +52,31 @@ class Disk:
         return (await command("mount", "-o", "loop,noinit_itable", self.image, self.path, check=check))[0]
 
 
+@cache
+def _firewall():
+    library = ctypes.CDLL("libnftables.so.1")
+    library.nft_ctx_new.restype = ctypes.c_void_p
+    return ThreadPoolExecutor(1), library.nft_run_cmd_from_buffer, ctypes.c_void_p(library.nft_ctx_new(0))
+
+
+async def _nft(script):
+    """Through nft's library, and in order. On a busy machine its command can take longer than a short cut lasts."""
+    thread, run, context = _firewall()
+    if await asyncio.get_running_loop().run_in_executor(thread, run, context, script.encode()):
+        raise RuntimeError(f"nft refused {script}")
+
+
 async def cut(hosts, ports, one_way=False):
     """Drops what goes between here and those hosts on those ports, or only what comes in."""
     chains = ""
     for hook, side in [("input", "saddr")] + ([] if one_way else [("output", "daddr")]):
         rules = "".join(f"ip {side} {{ {', '.join(hosts)} }} tcp {end} {ports} drop\n" for end in ("sport", "dport"))
         chains += f"chain {hook} {{\ntype filter hook {hook} priority 0\n{rules}}}\n"
-    await command("nft", "-f", "-", stdin=f"table {TABLE} {{\n{chains}}}\n")
+    await _nft(f"table {TABLE} {{\n{chains}}}\n")
 
 
 async def heal():
-    await command("nft", "-f", "-", stdin=f"table {TABLE}\ndelete table {TABLE}\n")
+    await _nft(f"table {TABLE}\ndelete table {TABLE}\n")
 
 
 async def _sockets_with_unacknowledged_requests():

@@ -24,7 +24,7 @@ class Machine:
     def __init__(self, options):
         site = self.site = Site(options)
         self.steps, self.members = site.timetable()
-        self.client, self.disk, self.nodes = Client(site), host.Disk(site), {}
+        self.client, self.disk, self.nodes = Client(site), host.Disk(site.disk), {}
         # The replicas' machines are short of packets, and the others hold the crowd.
         is_crowd, has_replica = options.scenario == "crowd", site.index < len(plan.FOUNDERS)
         self.network = host.short_of_packets(site) if is_crowd and has_replica else contextlib.nullcontext()
