@@ -130,6 +130,7 @@ def each_call_ends_by_its_deadline(history, expect):
 SAFETY_TRIALS = {
     "backups": "the_last_good_backup_stays_good",
     "durability": "no_save_outruns_its_sync",
+    "group": "the_group_is_as_its_commands_said",
     "order": "jobs_keep_to_their_options",
     "programs": "a_program_ends_with_its_attempt",
     "repair": "a_damaged_replica_is_rebuilt",
@@ -143,6 +144,7 @@ SAFETY_TRIALS = {
 TIMING_TRIALS = {
     "commands": "a_command_leaves_a_stalled_replica",
     "deadlines": "deadlines_end_while_work_is_saved",
+    "gone": "a_shard_that_is_gone_locks_nothing",
     "payloads": "the_largest_payload_gets_through",
     "stops": "a_node_stops_cleanly_when_asked",
 }

@@ -68,7 +68,7 @@ async def leaders_clock_jumps(cluster, load):
         await asyncio.sleep(3)
 
 
-async def _serve_again(cluster, load):
+async def serve_again(cluster, load):
     """Starts the restored replicas, and gives whether the shards commit under them."""
     await cluster.start(*cluster.members)
     if not await until(lambda: cluster.are_ready(*cluster.members), 25):
@@ -76,12 +76,12 @@ async def _serve_again(cluster, load):
     return bool((await load.call("submit", load.transaction(declared=False), "applied")).get("applied"))
 
 
-async def _restore_rightly(cluster, load):
+async def restore_rightly(cluster, load):
     is_restored = await cluster.restore()
     cluster.site.trial("restores", "a sound backup is restored under a right clock", is_restored, True)
     if not is_restored:
         raise NotAsPlanned("there is no cluster to go on with")
-    cluster.site.trial("restores", "the shards serve the restored cluster", await _serve_again(cluster, load), True)
+    cluster.site.trial("restores", "the shards serve the restored cluster", await serve_again(cluster, load), True)
 
 
 async def _send(load, works):
@@ -111,7 +111,7 @@ async def clients_with_wrong_clocks(cluster, load):
         batches = await asyncio.gather(*(_apply_timed_keys(load, ahead_s) for ahead_s in (-300, 0, 30, 300)))
         # The fastest key that may be taken comes last, just before the loss.
         batches.append(await _apply_timed_keys(load, 9))
-        await _restore_rightly(cluster, load)
+        await restore_rightly(cluster, load)
         for works in batches:
             await _resend(cluster, load, works)
 
@@ -123,13 +123,13 @@ async def _restore_under(cluster, load, clock_s):
     async with load.at_rest():
         await cluster.back_up()
         works = await _apply_timed_keys(load, 0)
-        is_usable = await cluster.restore(clock_s) and await _serve_again(cluster, load)
+        is_usable = await cluster.restore(clock_s) and await serve_again(cluster, load)
         if is_usable:
             await _resend(cluster, load, works)
             fresh = load.job(key=timed_key(time.time(), load.rng), declared=False)
             is_usable = (await load.call("submit", fresh, "finished", deadline_s=3))["code"] == "ok"
         if not is_usable:
-            await _restore_rightly(cluster, load)
+            await restore_rightly(cluster, load)
             await _resend(cluster, load, works)
 
 
@@ -148,7 +148,7 @@ async def backup_under_a_fast_leader(cluster, load):
     await cluster.lead(fast)
     async with load.at_rest():
         await cluster.back_up()
-        await _restore_rightly(cluster, load)
+        await restore_rightly(cluster, load)
 
 
 async def delayed_job_across_a_restore(cluster, load):
@@ -168,7 +168,7 @@ async def delayed_job_across_a_restore(cluster, load):
             raise NotAsPlanned("the job never ran")
         await sleep_until(backed_up_at + fast_s + 0.3)
         worker.started.clear()
-        await _restore_rightly(cluster, load)
+        await restore_rightly(cluster, load)
         await load.await_end(job, deadline_s=delay_s + 20)
     cluster.site.trial("restores", "an at-most-once job started again", job.key in worker.started, False)
 

@@ -4,17 +4,13 @@ import asyncio
 import itertools
 import json
 import random
-import time
 from contextlib import AsyncExitStack
 
 from ..check.timing import REFUSE_S, RESUME_S
-from ..record.site import command
 from .rig import harms
 
 # Long enough for a wait that only the healing would end to show as a late one.
 HARM_S = RESUME_S + 1.5
-# What each exit code of a command says of its request.
-EXIT_CODES = {0: "ok", 6: "no_quorum", 7: "outcome_unknown"}
 
 
 def _own_rng(cluster):
@@ -65,13 +61,10 @@ async def minority_and_gateways_fail_together(cluster, load):
         await _recover(cluster)
 
 
-async def _submit_by_command(cluster, load):
-    site, job, began = cluster.site, load.job(), time.time()
+def _submit_by_command(load):
+    job = load.job()
     argv = ["job", "submit", job.key, "--queue", job.body["queue"], "--payload", json.dumps(job.body["payload"])]
-    argv += ["--timeout", "2s", "--json", *site.reach("client", site.endpoints)]
-    code, output = await command(site.options.gavel, *argv, check=False)
-    answer = json.loads(output) if code == 0 else {"code": EXIT_CODES.get(code, f"exit {code}")}
-    load.note_call("submit", job, "command", "command", began, answer, deadline_s=2)
+    return load.submit_by_command(job, argv, 2)
 
 
 async def _write_in_vain(cluster, load, endpoints, seconds):
@@ -81,7 +74,7 @@ async def _write_in_vain(cluster, load, endpoints, seconds):
             for name in endpoints:
                 load.spawn(load.try_at(name, load.job(), stranded=True))
             if turn % 2 == 0:
-                group.create_task(_submit_by_command(cluster, load))
+                group.create_task(_submit_by_command(load))
             await asyncio.sleep(0.25)
         await asyncio.sleep(REFUSE_S + 0.5)
 

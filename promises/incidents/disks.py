@@ -11,7 +11,7 @@ from .rig.scene import NotAsPlanned, until
 SMALL_LOG = "--snapshot-every-mib", 1, "--log-mib", 2
 
 
-def _flip_bit(path, offset):
+def flip_bit(path, offset):
     with open(path, "r+b") as file:
         file.seek(offset)
         byte = file.read(1)[0]
@@ -104,7 +104,7 @@ async def flipped_bit_in_the_log(cluster, load):
             await cluster[name].reboot()
         for path in cluster[damaged].files("log"):
             if (offset := path.read_bytes().find(b"flip-a-bit-here")) >= 0:
-                _flip_bit(path, offset)
+                flip_bit(path, offset)
                 break
         else:
             raise NotAsPlanned("the job is not in the log")
@@ -135,7 +135,7 @@ async def flipped_bit_in_the_key_store(cluster, load):
     if not tables():
         raise NotAsPlanned("no table of keys was written")
     for table in tables():
-        _flip_bit(table, table.stat().st_size // 3)
+        flip_bit(table, table.stat().st_size // 3)
     victim.may_exit = True
     await victim.start()
     stops = calm = 0

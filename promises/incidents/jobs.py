@@ -3,12 +3,13 @@
 import asyncio
 import signal
 import time
-from itertools import pairwise
+from itertools import pairwise, product
 from pathlib import Path
 
 from ..check.timing import RESUME_S
 from ..record.nodes import Node
 from .rig import harms
+from .rig.cluster import HUNG_MS
 from .rig.scene import need, until
 from .rig.sdks import SDKS
 
@@ -74,6 +75,34 @@ async def job_is_retried_by_many_hands(cluster, load):
     site.trial("retries", "the starts of each job", starts, {job.key: 1, f"{job.key}.retry": 1})
 
 
+async def retries_by_hand_lose_their_majority(cluster, load):
+    """Each job is retried once, as the leader fails and then the others' disks. An exit code must speak for every copy."""
+    site = cluster.site
+    names = await cluster.found()
+    await load.start()
+    worker = await load.worker("rust", "failing")
+    failing = {"may_fail": True, "payload": {"do": "give_up"}}
+
+    async def retry(job, after_s):
+        await asyncio.sleep(after_s)
+        again = load.job(worker.queue, key=f"{job.key}.retry", **failing)
+        await load.submit_by_command(again, ["job", "retry", job.key], 2)
+
+    for harm, sync_ms in product([harms.cut_off, harms.deaf, harms.paused], [400, HUNG_MS]):
+        jobs = [load.job(worker.queue, **failing) for _ in range(40)]
+        await asyncio.gather(*(load.call("submit", job, "finished") for job in jobs))
+        leader, retries = await cluster.leader(), asyncio.gather(*(retry(job, n / 100) for n, job in enumerate(jobs)))
+        await asyncio.sleep(0.05)
+        with site.outage():
+            async with harm(cluster, leader):
+                # The second copies are sent after 0.5 s.
+                await asyncio.sleep(0.4)
+                with cluster.slow_disks(sync_ms, *(name for name in names if name != leader)):
+                    await retries
+        await cluster.await_ready(*names)
+        await asyncio.sleep(1)
+
+
 async def programs_end_with_their_attempts(cluster, load):
     """They are cancelled, time out, or lose their worker. One whose worker is asked to stop must finish."""
     site, folder = cluster.site, cluster.site.data / "ticks"
@@ -109,4 +138,9 @@ async def programs_end_with_their_attempts(cluster, load):
         site.trial("programs", f"a process outlives the attempt that was {fate}", goes_on, False)
 
 
-INCIDENTS = [priorities_slots_and_backoff, programs_end_with_their_attempts, job_is_retried_by_many_hands]
+INCIDENTS = [
+    retries_by_hand_lose_their_majority,
+    priorities_slots_and_backoff,
+    programs_end_with_their_attempts,
+    job_is_retried_by_many_hands,
+]

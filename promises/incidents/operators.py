@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import time
+from functools import partial
 from pathlib import Path
 
 from ..record import credentials
@@ -13,7 +14,7 @@ from ..record.client import Client
 from ..record.site import command
 from .rig import harms
 from .rig.cluster import HUNG_MS
-from .rig.scene import NotAsPlanned, until
+from .rig.scene import NotAsPlanned, need, until
 
 
 async def removal_beside_a_hung_disk(cluster, load):
@@ -31,6 +32,35 @@ async def removal_beside_a_hung_disk(cluster, load):
 
     if await until(is_removed, 10):
         cluster.members.remove(healthy)
+
+
+async def group_changes_as_leaders_stall(cluster, load):
+    """Copies of an `add` wait at a paused leader, which wakes when the newcomer has been removed again. That one then returns too."""
+    site = cluster.site
+    names = await cluster.found()
+    await load.start()
+
+    async def add(newcomer, after_s):
+        await asyncio.sleep(after_s)
+        return await cluster.admin("cluster", "add", site.peer(newcomer), "--timeout", "8s")
+
+    for newcomer in "replica-5", "replica-6":
+        cluster[newcomer].peers, cluster[newcomer].may_exit = [*names, newcomer], True
+        await cluster.start(newcomer)
+        await need(f"{newcomer} to answer", partial(cluster.status, newcomer))
+        leader, adds = await cluster.leader(), asyncio.gather(*(add(newcomer, n / 200) for n in range(40)))
+        await asyncio.sleep(0.1)
+        with cluster.paused(leader):
+            site.trial("commands", "every `add` succeeds, given a majority", all(await adds), True)
+            await cluster.insist("cluster", "remove", newcomer)
+        await until(lambda newcomer=newcomer: not cluster[newcomer].running, 8)
+        await cluster[newcomer].kill()
+        await cluster.start(newcomer)
+        await asyncio.sleep(3)
+        for name in names:
+            group = sorted((await cluster.status(name)).get("replicas", []))
+            site.trial("group", f"the members, to {name}, after {newcomer} was removed", group, sorted(names))
+        await cluster.kill(newcomer)
 
 
 async def newcomer_formatted_by_mistake(cluster, load):
@@ -146,6 +176,7 @@ async def disks_are_trusted_after_a_power_cut(cluster, load):
 INCIDENTS = [
     keys_are_rotated_and_nodes_restarted,
     disks_are_trusted_after_a_power_cut,
+    group_changes_as_leaders_stall,
     removal_beside_a_hung_disk,
     newcomer_formatted_by_mistake,
     overlapping_backups,

@@ -12,6 +12,7 @@ from ..record.load import part
 from ..record.nodes import Node
 from ..record.site import command
 from .rig import harms
+from .rig.load import SHARDS
 from .rig.scene import NotAsPlanned, need, until
 from .rig.sdks import SDKS
 
@@ -48,6 +49,29 @@ async def shard_accepts_its_loss(cluster, load):
     await asyncio.sleep(1)
     await away.start()
     await load.await_end(work)
+
+
+async def shard_is_taken_to_be_gone(cluster, load):
+    """It is still silent 5 s after a vote timeout. A new leader must know that too, and serve it once it is back."""
+    site = cluster.site
+    await cluster.found(3)
+    await load.start()
+    names = [SHARDS[0], "shard-2"]
+    gone = load.shard(names[1])
+    await gone.start()
+    await load.await_shards(gone.name)
+    await gone.kill()
+    await load.call("submit", load.transaction(names, vote_timeout_ms=1000), "decided")
+    await asyncio.sleep(6)
+    for when in "before", "after":
+        work = load.transaction(names, vote_timeout_ms=3000)
+        code = (await load.try_at(cluster.door, work))["code"]
+        site.trial("gone", f"a new transaction, {when} a change of leader", code, "shard_unavailable")
+        await cluster.lead(cluster.members[2])
+        await cluster.await_ready(cluster.door)
+    await gone.start()
+    answer = await load.call("submit", load.transaction(names), "applied", deadline_s=5)
+    site.trial("gone", "a new transaction, once it is back", answer.get("state"), "committed")
 
 
 async def _start_postgres(cluster, load):
@@ -281,6 +305,7 @@ async def tokens_are_revoked(cluster, load):
 
 INCIDENTS = [
     shard_accepts_its_loss,
+    shard_is_taken_to_be_gone,
     sdk_shards_are_killed,
     dead_shards_and_unserved_queues,
     *([postgres_is_reloaded, postgres_fails_over, adapters_are_replaced] if postgres.programs() else []),

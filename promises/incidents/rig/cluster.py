@@ -8,11 +8,11 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from ...plan import FOUNDERS, REPLICAS
-from ...record import credentials, nodes
+from ...record import credentials, host, nodes
 from ...record.client import Client
 from ...record.site import CLUSTER, command
 from . import network
-from .scene import DAY_S, need, until
+from .scene import DAY_S, NotAsPlanned, need, until
 
 HUNG_MS, FAILING_MS = 10**9, -1
 # Gateways take this long to list each other, and programs learn addresses from those lists.
@@ -24,7 +24,7 @@ class Replica(nodes.Node):
 
     def __init__(self, cluster, name):
         super().__init__(cluster.site, name, [])
-        self.cluster, self.peers, self.clock_s = cluster, None, 0
+        self.cluster, self.peers, self.clock_s, self.devices = cluster, None, 0, []
         self.sync_delay = self.site.data / f"{name}.sync-delay"
         self.clock_jump = self.site.data / f"{name}.clock-jump"
 
@@ -46,9 +46,23 @@ class Replica(nodes.Node):
             file.write(struct.pack("q", off_by_s))
 
     async def reboot(self):
-        """Leaves it down. What it wrote and did not sync survives: the `faults` scenario is the one that drops that."""
+        """Leaves it down. What it wrote and did not sync survives: `lose_power` drops that."""
         await self.kill()
         self.witness.unlink(missing_ok=True)
+
+    async def mount_devices(self):
+        """One for its data and one for its witness, before it is formatted."""
+        self.devices = [host.Disk(self.site.disk / f"{self.name}-{use}") for use in ("data", "witness")]
+        for device in self.devices:
+            await device.create()
+            if not device.can_lose_power:
+                raise NotAsPlanned("a file cannot be mounted as a disk")
+        self.data, self.witness = (device.path / self.name for device in self.devices)
+
+    async def lose_power(self):
+        """Leaves it down, with only what it had synced to its devices."""
+        await self.kill()
+        await asyncio.gather(*(device.lose_power() for device in self.devices))
 
     async def wipe(self):
         await self.reboot()
@@ -208,14 +222,14 @@ class Cluster:
     async def back_up(self):
         await self.insist("cluster", "backup", self.site.data / "backup")
 
-    async def restore(self, clock_s=0):
+    async def restore(self, clock_s=0, *flags):
         """Loses every replica, and restores the first on a machine with that clock. Starts none. False if it is refused."""
         for name in self.members:
             await self[name].wipe()
             self[name].clock_s = 0
         first, site = self[self.members[0]], self.site
         argv = ["cluster", "restore", site.data / "backup", "--data", first.data, "--witness", first.witness]
-        argv += ["--name", first.name, "--peers", ",".join(map(site.peer, self.members))]
+        argv += ["--name", first.name, "--peers", ",".join(map(site.peer, self.members)), *flags]
         code, output = await command(*self.shimmed(clock_s), site.options.gavel, *argv, check=False)
         site.note("admin", command="cluster restore", ok=code == 0, output=output[:500])
         return code == 0

@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager
 
 from ...record import ending, nodes
 from ...record.load import Work, part, timed_key
-from ...record.site import CLUSTER
+from ...record.site import CLUSTER, command
 from . import network, sdks
 from .scene import need, until
 from .sdks import SDKS
@@ -26,6 +26,8 @@ METHODS = {
     ("get", "job"): "get_job",
     ("cancel", "job"): "cancel_job",
 }
+# What each exit code of a command says of its request.
+EXIT_CODES = {6: "no_quorum", 7: "outcome_unknown"}
 # What every SDK and HTTP say alike.
 KEPT = "state", "duplicate", "applied", "attempts"
 
@@ -160,14 +162,22 @@ class Load:
         """One try of a submission, likewise."""
         return self._over_http("submit", endpoint, work, **labels)
 
-    async def _over_http(self, verb, endpoint, work, **labels):
+    async def _over_http(self, verb, endpoint, work, timeout=5, **labels):
         client, began, path = self.cluster.client, time.time(), f"/v1/{work.noun}s/{work.key}"
         request = ("GET", path) if verb == "get" else ("PUT", f"{path}?wait=saved", json.dumps(work.body).encode())
         try:
-            _, answer = await client.http[endpoint].request(*request, token=client.token)
+            _, answer = await client.http[endpoint].request(*request, token=client.token, timeout=timeout)
         except (OSError, EOFError):
             answer = {"code": "unanswered"}
         return self.note_call(verb, work, endpoint, "http", began, answer, **labels)
+
+    async def submit_by_command(self, work, argv, timeout_s):
+        """Runs a command that submits that work."""
+        site, began = self.site, time.time()
+        argv = [*argv, "--timeout", f"{timeout_s}s", "--json", *site.reach("client", site.endpoints)]
+        code, output = await command(site.options.gavel, *argv, check=False)
+        answer = json.loads(output) if code == 0 else {"code": EXIT_CODES.get(code, f"exit {code}")}
+        return self.note_call("submit", work, "command", "command", began, answer, deadline_s=timeout_s)
 
     async def read_latest_at(self, replica):
         await asyncio.gather(*(self.read_at(replica, work) for work in self.saved[-20:]))
