@@ -41,6 +41,12 @@ impl Outages {
         Deadline { at, allows_for: self.total, has_had_grace: false }
     }
 
+    /// For a deadline that nothing acts on when it comes up. Once it has passed, no outage puts it back.
+    pub(super) fn has_passed(&self, deadline: Deadline, grace: Duration, now: LogTime) -> bool {
+        let paused = deadline.at + (self.total - deadline.allows_for);
+        paused <= self.last_ended || paused.max(self.last_ended + grace) <= now
+    }
+
     /// What takes the place of a deadline that has come up, unless it stands. It also leaves at least `grace` after an
     /// outage, but only once, or elections that recur would keep it from ever ending.
     pub(super) fn put_back(&self, deadline: Deadline, grace: Duration) -> Option<Deadline> {

@@ -489,7 +489,7 @@ impl State {
 
     pub(super) fn is_shard_gone(&self, name: &str) -> bool {
         let gone_at = self.shards.named(name).and_then(|id| self.shards.rows[id.0].gone_at);
-        gone_at.is_some_and(|due| self.head.outages.put_back(due, GONE_AFTER).unwrap_or(due).at <= self.time())
+        gone_at.is_some_and(|due| self.head.outages.has_passed(due, GONE_AFTER, self.time()))
     }
 
     /// The numbers issued to the shard for its unfinished parts, in order, from `first` on. Each comes with its

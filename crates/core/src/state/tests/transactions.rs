@@ -148,6 +148,20 @@ fn a_shard_that_is_known_to_be_gone_makes_no_other_shard_prepare_until_it_is_bac
 }
 
 #[test]
+fn no_election_brings_back_a_shard_that_is_known_to_be_gone() {
+    let mut log = Log::new();
+    let _ = ["a", "b"].map(|name| log.shard(name));
+    log.begin("first", across(&["a", "b"]));
+    log.wait(VOTE_TIMEOUT);
+    log.wait(seconds(5));
+    for outage in [0, 60] {
+        log.stall(seconds(outage));
+        log.elect();
+        assert_eq!(refused(log.begin("second", across(&["a", "b"]))), Code::ShardUnavailable);
+    }
+}
+
+#[test]
 fn neither_a_short_vote_timeout_nor_an_outage_makes_a_shard_pass_for_gone() {
     let mut log = Log::new();
     let _ = ["a", "b"].map(|name| log.shard(name));
