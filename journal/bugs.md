@@ -147,6 +147,8 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a command waited for a stalled replica until its timeout](bug-new-a-command-stays-with-a-stalled-replica.md) | fixed |
 | new | [healthy workers lost their leases while their homes could not reach the leader](bug-new-leases-ended-behind-a-wedged-home.md) | fixed, but for a known issue |
 | new | [a healthy PostgreSQL shard passed for gone](bug-new-a-busy-shard-passed-for-gone.md) | fixed |
+| new | [an election brought back a shard that was gone](bug-new-an-election-brought-back-a-gone-shard.md) | fixed |
+| new | [an election changed how long a lease waits for a replica](bug-new-an-election-changed-the-wait-for-a-replica.md) | fixed |
 | new | [results that waited for transactions took memory past `--backlog-mib`](bug-new-results-pass-the-backlog.md) | fixed |
 
 ## X. Limits that are beyond repair
@@ -154,7 +156,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | | what happened | state |
 | --- | --- | --- |
 | X1 | [a witness that is restored together with its disk](bug-x1-a-witness-restored-with-its-disk.md) | open |
-| X2 | [what a restore cannot know](bug-x2-what-a-restore-cannot-know.md) | fixed for a caller that stays up; the rest is open |
+| X2 | [what a restore cannot know](bug-x2-what-a-restore-cannot-know.md) | fixed for a caller or a gateway that stays up; the rest is open |
 | X3 | [after a restore, a delayed job starts late by the backup's age](bug-x3-a-delayed-job-is-late-after-a-restore.md) | open |
 | X4 | [a dead shard delays transactions that need rows which its own have locked](bug-x4-a-dead-shard-holds-up-others.md) | open, and made rarer |
 

@@ -23,8 +23,18 @@ pub(crate) struct Leases {
     /// `None` once the expiry has been proposed.
     sessions: HashMap<SessionId, Option<Lease>>,
     congested_at: Option<LogTime>,
-    /// When some replica last may have been taking heartbeats that it could not pass on.
     deaf_at: Option<LogTime>,
+    deaf_to_a_follower_at: Option<LogTime>,
+}
+
+/// What may be keeping heartbeats from the leader.
+#[derive(Clone, Copy)]
+pub(crate) struct Hearing {
+    pub(crate) is_congested: bool,
+    /// Some replica may be taking heartbeats that it cannot pass on.
+    pub(crate) is_deaf: bool,
+    /// The same, but for an earlier leader. Every election may leave one of those.
+    pub(crate) is_deaf_to_a_follower: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -32,29 +42,39 @@ struct Lease {
     since: LogTime,
     /// It was started by a heartbeat, and not by an election or a stall.
     is_heard: bool,
-    /// The entry that tells later leaders so, or the opposite, has been proposed.
-    is_reported: bool,
+    news: News,
+}
+
+/// What later leaders are to be told of a worker.
+#[derive(Clone, Copy, PartialEq)]
+enum News {
+    None,
+    /// It has been heard, so any mark that it has in the log is wrong.
+    Heard,
+    MarkProposed,
+    UnmarkProposed,
 }
 
 impl Leases {
     pub(crate) fn hear(&mut self, session: SessionId, time: LogTime) {
         if let Some(Some(lease)) = self.sessions.get_mut(&session) {
-            let is_reported = lease.is_heard && lease.is_reported;
-            *lease = Lease { since: time, is_heard: true, is_reported };
+            let news = if lease.news == News::UnmarkProposed { lease.news } else { News::Heard };
+            *lease = Lease { since: time, is_heard: true, news };
         }
     }
 
-    pub(crate) fn note_hearing(&mut self, is_congested: bool, is_deaf: bool, time: LogTime) {
-        if is_deaf {
-            self.deaf_at = Some(time);
-        }
-        if is_congested {
-            self.congested_at = Some(time);
-        }
+    pub(crate) fn note_hearing(&mut self, hearing: Hearing, time: LogTime) {
+        self.congested_at = hearing.is_congested.then_some(time).or(self.congested_at);
+        self.deaf_at = hearing.is_deaf.then_some(time).or(self.deaf_at);
+        self.deaf_to_a_follower_at = hearing.is_deaf_to_a_follower.then_some(time).or(self.deaf_to_a_follower_at);
     }
 
-    pub(crate) fn restart(&mut self) {
-        self.sessions.retain(|_, lease| lease.is_none());
+    /// A stall gives every worker a fresh lease. A heartbeat that the log has yet to learn of still counts.
+    pub(crate) fn restart(&mut self, time: LogTime) {
+        for lease in self.sessions.values_mut().flatten() {
+            let news = if lease.news == News::Heard { News::Heard } else { News::None };
+            *lease = Lease { since: time, is_heard: false, news };
+        }
     }
 
     /// A session's lease starts when this leader first sees it, so an election gives each a full period.
@@ -62,7 +82,7 @@ impl Leases {
     /// Silence counts up to the last entry applied, and not up to now. Heartbeats share their links with the
     /// acknowledgements of entries, so a queue that delays the one delays the other.
     pub(crate) fn check(&mut self, state: &State, time: LogTime, directives: &mut Vec<Directive>) {
-        let fresh = Lease { since: time, is_heard: false, is_reported: false };
+        let fresh = Lease { since: time, is_heard: false, news: News::None };
         let mut renewed = HashMap::with_capacity_and_hasher(self.sessions.len(), Default::default());
         for session in state.worker_sessions() {
             let mut lease = self.sessions.get(&session).copied().unwrap_or(Some(fresh));
@@ -70,11 +90,14 @@ impl Leases {
                 && let Some(running) = &mut lease
                 && let Some(directive) = self.judge(session, running, state, time)
             {
-                running.is_reported = true;
-                if matches!(directive, Directive::ExpireWorker(_)) {
-                    let worker = state.worker_name(session).map(|name| name.as_str());
-                    tracing::warn!(worker, "a worker has fallen silent, so its jobs move on");
-                    lease = None;
+                match directive {
+                    Directive::MissWorker(..) => running.news = News::MarkProposed,
+                    Directive::HearWorker(_) => running.news = News::UnmarkProposed,
+                    _ => {
+                        let worker = state.worker_name(session).map(|name| name.as_str());
+                        tracing::warn!(worker, "a worker has fallen silent, so its jobs move on");
+                        lease = None;
+                    }
                 }
                 directives.push(directive);
             }
@@ -89,18 +112,23 @@ impl Leases {
         let length = if is_congested { granted * LENIENCY } else { granted };
         // A worker with a working stream is heard within this.
         let beat = length / HEARTBEATS_PER_LEASE + HEARTBEAT_JOURNEY;
-        let was_deaf = self.deaf_at.is_some_and(|at| state.time().since(at) <= beat);
+        let is_excused = |deaf_at: Option<LogTime>, unheard_for: Duration| {
+            deaf_at.is_some_and(|at| state.time().since(at) <= beat) && unheard_for <= granted * LEASES_WHILE_DEAF
+        };
         let silence = state.time().since(lease.since);
-        if silence > length && (!was_deaf || silence > granted * LEASES_WHILE_DEAF) {
+        if silence > length && !is_excused(self.deaf_at, silence) {
             return Some(Directive::ExpireWorker(session));
         }
-        let is_missed = !lease.is_heard && silence > beat;
-        // The mark only cuts a fresh lease short. One that has run its length is waiting for a replica.
-        let is_forfeit = |span| is_missed && silence <= length && span > length * LEASES_ACROSS_LEADERS;
+        // One late heartbeat is not worth two entries. But a leader that has had none may not last for a second.
+        let is_missed = silence > if lease.is_heard { 2 * beat } else { beat };
+        let is_forfeit =
+            |span| span > length * LEASES_ACROSS_LEADERS && !is_excused(self.deaf_to_a_follower_at, beat + span);
         match state.worker_missed_for(session) {
-            Some(span) if is_forfeit(span) => Some(Directive::ExpireWorker(session)),
-            Some(_) if lease.is_heard && !lease.is_reported => Some(Directive::HearWorker(session)),
-            None if is_missed && !lease.is_reported => Some(Directive::MissWorker(session)),
+            Some(_) if lease.news == News::Heard => Some(Directive::HearWorker(session)),
+            Some(span) if is_missed && is_forfeit(span) => Some(Directive::ExpireWorker(session)),
+            None if is_missed && lease.news != News::MarkProposed => {
+                Some(Directive::MissWorker(session, silence - beat))
+            }
             _ => None,
         }
     }

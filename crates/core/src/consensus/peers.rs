@@ -237,6 +237,10 @@ impl Consensus {
         (silence > OUT_OF_TOUCH_AFTER || pulse.leader != Some(self.id)) && silence < LONGEST_FAILURE_TIMEOUT + HOLD
     }
 
+    pub(crate) fn last_said_it_leads(&self, id: ReplicaId) -> bool {
+        self.pulse_of(id).is_some_and(|pulse| pulse.leader == Some(id))
+    }
+
     pub(super) fn pulse_of(&self, id: ReplicaId) -> Option<&Pulse> {
         self.peers.get(&id)?.pulse.as_ref()
     }

@@ -1,5 +1,7 @@
 //! What log entries hold.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -51,8 +53,8 @@ pub enum Directive {
     ExpireWorker(SessionId),
     /// Names the leader, in its first batch.
     Introduce(Name),
-    /// The leader has not heard from this worker since it was elected or stalled, although it should have.
-    MissWorker(SessionId),
+    /// The leader should have heard from this worker so long ago, and has not.
+    MissWorker(SessionId, Duration),
     /// A worker that was missed has been heard from.
     HearWorker(SessionId),
 }

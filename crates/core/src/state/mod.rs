@@ -185,7 +185,7 @@ impl State {
                 self.head.annals.tally.workers_lost += u64::from(self.workers.holder(session).is_some());
                 self.end_worker(session, Dismissal::Expired(session));
             }
-            Directive::MissWorker(session) => self.miss_worker(session),
+            Directive::MissWorker(session, overdue) => self.miss_worker(session, overdue),
             Directive::HearWorker(session) => self.hear_worker(session),
             Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
         }

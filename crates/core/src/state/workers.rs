@@ -30,7 +30,7 @@ pub(super) struct Worker {
     /// How long it may be silent. This never changes, because the worker times its heartbeats by what it was told,
     /// and word of a shorter lease might not reach it in time.
     lease: Duration,
-    /// How long the cluster had served when a leader first missed it, unless one has heard from it since.
+    /// How long the cluster had served when a leader should have heard from it, unless one has since.
     missed_at: Option<Duration>,
     /// The number of its latest dispatch.
     issued: Sequence,
@@ -222,9 +222,9 @@ impl State {
         }
     }
 
-    pub(super) fn miss_worker(&mut self, session: SessionId) {
-        let served = self.head.outages.served(self.head.time);
-        self.workers.change(session, |entry| _ = entry.worker.missed_at.get_or_insert(served));
+    pub(super) fn miss_worker(&mut self, session: SessionId, overdue: Duration) {
+        let due = self.head.outages.served(self.head.time).saturating_sub(overdue);
+        self.workers.change(session, |entry| _ = entry.worker.missed_at.get_or_insert(due));
     }
 
     pub(super) fn hear_worker(&mut self, session: SessionId) {

@@ -8,6 +8,7 @@ mod entries;
 mod harness;
 mod jobs;
 mod keys;
+mod leases;
 mod losses;
 mod measures;
 mod names;
