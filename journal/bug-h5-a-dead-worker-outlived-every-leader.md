@@ -44,3 +44,16 @@ By reading: no mark outlives a logged heartbeat, and the directives depend only 
 The simulator's checker believed the log's marks, so it would not have noticed one that a heartbeat failed to clear. It now goes by when a leader really last heard the worker, though outages still count towards the two leases.
 
 The second election's case was found by reading. Eighteen timings were tried in the simulator, and none showed it.
+
+## A second attack
+
+A test of the lease logic did show it, and it is [now fixed](bug-new-an-election-changed-the-wait-for-a-replica.md), with two faults beside it.
+
+**Can a worker lose jobs that the release would have left it?** Yes, and that is the fix: there, no lease ended while elections came more often than it. But it must have gone unheard for 9 s of service, or 12 s behind a follower,
+and one leader would have given it up no later. The remaining way for elections to be at fault is that the worker takes longer to come back after each than the cluster then serves.
+That was sought in 150 simulated runs of 14 outages each: all replicas or a majority, killed or paused, for 0.9 to 9 s, with 1.1 to 3.5 s of service between, with a standalone gateway and without, and with that killed too. No lease ended.
+`outages_that_recur_cost_a_healthy_worker_nothing` keeps one of them. A crowd was not tried.
+
+**The simulator's checker was too lenient,** and had been before this fix. It allowed an expiry after a silence of two fifths of a lease, at any time in that leader's term. It also counted outages towards the two leases, though no seed could need that:
+with a lease of 1 s the other rule sufficed, and the faults end before two longer ones have passed. It now demands a whole lease of silence, less 150 ms, just when the leader gave the worker up.
+Failing that, it demands one heartbeat's silence, and two leases of service with no heartbeat that a leader lived to log. With leases cut to three fifths, seed 3 fails it.

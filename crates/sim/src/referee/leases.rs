@@ -4,41 +4,46 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gavel_core::{
     Epoch, JobState, KeyId, Kind, SessionId, Status,
-    state::{Dismissal, Effect, State},
+    state::{COUNTED_OF_AN_OUTAGE, Directive, Dismissal, Effect, State},
 };
 
 use super::{Referee, log::AppliedBatch};
 
-/// The SDK sends five heartbeats in a lease. A worker counts as healthy unless the leader has gone this share of the
-/// lease without one, which leaves room for the time that a replica takes to pass them on.
-const HEALTHY_SILENCE: f64 = 0.4;
-/// One heartbeat's share is enough for a worker that no leader has heard for two leases.
-const MISSED_SILENCE: f64 = 0.2;
+/// The SDK sends so many heartbeats in a lease.
+const HEARTBEATS_PER_LEASE: u32 = 5;
+/// The most that a leader takes to act on a heartbeat that has reached it.
+const REACTION: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(crate) struct LeaseReferee {
     /// The lease that each session's worker was last told.
     leases: BTreeMap<SessionId, Duration>,
-    /// What each epoch's leader has heard of each session.
-    heartbeats: BTreeMap<(Epoch, SessionId), Heartbeats>,
-    /// When any leader last heard each session, or first knew of it. The log's own marks are not believed.
-    last_heard: BTreeMap<SessionId, Duration>,
+    /// When each epoch's leader first knew of each session, and each time that it heard from it.
+    heartbeats: BTreeMap<(SessionId, Epoch), Heartbeats>,
+    /// Each committed batch, in order.
+    service: Vec<Served>,
     /// The session that got each job's latest attempt.
     holders: BTreeMap<KeyId, SessionId>,
 }
 
 struct Heartbeats {
-    latest: Duration,
-    longest_gap: Duration,
+    known_at: Duration,
+    heard_at: Vec<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Served {
+    epoch: Epoch,
+    appended_at: Duration,
+    /// How long the cluster had served by then, leaving out elections and stalls.
+    total: Duration,
 }
 
 impl Heartbeats {
-    fn since(now: Duration) -> Self {
-        Self { latest: now, longest_gap: Duration::ZERO }
-    }
-
-    fn longest_silence(&self, now: Duration) -> Duration {
-        self.longest_gap.max(now - self.latest)
+    /// The longest that the worker had been silent at any moment of that span.
+    fn longest_silence(&self, from: Duration, to: Duration) -> Duration {
+        let times = Vec::from_iter([self.known_at].iter().chain(&self.heard_at).map(|&at| at.min(to)).chain([to]));
+        times.windows(2).filter(|gap| gap[1] + REACTION >= from).map(|gap| gap[1] - gap[0]).max().unwrap_or_default()
     }
 }
 
@@ -47,27 +52,52 @@ impl LeaseReferee {
         self.leases.insert(session, lease);
     }
 
-    /// A session's silence counts from when the leader first knows of it.
     pub(super) fn note_open_sessions(&mut self, epoch: Epoch, state: &State, now: Duration) {
-        for session in state.worker_sessions() {
-            self.heartbeats.entry((epoch, session)).or_insert(Heartbeats::since(now));
-            self.last_heard.entry(session).or_insert(now);
-        }
+        state.worker_sessions().for_each(|session| _ = self.heartbeats_of(session, epoch, now));
     }
 
     pub(crate) fn note_heartbeat(&mut self, epoch: Epoch, session: SessionId, now: Duration) {
-        let heartbeats = self.heartbeats.entry((epoch, session)).or_insert(Heartbeats::since(now));
-        heartbeats.longest_gap = heartbeats.longest_silence(now);
-        heartbeats.latest = now;
-        self.last_heard.insert(session, now);
+        self.heartbeats_of(session, epoch, now).heard_at.push(now);
+    }
+
+    fn heartbeats_of(&mut self, session: SessionId, epoch: Epoch, now: Duration) -> &mut Heartbeats {
+        self.heartbeats.entry((session, epoch)).or_insert(Heartbeats { known_at: now, heard_at: Vec::new() })
+    }
+
+    /// Returns when the batch before it was appended.
+    fn note_service(&mut self, epoch: Epoch, appended_at: Duration, ends_stall: bool) -> Duration {
+        let last = self.service.last().copied().unwrap_or(Served { epoch, appended_at, total: Duration::ZERO });
+        let gap = appended_at.saturating_sub(last.appended_at);
+        let gap = if ends_stall || epoch != last.epoch { gap.min(COUNTED_OF_AN_OUTAGE) } else { gap };
+        self.service.push(Served { epoch, appended_at, total: last.total + gap });
+        last.appended_at
+    }
+
+    /// How long the cluster has served since a leader heard the worker, and lived to log it. The log's marks are not
+    /// believed. A heartbeat that came after `until` is too late to count.
+    fn unheard_for(&self, session: SessionId, until: Duration) -> Duration {
+        let mut leaders = self.heartbeats.range((session, Epoch(0))..=(session, Epoch(u64::MAX))).peekable();
+        let opened_at = leaders.peek().expect("a leader has known it").1.known_at;
+        let logged = leaders.flat_map(|(&(_, epoch), heartbeats)| {
+            let last = self.service.iter().rfind(|served| served.epoch == epoch && served.appended_at <= until);
+            heartbeats.heard_at.iter().filter(move |&&at| last.is_some_and(|last| at + REACTION <= last.appended_at))
+        });
+        let heard_at = logged.copied().fold(opened_at, Duration::max);
+        let total_at = |at| self.service.iter().rfind(|it| it.appended_at <= at).map_or(Duration::ZERO, |it| it.total);
+        total_at(Duration::MAX) - total_at(heard_at)
     }
 }
 
 impl Referee {
-    pub(super) fn check_leases(&mut self, AppliedBatch { position, applied, .. }: &AppliedBatch, now: Duration) {
+    pub(super) fn check_leases(&mut self, AppliedBatch { position, batch, applied, .. }: &AppliedBatch) {
+        let (epoch, appended_at) = (position.epoch, self.retention.appended_at(*position));
+        let ends_stall = batch.directives.contains(&Directive::RestartDeadlines);
+        let previous_at = self.leases.note_service(epoch, appended_at, ends_stall);
         for effect in &applied.effects {
             match *effect {
-                Effect::Dismiss(session, Dismissal::Expired(_)) => self.check_expiry(position.epoch, session, now),
+                Effect::Dismiss(session, Dismissal::Expired(_)) => {
+                    self.check_expiry(epoch, session, previous_at, appended_at)
+                }
                 Effect::Dispatch(session, number) => {
                     let job = self.log.model.dispatch(session, number).job;
                     self.leases.holders.insert(KeyId::new(Kind::Job, &job), session);
@@ -87,14 +117,19 @@ impl Referee {
         }
     }
 
-    fn check_expiry(&mut self, epoch: Epoch, session: SessionId, now: Duration) {
+    /// The leader gave the worker up at some moment between two batches.
+    fn check_expiry(&mut self, epoch: Epoch, session: SessionId, from: Duration, to: Duration) {
         let Some(&lease) = self.leases.leases.get(&session) else { return };
-        let silence = self.leases.heartbeats[&(epoch, session)].longest_silence(now);
-        let is_long_missed = now - self.leases.last_heard[&session] > 2 * lease;
-        assert!(
-            silence > lease.mul_f64(if is_long_missed { MISSED_SILENCE } else { HEALTHY_SILENCE }),
-            "a healthy worker must keep its session, and {session:?} was told {lease:?} and was silent for {silence:?}"
-        );
+        let silence = self.leases.heartbeats[&(session, epoch)].longest_silence(from, to);
+        if silence + REACTION <= lease {
+            let unheard = self.leases.unheard_for(session, from);
+            assert!(
+                silence > lease / HEARTBEATS_PER_LEASE && unheard > 2 * lease,
+                "a healthy worker must keep its session, and {session:?} was told {lease:?}, was silent for {silence:?} \
+                 and unheard for {unheard:?} of service"
+            );
+            self.count("leases forfeited");
+        }
         self.count("leases expired");
     }
 }

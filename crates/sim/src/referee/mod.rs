@@ -107,7 +107,7 @@ impl Referee {
         self.note_restart_of_votes(entry, now);
         let Some(applied) = self.log.note_applied(entry) else { return };
         self.check_cost(&applied);
-        self.check_leases(&applied, now);
+        self.check_leases(&applied);
         self.check_retention(&applied, now);
         self.cancellations.note_batch(&applied, &self.log.model);
         self.restores.note_batch(&applied, &self.log.model);

@@ -119,3 +119,17 @@ fn a_worker_that_is_heard_again_gets_a_full_lease_from_the_next_leader() {
         assert_eq!(world.count("leases expired"), 0);
     });
 }
+
+/// Each time, the worker has to find a gateway again before it can be heard.
+#[test]
+fn outages_that_recur_cost_a_healthy_worker_nothing() {
+    let mut world = World::calm(5, 0);
+    for _ in 0..10 {
+        (0..5).for_each(|machine| world.inject(Crash(machine, Loss::Nothing)));
+        world.run(ms(3000));
+        (0..5).for_each(|machine| world.inject(Start(machine)));
+        assert!(world.run_until(ms(5000), |world| world.leader().is_some_and(|leader| world.is_serving(leader))));
+        world.run(ms(1400));
+    }
+    assert_eq!(world.count("leases expired"), 0);
+}
