@@ -51,3 +51,18 @@ An idle client whose stream has died silently sends its next key under the old l
 that the old cluster did not take it, and is now among the limits.
 
 Read: with no restore every replica's lineage is 1, a gateway welcomes only while it has a home, and a replica serves only once it has applied its leader's first entry. So no key is refused without a restore.
+
+## A second attack
+
+**What we ship.** `gavel txn` and `gavel job` submit and cancel through the SDK, as the example's shop does, and the console resends nothing. But `gavel job retry` sends [a second copy](bug-new-a-command-stays-with-a-stalled-replica.md) by itself, under a key with no time.
+With its first copy unanswered across a restore, it ran the job again. A command now sends no copy to another lineage, which the status names.
+
+**Other callers over HTTP and unary gRPC.** One witness was left: a standalone gateway that outlives the restore. It cannot know which of its answers arrived, so it notes every submission that was not refused, by a 64-bit digest of its key,
+and sends a repeat under the first one's lineage (`crates/server/src/gateway/recent_keys.rs`). The restored cluster's keys do not crowd out the lost one's.
+
+`neither_a_gateway_nor_a_command_that_outlives_a_restore_has_an_untimed_key_run_again` failed with either fix switched off.
+
+It costs a look-up and an insertion for each such submission, and at most 131,072 digests for each lineage. A key that the lost cluster saved and never ran is now refused at that gateway, as a timed one is everywhere.
+
+**No more is possible for the rest.** The first argument above needs only that everything which saw the key is gone: the replicas, and the gateway, which may be embedded, restarted, or cut off for good. The new cluster cannot wait for every old gateway, since it cannot know that one is alive.
+Gateways that did survive could pass their notes to each other, which would cover a caller that changes gateways. That was not built: it narrows the gap for the last seconds before the loss, and cannot close it.

@@ -56,7 +56,9 @@ def a_repeat_is_a_duplicate(history, expect):
                     rivals and all(c["amount"] != call["amount"] for c in saved), "key_reused for the same body", call
                 )
             elif call["code"] == "key_expired":
-                is_restored = key.time and key.restored_at and call["at"] > key.restored_at - SKEW_S
+                # With no time in it, it takes a gateway that passed it to the lost cluster.
+                is_known = key.restored_at and (key.time or key.work["at"] < key.restored_at)
+                is_restored = is_known and call["at"] > key.restored_at - SKEW_S
                 expect(key.may_be_forgotten(call["at"]) or is_restored, "expired early", call)
 
 

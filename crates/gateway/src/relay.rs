@@ -122,6 +122,7 @@ impl Gateway {
                 self.call_bytes.remove(&call);
                 continue;
             };
+            self.called_lineage = lineage;
             let id = self.ids.next();
             stream.forwarded.insert(id);
             let body = link_request::Body::Request(call.request.clone());

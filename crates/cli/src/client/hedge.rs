@@ -1,13 +1,17 @@
 //! A call to the best replica, which is sent to another as well if that one stalls and is replaced.
 //!
-//! The first copy is never given up, since its replica may only be busy.
+//! The first copy is never given up, since its replica may only be busy. None goes to a cluster that has been
+//! restored since, which cannot know what the first did.
 
 use std::{cell::Cell, time::Duration};
 
 use gavel_sdk::{Admin, Code, Problem};
 use tokio::time::sleep;
 
-use super::{Common, survey::best_replica};
+use super::{
+    Common,
+    survey::{Sighting, best_replica},
+};
 
 const LOOK_ELSEWHERE_EVERY: Duration = Duration::from_millis(500);
 /// This doubles with each further copy.
@@ -39,12 +43,13 @@ impl Common {
         is_in_doubt: &Cell<bool>,
     ) -> Result<T, Problem> {
         let first = self.best_replica().await?;
+        let is_alternative = |best: &Sighting| best.address != first.address && best.lineage() == first.lineage();
         let elsewhere = async {
             let mut patience = FIRST_PATIENCE;
             loop {
                 sleep(LOOK_ELSEWHERE_EVERY).await;
                 let best = best_replica(&self.endpoints, Duration::ZERO).await.ok();
-                let Some(other) = best.filter(|best| best.address != first) else { continue };
+                let Some(other) = best.filter(is_alternative) else { continue };
                 let was_in_doubt = is_in_doubt.replace(true);
                 match call(self.endpoints.admin(&other.address, patience)?).await {
                     Err(problem) if problem.code() == Code::OutcomeUnknown => {
@@ -61,7 +66,7 @@ impl Common {
         };
         tokio::select! {
             biased;
-            answer = call(self.endpoints.admin(&first, self.timeout())?) => answer,
+            answer = call(self.endpoints.admin(&first.address, self.timeout())?) => answer,
             answer = elsewhere => answer,
         }
     }

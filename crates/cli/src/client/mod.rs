@@ -53,13 +53,13 @@ impl Common {
         Ok(Client::new(self.endpoints.connect()?).deadline(self.timeout()).retry_for(self.retry_for))
     }
 
-    async fn best_replica(&self) -> Result<String, Problem> {
-        Ok(survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout())).await?.address)
+    async fn best_replica(&self) -> Result<survey::Sighting, Problem> {
+        survey::best_replica(&self.endpoints, self.retry_for.min(self.timeout())).await
     }
 
     /// For work that stays with one replica. A single call goes through [`Common::ask`] or [`Common::order`].
     async fn admin(&self) -> Result<Admin, Problem> {
-        self.endpoints.admin(&self.best_replica().await?, self.timeout())
+        self.endpoints.admin(&self.best_replica().await?.address, self.timeout())
     }
 
     async fn admin_of(&self, replica: &str) -> Result<Admin, Problem> {

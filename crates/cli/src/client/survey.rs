@@ -35,6 +35,10 @@ impl Sighting {
         self.status.as_ref().filter(|status| status.gateway.is_empty())
     }
 
+    pub fn lineage(&self) -> Option<u64> {
+        self.status.as_ref().map(|status| status.lineage)
+    }
+
     fn leads(&self) -> bool {
         self.takes_writes() && self.of_replica().is_some_and(|status| status.role() == Role::Leader)
     }

@@ -145,11 +145,11 @@ async fn a_command_whose_leader_stalls_after_the_survey_goes_to_the_next() {
 
 const PATIENTLY: &str = "--timeout 30s --retry-for 20s";
 
-async fn listen() -> TcpListener {
+pub async fn listen() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").await.unwrap()
 }
 
-async fn pass_on((mut caller, _): (TcpStream, SocketAddr), cluster: &Cluster, to: &str) {
+pub async fn pass_on((mut caller, _): (TcpStream, SocketAddr), cluster: &Cluster, to: &str) {
     let mut node = TcpStream::connect(cluster.http(to).0.trim_start_matches("http://")).await.unwrap();
     tokio::spawn(async move { copy_bidirectional(&mut caller, &mut node).await });
 }

@@ -9,7 +9,10 @@ use gavel_sdk::{
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use tokio::task::JoinSet;
 
-use crate::harness::*;
+use crate::{
+    cli::{listen, pass_on},
+    harness::*,
+};
 
 /// Adds one of an item that is named after the transaction, on both shards. So each shard's data shows its outcome.
 fn traceable(key: &str) -> TransactionSpec {
@@ -282,4 +285,57 @@ async fn a_key_from_a_fast_clock_does_not_run_again_however_soon_the_restore_com
     restore(&mut cluster, &backup).await;
     assert_eq!(cluster.client().enqueue(job).await.unwrap_err().code(), Code::KeyExpired);
     cluster.client().enqueue(JobSpec::new("default", "x")).await.unwrap();
+}
+
+/// Both wait for one restore, which is slow.
+#[tokio::test]
+async fn neither_a_gateway_nor_a_command_that_outlives_a_restore_has_an_untimed_key_run_again() {
+    let mut cluster = Cluster::start("--replicas 3 --gateways 1 --shards 0 --workers 0").await;
+    let (http, backup) = (cluster.http("gateway-1"), cluster.site.arg("backup"));
+    let put = async |key: &str, queue: &str| {
+        let (path, job) = (format!("/v1/jobs/{key}"), serde_json::json!({"queue": queue, "payload": 1}));
+        until_some("it is answered", async || Some(http.put(&path, &job).await).filter(|it| it.status < 500)).await
+    };
+    let mut worker = ManualWorker::start(&cluster.connect(), &["default"], 1);
+    cluster.client().enqueue(JobSpec::new("default", "").key("failed").at_most_once()).await.unwrap();
+    worker.next().await.fail("on purpose");
+    cluster.cli("job get failed --wait finished").await.exits(3);
+    put("before", "q").await.with_status(200);
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+
+    put("answered", "q").await.with_status(200);
+    put("refused", "").await.with_status(400);
+    tokio::select! {
+        _ = put("abandoned?wait=finished&wait_ms=60000", "q") => unreachable!("nobody serves its queue"),
+        () = until("it is saved", async || cluster.client().get_job("abandoned").await.is_ok()) => {}
+    }
+
+    // The command's first copy is never answered, and nothing else answers it until the cluster has been restored.
+    let (stalled, other) = (listen().await, listen().await);
+    let endpoints = [&stalled, &other].map(|listener| listener.local_addr().unwrap().to_string()).join(",");
+    let line = format!("job retry failed --timeout 10min --retry-for 20s --endpoints {endpoints}");
+    let mut command = Process::start(cluster.command(line.split(' ')), cluster.site.path("retry.log"));
+    pass_on(stalled.accept().await.unwrap(), &cluster, &cluster.roles().await.0).await;
+    let first_copy = stalled.accept().await.unwrap();
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+    }
+    restore(&mut cluster, &backup).await;
+
+    assert_eq!(put("new", "q").await.with_status(200)["duplicate"], false);
+    assert_eq!(put("refused", "q").await.with_status(200)["duplicate"], false);
+    assert_eq!(put("before", "q").await.with_status(200)["state"], "lost");
+    for key in ["answered", "abandoned"] {
+        assert_eq!(put(key, "q").await.json["code"], "key_expired", "{key}");
+    }
+
+    let proxy = async {
+        loop {
+            pass_on(other.accept().await.unwrap(), &cluster, "replica-1").await;
+        }
+    };
+    _ = tokio::time::timeout(Duration::from_secs(3), proxy).await;
+    drop(first_copy);
+    assert_eq!(command.exit().await.code(), Some(7), "{}", command.output());
+    assert_eq!(cluster.client().get_job("failed.retry").await.unwrap_err().code(), Code::NotFound);
 }

@@ -79,7 +79,7 @@ object!(Member, |member| {
 object!(Status, |status| {
     cluster, name,
     role: status.role().name(),
-    epoch,
+    epoch, lineage,
     leader: non_empty(&status.leader),
     unavailable, replicas, members, first_index, last_index, commit_index, applied_index, snapshot_index,
     applied_operations, uncommitted_operations, truncated_operations, open_transactions, undelivered_decisions,

@@ -226,6 +226,7 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
         name: group.own.name.to_string(),
         role: role.into(),
         epoch: state.epoch().0,
+        lineage: state.lineage().0,
         leader: status.leader.map(|leader| group.name(leader).into()).unwrap_or_default(),
         unavailable: replica.refusal().map(wire::problem),
         replicas: members.iter().map(|member| member.name.clone()).collect(),

@@ -4,22 +4,24 @@
 //! has given something to send. A writer takes its frame only when its socket can, so frames grow with the load.
 
 pub(crate) mod dialer;
+mod recent_keys;
 
 use std::{
     future::poll_fn,
     pin::Pin,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
     task::{Context, Poll, Waker},
     time::Instant,
 };
 
 use foldhash::HashMap;
 use gavel_gateway::{Gateway, LinkId, Settings, StreamId, TICK};
-use gavel_proto::{LinkReplies, LinkRequests, Problem, Replies, Request, reply, request};
+use gavel_proto::{Code, LinkReplies, LinkRequests, Problem, Replies, Request, reply, request};
 use smallvec::SmallVec;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::{machine::random, meters::METERS};
+use recent_keys::{Digest, RecentKeys};
 
 #[derive(Clone)]
 pub(crate) struct GatewayHandle(Arc<Shared>);
@@ -27,6 +29,8 @@ pub(crate) struct GatewayHandle(Arc<Shared>);
 struct Shared {
     started: Instant,
     locked: Mutex<Locked>,
+    /// An embedded gateway has none, since it outlives no restore.
+    recent_keys: Option<Mutex<RecentKeys>>,
 }
 
 struct Locked {
@@ -39,9 +43,10 @@ struct Locked {
 impl GatewayHandle {
     /// Must be called within the runtime that serves the streams.
     pub(crate) fn start(settings: Settings) -> Self {
+        let recent_keys = (!settings.is_embedded).then(Mutex::default);
         let gateway = Gateway::new(settings, random(), Default::default());
         let locked = Mutex::new(Locked { gateway, streams: HashMap::default(), links: HashMap::default() });
-        let handle = Self(Arc::new(Shared { started: Instant::now(), locked }));
+        let handle = Self(Arc::new(Shared { started: Instant::now(), locked, recent_keys }));
         tokio::spawn(handle.clone().keep_ticking());
         handle
     }
@@ -87,13 +92,27 @@ impl GatewayHandle {
 
     /// Relays one unary or HTTP call.
     pub(crate) async fn call(&self, token: Option<Arc<str>>, body: request::Body) -> Result<reply::Body, Problem> {
+        let key = self.recent_keys().and_then(|keys| keys.digest(&body));
+        let lineage = key.and_then(|key| self.recent_keys()?.lineage_of(key)).unwrap_or(0);
         let stream = self.open_stream(token);
-        self.with(|gateway| gateway.take_request(stream.id, Request { id: 0, lineage: 0, body: Some(body) }));
+        let sent_to = self.with(|gateway| {
+            gateway.take_request(stream.id, Request { id: 0, lineage, body: Some(body) });
+            gateway.latest_lineage()
+        });
+        let mut write = Write { gateway: self, key, sent_to };
         let Replies { mut items, .. } = poll_fn(|cx| stream.poll_frame(cx)).await?;
         match items.pop().and_then(|reply| reply.body).expect("a stream that never pings gets no empty frame") {
-            reply::Body::Problem(problem) => Err(problem),
+            reply::Body::Problem(problem) => {
+                // After `key_reused`, an earlier request stands.
+                write.key = key.filter(|_| matches!(problem.code(), Code::OutcomeUnknown | Code::KeyReused));
+                Err(problem)
+            }
             answer => Ok(answer),
         }
+    }
+
+    fn recent_keys(&self) -> Option<MutexGuard<'_, RecentKeys>> {
+        Some(self.0.recent_keys.as_ref()?.lock().expect("a panic ends the process"))
     }
 
     /// Returns once its streams have moved and its calls have been answered, or their time has run out.
@@ -101,6 +120,24 @@ impl GatewayHandle {
         self.with(Gateway::stop);
         while !self.with(|gateway| gateway.has_stopped()) {
             sleep(TICK).await;
+        }
+    }
+}
+
+/// A unary call that may take effect. Dropping it notes its key, so that is done even if its caller hangs up.
+struct Write<'a> {
+    gateway: &'a GatewayHandle,
+    key: Option<Digest>,
+    /// The lineage when it arrived, or 0 if the gateway had yet to have a home.
+    sent_to: u64,
+}
+
+impl Drop for Write<'_> {
+    fn drop(&mut self) {
+        let Some(key) = self.key else { return };
+        let lineage = if self.sent_to == 0 { self.gateway.with(|it| it.latest_lineage()) } else { self.sent_to };
+        if let Some(mut keys) = self.gateway.recent_keys().filter(|_| lineage != 0) {
+            keys.note(key, lineage);
         }
     }
 }
