@@ -54,6 +54,6 @@ and one leader would have given it up no later. The remaining way for elections 
 That was sought in 150 simulated runs of 14 outages each: all replicas or a majority, killed or paused, for 0.9 to 9 s, with 1.1 to 3.5 s of service between, with a standalone gateway and without, and with that killed too. No lease ended.
 `outages_that_recur_cost_a_healthy_worker_nothing` keeps one of them. A crowd was not tried.
 
-**The simulator's checker was too lenient,** and had been before this fix. It allowed an expiry after a silence of two fifths of a lease, at any time in that leader's term. It also counted outages towards the two leases, though no seed could need that:
+**The simulator's checker was too lenient,** and had been before this fix. It allowed an expiry after a silence of two fifths of a lease, at any time in that leader's term. It also counted outages towards the two leases, though by reading no seed needed that:
 with a lease of 1 s the other rule sufficed, and the faults end before two longer ones have passed. It now demands a whole lease of silence, less 150 ms, just when the leader gave the worker up.
 Failing that, it demands one heartbeat's silence, and two leases of service with no heartbeat that a leader lived to log. With leases cut to three fifths, seed 3 fails it.

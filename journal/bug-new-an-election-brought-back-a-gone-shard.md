@@ -14,7 +14,7 @@ A deadline that had passed when the latest outage ended stays passed (`Outages::
 
 ## Test
 
-`no_election_brings_back_a_shard_that_is_known_to_be_gone` failed without the fix.
+`no_election_brings_back_a_shard_that_is_known_to_be_gone` failed without the fix. The incident then held, with seed 4802.
 
 ## Cost
 

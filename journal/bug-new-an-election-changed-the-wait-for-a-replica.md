@@ -23,6 +23,8 @@ A mark ended a session whether or not the leader could hear, because every crash
 In `crates/core/src/state/tests/leases.rs`, `elections_never_end_a_session_sooner_than_one_leader_would`, `a_change_of_leader_does_not_start_the_wait_for_a_replica_again` and
 `a_heartbeat_during_a_stall_takes_back_the_mark`. Each failed with its part of the fix switched off.
 
+The incident then held with its seed, 4802. So did `elections_recur` (3801 and 3806), `workers_nap_through_elections` (4802) and `leader_loses_large_packets` (3804), once each.
+
 ## Cost
 
 Two directives in the log for each worker that is silent for 2 s and comes back. If elections recur and followers keep failing as well, a dead worker's jobs wait for 12 s of service, where they waited for 9.

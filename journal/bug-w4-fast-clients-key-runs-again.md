@@ -48,4 +48,4 @@ A restore that does not wait, a cut-off by the restoring machine's clock, and on
 
 The checker now excuses a key from the last 100 ms before a restore, but only if the lost cluster never took it. Every key that it did take must be refused, which is stricter than before.
 
-**A second look.** Both are proofs, for a request that brings only its key. An SDK's unanswered key now also brings [its lineage](bug-x2-what-a-restore-cannot-know.md), which owes nothing to any clock, so neither case can strike that. No fix is left to try for the rest.
+**A second look.** Both are proofs, for a request that brings only its key. An SDK's unanswered key now also brings [its lineage](bug-x2-what-a-restore-cannot-know.md), which owes nothing to any clock, so neither case can strike that, nor a key that a standalone gateway remembers. No fix is left to try for the rest.

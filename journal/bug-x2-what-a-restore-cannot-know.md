@@ -60,7 +60,7 @@ With its first copy unanswered across a restore, it ran the job again. A command
 **Other callers over HTTP and unary gRPC.** One witness was left: a standalone gateway that outlives the restore. It cannot know which of its answers arrived, so it notes every submission that was not refused, by a 64-bit digest of its key,
 and sends a repeat under the first one's lineage (`crates/server/src/gateway/recent_keys.rs`). The restored cluster's keys do not crowd out the lost one's.
 
-`neither_a_gateway_nor_a_command_that_outlives_a_restore_has_an_untimed_key_run_again` failed with either fix switched off.
+`neither_a_gateway_nor_a_command_that_outlives_a_restore_has_an_untimed_key_run_again` failed with either fix switched off. The promise check's `restore` holds through standalone gateways, with seed 4801.
 
 It costs a look-up and an insertion for each such submission, and at most 131,072 digests for each lineage. A key that the lost cluster saved and never ran is now refused at that gateway, as a timed one is everywhere.
 

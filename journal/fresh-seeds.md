@@ -42,3 +42,28 @@ With the servers' budget of 4,096 steps from the heal on, and all before it the 
 
 The referee held a gateway to one order among all its participants' messages, but streams take turns when they outrun the link. It now demands that each message is passed on once at most, and that
 those of each participant come from one stream, in that stream's order.
+
+## Twenty thousand, around the last change to leases
+
+Each range was named before it ran, and carried on after a failure. 19,997 seeds passed, and three failed, each on a limit of 5 s. None lost work or gave a wrong answer.
+
+| code | first seed | of | result |
+| --- | --: | --: | --- |
+| b11f841 | 71,000,000 | 4,000 | passed |
+| | 1,071,000,000 | 2,000 | passed |
+| | 2,071,000,000 | 1,000 | passed |
+| | 3,071,000,000 | 3,000 | 3071002948 failed |
+| with [that change](bug-new-an-election-changed-the-wait-for-a-replica.md), and the stricter referee | 72,000,000 | 4,000 | 72000074 failed |
+| | 1,072,000,000 | 2,000 | passed |
+| | 2,072,000,000 | 1,000 | passed |
+| | 3,072,000,000 | 3,000 | 3072001575 failed |
+
+All three fail on b11f841. Each was traced, and run again with one setting changed. Each comes of a setting that no server can be given, so the simulator's limits stay as they are, and they still fail.
+
+| seed | what happened | with the one change |
+| --- | --- | --- |
+| 3071002948 | after a restore, three shards' lists took 230 entries of 32 steps to go through. The open transactions finished at about 5.3 s | with the servers' 4,096 steps for the last leader, within 2 s |
+| 3072001575 | likewise, with four steps and over 200 doubts: between 5 and 6 s | with 4,096 from just after the heal, within 1 s |
+| 72000074 | no new work was saved for 5 s. The state remembered no finished keys, and a burst of jobs was finishing one step at a time. So look-ups were too old by the time of their entries, and were made again, 645 times | with 64 keys remembered, it resumed in 0.3 s. Servers remember 100,000 |
+
+The last shows that a submission has no bound on how often it is checked again. A server would have to finish 100,000 keys between each look-up and its entry, for seconds. That was not tried.
