@@ -73,7 +73,7 @@ With two of five replicas missing, each of the rest has 700 streams. These are a
 A newcomer costs about five more, so 100 a second need 500. The 840 streams of two replicas, or the 1,260 of three, therefore get in over 3 to 6 s, after a search has begun, and the last are late.
 At that spacing a call waits for its stream's next frame, and often for the one after, so about half take over 1 s. This shows that there is no room, not that no design could make any.
 
-Not tried: passing workers, who cost three times as much as clients, to emptier gateways; fewer streams for the leader; and one connection for both directions between replicas.
+One connection for both directions between replicas [was tried later](bug-p1-what-did-not-help.md), with other savings.
 
 ## Cost
 
@@ -88,7 +88,7 @@ Not tried: passing workers, who cost three times as much as clients, to emptier 
 The same jobs were lost either way, and it was back within 0.4 s of the healing. `keeping_silent_links_delays_no_error_and_costs_no_lease` holds one case. Two things showed that are older than this fix:
 
 - **Errors took up to 5.2 s while its queue still overflowed,** and up to 5.5 s without the keeping. With 300 clients on 2,000 packets a second, it had dropped 44,000 in the 3 s before the cut.
-  Where the queue had emptied they took under 1.8 s. No fix was tried; it is `known_issue_errors_are_late_while_a_gateways_queue_overflows`.
+  Where the queue had emptied they took under 1.8 s. [No fix held](bug-p1-what-did-not-help.md#late-errors-in-an-overflow); it is `known_issue_errors_are_late_while_a_gateways_queue_overflows`.
 - Cuts of 5 s, and some of 3.3 s, cost the worker its job. A lease is stretched only for half a lease after the last news of congestion, and this file had said 16 s. It and the guarantees are corrected.
 
 **Closing HTTP connections.** It is only a header on an answer. `an_overflow_closes_an_http_connection_after_a_whole_answer_and_takes_no_further_call` begins an overflow in the middle of a request, with another behind it:

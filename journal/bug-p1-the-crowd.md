@@ -88,7 +88,7 @@ That is traced [in a file of its own](bug-p1-links-in-a-full-queue.md), with the
 
 ## What is still open
 
-Embedded gateways. [The arithmetic](bug-p1-links-in-a-full-queue.md#what-is-still-open) leaves three replicas almost nothing to spare.
+Embedded gateways. [The arithmetic](bug-p1-links-in-a-full-queue.md#what-is-still-open) leaves three replicas almost nothing to spare, and [the last attempts](bug-p1-what-did-not-help.md) did not make enough room.
 
 A dial's first packet does not say what it is for. So a host that has never called before, or that mostly opens streams, as a shard's does, can still be ignored in a storm.
 

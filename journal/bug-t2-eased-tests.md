@@ -6,6 +6,7 @@
 | the simulator's `gateways_that_are_short_of_packets…` | "Nobody moves after 5 s" was dropped when it failed. | It is back, and holds. In the first 5 s the 600 clients may move 1,200 times, and move about 800. |
 | the simulator's congested seeds | The seeds that once failed tell other stories. | [Their cause](bug-p2-congested-seeds.md) has a scenario. |
 | the simulator's restores | It took another backup if the leader's clock was ahead. | See [H9](bug-h9-restores-and-fast-clocks.md). |
+| `short-of-packets` and `short-of-packets-and-replicas`, without gateways | The 2 s, the 5 s and the median were excused in both. | The first excuses nothing, and the second [only the 2 s](#not-restored). Each held in ten runs of ten, in debug builds on four cores, with medians of 360 to 481 ms against a limit of 2,000. |
 | the promise check's milder faults | They failed no check. | [They do](bug-t1-a-verdict-that-excused-a-gap.md). |
 
 ## Not restored
@@ -19,8 +20,8 @@ At a tenth, on the leader's own gateway, `leader-stall` met every expectation; `
 At a twentieth, through three gateways whose home was the leader, neither broke a promise, but neither situation arose: there were 7 undelivered decisions, and no orphan that stayed absent.
 Presumably the gateways leave the leader, and send their calls again. So these scenarios need the embedded gateway.
 
-**`short-of-packets` and `short-of-packets-and-replicas`, without gateways.** CI still excuses the 2 s and the 5 s in both. Each was run once with nothing excused, on 85956c9, in a release build on three cores.
-The first passed, with a median of 406 ms. One pass does not show that it would be steady in CI, so it was left. The second failed: 18 probes had no answer in 3 s while the majority was down. That is part of [P1](bug-p1-the-crowd.md), and the known issues now say so.
+**The 2 s in `short-of-packets-and-replicas`, without gateways.** In each of ten runs, 15 to 18 probes got no error in time while the majority was down. The survivors [ignore their dials on purpose](bug-p1-what-did-not-help.md#dials-that-are-ignored-in-an-outage), and the crowd collapses if they do not.
+The test's name now says what it leaves out, and `known_issue_a_crowded_replica_that_cannot_serve_ignores_a_callers_dials` marks the bug.
 
 ## Review
 

@@ -111,6 +111,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | --- | --- | --- |
 | P1 | [a crowd collapsed gateways that were short of packets](bug-p1-the-crowd.md) | partly fixed |
 | P1 | [links that were made through a full queue carried nothing](bug-p1-links-in-a-full-queue.md) | fixed; partly for embedded gateways |
+| P1 | [slow calls, ignored dials and late errors: the last attempts](bug-p1-what-did-not-help.md) | open |
 | P2 | [one congested seed in 300 missed the 5 s](bug-p2-congested-seeds.md) | fixed |
 | new | [the new search filled gateways' networks during an outage](bug-new-dials-fill-an-outage.md) | fixed |
 | new | [a caller that alone could reach a gateway heard no news of it](bug-new-a-caller-that-alone-can-reach-a-gateway.md) | fixed, but for two known issues |

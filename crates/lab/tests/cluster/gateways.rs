@@ -5,25 +5,9 @@ use crate::{
     lab::{Lab, lacked_privileges, text, workload},
 };
 
-/// The promises that say how soon something happens. A cluster with too few gateways for its load may miss them.
-const TIMING_PROMISES: [&str; 2] = ["explicit_error_without_majority", "service_resumes"];
-
 fn passes_small(name: &str, settings: &[&str]) {
     let settings = ["warmup_s=2"].iter().chain(settings).flat_map(|setting| ["--set", setting]);
     passes(name, &Vec::from_iter(SMALL.iter().copied().chain(settings)));
-}
-
-fn is_safe_without_gateways(name: &str) {
-    let lab = Lab::new();
-    let output = lab.run(&workload(name), &["--set", "cluster.gateways=0"]).output().unwrap();
-    if lacked_privileges(&text(&output)) {
-        return;
-    }
-    assert!(matches!(output.status.code(), Some(0 | 1)), "{}", text(&output));
-    let report = lab.report();
-    let mut broken = report["violation_counts"].as_object().unwrap().keys();
-    assert!(broken.all(|promise| TIMING_PROMISES.contains(&promise.as_str())), "{}", text(&output));
-    assert!(report["keys_checked"].as_u64() > Some(1000));
 }
 
 #[test]
@@ -55,11 +39,23 @@ fn a_rolling_restart_gives_no_caller_an_error() {
 }
 
 #[test]
-fn a_shortage_of_packets_is_safe_without_gateways() {
-    is_safe_without_gateways("faults/short-of-packets");
+fn a_shortage_of_packets_breaks_no_promise_without_gateways() {
+    passes("faults/short-of-packets", &["--set", "cluster.gateways=0"]);
 }
 
+/// The probes dial from the crowd's own address, so the survivors ignore them with the rest. How many depends on the
+/// machine, so `known_issue_a_crowded_replica_that_cannot_serve_ignores_a_callers_dials` marks that bug, and not this.
 #[test]
-fn a_shortage_of_packets_and_replicas_is_safe_without_gateways() {
-    is_safe_without_gateways("faults/short-of-packets-and-replicas");
+fn a_shortage_of_packets_and_replicas_breaks_only_the_two_seconds_without_gateways() {
+    let (lab, workload) = (Lab::new(), workload("faults/short-of-packets-and-replicas"));
+    let output = lab.run(&workload, &["--set", "cluster.gateways=0"]).output().unwrap();
+    if lacked_privileges(&text(&output)) {
+        return;
+    }
+    assert!(matches!(output.status.code(), Some(0 | 1)), "{}", text(&output));
+    let report = lab.report();
+    let mut broken = report["violation_counts"].as_object().unwrap().keys();
+    assert!(broken.all(|promise| promise == "explicit_error_without_majority"), "{}", text(&output));
+    assert!(!text(&output).contains("NOT MET"), "{}", text(&output));
+    assert!(report["keys_checked"].as_u64() > Some(1000));
 }

@@ -291,6 +291,25 @@ mod tests {
         assert_eq!([50; 20].map(&mut turn)[19], LEAST_SHARE);
     }
 
+    /// P1. Nothing in a dial tells this caller from the streams of the dead, and there is no room for those.
+    #[test]
+    #[should_panic(expected = "a caller must get its error within 2 s")]
+    fn known_issue_a_crowded_replica_that_cannot_serve_ignores_a_callers_dials() {
+        let chance_of_an_answer = |is_embedded| {
+            let idle = gavel_gateway::Gateway::new(Default::default(), 0, Duration::ZERO).stats();
+            let stats = Stats { frame_spacing: WIDE_SPACING, is_serving: false, streams: 300, ..idle };
+            let (mut door, strain) = (Door::default(), Strain::of(&stats, is_embedded));
+            let shares = [(); 2].map(|()| {
+                let_in(&mut door, strain, 1);
+                door.share
+            });
+            // TCP dials again after a second, and then only when it is too late.
+            1.0 - (1.0 - shares[0]) * (1.0 - shares[1])
+        };
+        assert_eq!(chance_of_an_answer(false), 1.0, "a gateway of its own is the control");
+        assert_eq!(chance_of_an_answer(true), 1.0, "a caller must get its error within 2 s");
+    }
+
     /// How many get in, of a second of 800 dials whose handshakes take so long.
     fn let_in(door: &mut Door, strain: Strain, millis: u64) -> usize {
         let (mut owed, mut total) = (0.0, 0);

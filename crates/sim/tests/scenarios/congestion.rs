@@ -146,6 +146,7 @@ fn keeping_silent_links_delays_no_error_and_costs_no_lease() {
     assert_eq!(progress(world.job(0, "x")), (JobState::Running, 1));
 }
 
+/// An SDK's timer counts from its stream's last frame, and answers to ever older calls keep trickling in.
 #[test]
 #[should_panic(expected = "each must be answered in 2 s")]
 fn known_issue_errors_are_late_while_a_gateways_queue_overflows() {
@@ -236,6 +237,31 @@ fn congested_gateways_share_their_streams_with_an_empty_one() {
             }
         }
     }
+}
+
+/// P1. As many streams as the outside check's crowd, each reading twice a second. Packets count both ways here.
+#[test]
+#[should_panic(expected = "most calls must be answered within 1 s")]
+fn known_issue_three_replicas_that_are_short_of_packets_answer_the_crowd_of_five_slowly() {
+    let mut world = World::calm_with_gateways(5, 0, HomePolicy::Follower, 0);
+    let leader = world.leader().expect("the world is calm");
+    let clients = Vec::from_iter(REPLICAS.repeat(420).into_iter().map(|replica| world.add_client(replica)));
+    let read = |world: &mut World, key: &str, seconds: usize| {
+        for some in clients.chunks(clients.len() / 100).cycle().take(200 * seconds) {
+            some.iter().for_each(|&client| world.submit(client, [Order::Read(Kind::Job, key.into())]));
+            world.run(ms(5));
+        }
+    };
+    world.run(ms(1000));
+    world.all([1, 2].map(|place| Crash((leader + place) % 5, Loss::Nothing)));
+    world.run(ms(3000));
+    read(&mut world, "spare", 1);
+    world.all(REPLICAS.map(|replica| SlowDown(replica, Slowness::Packets(3000))));
+    [("settling", 5), ("short", 1), ("meanwhile", 1)].into_iter().for_each(|(key, s)| read(&mut world, key, s));
+
+    let prompt = |key| latencies(&world, &clients, key).into_iter().filter(|&took| took <= ms(1000)).count();
+    assert!(prompt("spare") > clients.len(), "packets to spare are the control");
+    assert!(prompt("short") > clients.len(), "most calls must be answered within 1 s");
 }
 
 /// Returns the leader and the crowd, which every replica has a share of.
