@@ -34,7 +34,7 @@ Only all four together were clearly better, and not for the searches. Three of t
 Not built: moving workers, or the leader's streams, to other replicas. Neither saves a packet, and with two replicas missing all three are full.
 
 **Faults that were not as planned** have two causes. An aim misses because its victim is still catching up, 4 s after the last step was healed (three times), or holds nearly 700 streams (twice). That is this bug.
-A wipe became a kill through a race in the check: the leader's machine asked whether every disk was confirmed only 0.1 s before the step, and its question arrived after the other victim had been killed.
+A wipe became a kill through a race in the check: the leader's machine asked whether every disk was confirmed only 0.1 s before the step, and its question arrived after the other victim had been killed. It now asks earlier; these runs are from before that.
 
 `known_issue_three_replicas_that_are_short_of_packets_answer_the_crowd_of_five_slowly` marks this in the simulator, where it is worse: on each of 96 seeds, hardly any read was answered within 1 s.
 
