@@ -176,6 +176,16 @@ impl Consensus {
             && (id == self.id || is_level || (self.is_nearly_level(id) && self.now < due_at()))
     }
 
+    pub(crate) fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// On the leader: whether whoever gains a vote by `roster` has shown that it was alive at `moment`, or later.
+    pub(crate) fn has_newcomer_outlived(&self, roster: &Roster, moment: Duration) -> bool {
+        let mut newcomers = roster.voters().filter(|&id| !self.roster().has_voter(id));
+        newcomers.all(|id| self.pulse_of(id).is_some_and(|pulse| pulse.echo >= Some(moment)))
+    }
+
     /// On the leader: whether a majority of `roster` has stored the latest entry. A roster binds once it is appended,
     /// so one whose majority cannot store it stops the group.
     pub(crate) fn has_level_majority(&self, roster: &Roster) -> bool {

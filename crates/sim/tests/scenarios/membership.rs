@@ -295,9 +295,7 @@ fn a_newcomer_whose_connection_has_closed_gets_no_vote() {
     newcomer_dies_as_its_vote_waits(Loss::Nothing);
 }
 
-/// H24. Until the failure timeout has passed, it is like one that dies just after it has got its vote.
 #[test]
-#[should_panic(expected = "a dead newcomer must get no vote")]
-fn known_issue_a_newcomer_that_has_only_just_lost_power_gets_its_vote() {
+fn a_newcomer_that_has_only_just_lost_power_gets_no_vote() {
     newcomer_dies_as_its_vote_waits(Loss::Power);
 }
