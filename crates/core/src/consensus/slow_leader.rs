@@ -122,10 +122,11 @@ impl Consensus {
         self.relieving.filter(|&(term, _)| term == self.term()).map(|(_, leader)| leader)
     }
 
-    /// How long an unproven leader may be slow. A predecessor that is still slow as a follower was not slowed by leading.
+    /// How long an unproven leader may be slow. Only a predecessor that is quick as a follower suggests that leading
+    /// was the cause.
     fn probation(&self) -> Duration {
-        let is_still_slow = self.predecessor().is_some_and(|id| self.admits_to_being_slow(id));
-        if is_still_slow { 3 * SLOW_LEADER_FOR } else { SLOW_LEADER_RETRY }
+        let has_recovered = self.predecessor().is_some_and(|id| self.is_in_touch(id) && !self.admits_to_being_slow(id));
+        if has_recovered { SLOW_LEADER_RETRY } else { 3 * SLOW_LEADER_FOR }
     }
 
     fn review_reputation(&mut self) {

@@ -215,6 +215,18 @@ fn a_slow_successor_hands_over_too_if_leading_was_not_what_slowed_the_first() {
     });
 }
 
+#[test]
+fn a_slow_successor_hands_over_too_if_the_first_dies_as_it_hands_over() {
+    for loss in [Loss::Nothing, Loss::Power] {
+        story(|world, [a, ..]| {
+            let heir = slow_two_leaders(world, a);
+            world.inject(Crash(a, loss));
+            let is_relieved = |world: &World| world.leader().is_some_and(|leader| leader != heir);
+            assert!(world.run_until(ms(5000), is_relieved), "the successor must hand over");
+        });
+    }
+}
+
 /// P8. To the replicas this is the same story as the next.
 #[test]
 #[should_panic(expected = "the successor must hand over")]
