@@ -133,8 +133,14 @@ impl Replica {
         if is_left_behind {
             return Some(Trouble::CutOffFromLeader);
         }
-        let hold =
-            if self.consensus.is_majority_overdue() { HOLD } else { HOLD + 2 * self.consensus.majority_sync_time() };
+        // An election waits for the write in hand, the vote and the opening entry. Requests that were refused before
+        // then would miss the epoch's next sync, and wait for the one after.
+        let syncs = if self.settled_leader().is_some() { 2 } else { 3 };
+        let hold = if self.consensus.is_majority_overdue() {
+            HOLD
+        } else {
+            HOLD + syncs * self.consensus.majority_sync_time()
+        };
         // After a pause it still seems fresh, because its own timers stood still.
         if self.trails_by(CATCHING_UP_LAG + hold) {
             return Some(Trouble::Behind);

@@ -85,6 +85,20 @@ fn an_election_that_needs_a_slow_disk_waits_for_it() {
     });
 }
 
+/// The leader dies at several moments of the sync that is under way.
+#[test]
+fn an_election_waits_for_four_slow_syncs_and_no_fifth() {
+    for dies_after in [6000, 6300, 6600, 6900].map(ms) {
+        story(|world, [a, b, c, d, e]| {
+            world.all([Crash(e, Loss::Nothing), SlowDown(d, Slowness::Syncs(ms(1150)))]);
+            world.run(dies_after);
+            world.inject(Crash(a, Loss::Nothing));
+            let gap = longest_gap(world, &[b, c], ms(6000));
+            assert!(gap <= ms(5000), "service must resume within 5 s, not after {gap:?}");
+        });
+    }
+}
+
 #[test]
 #[should_panic(expected = "service must resume within 5 s")]
 fn known_issue_an_election_that_needs_a_very_slow_disk_takes_over_five_seconds() {
