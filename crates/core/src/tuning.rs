@@ -51,8 +51,8 @@ pub(crate) const DISK_HUNG: Duration = Duration::from_secs(3);
 /// that this does not help. Metric: `gavel_epoch`.
 pub(crate) const COMMIT_STALL: Duration = Duration::from_millis(2500);
 
-/// Followers give up a leader whose one message has been arriving for this long. It doubles each time that this does
-/// not help. Metric: `gavel_epoch`.
+/// Followers give up a leader whose one message has been arriving for this long, if their own links are better. It
+/// doubles each time that this does not help. Metric: `gavel_epoch`.
 pub(crate) const LONG_MESSAGE: Duration = Duration::from_millis(3500);
 
 /// Commands gather while earlier ones are on their way, but for no longer than this at a handler or at the leader.
@@ -65,7 +65,7 @@ pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(100);
 pub(crate) const CROWDED_ENTRY_SPACING: Duration = Duration::from_millis(40);
 
 /// How long requests are held while nothing commits, as during an election, before they get errors. While there is a
-/// majority whose syncs are not overdue, two of its usual syncs are added.
+/// majority whose syncs are not overdue, two of its usual syncs are added, or three until an epoch has opened.
 /// Metric: `gavel_serving`.
 pub(crate) const HOLD: Duration = Duration::from_millis(1200);
 

@@ -7,7 +7,7 @@ use raft::StateRole;
 use super::{Consensus, Standing};
 use crate::{
     BootId, Epoch, Index, Position, ReplicaId,
-    tuning::{COMMIT_STALL, DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD, LONG_MESSAGE},
+    tuning::{COMMIT_STALL, DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD},
 };
 
 /// After a leader is lost, the others campaign one by one, this far apart.
@@ -16,8 +16,6 @@ const STAGGER: Duration = ELECTION_TIMEOUT.checked_div(12).expect("twelve is not
 const MOST_DOUBLINGS: u32 = 4;
 /// A leader whose own disk is this much later than a majority's makes way.
 const DISK_STALL: Duration = Duration::from_secs(1);
-/// How long a replica stays more patient with long messages, after it has given a leader up over one.
-const THIN_LINKS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 pub(super) struct Timers {
     pub(super) failure_timeout: Duration,
@@ -32,8 +30,6 @@ pub(super) struct Timers {
     commit: (Index, Duration),
     /// Terms that it has given up since that index moved. Each makes it more patient, as a successor did no better.
     fruitless_terms: u32,
-    /// How many leaders it has lately given up amid a long message, and when the last.
-    thin_leaders: (u32, Duration),
     handover_until: Duration,
     /// It hands over whenever it leads.
     making_way: bool,
@@ -57,7 +53,6 @@ impl Timers {
             has_election_begun: false,
             commit: Default::default(),
             fruitless_terms: 0,
-            thin_leaders: Default::default(),
             handover_until: Duration::ZERO,
             making_way: false,
             retiring: false,
@@ -106,17 +101,6 @@ impl Consensus {
             self.tend_strangers();
         }
         pulse_due
-    }
-
-    /// A message that is still arriving shows that the leader lives, but holds up every write, and even the news that
-    /// it has stepped down. If a successor's link proves no better, it is given longer, or the message could never pass.
-    fn watch_long_message(&mut self, leader: ReplicaId) {
-        let (count, last_at) = self.timers.thin_leaders;
-        let count = if self.now < last_at + THIN_LINKS_REMEMBERED_FOR * (1 << count) { count } else { 0 };
-        if self.time_since_message(leader) > (LONG_MESSAGE * (1 << count)).max(self.failure_timeout_of(leader)) {
-            self.timers.thin_leaders = ((count + 1).min(MOST_DOUBLINGS), self.now);
-            self.forget_leader();
-        }
     }
 
     /// Keeps this replica's turn a wait away while disks hold an election up. A quick disk's turn then comes first,

@@ -102,6 +102,14 @@ pub enum RaftBody {
         base: Position,
     },
     TakeOver,
+    /// Shows the sender how quick its link is. The time is by its own clock.
+    Sample {
+        sent_at: Duration,
+        padding: Bytes,
+    },
+    SampleArrived {
+        sent_at: Duration,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,7 +184,9 @@ impl RaftMessage {
                 MessageType::MsgHeartbeat
             }
             RaftBody::HeartbeatReply => MessageType::MsgHeartbeatResponse,
-            RaftBody::Committed { .. } => unreachable!("it is not the library's message"),
+            RaftBody::Committed { .. } | RaftBody::Sample { .. } | RaftBody::SampleArrived { .. } => {
+                unreachable!("it is not the library's message")
+            }
             RaftBody::AskVote { ballot, last } => {
                 (message.log_term, message.index) = (last.epoch.0, last.index.0);
                 if ballot == Ballot::Handover {

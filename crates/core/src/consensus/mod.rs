@@ -9,6 +9,7 @@
 //! - `peers` knows who is alive, and which run of each process it is talking to;
 //! - `disks` knows whose disk is slow or has hung;
 //! - `slow_leader` moves the leadership away from a replica that is alive but slow;
+//! - `thin_leader` does so if its link is too thin for a large payload, and another's is not;
 //! - `log` serves entries from memory, or has them read back from the disk;
 //! - `ready` turns the library's output into [`Action`]s.
 //!
@@ -28,6 +29,7 @@ mod roster;
 mod slow_leader;
 #[cfg(test)]
 mod tests;
+mod thin_leader;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -41,6 +43,7 @@ pub use disks::DiskReport;
 pub use durable::{Entry, HardState, RecoveredLog, Standing, Write};
 pub use generation::{Generation, Generations};
 pub use message::{Ballot, Header, Pulse, RaftBody, RaftMessage};
+pub use peers::OVERSIZED_BYTES;
 pub use roster::{Member, Roster};
 
 use crate::{BootId, Epoch, Index, Position, ReplicaId, Settings, WriteNumber};
@@ -118,6 +121,7 @@ pub(crate) struct Consensus {
     reputation: slow_leader::Reputation,
     /// The last term that it sought because a slow leader asked it to, and that leader.
     relieving: Option<(Epoch, ReplicaId)>,
+    thin_leaders: thin_leader::ThinLeaders,
     shares_a_crowd: bool,
     write_delay: slow_leader::AverageDelay,
     last_write_took: Duration,
@@ -190,6 +194,7 @@ impl Consensus {
             timers: election::Timers::new(settings.failure_timeout, identity.boot),
             reputation: slow_leader::Reputation::Quick,
             relieving: None,
+            thin_leaders: Default::default(),
             shares_a_crowd: false,
             write_delay: Default::default(),
             last_write_took: Duration::ZERO,
@@ -235,6 +240,8 @@ impl Consensus {
                 }
                 return;
             }
+            RaftBody::Sample { sent_at, .. } => return self.answer_sample(header.from, sent_at),
+            RaftBody::SampleArrived { sent_at } => return self.note_sample_arrived(header.from, sent_at),
             RaftBody::AskVote { ballot: Ballot::Pre, last } if message.term > self.term() => {
                 self.give_way_to_campaign(header.from, last)
             }

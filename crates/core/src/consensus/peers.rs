@@ -12,7 +12,7 @@ use crate::{
 const FORGET_STRANGER_AFTER: Duration = Duration::from_secs(5);
 /// Only one large payload makes a message this long. Any leader would have to send it whole, so the heartbeats that it
 /// delays are not held against this one.
-const OVERSIZED_BYTES: usize = 512 << 10;
+pub const OVERSIZED_BYTES: usize = 512 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct Peer {
@@ -24,6 +24,10 @@ pub(super) struct Peer {
     heard_at: Option<Duration>,
     /// When part of a long message last arrived. Its heartbeats wait behind that.
     bytes_heard_at: Option<Duration>,
+    /// The length of that message, until the whole of it has come.
+    pub(super) arriving_bytes: usize,
+    /// When the last sample that reached it was sent, and how long that took.
+    pub(super) sample: Option<(Duration, Duration)>,
     /// Until when its link may be full of that message's copies, if it is oversized.
     full_until: Duration,
     /// Its connection has closed since then, so its silence is no queue.
@@ -75,7 +79,7 @@ impl Consensus {
             if silence < LONGEST_FAILURE_TIMEOUT {
                 peer.adaptive_timeout = peer.adaptive_timeout.max((2 * silence).min(LONGEST_FAILURE_TIMEOUT));
             }
-            (peer.newest, peer.has_hung_up) = (Some(header.written_at), false);
+            (peer.newest, peer.has_hung_up, peer.arriving_bytes) = (Some(header.written_at), false, 0);
         }
         header.to_boot == Some(self.boot) && !self.has_forked
     }
@@ -83,7 +87,7 @@ impl Consensus {
     pub(crate) fn hear_bytes(&mut self, id: ReplicaId, message_bytes: usize) {
         let copies = self.followers().count() as u32;
         if let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.has_hung_up) {
-            peer.bytes_heard_at = Some(self.now);
+            (peer.bytes_heard_at, peer.arriving_bytes) = (Some(self.now), message_bytes);
             if message_bytes > OVERSIZED_BYTES {
                 // Ours may be the first of the copies to arrive.
                 let so_far = self.now - peer.heard_at.unwrap_or(self.now);
@@ -94,7 +98,8 @@ impl Consensus {
 
     /// Whether its heartbeats may be waiting behind an oversized message, to this replica or another.
     pub(super) fn has_full_link(&self, id: ReplicaId) -> bool {
-        self.peers.get(&id).is_some_and(|peer| self.now < peer.full_until && !peer.has_hung_up)
+        let is_full = |peer: &Peer| peer.arriving_bytes > OVERSIZED_BYTES || self.now < peer.full_until;
+        self.peers.get(&id).is_some_and(|peer| is_full(peer) && !peer.has_hung_up)
     }
 
     /// How long it is since a whole message came from it.

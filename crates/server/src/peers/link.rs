@@ -11,7 +11,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gavel_core::{Lineage, ReplicaId, consensus::Member};
+use gavel_core::{
+    Lineage, ReplicaId,
+    consensus::{Member, OVERSIZED_BYTES},
+};
 use gavel_storage::frame;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -150,6 +153,10 @@ impl Link {
         let length = frame::length(&header).filter(|&length| length <= FRAME_BYTES).ok_or_else(garbled)?;
         self.incoming.clear();
         self.incoming.extend(header);
+        // The rest may be a long way behind, since its copies to the other replicas begin at the same moment.
+        if length > OVERSIZED_BYTES {
+            on_progress(length);
+        }
         let mut reported_at = Instant::now();
         while self.incoming.len() < length {
             let part = (length - self.incoming.len()).min(PART_BYTES);

@@ -286,6 +286,19 @@ mod tests {
     }
 
     #[test]
+    fn an_oversized_frame_is_announced_before_any_of_its_body_has_come() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        sender.write_all(&[&(1u64 << 20).to_le_bytes()[..], &[0; 4]].concat()).unwrap();
+        drop(sender);
+        let mut pipe = pipe::Pipe::answer(listener.accept().unwrap().0, None).unwrap();
+        pipe.end_greeting(PATIENCE).unwrap();
+        let mut announced = Vec::new();
+        assert!(Link::new(pipe).receive_if_known::<()>(|length| announced.push(length >> 20)).is_err());
+        assert_eq!(announced, [1]);
+    }
+
+    #[test]
     fn a_frame_that_is_too_long_is_not_waited_for() {
         let (_port, dial) = listen();
         let link = dial("b");

@@ -1,6 +1,6 @@
 //! When replicas campaign, step down and transfer the leadership.
 
-use super::{node::Disk, *};
+use super::{cluster::Packet, node::Disk, *};
 
 /// When `from` sent each of its requests for a pre-vote to `to`, by its own clock.
 fn campaigns(cluster: &Cluster, from: ReplicaId, to: ReplicaId) -> Vec<Duration> {
@@ -264,6 +264,63 @@ fn a_leader_whose_message_takes_too_long_is_replaced_and_its_successor_is_given_
     cluster.candidates = Some(Vec::new());
     receive_long_message(&mut cluster, successor, 6000);
     assert_eq!(cluster[follower].leader(), Some(successor));
+}
+
+#[test]
+fn a_leader_is_not_replaced_between_the_first_parts_of_an_oversized_message() {
+    let mut cluster = Cluster::new(3);
+    cluster.drop_if(|packet| packet.header.from == A);
+    [B, C].into_iter().for_each(|id| cluster[id].hear_bytes(A, 1 << 20));
+    cluster.run(1000);
+    assert_eq!([B, C].map(|id| cluster[id].leader()), [Some(A); 2]);
+    cluster.run(110);
+    assert_ne!(cluster[B].leader(), Some(A));
+}
+
+/// As [`receive_long_message`] from A, while the others' samples take `sample_millis`. Returns when they gave A up.
+fn wait_for_a_thin_leader(cluster: &mut Cluster, sample_millis: impl Fn(u64) -> u64) -> u64 {
+    let is_sample = |packet: &Packet| matches!(packet.raft(), Some(RaftBody::Sample { .. }));
+    let mut due = Vec::new();
+    cluster.drop_if(|packet| packet.header.from == A);
+    for millis in (0..20_000).step_by(10) {
+        due.extend(cluster.sent.drain(..).filter(is_sample).map(|_| millis + sample_millis(millis)));
+        let is_due = due.extract_if(.., |at| *at <= millis).count() > 0;
+        cluster.delay_if(move |packet| is_sample(packet) && !is_due);
+        cluster.run(1);
+        cluster.delay_if(is_sample);
+        cluster.run(9);
+        [B, C].into_iter().for_each(|id| cluster[id].hear_bytes(A, 1 << 20));
+        if cluster[B].leader() != Some(A) {
+            return millis;
+        }
+    }
+    panic!("a leader must not be waited for without end");
+}
+
+#[test]
+fn a_thin_leader_is_given_up_only_once_its_followers_could_have_done_twice_as_well() {
+    for (sample_millis, expected) in [(0, 3400..3600), (100, 3400..3600), (250, 7900..8500), (500, 15_900..16_500)] {
+        let waited = wait_for_a_thin_leader(&mut Cluster::new(3), |_| sample_millis);
+        assert!(expected.contains(&waited), "with samples that take {sample_millis} ms, it waited for {waited}");
+    }
+}
+
+#[test]
+fn a_sample_that_was_unlucky_is_sent_again() {
+    let waited = wait_for_a_thin_leader(&mut Cluster::new(3), |sent_at| if sent_at < 3000 { 1000 } else { 0 });
+    assert!((4900..5100).contains(&waited), "it waited for {waited}");
+}
+
+#[test]
+fn the_samples_from_an_earlier_message_do_not_count() {
+    let mut cluster = Cluster::new(3);
+    receive_long_message(&mut cluster, A, 3000);
+    cluster.drop_if(|_| false);
+    cluster.elect(A);
+    cluster.run(200);
+    cluster.sent.clear();
+    let waited = wait_for_a_thin_leader(&mut cluster, |sent_at| if sent_at < 3000 { 2000 } else { 0 });
+    assert!(waited > 4900, "it waited for {waited}");
 }
 
 /// C's campaigns fail because B still follows A, which is no sign that elections are slow.
