@@ -12,18 +12,20 @@ Earlier reviews left these under "found and not fixed", most of them from readin
 - **A stopping gateway did not ask its streams for slack.** It now goes on controlling congestion: see [P2](bug-p2-congested-seeds.md).
 - **A removed replica that returned at another address ran on, refusing,** since its peers answered at the address that they knew. One that has been removed is now answered at the address in its greeting. Test: `removed_replica_is_never_told`.
 - **A newcomer whose connection had closed could be given its vote,** for 200 ms. A replica that is known to be lost now gets no vote, and is not counted on in any change. Test: `a_newcomer_whose_connection_has_closed_gets_no_vote`, which failed before.
+- **A newcomer that had just lost power was given its vote,** until the failure timeout. Once the step is otherwise due, the leader now waits for a heartbeat whose echo of its own clock shows that the newcomer was alive at that moment or later.
+  Test: `a_newcomer_that_has_only_just_lost_power_gets_no_vote`, which was expected to fail. Writes wait for that heartbeat: 20 ms and a round trip, or the failure timeout if it never comes.
+  It can still die while that heartbeat travels. No protocol can close that window, since the leader receives just the same as if it had died once it had its vote, and the outcome is the same too.
+- **A restarted laggard once served nothing for 24 s** ([lab-findings.md](lab-findings.md)). It had been [explained and fixed](catching-up.md#a-laggard-that-never-arrived) 23 minutes after the build that showed it (231d8ca), and the entry was never closed:
+  the leader read its log back only as far as its memory, so the laggard stayed 32 MiB behind while the load lasted. The first run's logs are lost, so the match is by workload and symptom.
+  Test: `a_replica_that_catches_up_from_the_leaders_disk_overtakes_a_steady_load`, which fails when that fix is undone.
+  Reading today's code found one other long wait, which is by design: a laggard that the others can spare waits 10 s for each shortcut whose source has hung, and takes the log for 2 s in between.
 
 ## Open, with a test that is expected to fail
 
 | how it shows | cause | a fix would be | test |
 | --- | --- | --- | --- |
 | A follower whose packets have been 20 ms late since it started keeps its streams. | It has never been seen quick, and a follower's distance is not held against it. | to be told which replicas are distant | `known_issue_a_shard_waits_for_a_follower_whose_link…` |
-| A newcomer that lost power within the failure timeout is given its vote. | To the leader it is the same as one that dies just after. The new majority must [have stored the last entry](bug-h1-a-hung-disk-counted-as-present.md), so the step still commits. | none: one more round trip would only move the moment | `known_issue_a_newcomer_that_has_only_just_lost_power…` |
 | A shard on an embedded gateway waits for that replica while its packets are 4 ms late. | A replica is found slow only 10 ms beyond twice the usual delay. Less would move streams for noise. | gateways of their own | `known_issue_a_shard_waits_for_its_own_gateways_replica…` |
-
-## With no test
-
-- **A restarted laggard once served nothing for 24 s** ([lab-findings.md](lab-findings.md)). Its logs were not kept, and the cause is unknown. `retry_storm` fails if it happens again.
 
 ## Review of the changed test
 

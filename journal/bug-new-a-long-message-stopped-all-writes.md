@@ -10,17 +10,32 @@ The leader of five could send 5 Mbit/s, and the others were sound. After one job
 
 ## Fix
 
-A follower gives its leader up once no whole message has come for 3.5 s. If every link is that thin, the job would then never pass, so the time doubles with each leader that it gives up, for a few minutes.
+A follower gives its leader up once no whole message has come for 3.5 s, if its own link is better. To find that out, after 2.5 s it sends the other followers a *sample*, an eighth as long as the message.
+It gives the leader up only when the samples show that it could have sent every copy twice over in the time that it has waited. A sample is repeated whenever that time has doubled.
+A link that allows a burst can flatter a sample, so the 3.5 s also double with each leader that it gives up, for a few minutes.
+
+An oversized message earns the longest failure timeout from its header on. Followers used to give the leader up between its first two parts.
 
 ## Test
 
-`thin_leader_sends_a_large_job`, in `regressions/`, and `a_leader_whose_message_takes_too_long_is_replaced_and_its_successor_is_given_longer`.
+`thin_leader_sends_a_large_job`, in `regressions/`. In `crates/core/src/consensus/tests/election.rs`: `a_leader_whose_message_takes_too_long...`, `a_thin_leader_is_given_up_only_once...`, `a_leader_is_not_replaced_between_the_first_parts...` and the two on samples.
 
 ## Cost
 
-Where every link is under about 10 Mbit/s, a job of 1 MB can be lost to an election before it is saved, and must be sent again. The SDKs do that.
+Two more kinds of message. In a group of five, each follower that is held up sends three eighths of the message's length.
+A thin leader lasts longer than 3.5 s if the samples take over 110 ms, beyond four round trips. For a job of 1 MB, that is where the others have under about 25 Mbit/s, by arithmetic.
 
-## Attack
+## The first fix made it worse where every link is thin
 
-With every one of five replicas at 5 Mbit/s, a job of 1 MB was resent until it was saved, and then a small one. In four runs each, that took 9.2 to 9.5 s and two elections before the fix, and 14.5 to 21.4 s and four to six after it.
-So where all links are thin, the pause is about twice as long. The job always got through.
+It had no samples, and relied on the doubling. Each election started the job again, and the client's retries put it in the log more than once.
+These are five replicas at 5 Mbit/s each, with small writes through all of them, and one job of 1 MB that is resent to the leader's gateway until it is saved. Its four copies take 6.7 s.
+
+| | runs | until the job was saved | longest pause in writes | elections |
+| --- | --- | --- | --- | --- |
+| never giving the leader up | 6 | 7.5 s in three; 23 to 24 s in three, which began with a needless election | 7.1 to 14.1 s | 1 to 6 |
+| the first fix | 9 | 19 to 29 s | 5.7 to 14.1 s, and up to two more of 3.6 s | 3 to 6 |
+| tried: more patience once another replica's link has been seen to be thin | 9 | 19 to 41 s | 5.8 to 31 s | 1 or 2 |
+| samples | 6 | 7.3 to 7.6 s | 7.1 to 7.3 s | 1 or 2 |
+
+Sent through a follower, the job was saved after 9.0 to 9.7 s in six runs, and the longest pause was 7.3 s.
+No test in CI runs this case on real processes, since one needless election on a busy machine would fail it. The simulator does not deliver a message in parts.

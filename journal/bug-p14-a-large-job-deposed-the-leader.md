@@ -33,9 +33,10 @@ A follower that had its copy still saw heartbeats wait behind the others'. Now, 
 
 Real processes showed no difference. At 16 and 20 Mbit/s, 24 runs before the change had no election, and 2 of 22 after it had one. In both, every follower lost the leader within 7 ms of the others, at the first job, on an overloaded machine, and the two runs were side by side.
 That looks like a pause of the machine, but it was not proved. 24 more runs of a first job had none.
-At 5 Mbit/s, some followers give the leader up in the first 0.2 s of a copy, when the allowance is still short or has not begun. That is not mended.
+At 5 Mbit/s, some followers give the leader up in the first 0.2 s of a copy, when the allowance is still short or has not begun. It now begins with the message's header, and lasts until its end.
 
-Under about 13 Mbit/s the leader still steps down, and that is kept: only a successor can show whether one link is thin or all are. [Stepping down did not free the followers](bug-new-a-long-message-stopped-all-writes.md), which is fixed.
+Under about 13 Mbit/s the leader still steps down. [Its followers stay with it unless their own links are better](bug-new-a-long-message-stopped-all-writes.md), so the election comes after the copies have arrived, and the pause at 5 Mbit/s is 7.3 s, of which they take 6.7.
+A build in which a leader was excused while it sent such an entry was run too. In one log that was read, it was then found slow behind its own full queue, and handed over. That was not kept.
 
 ## Test
 

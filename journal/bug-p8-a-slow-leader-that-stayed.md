@@ -11,15 +11,18 @@ Every new leader was given 30 s, in case leading was what made it slow. And a le
 ## Fix
 
 Only a leader that relieved a slow one gets the 30 s. Any other hands over after a second of running while it is found slow, or three with its pauses.
-A successor that is slow too gets only 3 s if its predecessor is still found slow as a follower, since leading was then not the cause. Heartbeats say who is found slow, because a slow replica cannot measure that,
+A successor that is slow too gets only 3 s if its predecessor is still found slow as a follower, or is gone, since nothing then suggests that leading was the cause. Heartbeats say who is found slow, because a slow replica cannot measure that,
 and so it does not hand back either. It goes round only if each leader stays slow for over 3 s after it has handed over.
 
-**What is left.** If the predecessor recovers or dies just as it hands over, a slow successor stays for 30 s. The replicas see the same as under a load that would slow any leader, where hand-overs only add pauses.
+**What is left.** If the predecessor recovers just as it hands over, a slow successor stays for 30 s. The replicas see the same as under a load that would slow any leader, where hand-overs only add pauses.
+
+A back-off was built and run: 3 s for the first successor, and 30 s for the next. The marked test then passes, and `the_leadership_does_not_go_round...` fails, as one of them must, since they are the same run.
+Where whoever led was slowed, it handed over at 1.2, 4.2 and 34 s, against 1.2 and 31 s. It was not kept: it needs that test eased, and the bug comes back with one more slow leader.
 
 ## Test
 
 `a_leader_that_is_slow_from_its_election_hands_over_within_seconds` and `a_leader_that_hardly_runs_hands_over_within_seconds`. On real processes they led for 1.8 s and 4.7 s.
-`a_slow_successor_hands_over_too...` failed before its fix. The `known_issue_` after it and `the_leadership_does_not_go_round...` tell one story, with the two opposite demands.
+Each `a_slow_successor_hands_over_too...` failed before its fix. The `known_issue_` after them and `the_leadership_does_not_go_round...` tell one story, with the two opposite demands.
 
 ## Cost
 

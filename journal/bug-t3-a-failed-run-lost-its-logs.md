@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In `retry_storm`, [a laggard once served nothing for 24 s](lab-findings.md). The logs were not kept, and the cause is still unknown.
+In `retry_storm`, [a laggard once served nothing for 24 s](lab-findings.md). The logs were not kept, so [the cause](catching-up.md#a-laggard-that-never-arrived) had to be found by reading.
 
 ## Cause
 

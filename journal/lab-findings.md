@@ -44,9 +44,9 @@ No run lost acknowledged work, applied a decision twice, or got the stock wrong.
    SDK discards a late answer to an open, and its epoch with it, if it comes on a stream that was given up.
 6. **Overload reran jobs**: in that run, 31,039 whose workers had no fault. The laggard never caught up, and 31,420 calls had no answer 30 s after the load had ended.
 
-**Open: a laggard that sometimes does not serve.** The small `retry_storm` test failed once at cfb9404, because the restarted replica saved no probe in 24 s, although it
+**A laggard that sometimes did not serve.** The small `retry_storm` test failed once at cfb9404, because the restarted replica saved no probe in 24 s, although it
 agreed with the others at the end. The full-size run showed the same. Its logs were not kept. In 14 runs made to catch it again, with a release build, the laggard served
-after 1.1 to 1.6 s. The cause is not known, and the test is unchanged.
+after 1.1 to 1.6 s. The test is unchanged, and [the cause was found later](catching-up.md#a-laggard-that-never-arrived).
 
 ## Bugs in the lab
 
