@@ -144,3 +144,21 @@ fn known_issue_a_copy_that_was_trusted_while_the_others_were_away() {
     cluster.elect(A);
     save_and_go_back(&mut cluster, left);
 }
+
+/// C's clock went back between two runs. C, D and E see exactly what they would if the first had been the later.
+#[test]
+#[should_panic(expected = "a majority must elect a leader")]
+fn known_issue_a_claim_that_few_heard_unseats_a_replica_that_was_rebuilt_under_a_slow_clock() {
+    let mut cluster = Cluster::new(5);
+    cluster.partition(&[C, E]);
+    let mut disk = cluster.backup(C);
+    disk.hard.least_claim = 1000;
+    cluster.start(C, disk, Standing::Unvouched);
+    cluster.run(100);
+    cluster.partition(&[E]);
+    cluster.start(C, Disk::empty(), Standing::Stale);
+    cluster.run_until(|cluster| cluster[C].durable_standing() == Standing::Confirmed);
+    cluster.partition(&[A, B]);
+    cluster.run(5000);
+    assert!([C, D, E].iter().any(|&id| cluster[id].is_leader()), "a majority must elect a leader");
+}
