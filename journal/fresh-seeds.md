@@ -67,3 +67,12 @@ All three fail on b11f841. Each was traced, and run again with one setting chang
 | 72000074 | no new work was saved for 5 s. The state remembered no finished keys, and a burst of jobs was finishing one step at a time. So look-ups were too old by the time of their entries, and were made again, 645 times | with 64 keys remembered, it resumed in 0.3 s. Servers remember 100,000 |
 
 The last shows that a submission has no bound on how often it is checked again. A server would have to finish 100,000 keys between each look-up and its entry, for seconds. That was not tried.
+
+## After the newcomer's last heartbeat, and the longer hold in an election
+
+| first seed | of | result |
+| --: | --: | --- |
+| 81,000,000 | 2,500 | passed |
+| 1,081,000,000 | 2,500 | 1081001272 failed, as it did before these changes: [a dead run's claim unseated a sound replica](bug-new-a-dead-claim-unseats-a-sound-replica.md). The rest passed |
+| 2,081,000,000 | 100 | passed |
+| 3,081,000,000 | 600 | passed |
