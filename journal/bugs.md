@@ -123,7 +123,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a trusted disk was taken for stale](bug-new-a-trusted-disk-under-a-slow-clock.md) | fixed |
 | new | [a replica that was behind refused a sound `add`](bug-new-an-add-refused-by-a-replica-that-is-behind.md) | fixed |
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
-| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for three known issues, which have rows of their own |
+| P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for known issues, which have rows of their own |
 | new | [overlapping attempts starved each other](bug-new-attempts-starve-each-other.md) | fixed |
 | new | [a short lease runs out before a silent gateway is left](bug-new-a-short-lease-and-a-silent-gateway.md) | open |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
@@ -172,7 +172,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | T3 | [`retry_storm` waited for a core](bug-t3-retry-storm-waited-for-a-core.md) | it runs alone |
 | T3 | [a fault that began late was shorter](bug-t3-late-faults-were-shorter.md) | fixed |
 | T3 | [an orphan test could have no orphans](bug-t3-no-orphans.md) | fixed |
-| T3 | [a failed run's logs could be lost](bug-t3-a-failed-run-lost-its-logs.md) | fixed; the laggard that did not serve is unexplained |
+| T3 | [a failed run's logs could be lost](bug-t3-a-failed-run-lost-its-logs.md) | fixed, as was [the laggard that did not serve](catching-up.md#a-laggard-that-never-arrived) |
 | new | [a test read one replica's view after waiting for another's](bug-new-a-test-waits-for-the-wrong-view.md) | fixed |
 | new | [the promise check could take a shard's current disk for its old one](bug-new-the-check-swaps-in-a-current-disk.md) | fixed |
 | new | [an error came after 2 s when a link fell silent late in a replica's hold](bug-new-two-waits-add-up.md) | fixed |
