@@ -36,6 +36,13 @@ def reads_never_go_back(history, expect):
                     expect(ahead, "a later answer shows an earlier state", earlier, later)
 
 
+def was_passed_to_the_lost_cluster(history, key, call):
+    """By the standalone gateway that now has it over HTTP again. Nothing else here remembers a key with no time in it."""
+    routes = {(each["endpoint"], each["via"]) for each in key.possible_tries(key.restored_at)}
+    is_remembered = call["endpoint"] in history.gateways and call["via"] == "http"
+    return key.shaken and is_remembered and (call["endpoint"], "http") in routes
+
+
 def a_repeat_is_a_duplicate(history, expect):
     for key in history.keys.values():
         saved = [call for call in key.submissions if call["code"] == "ok"]
@@ -56,8 +63,7 @@ def a_repeat_is_a_duplicate(history, expect):
                     rivals and all(c["amount"] != call["amount"] for c in saved), "key_reused for the same body", call
                 )
             elif call["code"] == "key_expired":
-                # With no time in it, it takes a gateway that passed it to the lost cluster.
-                is_known = key.restored_at and (key.time or key.work["at"] < key.restored_at)
+                is_known = key.restored_at and (key.time or was_passed_to_the_lost_cluster(history, key, call))
                 is_restored = is_known and call["at"] > key.restored_at - SKEW_S
                 expect(key.may_be_forgotten(call["at"]) or is_restored, "expired early", call)
 

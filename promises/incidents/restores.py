@@ -62,6 +62,32 @@ async def unanswered_keys_across_restores(cluster, load):
             site.trial("restores", f"a new key of that client on {client.sdk}", answer["code"], "ok")
 
 
+async def http_keys_across_a_restore(cluster, load):
+    """They have no time in them, and are sent to the same gateway again. An embedded one is lost with its replica, so none is sent there."""
+    site = cluster.site
+    await cluster.found(3)
+    await load.start()
+    worker = await load.worker("go", "later")
+    works = [load.transaction(declared=False), load.job("later", declared=False, at_most_once=True)]
+    async with load.at_rest():
+        await load.try_at(cluster.door, kept := load.transaction())
+        await load.await_end(kept)
+        await cluster.back_up()
+        for work in works:
+            await load.try_at(cluster.door, work)
+            await load.await_end(work)
+        await restore_rightly(cluster, load)
+        await cluster.await_ready(cluster.door)
+        for what, work in {"a key from before the backup": kept, "a new key": load.transaction()}.items():
+            site.trial("restores", what, (await load.try_at(cluster.door, work))["code"], "ok")
+        for work in works if site.gateways else []:
+            await load.try_at(cluster.door, work)
+            await asyncio.sleep(1)
+            site.trial(
+                "restores", f"effects of a {work.noun} that was sent again", await _effects(cluster, worker, work), 1
+            )
+
+
 async def restore_owns_up(cluster, load):
     """A damaged backup is refused. Jobs that were open are listed as lost, but for those that `--rerun-jobs` may run."""
     site, backup = cluster.site, cluster.site.data / "backup"
@@ -97,4 +123,4 @@ async def restore_owns_up(cluster, load):
             site.trial("restores", f"the state, starts and listing of an open job: {kind}", found, wanted)
 
 
-INCIDENTS = [unanswered_keys_across_restores, restore_owns_up]
+INCIDENTS = [unanswered_keys_across_restores, http_keys_across_a_restore, restore_owns_up]
