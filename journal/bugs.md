@@ -174,6 +174,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | T3 | [an orphan test could have no orphans](bug-t3-no-orphans.md) | fixed |
 | T3 | [a failed run's logs could be lost](bug-t3-a-failed-run-lost-its-logs.md) | fixed, as was [the laggard that did not serve](catching-up.md#a-laggard-that-never-arrived) |
 | new | [a test read one replica's view after waiting for another's](bug-new-a-test-waits-for-the-wrong-view.md) | fixed |
+| new | [the promise check's own faults came late, or were made milder](bug-new-the-checks-faults-come-late.md) | fixed, unless its cores are shared |
 | new | [the promise check could take a shard's current disk for its old one](bug-new-the-check-swaps-in-a-current-disk.md) | fixed |
 | new | [an error came after 2 s when a link fell silent late in a replica's hold](bug-new-two-waits-add-up.md) | fixed |
 | new | [a backlog of refused calls outlasts a seed](bug-new-a-backlog-outlasts-a-seed.md) | open |

@@ -255,3 +255,58 @@ Each cell gives the commit, the exit code, the faults that were not as planned, 
 
 Release builds of e1b217b, seed 3831, three runs side by side on ten cores each. `members` exited 0 by both routes, and so did `faults` with gateways of their own.
 The simulator's tests ran beside them for part of the time. The crowd's six runs are in [its own page](bug-p1-links-in-a-full-queue.md#three-seeds-that-were-named-beforehand).
+
+## The last round, on b11f841
+
+A release build, seed 4801, which was named beforehand. The runs had eight cores and a raised priority, on a machine whose load average was 28 to 254. `crowd` was not run.
+**No check of safety or of timing failed in any scenario,** and every forgery was caught. Each cell gives the exit code, the faults that were not as planned, the longest time with no save, and the recorders' longest stall.
+
+First they ran two at a time, beside some incidents. The five that exited with 2 were then made once more, one at a time, with [the check's own faults mended](bug-new-the-checks-faults-come-late.md). The two marked * had that mending the first time too.
+
+| what | standalone | once more | embedded | once more |
+| --- | --- | --- | --- | --- |
+| `restore` | 0; 0.69 s; 0.44 s | | 0; 0.52 s; 0.48 s | |
+| `faults` | 2 (1); 1.09 s; 0.96 s | 0; 1.03 s; 0.30 s | 2 (4); 0.72 s; 0.61 s | 0; 1.04 s; 0.15 s |
+| `members` | 2 (12)*; 0.79 s; 2.36 s | 0; 1.06 s; 0.24 s | 2 (12); 0.78 s; 1.68 s | 0; 0.96 s; 0.30 s |
+| `overload` | 2 (3)*; 1.11 s; 4.00 s | 0; 1.11 s; 0.29 s | 0; 0.70 s; 0.10 s | |
+| `fences` | 0 | | 0 | |
+| the 56 incidents that there were | 0 | | 0 | |
+| 11 new ones | **3** in two | | **3** in the same two | |
+
+The longest wait for a save in any incident was 4.64 s, in `minority_and_gateways_fail_together` through embedded gateways. That is close to the limit, and was not traced. The slowest error in an outage took 1.65 s.
+
+### Twelve more incidents
+
+They aim at what the third round changed. Three promises were broken on b11f841, and all are fixed in 42d3140.
+
+- **D21.** A dead worker kept its job for 21.4 s, while followers were cut off in turn and the leader changed once. Each leader waited three leases.
+- **D58.** A shard that was known to be gone counted as there again after a change of leader.
+- **B4 and D7,** as was known: a key with no time in it ran twice when it was sent over HTTP to the same gateway after a restore. `http_keys_across_a_restore` was written last, with seed 4803.
+
+Each of the others first ran with seed 4802, standalone, with the same results as above. These show which can fail. A mutant is b11f841 with one line changed, and e58a434 had b11f841's SDKs.
+
+| incident | what it was run on | result |
+| --- | --- | --- |
+| `laggards_fetch_keys_from_each_other` | a mutant that reads only the newest tables for a laggard | **1.** Saved work was lost |
+| `old_disk_beside_a_lasting_witness` | a mutant whose witness lags | **1.** Saved work was lost. It held with one that is never synced |
+| `bare_majority_returns_from_a_power_cut` | a mutant that never syncs the witness | **3.** Saves took 7.5 s |
+| `workers_nap_through_elections` | a mutant that never takes back the mark of a missed worker | **3.** All three lost their jobs |
+| `unanswered_keys_across_restores` | e58a434 | **1.** Keys ran again, through every SDK |
+| `group_changes_as_leaders_stall` | e58a434 | **3.** Commands waited for the paused leader |
+| `shard_is_taken_to_be_gone` | e58a434 | **3** |
+| `restore_owns_up` | e58a434 | 0, so it has failed only on forged records |
+| `retries_by_hand_lose_their_majority` | e58a434, and a mutant that reports one copy's refusal as the command's | 0 on both, so likewise. Its first form met no refusal at all |
+| `worker_dies_as_followers_fail_in_turn` | nothing else | It is the one that broke D21, without the change of leader |
+
+One more was written, and dropped. In it a gateway slept through a restore with calls in hand. It held on b11f841, but also on e58a434 and on a mutant that ignores the lineage, and once it did not go as planned.
+
+### A review of the check's changes, from 85956c9 to b11f841
+
+By reading. None had to be undone. No promise's words changed, no check left a group, and no limit moved.
+The crowd's members follow docs/protocol.md: they dial more than before, and are patient after an outage for as long as it says. The rig's new options leave the older incidents as they were.
+
+42d3140 then let *a repeat is a duplicate* pass `key_expired` for any key with no time from before a restore. That was too wide. It now takes the same standalone gateway, over HTTP, and an earlier try there that was not refused.
+
+### The fixes, on 42d3140
+
+A debug build, seed 4803. `restore` exited with 0 through standalone gateways, with that narrower rule. All 68 incidents exited with 0 by both routes, and through standalone gateways the dead worker's job moved after 11.9 s at most.
