@@ -310,3 +310,5 @@ The crowd's members follow docs/protocol.md: they dial more than before, and are
 ### The fixes, on 42d3140
 
 A debug build, seed 4803. `restore` exited with 0 through standalone gateways, with that narrower rule. All 68 incidents exited with 0 by both routes, and through standalone gateways the dead worker's job moved after 11.9 s at most.
+
+On 710488f, which also changes elections and thin leaders, all 68 exited with 0 through standalone gateways, in a debug build with seed 4804. The longest wait for a save was 3.80 s, in `leader_loses_large_packets`. No scenario was run on it.
