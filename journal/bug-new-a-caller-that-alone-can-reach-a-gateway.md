@@ -36,7 +36,7 @@ The promise check's crowd follows the new rules. It now also keeps a straggler, 
 
 - **A congested gateway sends no `watched`.** Gateways that are short of packets lose or ignore dials, so they would pass for out of reach, and every stream would dial them. That is the old bug, which was worse.
 - **A token can lie.** Posing as a crowd is no longer enough, since a crowd that reports nothing leaves every address to each stream. But it can report addresses that it has not reached, and it can still send a false `Moved`.
-  A search for each token would close both, but callers that each have a token would then share nothing. Believing only reports from several tokens fails where all have the same.
+  A search for each token would close both, but callers that each have a token would then share nothing. One token's false reports have [since been made harmless](bug-p3-a-token-lies-in-a-shared-search.md).
 
 ## Attack
 

@@ -124,6 +124,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a replica that was behind refused a sound `add`](bug-new-an-add-refused-by-a-replica-that-is-behind.md) | fixed |
 | new | [an election beside a hung disk took 3 s](bug-new-an-election-beside-a-hung-disk.md) | fixed |
 | P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for known issues, which have rows of their own |
+| P3 | [a token that lied in a shared search slowed the others](bug-p3-a-token-lies-in-a-shared-search.md) | fixed, but for a known issue |
 | new | [overlapping attempts starved each other](bug-new-attempts-starve-each-other.md) | fixed |
 | new | [a short lease runs out before a silent gateway is left](bug-new-a-short-lease-and-a-silent-gateway.md) | open |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |

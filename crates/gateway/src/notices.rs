@@ -152,11 +152,12 @@ impl Gateway {
                 let spread = (RETRY_AFTER + SEARCH_SPACING * rivals as u32).min(longest);
                 let problem = Problem { retry_after_ms: spread.as_millis() as u32, ..problem };
                 let is_newcomer = self.streams.never_welcomed.contains(&to);
+                let watched = self.shared_search.watch.watched_for(self.streams.searcher(to));
                 Body::Unavailable(Unavailable {
                     problem: Some(problem),
                     is_provisional: told == Told::ProvisionallyUnavailable,
                     search_spacing_ms: search.spacing.as_millis() as u32,
-                    watched: self.shared_search.watch.watched_for(to).filter(|_| !search.spacing.is_zero()),
+                    watched: watched.filter(|_| !search.spacing.is_zero()),
                     addresses: if is_newcomer { self.addresses.clone() } else { Vec::new() },
                 })
             }
@@ -260,12 +261,13 @@ impl Gateway {
     pub(crate) fn note_reached(&mut self, address: String, by: StreamId) {
         if !self.search_terms_of(by).spacing.is_zero() {
             let is_listed = self.addresses.contains(&address);
-            self.shared_search.watch.note_reached(address, is_listed, by, self.now);
+            self.shared_search.watch.note_reached(address, is_listed, self.streams.searcher(by), self.now);
         }
     }
 
     fn search_terms_of(&self, stream: StreamId) -> Terms {
-        if self.streams.sharing_search.contains(&stream) { self.shared_search.terms() } else { Terms::default() }
+        let shares = self.streams.sharing_search.contains(&stream);
+        if shares { self.shared_search.terms_for(self.streams.searcher(stream)) } else { Terms::default() }
     }
 
     /// Streams learn only of gateways like this one, so that those that were pointed away from the replicas stay away.
@@ -376,7 +378,11 @@ mod tests {
         }
 
         fn connect(&mut self) -> StreamId {
-            let stream = self.gateway.open_stream(None);
+            self.connect_with(None)
+        }
+
+        fn connect_with(&mut self, token: Option<&str>) -> StreamId {
+            let stream = self.gateway.open_stream(token.map(Into::into));
             let hello = Hello { protocol_version: PROTOCOL_VERSION, shares_search: true, ..Hello::default() };
             self.gateway.greet(stream, 0, hello);
             stream
@@ -484,8 +490,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "one token must not slow another's search")]
-    fn known_issue_a_token_that_poses_as_a_crowd_and_lies_slows_the_others_search() {
+    fn a_token_that_poses_as_a_crowd_and_lies_does_not_slow_the_others_search() {
         let (mut fixture, honest) = cut_off_with(1);
         let hello = Hello { protocol_version: PROTOCOL_VERSION, shares_search: true, ..Hello::default() };
         let liars = [(); 320].map(|()| fixture.gateway.open_stream(Some("liar".into())));
@@ -495,6 +500,54 @@ mod tests {
         fixture.report(liars[0], "a");
         fixture.wait(MOVE_AFTER);
         assert!(is_told_to_try(&mut fixture, honest[0], "a"), "one token must not slow another's search");
+    }
+
+    /// P3. They look like two honest callers, whose word a crowd with a token each must be able to take.
+    #[test]
+    #[should_panic(expected = "two tokens must not slow another's search")]
+    fn known_issue_two_tokens_that_lie_together_slow_the_others_search() {
+        let (mut fixture, honest) = cut_off_with(1);
+        let liars = Vec::from_iter(["one", "two"].repeat(160).into_iter().map(|it| fixture.connect_with(Some(it))));
+        fixture.wait(2 * MOVE_AFTER);
+        assert!(is_told_to_try(&mut fixture, honest[0], "a"), "a crowd that reports nothing is the control");
+        liars.iter().for_each(|&liar| fixture.report(liar, "a"));
+        fixture.wait(MOVE_AFTER);
+        assert!(is_told_to_try(&mut fixture, honest[0], "a"), "two tokens must not slow another's search");
+    }
+
+    #[test]
+    fn a_crowd_that_keeps_coming_and_going_does_not_slow_the_others_search() {
+        let (mut fixture, honest) = cut_off_with(1);
+        for _ in 0..3 {
+            let crowd = [(); 320].map(|()| fixture.connect_with(Some("liar")));
+            fixture.wait(MOVE_AFTER / 2);
+            assert!(is_told_to_try(&mut fixture, honest[0], "a"));
+            crowd.into_iter().for_each(|stream| fixture.gateway.close_stream(stream));
+            fixture.wait(TICK);
+        }
+    }
+
+    #[test]
+    fn one_tokens_word_holds_for_its_own_streams_and_that_of_two_for_all() {
+        let (mut fixture, _) = cut_off_with(0);
+        let crowd = [(); 40].map(|()| fixture.connect_with(Some("crowd")));
+        let [scout, third] = ["scout", "third"].map(|token| fixture.connect_with(Some(token)));
+        fixture.wait(2 * MOVE_AFTER);
+        let views_after = |fixture: &mut Fixture, reporters: &[StreamId], times| {
+            for _ in 0..times {
+                reporters.iter().for_each(|&stream| fixture.report(stream, "a"));
+                fixture.wait(Duration::from_millis(300));
+            }
+            [crowd[1], scout, third].map(|stream| fixture.watched(stream).map(|addresses| addresses.len()))
+        };
+        assert_eq!(views_after(&mut fixture, &crowd[..1], 1), [Some(1), Some(0), Some(0)]);
+        assert_eq!(views_after(&mut fixture, &[crowd[0], scout], 1), [None, None, Some(1)]);
+        assert_eq!(views_after(&mut fixture, &[crowd[0], third, scout], 10), [None; 3], "more tokens are no news");
+        assert_eq!(
+            views_after(&mut fixture, &crowd, 8),
+            [None, None, Some(0)],
+            "it must not keep another's word alive"
+        );
     }
 
     #[test]

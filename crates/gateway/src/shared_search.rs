@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::watch::Watch;
+use crate::watch::{Searcher, Watch};
 
 /// Fewer streams than this look for themselves.
 const CROWD: usize = 32;
@@ -44,9 +44,13 @@ pub(crate) struct SharedSearch {
 }
 
 impl SharedSearch {
-    pub(crate) fn terms(&self) -> Terms {
+    pub(crate) fn terms_for(&self, searcher: Searcher) -> Terms {
+        self.terms(self.watch.version_for(searcher))
+    }
+
+    fn terms(&self, watch_version: u64) -> Terms {
         let spacing = (ATTEMPT_EVERY * self.streams as u32).min(LONGEST_SPACING);
-        Terms { spacing, watch_version: if spacing.is_zero() { 0 } else { self.watch.version() } }
+        Terms { spacing, watch_version: if spacing.is_zero() { 0 } else { watch_version } }
     }
 
     pub(crate) fn hurry_from(&mut self, at: Duration) {
@@ -56,9 +60,10 @@ impl SharedSearch {
     /// Returns whether the terms have changed. Every stream must then be told, so they follow their number only loosely.
     pub(crate) fn review(&mut self, conditions: Conditions, now: Duration) -> bool {
         let Conditions { is_serving, is_provisional, is_congested, streams } = conditions;
-        let before = self.terms();
+        let before = self.terms(self.watch.version());
         self.hurry_at = self.hurry_at.filter(|&at| !is_serving && now < at + HURRY_FOR);
-        if is_serving || self.hurry_at.is_some_and(|at| now >= at) {
+        let is_hurried = self.hurry_at.is_some_and(|at| now >= at);
+        if is_serving || is_hurried {
             self.streams = 0;
         } else if 2 * streams < self.streams || streams > 2 * self.streams {
             self.streams = if streams < CROWD { 0 } else { streams };
@@ -66,11 +71,12 @@ impl SharedSearch {
         // Gateways that are short of packets lose dials, so they would pass for out of reach, and be dialled by all.
         if is_serving || is_congested {
             self.watch.clear(now);
-        } else if is_provisional || self.streams == 0 {
+        } else if is_provisional || is_hurried {
             self.watch.pause(now);
         } else {
+            // With no crowd too, or one that kept coming and going could put the review off for ever.
             self.watch.review(now);
         }
-        self.terms() != before
+        self.terms(self.watch.version()) != before
     }
 }

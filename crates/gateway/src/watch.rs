@@ -2,8 +2,10 @@
 //!
 //! A crowd can speak only for what it can reach. Each stream is told these addresses, and tries any other for itself.
 //! That fills no gateway's network, since a gateway that greets many streams is soon watched again.
+//!
+//! A report may be a lie. So one token's word holds only for its own streams, and two tokens' for everybody.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, hash::BuildHasher, sync::Arc, time::Duration};
 
 use gavel_proto::Watched;
 
@@ -19,48 +21,89 @@ const WATCHED_FOR: Duration = Duration::from_secs(2);
 const UNLISTED_BYTES: usize = 2048;
 const OVERHEAD_BYTES: usize = 16;
 
-struct Post {
+/// A stream that takes part in the search.
+#[derive(Clone, Copy)]
+pub(crate) struct Searcher<'a> {
+    pub(crate) stream: StreamId,
+    pub(crate) token: Option<&'a Arc<str>>,
+}
+
+/// A token whose stream has lately reported an address.
+struct Witness {
+    token: Option<Arc<str>>,
     until: Duration,
-    /// The stream that reached it when nobody else had. It may be the only one that can, so it goes on trying.
+    /// The stream that reached it while it was not watched. It may be the only one that can, so it goes on trying.
     scout: Option<StreamId>,
+}
+
+struct Post {
+    /// One or two.
+    witnesses: Vec<Witness>,
     unlisted_bytes: usize,
+}
+
+/// A post as of the last review.
+#[derive(PartialEq)]
+struct Announcement {
+    address: String,
+    /// The token that alone has reported it. In a cluster that is not secured, all streams count as one token's.
+    only_for: Option<Arc<str>>,
+    scouts: Vec<StreamId>,
+}
+
+impl Announcement {
+    fn new(address: &str, Post { witnesses, .. }: &Post) -> Self {
+        let only_for = if let [only] = &witnesses[..] { only.token.clone() } else { None };
+        Self { address: address.into(), only_for, scouts: witnesses.iter().filter_map(|it| it.scout).collect() }
+    }
+
+    fn holds_for(&self, Searcher { stream, token }: Searcher) -> bool {
+        !self.scouts.contains(&stream) && (self.only_for.is_none() || self.only_for.as_ref() == token)
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Watch {
     posts: BTreeMap<String, Post>,
-    /// What streams are told, with each scout. While it is absent, they leave every address to the crowd.
-    announced: Option<Vec<(String, Option<StreamId>)>>,
+    /// While this is absent, streams leave every address to the crowd.
+    announced: Option<Vec<Announcement>>,
     changes: u64,
     review_at: Duration,
 }
 
 impl Watch {
-    pub(crate) fn note_reached(&mut self, address: String, is_listed: bool, by: StreamId, now: Duration) {
-        let until = now + WATCHED_FOR;
-        if let Some(post) = self.posts.get_mut(&address) {
-            post.until = until;
+    pub(crate) fn note_reached(&mut self, address: String, is_listed: bool, by: Searcher, now: Duration) {
+        let unlisted_bytes = if is_listed { 0 } else { address.len() + OVERHEAD_BYTES };
+        let taken: usize = self.posts.values().map(|post| post.unlisted_bytes).sum();
+        if taken + unlisted_bytes > UNLISTED_BYTES && !self.posts.contains_key(&address) {
             return;
         }
-        let unlisted_bytes = if is_listed { 0 } else { address.len() + OVERHEAD_BYTES };
-        if self.posts.values().map(|post| post.unlisted_bytes).sum::<usize>() + unlisted_bytes <= UNLISTED_BYTES {
-            self.posts.insert(address, Post { until, scout: self.announced.as_ref().map(|_| by), unlisted_bytes });
+        let witnesses = &mut self.posts.entry(address).or_insert(Post { witnesses: vec![], unlisted_bytes }).witnesses;
+        let (token, until) = (by.token.cloned(), now + WATCHED_FOR);
+        if let Some(witness) = witnesses.iter_mut().find(|witness| witness.token == token) {
+            witness.until = until;
+        } else if let [first, second] = &mut witnesses[..] {
+            let older = if first.until <= second.until { first } else { second };
+            (older.token, older.until) = (token, until);
+        } else {
+            witnesses.push(Witness { token, until, scout: self.announced.as_ref().map(|_| by.stream) });
         }
     }
 
-    /// While the streams are looking together.
     pub(crate) fn review(&mut self, now: Duration) {
         if now >= self.review_at {
             self.review_at = now + REVIEW_EVERY;
-            self.posts.retain(|_, post| now < post.until);
-            self.announce(Some(self.posts.iter().map(|(address, post)| (address.clone(), post.scout)).collect()));
+            self.posts.values_mut().for_each(|post| post.witnesses.retain(|witness| now < witness.until));
+            self.posts.retain(|_, post| !post.witnesses.is_empty());
+            self.announce(Some(self.posts.iter().map(|(address, post)| Announcement::new(address, post)).collect()));
         }
     }
 
-    /// While they are not, and so report nothing.
+    /// While a crowd waits or hurries, and so reports nothing.
     pub(crate) fn pause(&mut self, now: Duration) {
         self.review_at = now + FIRST_REVIEW_AFTER;
-        self.posts.values_mut().for_each(|post| post.until = now + WATCHED_FOR);
+        let witnesses = self.posts.values_mut().flat_map(|post| &mut post.witnesses);
+        witnesses.for_each(|witness| witness.until = now + WATCHED_FOR);
     }
 
     pub(crate) fn clear(&mut self, now: Duration) {
@@ -69,19 +112,26 @@ impl Watch {
         self.pause(now);
     }
 
-    fn announce(&mut self, news: Option<Vec<(String, Option<StreamId>)>>) {
+    fn announce(&mut self, news: Option<Vec<Announcement>>) {
         self.changes += u64::from(news != self.announced);
         self.announced = news;
     }
 
-    /// It differs whenever what streams are to be told does.
+    /// It differs whenever what any stream is to be told does.
     pub(crate) fn version(&self) -> u64 {
         if self.announced.is_some() { self.changes } else { 0 }
     }
 
-    pub(crate) fn watched_for(&self, stream: StreamId) -> Option<Watched> {
-        let by_others = self.announced.as_ref()?.iter().filter(|&&(_, scout)| scout != Some(stream));
-        Some(Watched { addresses: by_others.map(|(address, _)| address.clone()).collect() })
+    /// The same for one stream, so that a crowd is not told of what changes only for another token.
+    pub(crate) fn version_for(&self, searcher: Searcher) -> u64 {
+        let Some(announced) = &self.announced else { return 0 };
+        let view = Vec::from_iter(announced.iter().map(|it| (&it.address, it.holds_for(searcher))));
+        foldhash::quality::FixedState::default().hash_one(view)
+    }
+
+    pub(crate) fn watched_for(&self, searcher: Searcher) -> Option<Watched> {
+        let by_others = self.announced.as_ref()?.iter().filter(|it| it.holds_for(searcher));
+        Some(Watched { addresses: by_others.map(|it| it.address.clone()).collect() })
     }
 }
 
@@ -92,10 +142,11 @@ mod tests {
     #[test]
     fn addresses_that_are_made_up_are_bounded_and_leave_room_for_those_that_are_listed() {
         let mut watch = Watch::default();
-        (0..10_000).for_each(|number| watch.note_reached(format!("{number:100}"), false, StreamId(1), Duration::ZERO));
-        watch.note_reached("listed".repeat(40), true, StreamId(2), Duration::ZERO);
+        let stream = |id| Searcher { stream: StreamId(id), token: None };
+        (0..10_000).for_each(|number| watch.note_reached(format!("{number:100}"), false, stream(1), Duration::ZERO));
+        watch.note_reached("listed".repeat(40), true, stream(2), Duration::ZERO);
         watch.review(Duration::ZERO);
-        let Watched { addresses } = watch.watched_for(StreamId(3)).unwrap();
+        let Watched { addresses } = watch.watched_for(stream(3)).unwrap();
         assert!(addresses.len() < 20 && addresses.contains(&"listed".repeat(40)));
     }
 }
