@@ -24,8 +24,24 @@ Earlier reviews left these under "found and not fixed", most of them from readin
 
 | how it shows | cause | a fix would be | test |
 | --- | --- | --- | --- |
-| A follower whose packets have been 20 ms late since it started keeps its streams. | It has never been seen quick, and a follower's distance is not held against it. | to be told which replicas are distant | `known_issue_a_shard_waits_for_a_follower_whose_link…` |
-| A shard on an embedded gateway waits for that replica while its packets are 4 ms late. | A replica is found slow only 10 ms beyond twice the usual delay. Less would move streams for noise. | gateways of their own | `known_issue_a_shard_waits_for_its_own_gateways_replica…` |
+| A follower whose packets have been 20 ms late since the others first heard it keeps its streams. | It has never been seen quick, and a follower's distance is not held against it. | to be told which replicas are distant | `known_issue_a_shard_waits_for_a_follower_whose_link…` |
+| A shard on an embedded gateway waits for that replica while its packets are 4 ms late. | A replica is found slow only 10 ms beyond twice the usual delay. Less was tried: see below. | gateways of their own | `known_issue_a_shard_waits_for_its_own_gateways_replica…` |
+
+### What was tried for the two shards
+
+Each of these was built. In the simulator, a transaction usually took 7 ms at worst, but 92 ms behind the follower that passed for distant, and 23 ms behind the one that was a little slow.
+The last column is for a shard that can reach only two followers, both of which are that late. It does not move at all as things are.
+
+| change | cures | that shard's moves in a minute |
+| --- | --- | --: |
+| a follower's distance is held against it | the first | 46 |
+| a margin of 1 ms for followers, not 10 | the second | 50 |
+| the same, if every heartbeat for a second is beyond it | the second | 47 |
+
+None was kept. A gateway that is found slow sends every stream away for as long as that lasts. So the first would empty a distant site's gateways for good, and the others those of a zone whose route had grown by a few milliseconds.
+Noise was not the trouble: at a twentieth of the peak, on embedded gateways and a busy machine, neither margin moved a stream in four runs. They were not run with a crowd.
+
+What was kept is that [a restart no longer makes a slow link pass for a long one](bug-h24-a-slow-link-passed-for-distance.md).
 
 ## Review of the changed test
 

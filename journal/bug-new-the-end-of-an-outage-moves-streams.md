@@ -35,4 +35,4 @@ A gateway that freezes in that time is left after 1.9 s, and not 0.25 s. A worke
 ## Attack
 
 Read. The longer silence never passes the moment at which calls are given up, so no error is later. But it takes no account of the lease. With a `--worker-lease` of 2 s, a gateway that freezes just after an outage now costs its workers their jobs.
-Such a lease was already too short for a gateway that is cut off. This was not run, and is not fixed.
+Such a lease was already too short for a gateway that is cut off. That has [since been fixed](bug-new-a-short-lease-and-a-silent-gateway.md).

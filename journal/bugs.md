@@ -126,7 +126,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P3 | [the search for another gateway outlasted the lease and the 5 s](bug-p3-slow-search.md) | fixed, but for known issues, which have rows of their own |
 | P3 | [a token that lied in a shared search slowed the others](bug-p3-a-token-lies-in-a-shared-search.md) | fixed, but for a known issue |
 | new | [overlapping attempts starved each other](bug-new-attempts-starve-each-other.md) | fixed |
-| new | [a short lease runs out before a silent gateway is left](bug-new-a-short-lease-and-a-silent-gateway.md) | open |
+| new | [a short lease ran out before a failed gateway was left](bug-new-a-short-lease-and-a-silent-gateway.md) | fixed, but for a known issue |
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
 | P5 | [`retry-storm` failed at full size](bug-p5-retry-storm-at-full-size.md) | the test was wrong, and is replaced |
 | new | [gateways took turns to try a slow follower](bug-new-gateways-take-turns-at-a-slow-follower.md) | partly fixed |

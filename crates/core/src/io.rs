@@ -160,6 +160,8 @@ pub struct PeerReport {
     pub is_congested: bool,
     /// Its embedded gateway is, and so its own machine.
     pub is_crowded: bool,
+    /// Some gateway's streams have just lost their way to it.
+    pub has_lost_streams: bool,
     /// How many streams its embedded gateway has, if that could take more.
     pub embedded_streams: Option<u32>,
 }

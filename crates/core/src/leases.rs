@@ -20,6 +20,9 @@ const HEARTBEAT_JOURNEY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct Leases {
+    failover_lease: Duration,
+    /// When workers were last given a reason to look for another gateway. The first is this leader's election.
+    failure_at: Option<LogTime>,
     /// `None` once the expiry has been proposed.
     sessions: HashMap<SessionId, Option<Lease>>,
     congested_at: Option<LogTime>,
@@ -35,6 +38,8 @@ pub(crate) struct Hearing {
     pub(crate) is_deaf: bool,
     /// The same, but for an earlier leader. Every election may leave one of those.
     pub(crate) is_deaf_to_a_follower: bool,
+    /// Some gateway's streams have just lost their way to a replica.
+    pub(crate) has_lost_streams: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +61,10 @@ enum News {
 }
 
 impl Leases {
+    pub(crate) fn new(failover_lease: Duration) -> Self {
+        Self { failover_lease, ..Self::default() }
+    }
+
     pub(crate) fn hear(&mut self, session: SessionId, time: LogTime) {
         if let Some(Some(lease)) = self.sessions.get_mut(&session) {
             let news = if lease.news == News::UnmarkProposed { lease.news } else { News::Heard };
@@ -65,12 +74,14 @@ impl Leases {
 
     pub(crate) fn note_hearing(&mut self, hearing: Hearing, time: LogTime) {
         self.congested_at = hearing.is_congested.then_some(time).or(self.congested_at);
+        self.failure_at = (hearing.has_lost_streams || hearing.is_deaf).then_some(time).or(self.failure_at);
         self.deaf_at = hearing.is_deaf.then_some(time).or(self.deaf_at);
         self.deaf_to_a_follower_at = hearing.is_deaf_to_a_follower.then_some(time).or(self.deaf_to_a_follower_at);
     }
 
     /// A stall gives every worker a fresh lease. A heartbeat that the log has yet to learn of still counts.
     pub(crate) fn restart(&mut self, time: LogTime) {
+        self.failure_at = Some(time);
         for lease in self.sessions.values_mut().flatten() {
             let news = if lease.news == News::Heard { News::Heard } else { News::None };
             *lease = Lease { since: time, is_heard: false, news };
@@ -82,6 +93,7 @@ impl Leases {
     /// Silence counts up to the last entry applied, and not up to now. Heartbeats share their links with the
     /// acknowledgements of entries, so a queue that delays the one delays the other.
     pub(crate) fn check(&mut self, state: &State, time: LogTime, directives: &mut Vec<Directive>) {
+        self.failure_at.get_or_insert(time);
         let fresh = Lease { since: time, is_heard: false, news: News::None };
         let mut renewed = HashMap::with_capacity_and_hasher(self.sessions.len(), Default::default());
         for session in state.worker_sessions() {
@@ -107,7 +119,10 @@ impl Leases {
     }
 
     fn judge(&self, session: SessionId, lease: &Lease, state: &State, time: LogTime) -> Option<Directive> {
-        let granted = state.worker_lease(session).expect("the session is open");
+        let mut granted = state.worker_lease(session).expect("the session is open");
+        if self.failure_at.is_some_and(|at| state.time().since(at) <= self.failover_lease) {
+            granted = granted.max(self.failover_lease);
+        }
         let is_congested = self.congested_at.is_some_and(|at| time.since(at) < granted / 2);
         let length = if is_congested { granted * LENIENCY } else { granted };
         // A worker with a working stream is heard within this.

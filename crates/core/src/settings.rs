@@ -17,6 +17,8 @@ pub struct Settings {
     pub failure_timeout: Duration,
     /// How long a worker may be silent before its jobs are taken away.
     pub worker_lease: Duration,
+    /// The least that a lease lasts after a gateway or a replica has failed. The SDKs need it to find another gateway.
+    pub failover_lease: Duration,
     /// How long a key that carries its time is remembered.
     pub key_retention: Duration,
     /// How far a new key's time may be ahead of the cluster's. A restore waits this out.
@@ -92,6 +94,7 @@ impl Default for Settings {
             address: Name::default(),
             failure_timeout: Duration::from_millis(80),
             worker_lease: Duration::from_secs(4),
+            failover_lease: Duration::from_secs(4),
             key_retention: Duration::from_secs(24 * 3600),
             key_lead: Duration::from_secs(10),
             recent_keys: 100_000,

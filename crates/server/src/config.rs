@@ -85,7 +85,7 @@ pub struct Tuning {
     #[arg(long, default_value_t = Settings::default().key_retention.into(), value_parser = at_least("1s"))]
     pub key_retention: humantime::Duration,
 
-    /// How long a worker may be silent before its jobs are taken away
+    /// How long a worker may be silent before its jobs are taken away. Just after a gateway or a replica has failed, it is 4s at least
     #[arg(long, default_value_t = Settings::default().worker_lease.into(), value_parser = at_least("1s"))]
     pub worker_lease: humantime::Duration,
 

@@ -80,6 +80,8 @@ fn draw_settings(random: &mut fastrand::Rng) -> Settings {
         failure_timeout: pick(random, &[default_timeout, default_timeout, ms(150), ms(200), ms(300)]),
         // A worker that is told the longest sends its heartbeats too seldom for the shortest.
         worker_lease: pick(random, &[ms(1000), ms(1000), ms(4000), ms(6000)]),
+        // Short, or amid all these faults leases would seldom end.
+        failover_lease: ms(1000),
         key_retention: pick(random, &KEY_RETENTIONS),
         // Short, so that a restore leaves time for some work.
         key_lead: ms(500),

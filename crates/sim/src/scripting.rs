@@ -45,11 +45,19 @@ impl World {
 
     /// The shards and the worker use standalone gateways, whose nodes come after the replicas'.
     pub fn calm_with_gateways(replicas: usize, gateways: usize, home_policy: HomePolicy, seed: u64) -> Self {
-        let calm = Profile::calm(replicas);
+        let settings = Settings { window_bytes: 0, ..Settings::default() };
+        Self::settled_with_gateways(seed, Profile { gateways, home_policy, settings, ..Profile::calm(replicas) })
+    }
+
+    /// Five replicas with these settings.
+    pub fn calm_with_settings(gateways: usize, settings: Settings, seed: u64) -> Self {
+        Self::settled_with_gateways(seed, Profile { gateways, settings, ..Profile::calm(5) })
+    }
+
+    fn settled_with_gateways(seed: u64, profile: Profile) -> Self {
         // Some of these stories move a lot of data, and are not about snapshots.
         let log = Limits { segment_bytes: 1 << 20, budget_bytes: 1 << 30 };
-        let settings = Settings { window_bytes: 0, ..Settings::default() };
-        let mut world = Self::settled(seed, Profile { gateways, home_policy, settings, log, ..calm });
+        let mut world = Self::settled(seed, Profile { log, ..profile });
         // Until each gateway has the home that it prefers.
         world.run(ms(4000));
         world

@@ -44,7 +44,7 @@ pub(super) struct Peer {
     pub(super) round_trip: Duration,
     /// The shortest of those lately, beyond which is a queue.
     pub(super) least_round_trip: Option<Duration>,
-    /// The shortest since it started. A link that has become slow and stays so must not come to pass for a long one.
+    /// The shortest of any run of the peer. A link that has become slow must not come to pass for a long one.
     pub(super) distance: Option<Duration>,
     pub(super) delay: AverageDelay,
     /// On the leader, when it last acknowledged more, or had nothing to acknowledge.
@@ -109,7 +109,8 @@ impl Consensus {
 
     /// A restarted peer may have lost anything, so all that was known of its log, or said on that basis, is dropped.
     fn meet(&mut self, id: ReplicaId, boot: BootId) {
-        self.peers.insert(id, Peer { boot: Some(boot), ..Peer::default() });
+        let distance = self.peers.get(&id).and_then(|peer| peer.distance);
+        self.peers.insert(id, Peer { boot: Some(boot), distance, ..Peer::default() });
         self.node.raft.msgs.retain(|message| message.to != id.0);
         self.early_votes.remove(&id);
         self.forget_progress(id);

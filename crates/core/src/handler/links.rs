@@ -12,13 +12,15 @@ use std::{
 use super::{Address, Directory, Frame, GatewayId, GatewayReport, LARGE_ANSWER_BYTES, LinkStatus, Reply, balance};
 use crate::{
     Index, Lineage, Name, Output, Refusal, StreamId, Ticket,
-    tuning::{FRAME_SPACING, HOLD, LONGEST_FRAME_SPACING, SLOW_MARGIN, WORK_BYTES_PER_PING},
+    tuning::{FRAME_SPACING, HOLD, LONGEST_FRAME_SPACING, OUT_OF_TOUCH_AFTER, SLOW_MARGIN, WORK_BYTES_PER_PING},
 };
 
 /// Every gateway may have this much on its way, so that busy ones cannot shut a quiet one out.
 const LEAST_WINDOW_BYTES: usize = 64 << 10;
 /// How much may have been copied for large answers that await their frames.
 const COPIED_BYTES: usize = 64 << 20;
+/// A gateway that has not pinged for this long may have failed. The leader must know before the shortest lease ends.
+const PING_OVERDUE: Duration = Duration::from_millis(400);
 
 /// A gateway that has a link to this replica.
 #[derive(Clone, Debug)]
@@ -84,6 +86,9 @@ pub(super) struct Links {
     directory: Arc<Directory>,
     pub(super) network_delay: Option<Duration>,
     pub(super) was_found_slow: bool,
+    /// Since the last review, a gateway with streams has lost its link, or the replica has stopped serving it.
+    has_cut_streams_off: bool,
+    streams_lost_at: Option<Duration>,
 }
 
 impl LinkedGateway {
@@ -94,6 +99,10 @@ impl LinkedGateway {
 }
 
 impl Gateway {
+    fn has_streams(&self) -> bool {
+        self.linked.report.streams > 0 && !self.linked.is_silent
+    }
+
     /// Whether it sends its streams' work here from another process.
     fn is_busy_here(&self) -> bool {
         self.linked.streams_here() > 0 && !self.linked.id.is_embedded
@@ -112,7 +121,10 @@ impl Links {
     }
 
     pub(super) fn remove(&mut self, stream: StreamId) {
-        self.copied_bytes -= self.open.remove(&stream).map_or(0, |link| link.copied_bytes);
+        if let Some(link) = self.open.remove(&stream) {
+            self.copied_bytes -= link.copied_bytes;
+            self.has_cut_streams_off |= link.gateway.is_some_and(|gateway| gateway.has_streams());
+        }
         self.due.remove(&stream);
     }
 
@@ -237,6 +249,17 @@ impl Links {
 
     pub(super) fn interrupt(&mut self, why: &Refusal) {
         self.tell_all(|gateway| gateway.interruption = Some(why.clone()));
+        let has_streams = self.states().any(Gateway::has_streams);
+        self.has_cut_streams_off |= has_streams;
+    }
+
+    /// Whether some gateway's streams have just lost their way here. That stays so for long enough to reach the leader.
+    pub(super) fn review_lost_streams(&mut self, now: Duration) -> bool {
+        let is_overdue = |gateway: &Gateway| gateway.has_streams() && now > gateway.heard_at + PING_OVERDUE;
+        if mem::take(&mut self.has_cut_streams_off) || self.states().any(is_overdue) {
+            self.streams_lost_at = Some(now);
+        }
+        self.streams_lost_at.is_some_and(|at| now < at + OUT_OF_TOUCH_AFTER)
     }
 
     pub(super) fn directory(&self) -> &Directory {

@@ -228,6 +228,10 @@ impl Handler {
         }
     }
 
+    pub(crate) fn review_lost_streams(&mut self) -> bool {
+        self.links.review_lost_streams(self.now)
+    }
+
     pub(crate) fn rebalance(&mut self, embedded: &[(&Name, usize)]) {
         self.links.rebalance(embedded);
     }

@@ -12,6 +12,7 @@ mod participants;
 mod relaying;
 mod restores;
 mod searching;
+mod short_leases;
 mod sick_disks;
 mod slowness;
 mod truncation;

@@ -126,13 +126,25 @@ fn known_issue_a_shard_waits_for_its_own_gateways_replica_while_that_is_a_little
     expect_a_shard_to_escape(|world, slow| world.inject(SlowDown(slow, Slowness::Link(ms(4)))));
 }
 
-/// H24. It has never been seen quick, so it passes for distant.
 #[test]
-#[should_panic(expected = "a shard must not wait for its replica")]
-fn known_issue_a_shard_waits_for_a_follower_whose_link_has_been_slow_since_it_started() {
+fn a_shard_leaves_a_follower_whose_link_has_been_slow_since_it_restarted() {
     expect_a_shard_to_escape(|world, slow| {
         world.all([Crash(slow, Loss::Nothing), SlowDown(slow, Slowness::Link(ms(20))), Start(slow)]);
         world.await_service(slow);
+    });
+}
+
+/// H24. It passes for distant.
+#[test]
+#[should_panic(expected = "a shard must not wait for its replica")]
+fn known_issue_a_shard_waits_for_a_follower_whose_link_the_others_have_never_seen_quick() {
+    expect_a_shard_to_escape(|world, slow| {
+        world.all(REPLICAS.map(|replica| Crash(replica, Loss::Nothing)));
+        world.inject(SlowDown(slow, Slowness::Link(ms(20))));
+        world.all(REPLICAS.map(Start));
+        world.await_service(slow);
+        world.run(ms(5000));
+        assert_ne!(world.leader(), Some(slow));
     });
 }
 

@@ -78,7 +78,7 @@ fn after_a_silence_just_after_an_outage() {
     assert!(worst(Need::Answers, story) <= 1900 + 2250);
 }
 
-/// The planner is not told of the lease, which can be as short as 1 s.
+/// A lease can be as short as 1 s. It is stretched only if the replicas, too, see the gateway fail.
 #[test]
 #[should_panic(expected = "it must have found another within its lease")]
 fn known_issue_a_short_lease_runs_out_before_a_silent_gateway_is_left() {
