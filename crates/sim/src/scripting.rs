@@ -70,6 +70,13 @@ impl World {
         Self::settled(seed, Profile { largest_window_bytes: 4 << 10, settings, ..calm })
     }
 
+    /// Three replicas with the slowest disks and network that a seed can draw, and with two settings that servers fix.
+    pub fn calm_with_budgets(steps_per_entry: usize, recent_keys: usize) -> Self {
+        let settings = Settings { steps_per_entry, recent_keys, ..Settings::default() };
+        let log = Limits { segment_bytes: 1 << 20, budget_bytes: 1 << 30 };
+        Self::settled(0, Profile { network: ms(5), disk: ms(8), settings, log, ..Profile::calm(3) })
+    }
+
     fn settled(seed: u64, profile: Profile) -> Self {
         let mut world = Self::new(fastrand::Rng::with_seed(seed), profile);
         world.run(ms(1000));

@@ -69,6 +69,16 @@ fn a_dead_workers_lease_ends_although_homes_keep_failing() {
     assert_eq!(world.count("leases expired"), 1);
 }
 
+/// The leader cannot tell it from the healthy worker above, whose heartbeats those homes take.
+#[test]
+#[should_panic(expected = "a dead worker's jobs must move on soon after its lease")]
+fn known_issue_a_dead_workers_jobs_wait_three_leases_while_homes_keep_failing() {
+    let mut world = with_worker_at_gateway(0);
+    world.inject(CrashParty(WORKER, ms(60_000)));
+    wedge_homes(&mut world, ms(10_000));
+    assert_eq!(world.count("leases expired"), 1, "a dead worker's jobs must move on soon after its lease");
+}
+
 #[test]
 fn a_replica_that_stays_down_delays_a_lease_only_at_first() {
     let mut world = with_worker_at_gateway(0);

@@ -1,5 +1,6 @@
 //! The subtle races, each told as a short story. The referee watches these too, and has the last word on each.
 
+mod budgets;
 mod cancellation;
 mod congestion;
 mod disks;
