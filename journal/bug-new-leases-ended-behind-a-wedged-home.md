@@ -25,5 +25,5 @@ The incident then held in five runs of five (seeds 3801 to 3804 through standalo
 
 ## Cost
 
-A dead worker's jobs wait up to 3.3 s longer if a replica fails just as the lease runs out, and three leases in all, 12 s, if replicas keep failing.
+A dead worker's jobs wait up to 3.3 s longer if a replica fails just as the lease runs out, and three leases in all, 12 s, if replicas keep failing. That is a known issue, shown by `known_issue_a_dead_workers_jobs_wait_three_leases_while_homes_keep_failing`.
 That bound also limits the cure: a healthy worker whose heartbeats cannot arrive for three leases, while the leader goes on committing, still loses its jobs.

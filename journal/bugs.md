@@ -179,6 +179,8 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [the promise check could take a shard's current disk for its old one](bug-new-the-check-swaps-in-a-current-disk.md) | fixed |
 | new | [an error came after 2 s when a link fell silent late in a replica's hold](bug-new-two-waits-add-up.md) | fixed |
 | new | [a backlog of refused calls outlasts a seed](bug-new-a-backlog-outlasts-a-seed.md) | open |
+| new | [three seeds miss the 5 s under budgets that no server has](fresh-seeds.md#twenty-thousand-around-the-last-change-to-leases) | open |
+| new | [a test killed a restored cluster's newcomer before it had its vote](bug-new-a-test-killed-a-newcomer-before-its-vote.md) | fixed |
 | new | [a test's listener outlived its step, now and then](bug-new-a-test-keeps-a-port.md) | fixed, by inference |
 | new | [two lab runs that began together shared their witnesses](bug-new-two-runs-with-one-name.md) | fixed, by inference |
 | new | [`orphan-suffix` made too few orphans at full size](bug-new-too-few-orphans-at-full-size.md) | the test was wrong, and is replaced |

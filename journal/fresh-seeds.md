@@ -68,6 +68,13 @@ All three fail on b11f841. Each was traced, and run again with one setting chang
 
 The last shows that a submission has no bound on how often it is checked again. A server would have to finish 100,000 keys between each look-up and its entry, for seconds. That was not tried.
 
+`crates/sim/tests/scenarios/budgets.rs` shows both causes without these seeds. Each story has a marked test, and an ordinary one with the servers' setting. They were run with ten timings:
+
+| story | with the seed's setting | with the servers' |
+| --- | --- | --- |
+| 600 open transactions are restored, and the shards' lists prove that they aborted | 8.3 to 11.7 s, with four steps | 0.1 to 1.2 s |
+| a job is submitted while 600 others finish, one to an entry, and a look-up takes 150 ms | 6.6 to 9.7 s, with no keys remembered | 0.3 s |
+
 ## After the newcomer's last heartbeat, and the longer hold in an election
 
 | first seed | of | result |

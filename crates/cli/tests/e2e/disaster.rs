@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use gavel_sdk::{
     Code, JobSpec, JobState, TransactionSpec, TransactionState, TransactionWait,
-    proto::{Evidence, Status},
+    proto::{Evidence, Membership, Status},
 };
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use tokio::task::JoinSet;
@@ -144,6 +144,9 @@ async fn a_survivor_gives_a_backup_and_cannot_rejoin_the_restored_cluster() {
     restore(&mut cluster, &backup).await;
     assert!(cluster.client().transact(traceable("t")).await.unwrap().duplicate);
     cluster.until_converged().await;
+    // A newcomer serves a moment before it gets its vote, and new work waits for that.
+    let all_vote = |status: &Status| status.members.iter().all(|member| member.membership() == Membership::Voting);
+    cluster.until_status("replica-1", "has given the others their votes", all_vote).await;
     cluster.kill("replica-3").await;
     cluster.roll_back("replica-3");
     cluster.restart("replica-3");
