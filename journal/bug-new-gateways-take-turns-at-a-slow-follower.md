@@ -14,6 +14,7 @@ A gateway also stays away for 30 s from the last replica that it saw over 100 ms
 
 That missed a follower that was slow but never 100 ms late, and a leader that had handed over for being slow: six gateways went to that one, since it was idle, and they had each left some follower that it had made late.
 So a replica that most of its peers have found slow for 0.5 s now tells every gateway for the next 30 s (`LinkStatus.was_found_slow`). A gateway heeds that above its own memory, if three replicas that serve do not say it.
+Nor does it measure the others by such a replica: at full size two gateways still went to the idle former leader, since busy followers looked slow beside it.
 
 ## Test
 
@@ -21,7 +22,7 @@ So a replica that most of its peers have found slow for 0.5 s now tells every ga
 In the next run of `slow-link`, on a machine that was 23% busy, the ratio beside the follower was 1.37. [Beside the leader](bug-new-three-workloads-miss-their-limits.md) it was 37: every replica stalled 12 s into that fault, as a thousand other processes started on the machine.
 A later run, on an idle machine, had 2.27: the follower was slow, but never 100 ms late.
 
-`gateways_stay_away_from_a_follower_or_a_former_leader_that_its_peers_found_slow` fails without the second part. With no rule about three replicas, that part failed `hiccups_of_all_followers_but_one…`.
+`gateways_stay_away_from_a_follower_or_a_former_leader_that_its_peers_found_slow` fails without the second part, as does `a_slow_leader_that_has_handed_over…` without the last rule. With no rule about three replicas, that part failed `hiccups_of_all_followers_but_one…`.
 
 ## Cost
 

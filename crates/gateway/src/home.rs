@@ -163,8 +163,9 @@ impl Home {
     /// A slow replica must come well within the margin to count as quick again (hysteresis), or one that is near the
     /// margin would never be left.
     fn find_slow(&mut self, links: &BTreeMap<LinkId, Link>, now: Duration) {
-        // The leader applies each entry first, so it is no measure of what a follower should achieve.
-        let comparable = links.values().filter(|link| link.is_serving(now) && !self.is_against_policy(link));
+        // The leader applies each entry first, so it is no measure of what a follower should achieve. Nor is one that is left idle.
+        let is_a_measure = |link: &Link| !self.is_against_policy(link) && !is_shunned(link, links, now);
+        let comparable = links.values().filter(|link| link.is_serving(now) && is_a_measure(link));
         let best = comparable.map(|link| link.average_delay.get()).min();
         let is_slow = |&(id, link): &(&LinkId, &Link)| {
             let margin = if self.slow.contains(id) { SLOW_MARGIN / 4 } else { SLOW_MARGIN };
@@ -174,9 +175,6 @@ impl Home {
     }
 
     fn rate(&self, links: &BTreeMap<LinkId, Link>, now: Duration) -> Vec<(LinkId, Drawbacks)> {
-        // The leader and two more must be left, or hiccups would herd every gateway onto one follower.
-        let serving = links.values().filter(|link| link.is_serving(now)).filter_map(|link| link.status.as_ref());
-        let can_spare_the_slow = serving.filter(|status| !status.was_found_slow).count() >= 3;
         let rate = |id: LinkId, link: &Link| {
             let status = link.status.as_ref().expect("a serving replica has sent one");
             Drawbacks {
@@ -184,7 +182,7 @@ impl Home {
                 is_leaving: status.is_leaving,
                 is_against_policy: self.is_against_policy(link),
                 is_slow: self.slow.contains(&id),
-                was_found_slow: self.link != Some(id) && status.was_found_slow && can_spare_the_slow,
+                was_found_slow: self.link != Some(id) && is_shunned(link, links, now),
                 was_slow: self.link != Some(id) && self.is_avoided(link, now),
                 other_gateways: status.other_gateways,
             }
@@ -197,6 +195,13 @@ impl Home {
 /// gateway's own network is the likelier cause, and sending everything twice would make that worse.
 pub(crate) fn is_failing(link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) -> bool {
     count_far_better(link, links, now) > 0
+}
+
+/// Whether a replica was lately found slow by its peers, and can be spared. The leader and two more must be left, or
+/// hiccups would herd every gateway onto one follower.
+fn is_shunned(link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) -> bool {
+    let was_found_slow = |link: &Link| link.status.as_ref().is_some_and(|status| status.was_found_slow);
+    was_found_slow(link) && links.values().filter(|other| other.is_serving(now) && !was_found_slow(other)).count() >= 3
 }
 
 /// Whether a serving replica is failing beside the leader and two more. So it is itself the cause, and can be spared.

@@ -333,6 +333,26 @@ fn gateways_stay_away_from_a_follower_or_a_former_leader_that_its_peers_found_sl
     }
 }
 
+/// The other followers have a backlog to work off, and it has nothing to do.
+#[test]
+fn a_slow_leader_that_has_handed_over_does_not_make_busy_followers_look_slow() {
+    for seed in 0..3 {
+        let mut world = World::calm_with_gateways(5, 8, HomePolicy::Follower, seed);
+        (5..13).for_each(|gateway| _ = world.add_client(gateway));
+        world.run(ms(5000));
+        let slow = world.leader().expect("it serves");
+        let is_a_home = |world: &World| (5..13).any(|gateway| world.home_of(gateway) == Some(slow));
+        world.inject(SlowDown(slow, Slowness::Link(ms(20))));
+        assert!(world.run_until(ms(5000), |world| world.leader().is_some_and(|it| it != slow)), "it must hand over");
+        world.inject(SpeedUp(slow));
+        let busy = Vec::from_iter((0..5).filter(|&it| it != slow && Some(it) != world.leader()));
+        busy.iter().for_each(|&it| world.inject(SlowDown(it, Slowness::Link(ms(12)))));
+        assert!(!world.run_until(ms(4000), is_a_home), "nobody must go there so soon, seed {seed}");
+        busy.iter().for_each(|&it| world.inject(SpeedUp(it)));
+        world.finish();
+    }
+}
+
 #[test]
 fn hiccups_of_all_followers_but_one_do_not_herd_the_gateways_there() {
     for (replicas, least_homes) in [(3, 2), (5, 3)] {
