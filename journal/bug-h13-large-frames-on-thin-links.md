@@ -65,3 +65,22 @@ Its costs:
 
 Somebody else checked that. With idle streams made to time out, it failed three runs of three, so it is as strict. Two gaps were closed all the same: an earlier acknowledgement could
 pass for the answer that shows the idle stream to be open, and an error among the slow stream's data was ignored. The new form failed in those three runs too.
+
+## Still open: patience can hold a caller
+
+The last cost of the first fix breaks the 2 s and the 5 s. In the planner's tests, a caller knew two addresses. One greeted every stream and then answered nothing, and the other refused connections at first.
+
+| the other serves after, s | the caller gets there so much later, s | longest wait with no error, s |
+| --: | --: | --: |
+| 1 | 1.4 | 1.6 |
+| 2 | 0.4 | 1.6 |
+| 3 | 5.5 | 6.1 |
+| 10 | 22.6 | 24.1 |
+| 40 | 88.8 | 96.1 |
+
+Patience grows with each stream to the first, and while it lasts no other address is tried. The Go and Python SDKs follow the same rule, and were not run.
+
+Capping patience at 1.75 s was built. It cures this, but `prompt_greetings_are_enough` then fails: a frame that shows no progress is begun again for ever, which is worse.
+Not built: trying the other addresses meanwhile. On a thin link each of them greets too, so the caller would have to remember which it has left in vain, in all three SDKs.
+
+`known_issue_a_gateway_that_only_greets_holds_a_caller_that_once_had_no_other` is expected to fail.

@@ -19,3 +19,8 @@ Its distance is now the least round trip that each peer has ever seen of it, whi
 ## Cost
 
 A follower whose route does get much longer, as when it is moved far away under the same name, sends its streams away until half of the others have been restarted.
+
+## Attack
+
+By reading only, and nothing was found. No echo from an earlier run can leave a false distance for good, since a heartbeat counts only if it names this run of its receiver.
+The distance is also taken off the samples that judge a thin leader. One that is too short there makes the links look slower, and so keeps the leader.

@@ -32,3 +32,13 @@ With a short lease, a dead worker's jobs wait up to 4 s after the failure of any
 
 A worker whose own path fails, to a gateway that the replicas still hear, looks exactly like a dead one. Its search can take as long as the table says.
 `known_issue_a_short_lease_runs_out_before_a_silent_gateway_is_left` is expected to fail.
+
+## Review of the tests that it touched
+
+**The conformance suite had been eased without being edited,** since its lease is 2 s.
+
+- In `test_failover.py` the paused worker still held its lease when it was woken, with each of the four SDK styles. The pause and the orders now go on until it has lost it, about 1 s more, and the test fails if it never does.
+- Three tests that show a lease to be kept could have passed on a stretched one, soon after the cluster's start or another test's failure. They now wait until leases are short again.
+
+**The random seeds are not eased** by a `failover_lease` of 1 s. No lease there is shorter, so they run as they did before this fix. They do not test the stretch.
+In a trial build with 4 s, seeds 0 to 1,999 broke no promise, but only 8 leases ended, where the suite demands 100.

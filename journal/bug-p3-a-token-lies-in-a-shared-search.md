@@ -30,3 +30,15 @@ Where one token has nearly all the streams, the others try each address for them
 - **Two tokens that lie together** look like two honest callers. Asking for three would only move the limit. Test: `known_issue_two_tokens_that_lie_together_slow_the_others_search`.
 - A false `Moved` still hurries everybody. Waiting for a second token's would keep true news from a caller whose crowd has one token.
 - A congested gateway sends no `watched`, so there a false crowd still lengthens the spacing.
+
+## Attack
+
+In a trial build, the simulator's streams were given tokens, and the six scenarios of `searching.rs` were run. All passed each time, so an honest crowd keeps its 5 s, and still shares its search, for a few more dials:
+
+| the streams' tokens | dials by 1,500 callers in an outage, of 5,000 allowed |
+| --- | --: |
+| none, or all the same | 4,056 |
+| one each | 4,388 |
+| one of two | 4,709 |
+
+By reading: an address holds at most two tokens, and the bound on addresses is as it was. One token cannot pass for two, since its text is signed and has one spelling. A cluster that is not secured ignores any that it is shown.

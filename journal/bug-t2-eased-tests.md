@@ -26,3 +26,6 @@ The test's name now says what it leaves out, and `known_issue_a_crowded_replica_
 ## Review
 
 `orphan_suffix_that_fills_the_default_window` was read by somebody else. It replaces nothing: the test with the whole burst keeps its 12,000. Its floor is five sixths of what the window holds, and its ceiling shows that the window was the limit. It is sound.
+
+The two tests of `short-of-packets` without gateways were read by somebody else too. Both are stricter than before, and their workloads are unchanged. The first now demands a clean exit.
+The second no longer excuses the 5 s or a missed expectation, and keeps its floor of 1,000 keys.

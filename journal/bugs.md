@@ -87,7 +87,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | H10 | [a gateway that lost its large packets held calls for good](bug-h10-a-gateway-that-loses-large-packets.md) | fixed |
 | H11 | [a gateway forgot the majority's addresses](bug-h11-forgotten-replicas.md) | fixed |
 | H12 | [a paused gateway made its home refuse everybody's large answers](bug-h12-a-paused-gateway-takes-all-large-answers.md) | fixed |
-| H13 | [a large payload on a thin link was sent again for ever](bug-h13-large-frames-on-thin-links.md) | fixed |
+| H13 | [a large payload on a thin link was sent again for ever](bug-h13-large-frames-on-thin-links.md) | fixed, but for a known issue |
 | new | [a slow download held up a Python worker's heartbeats](bug-new-a-download-held-up-heartbeats.md) | fixed |
 | new | [a stranger's slow handshakes shut out new connections](bug-new-slow-handshakes-shut-the-door.md) | fixed |
 | new | [a gateway gave a frame 10 s, however steadily it came](bug-new-ten-seconds-for-a-frame.md) | fixed |

@@ -307,6 +307,12 @@ The crowd's members follow docs/protocol.md: they dial more than before, and are
 
 42d3140 then let *a repeat is a duplicate* pass `key_expired` for any key with no time from before a restore. That was too wide. It now takes the same standalone gateway, over HTTP, and an earlier try there that was not refused.
 
+Somebody else then read the changes since b11f841 to three files:
+
+- `check/keys.py` passes one answer that it did not, and that is the refusal which D69 promises. It hides no loss: `key_expired` for a key that was acknowledged before the backup still fails *saved work is never lost*.
+- `record/faults.py` is as strict. A wipe is decided earlier, so fewer become kills. A power cut still drops what was not synced before any node starts, and the witness, which is now deleted first, is not on that disk.
+- `record/host.py` is as strict. Its rules are the same, and one that is refused still ends the run.
+
 ### The fixes, on 42d3140
 
 A debug build, seed 4803. `restore` exited with 0 through standalone gateways, with that narrower rule. All 68 incidents exited with 0 by both routes, and through standalone gateways the dead worker's job moved after 11.9 s at most.

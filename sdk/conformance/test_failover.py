@@ -37,12 +37,18 @@ def test_every_order_takes_effect_once(sdk: Sdk, cluster: Cluster, control: gave
     with cluster.paused(cluster.leader()):
         order_for(1)
         client.answer(calls[-1])
+    assert f"{name}-sleepy" in cluster.workers()
     workers[1].process.send_signal(signal.SIGSTOP)
     with cluster.killed(cluster.leader()):
         order_for(0.5)
         shard.kill()
         sdk.shard(endpoints=cluster.endpoints)
         order_for(1.25 * LEASE)
+        # The election has stretched its lease.
+        give_up_at = time.monotonic() + PATIENCE
+        while f"{name}-sleepy" in cluster.workers():
+            assert time.monotonic() < give_up_at, "the pause must cost the worker its lease"
+            order_for(0.2)
     workers[1].process.send_signal(signal.SIGCONT)
     order_for(0.3)
 
