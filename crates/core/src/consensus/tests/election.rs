@@ -312,6 +312,12 @@ fn a_sample_that_was_unlucky_is_sent_again() {
 }
 
 #[test]
+fn samples_that_were_a_little_late_are_sent_again_in_time() {
+    let waited = wait_for_a_thin_leader(&mut Cluster::new(3), |sent_at| if sent_at < 3200 { 160 } else { 0 });
+    assert!((3400..3600).contains(&waited), "it waited for {waited}");
+}
+
+#[test]
 fn the_samples_from_an_earlier_message_do_not_count() {
     let mut cluster = Cluster::new(3);
     receive_long_message(&mut cluster, A, 3000);
