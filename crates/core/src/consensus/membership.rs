@@ -180,10 +180,11 @@ impl Consensus {
         self.now
     }
 
-    /// On the leader: whether whoever gains a vote by `roster` has shown that it was alive at `moment`, or later.
-    pub(crate) fn has_newcomer_outlived(&self, roster: &Roster, moment: Duration) -> bool {
+    /// On the leader: whether whoever gains a vote by `roster` has been heard at `moment`, or later. Writes wait for
+    /// this, so it must not take a round trip: that can be as long as the queue on the newcomer's link.
+    pub(crate) fn has_heard_newcomer_since(&self, roster: &Roster, moment: Duration) -> bool {
         let mut newcomers = roster.voters().filter(|&id| !self.roster().has_voter(id));
-        newcomers.all(|id| self.pulse_of(id).is_some_and(|pulse| pulse.echo >= Some(moment)))
+        newcomers.all(|id| self.last_heard(id) >= Some(moment))
     }
 
     /// On the leader: whether a majority of `roster` has stored the latest entry. A roster binds once it is appended,

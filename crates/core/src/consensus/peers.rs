@@ -211,11 +211,12 @@ impl Consensus {
         self.timers.failure_timeout.max(peer.map_or(Duration::ZERO, allowance))
     }
 
+    pub(super) fn last_heard(&self, id: ReplicaId) -> Option<Duration> {
+        self.peers.get(&id).and_then(|peer| peer.heard_at.max(peer.bytes_heard_at))
+    }
+
     fn has_heard_within(&self, id: ReplicaId, span: Duration) -> bool {
-        self.peers
-            .get(&id)
-            .and_then(|peer| peer.heard_at.max(peer.bytes_heard_at))
-            .is_some_and(|at| self.now < at + span)
+        self.last_heard(id).is_some_and(|at| self.now < at + span)
     }
 
     pub(super) fn has_failed(&self, id: ReplicaId) -> bool {

@@ -1,6 +1,6 @@
 //! Changes to the group, across partitions and beside old disks. Machines 5 to 7 are spare.
 
-use gavel_sim::{Change::*, Fault::*, Loss, World, ms};
+use gavel_sim::{Change::*, Fault::*, Loss, Slowness, World, ms};
 
 use crate::Script;
 
@@ -298,4 +298,19 @@ fn a_newcomer_whose_connection_has_closed_gets_no_vote() {
 #[test]
 fn a_newcomer_that_has_only_just_lost_power_gets_no_vote() {
     newcomer_dies_as_its_vote_waits(Loss::Power);
+}
+
+/// Its link delivers steadily, but from a deep queue.
+#[test]
+fn writes_do_not_wait_for_a_round_trip_to_a_newcomer() {
+    story(3, |world, founders| {
+        world.all([Start(5), SlowDown(5, Slowness::Link(ms(400))), Order(founders[0], Add(5))]);
+        for nth in 0..50 {
+            let asked_at = world.now();
+            world.save(founders[0], &format!("key-{nth}"));
+            assert!(world.now() < asked_at + ms(200), "a write must not wait for {:?}", world.now() - asked_at);
+            world.run(ms(200));
+        }
+        assert_eq!(world.voters().len(), 4);
+    });
 }
