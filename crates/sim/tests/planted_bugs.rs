@@ -217,8 +217,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "a roll call that waits for a stale replica's log",
         file: REJOIN,
-        sound: "if self.standing == Standing::Stale ||",
-        broken: "if (self.standing == Standing::Stale && !PLANTED) ||",
+        sound: "if self.is_lost_disk() ||",
+        broken: "if (self.is_lost_disk() && !PLANTED) ||",
         caught_by: SCENARIOS,
     },
     Bug {

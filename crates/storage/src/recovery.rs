@@ -20,7 +20,15 @@ pub struct Recovered<D: Disk, W> {
 }
 
 fn blank(standing: Standing) -> HardState {
-    HardState { term: Epoch(0), vote: None, commit: Index(0), standing, generation: None, least_claim: 0 }
+    HardState {
+        term: Epoch(0),
+        vote: None,
+        commit: Index(0),
+        standing,
+        has_given_way: false,
+        generation: None,
+        least_claim: 0,
+    }
 }
 
 /// Starts the log of a new cluster's replica.
@@ -70,7 +78,9 @@ pub fn recover<D: Disk, W: Witness>(
             let standing = judge(replay.hard(), replay.testimony, replay.last(), is_trusted);
             let is_witnessed = standing == Standing::Confirmed && replay.testimony == Testimony::Reached(standing);
             let generation = replay.hard().generation.filter(|_| is_witnessed);
-            let (hard, entries) = (HardState { standing, generation, ..replay.hard() }, replay.entries.take());
+            let has_given_way = replay.hard().has_given_way && replay.testimony != Testimony::Missed;
+            let hard = HardState { standing, has_given_way, generation, ..replay.hard() };
+            let entries = replay.entries.take();
             replay.trim(&disk, limits)?;
             (replay.resume(disk, witness, limits)?, hard, entries)
         }

@@ -37,6 +37,8 @@ pub struct HardState {
     /// Only a hint, to shorten a restart. What lies beyond it may be committed too, and is never cut for that.
     pub commit: Index,
     pub standing: Standing,
+    /// It is stale only because the others know of a newer generation, which may never have counted.
+    pub has_given_way: bool,
     /// Of the run that wrote this. Recovery clears it unless the witness vouches for the disk.
     pub generation: Option<Generation>,
     /// The least number of a generation that this run claims. Recovery raises it, so a run that dies before any other

@@ -108,7 +108,7 @@ impl Consensus {
     fn give_way(&mut self) {
         if self.standing == Standing::Confirmed {
             tracing::warn!("this replica has run on another data directory since this one; taking this one for stale");
-            self.standing = Standing::Stale;
+            (self.standing, self.has_given_way) = (Standing::Stale, true);
         }
         self.minimum = None;
         if self.is_leader() || self.is_candidate() {

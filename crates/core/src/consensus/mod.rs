@@ -110,6 +110,8 @@ pub(crate) struct Consensus {
     /// The other members, and any replica that has spoken lately: its roster may be newer than ours.
     peers: BTreeMap<ReplicaId, Peer>,
     standing: Standing,
+    /// See [`HardState::has_given_way`].
+    has_given_way: bool,
     /// What a restart would find.
     durable_standing: Standing,
     /// Set once the roll has been called: the worst log that this replica may help to elect.
@@ -187,6 +189,7 @@ impl Consensus {
             roster_is_news: false,
             peers: BTreeMap::new(),
             standing: hard.standing,
+            has_given_way: hard.has_given_way,
             durable_standing: hard.standing,
             minimum: None,
             may_have_forked: false,

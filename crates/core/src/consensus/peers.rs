@@ -135,7 +135,7 @@ impl Consensus {
 
     /// Forgets strangers that have fallen silent, and calls on those that a roll needs: they may not know this replica.
     pub(super) fn tend_strangers(&mut self) {
-        let wanted = if self.standing == Standing::Unvouched { self.absent() } else { Vec::new() };
+        let wanted = if self.is_calling_the_roll() { self.absent() } else { Vec::new() };
         let is_gone = |peer: &Peer| peer.heard_at.is_none_or(|at| self.now > at + FORGET_STRANGER_AFTER);
         let gone = self.peers().filter(|id| self.roster().member(*id).is_none() && is_gone(&self.peers[id]));
         for id in gone.filter(|&id| wanted.iter().all(|member| member.id != id)).collect::<Vec<_>>() {

@@ -136,9 +136,9 @@ impl Consensus {
 
     fn write(&mut self, restart_after: Option<Position>, entries: Vec<Entry>) {
         let vote = Some(self.node.raft.vote).filter(|&vote| vote != raft::INVALID_ID).map(ReplicaId);
-        let (standing, generation) = (self.standing, Some(self.generation));
-        self.written_hard =
-            HardState { term: self.term(), vote, commit: self.commit(), standing, generation, ..self.written_hard };
+        let (term, commit, generation) = (self.term(), self.commit(), Some(self.generation));
+        let (standing, has_given_way) = (self.standing, self.has_given_way);
+        self.written_hard = HardState { term, vote, commit, standing, has_given_way, generation, ..self.written_hard };
         self.save_generations();
         self.last_write = self.last_write.next();
         let bytes = entries.iter().map(Entry::bytes).sum();

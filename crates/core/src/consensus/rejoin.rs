@@ -10,6 +10,8 @@
 //!    can have voted in and each entry it can have acknowledged. It then counts, within those limits, but is not
 //!    confirmed until the second way admits it. Its own roster may be as old as its disk, so "every" is by the best log,
 //!    and takes in any replica that it was started with and its own log has never heard of.
+//!
+//! A disk that has given way to a newer generation is stale, but takes the third way too if no other has a better log.
 
 use super::{Consensus, Generation, Header, Member, Pulse, RaftBody, RaftMessage, Roster, Standing};
 use crate::{Epoch, Index, Position, ReplicaId};
@@ -82,27 +84,40 @@ impl Consensus {
 
     /// A stale replica cannot campaign, so if it alone held the best log, nobody could ever be elected. It is among
     /// the lost disks that the roll allows for, and asks only that what it knows to be committed is kept. Nor can one
-    /// that does not vote, and no entry rests on its word.
+    /// that does not vote, and no entry rests on its word. But one that has only given way may not be a lost disk at all.
     pub(super) fn last_for_roll(&self) -> Position {
         let (index, term) = self.node.raft.raft_log.commit_info();
-        if self.standing == Standing::Stale || !self.is_voter() {
+        if self.is_lost_disk() || !self.is_voter() {
             Position { epoch: Epoch(term), index: Index(index) }
         } else {
             self.last()
         }
     }
 
+    fn is_lost_disk(&self) -> bool {
+        self.standing == Standing::Stale && !self.has_given_way
+    }
+
+    pub(super) fn is_calling_the_roll(&self) -> bool {
+        self.standing == Standing::Unvouched || (self.has_given_way && self.leader().is_none())
+    }
+
     pub(super) fn call_the_roll(&mut self) {
-        if self.standing != Standing::Unvouched || !self.absent().is_empty() {
+        if !self.is_calling_the_roll() || !self.absent().is_empty() {
             return;
         }
         let answers: Vec<_> = self.peers().filter_map(|id| self.pulse_of(id)).collect();
         let best = answers.iter().map(|answer| answer.last).max().unwrap_or_default();
+        // A directory that was left has missed what came since. If none has more, the others may need this one to lead.
+        if self.has_given_way && self.last_for_roll() < best {
+            return;
+        }
         if self.minimum.is_none() {
             let highest = answers.iter().map(|answer| answer.term).max().unwrap_or_default();
             tracing::info!(term = highest.0, "every replica has answered; this one now counts, pending admission");
             self.start_counting(highest);
         }
+        (self.standing, self.has_given_way) = (Standing::Unvouched, false);
         // Any full set of answers is a valid roll. Taking the mildest spares us from waiting for a log that is gone.
         self.minimum = Some(self.minimum.map_or(best, |minimum| minimum.min(best)));
     }
@@ -115,7 +130,7 @@ impl Consensus {
         if !self.counts() {
             self.start_counting(self.term());
         }
-        self.standing = Standing::Confirmed;
+        (self.standing, self.has_given_way) = (Standing::Confirmed, false);
         self.minimum = None;
         true
     }

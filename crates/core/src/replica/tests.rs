@@ -24,6 +24,7 @@ impl Alone {
             vote: None,
             commit: Index(0),
             standing: Standing::Confirmed,
+            has_given_way: false,
             generation: None,
             least_claim: 0,
         };

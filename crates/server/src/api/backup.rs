@@ -174,6 +174,7 @@ mod tests {
             vote: None,
             commit: Index(0),
             standing: Standing::Confirmed,
+            has_given_way: false,
             generation: None,
             least_claim: 0,
         };

@@ -101,7 +101,7 @@ impl Replay {
             replay.tail = bytes;
         }
         if replay.ending == Ending::Damaged {
-            replay.summary.hard.standing = Standing::Stale;
+            (replay.summary.hard.standing, replay.summary.hard.has_given_way) = (Standing::Stale, false);
         }
         if replay.summary.restarted_after > snapshot.index {
             return damaged("the snapshot that the log continues from is missing");

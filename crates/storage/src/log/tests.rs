@@ -14,6 +14,7 @@ const HARD: HardState = HardState {
     vote: None,
     commit: Index(0),
     standing: Standing::Confirmed,
+    has_given_way: false,
     generation: None,
     least_claim: 0,
 };

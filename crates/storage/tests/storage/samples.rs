@@ -29,6 +29,7 @@ pub fn entries(indexes: RangeInclusive<u64>) -> Vec<Entry> {
 pub fn write(indexes: RangeInclusive<u64>) -> Write {
     let hard = HardState {
         least_claim: 0,
+        has_given_way: false,
         term: EPOCH,
         vote: Some(ReplicaId(2)),
         commit: Index(0),

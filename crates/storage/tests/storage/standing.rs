@@ -335,6 +335,31 @@ fn a_disk_that_has_recorded_a_doubt_keeps_it_although_the_witness_has_not_heard(
 }
 
 #[test]
+fn a_disk_that_has_given_way_says_so_until_it_is_found_to_have_lost_something() {
+    for fault in ["none", "reboot", "old copy", "damage"] {
+        let machine = Machine::used();
+        let mut log = machine.open().unwrap().recovered.log;
+        let mut write = |indexes| {
+            let mut write = samples::write(indexes);
+            (write.hard.standing, write.hard.has_given_way) = (Stale, true);
+            log.append(&write);
+            log.sync().unwrap();
+        };
+        write(4..=4);
+        let restore = machine.back_up_log();
+        write(5..=5);
+        match fault {
+            "reboot" => machine.reboot(),
+            "old copy" => restore(),
+            "damage" => rot_last_byte(&machine.newest_segment()),
+            _ => {}
+        }
+        let hard = machine.start().hard;
+        assert_eq!((hard.standing, hard.has_given_way), (Stale, ["none", "reboot"].contains(&fault)), "{fault}");
+    }
+}
+
+#[test]
 fn a_hasty_log_lacks_nothing_if_it_reaches_its_witness() {
     let machine = Machine::used();
     let mut log = machine.open().unwrap().recovered.log;

@@ -145,10 +145,8 @@ fn known_issue_a_copy_that_was_trusted_while_the_others_were_away() {
     save_and_go_back(&mut cluster, left);
 }
 
-/// C's clock went back between two runs. C, D and E see exactly what they would if the first had been the later.
-#[test]
-#[should_panic(expected = "a majority must elect a leader")]
-fn known_issue_a_claim_that_few_heard_unseats_a_replica_that_was_rebuilt_under_a_slow_clock() {
+/// C's clock went back between two runs. Only E heard the first, and has been cut off since.
+fn rebuilt_under_a_slow_clock() -> Cluster {
     let mut cluster = Cluster::new(5);
     cluster.partition(&[C, E]);
     let mut disk = cluster.backup(C);
@@ -158,7 +156,52 @@ fn known_issue_a_claim_that_few_heard_unseats_a_replica_that_was_rebuilt_under_a
     cluster.partition(&[E]);
     cluster.start(C, Disk::empty(), Standing::Stale);
     cluster.run_until(|cluster| cluster[C].durable_standing() == Standing::Confirmed);
+    cluster
+}
+
+/// C, D and E see exactly what they would if the first run had been the later.
+#[test]
+#[should_panic(expected = "a majority must elect a leader")]
+fn known_issue_a_claim_that_few_heard_unseats_a_replica_that_was_rebuilt_under_a_slow_clock() {
+    let mut cluster = rebuilt_under_a_slow_clock();
     cluster.partition(&[A, B]);
     cluster.run(5000);
     assert!([C, D, E].iter().any(|&id| cluster[id].is_leader()), "a majority must elect a leader");
+}
+
+/// Only C's sound disk is left with "saved", and C does not know that it is committed.
+#[test]
+fn a_replica_that_a_dead_claim_unseats_still_answers_a_roll_for_all_that_it_acknowledged() {
+    for is_restarted in [false, true] {
+        let mut cluster = rebuilt_under_a_slow_clock();
+        cluster.partition(&[D, E]);
+        let old_disks = [A, B].map(|id| (id, cluster.backup(id)));
+        cluster.commit(A, "saved");
+        cluster.partition(&[C, E]);
+        cluster.drop_if(|packet| packet.raft().is_some());
+        cluster.run_until(|cluster| cluster[C].durable_standing() == Standing::Stale);
+        if is_restarted {
+            cluster.restart(C, Standing::Stale);
+        }
+
+        old_disks.into_iter().for_each(|(id, disk)| cluster.start(id, disk, Standing::Unvouched));
+        cluster.partition(&[]);
+        cluster.drop_if(|_| false);
+        cluster.run_until(|cluster| [A, B, C, D, E].iter().all(|&id| cluster.is_level(id)));
+    }
+}
+
+/// Too many disks are lost, so only an operator may decide that B's is good enough.
+#[test]
+fn a_directory_that_was_left_does_not_count_by_a_roll_if_another_has_more() {
+    let mut cluster = Cluster::new(3);
+    let left = relocate(&mut cluster, C, Move::ToEmptyDisk);
+    cluster.run(200);
+    cluster.partition(&[B]);
+    cluster.commit(A, "saved");
+    cluster.start(A, Disk::empty(), Standing::Stale);
+    cluster.start(C, left, Standing::Confirmed);
+    cluster.partition(&[]);
+    cluster.run(1000);
+    assert_eq!((cluster.leader(), cluster[C].durable_standing()), (None, Standing::Stale));
 }

@@ -21,6 +21,7 @@ impl Disk {
             vote: None,
             commit: Index(0),
             standing: Standing::Stale,
+            has_given_way: false,
             generation: None,
             least_claim: 0,
         };

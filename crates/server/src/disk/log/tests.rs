@@ -75,6 +75,7 @@ fn nth_write(index: u64) -> Task {
         vote: None,
         commit: Index(0),
         standing: Standing::Confirmed,
+        has_given_way: false,
         generation: None,
         least_claim: 0,
     };
