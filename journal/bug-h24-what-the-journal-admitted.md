@@ -12,8 +12,8 @@ Earlier reviews left these under "found and not fixed", most of them from readin
 - **A stopping gateway did not ask its streams for slack.** It now goes on controlling congestion: see [P2](bug-p2-congested-seeds.md).
 - **A removed replica that returned at another address ran on, refusing,** since its peers answered at the address that they knew. One that has been removed is now answered at the address in its greeting. Test: `removed_replica_is_never_told`.
 - **A newcomer whose connection had closed could be given its vote,** for 200 ms. A replica that is known to be lost now gets no vote, and is not counted on in any change. Test: `a_newcomer_whose_connection_has_closed_gets_no_vote`, which failed before.
-- **A newcomer that had just lost power was given its vote,** until the failure timeout. Once the step is otherwise due, the leader now waits for a heartbeat whose echo of its own clock shows that the newcomer was alive at that moment or later.
-  Test: `a_newcomer_that_has_only_just_lost_power_gets_no_vote`, which was expected to fail. Writes wait for that heartbeat: 20 ms and a round trip, or the failure timeout if it never comes.
+- **A newcomer that had just lost power was given its vote,** until the failure timeout. Once the step is otherwise due, the leader now waits until it hears from the newcomer again.
+  Test: `a_newcomer_that_has_only_just_lost_power_gets_no_vote`, which was expected to fail. Writes wait for that heartbeat: 20 ms, or the failure timeout if it never comes. At first they [waited for a round trip](bug-new-a-newcomers-queue-stopped-writes.md).
   It can still die while that heartbeat travels. No protocol can close that window, since the leader receives just the same as if it had died once it had its vote, and the outcome is the same too.
 - **A restarted laggard once served nothing for 24 s** ([lab-findings.md](lab-findings.md)). It had been [explained and fixed](catching-up.md#a-laggard-that-never-arrived) 23 minutes after the build that showed it (231d8ca), and the entry was never closed:
   the leader read its log back only as far as its memory, so the laggard stayed 32 MiB behind while the load lasted. The first run's logs are lost, so the match is by workload and symptom.

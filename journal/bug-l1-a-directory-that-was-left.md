@@ -23,7 +23,7 @@ one than it knows of, and claims again if it hears of a higher still. Heartbeats
 4. If M answered before the save, then what Q decided is in the past that the newer generation caught up with, as for any old disk.
 5. M does not forget. If it loses its disk, it counts again only by an admission or a roll call, and both bring the generations back.
 
-Nothing here needs the old process to be dead. Claims start from the wall clock only so that one which died unheard cannot later unseat a sound replica; a wrong clock costs an admission at most.
+Nothing here needs the old process to be dead. Claims start from the wall clock only so that one which died unheard cannot later unseat a sound replica; a wrong clock costs [a wait for an admission](bug-new-a-dead-claim-unseats-a-sound-replica.md), and [no longer more](bug-new-an-unseated-replica-hid-its-log.md).
 A lone voter has no others to tell: see [L2](bug-l2-a-disk-from-a-smaller-group.md).
 
 The first version had a hole, which the simulator found. A copy that was trusted, and killed before its first write, was confirmed by its witness and had no generation. When it returned, it claimed the newest.

@@ -11,7 +11,7 @@ The first run had claimed a [generation](bug-l1-a-directory-that-was-left.md). O
 
 ## Fix
 
-None. The replica and those that it can reach see the same as if the higher claim had come later, from another directory, and had saved work with the rest. Serving then would lose that work.
+None for the wait. The replica and those that it can reach see the same as if the higher claim had come later, from another directory, and had saved work with the rest. Serving then would lose that work.
 It is admitted again as soon as a majority of the others has a leader.
 
 ## Test
@@ -21,3 +21,7 @@ It is admitted again as soon as a majority of the others has a leader.
 ## Cost
 
 None.
+
+## Attack
+
+It was not only a wait: [it could lose acknowledged work](bug-new-an-unseated-replica-hid-its-log.md), which is fixed.

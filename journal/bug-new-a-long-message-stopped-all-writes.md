@@ -11,18 +11,18 @@ The leader of five could send 5 Mbit/s, and the others were sound. After one job
 ## Fix
 
 A follower gives its leader up once no whole message has come for 3.5 s, if its own link is better. To find that out, after 2.5 s it sends the other followers a *sample*, an eighth as long as the message.
-It gives the leader up only when the samples show that it could have sent every copy twice over in the time that it has waited. A sample is repeated whenever that time has doubled.
+It gives the leader up only when the samples show that it could have sent every copy twice over in the time that it has waited. One that was too slow is repeated after three times what it took, or when the wait has doubled.
 A link that allows a burst can flatter a sample, so the 3.5 s also double with each leader that it gives up, for a few minutes.
 
 An oversized message earns the longest failure timeout from its header on. Followers used to give the leader up between its first two parts.
 
 ## Test
 
-`thin_leader_sends_a_large_job`, in `regressions/`. In `crates/core/src/consensus/tests/election.rs`: `a_leader_whose_message_takes_too_long...`, `a_thin_leader_is_given_up_only_once...`, `a_leader_is_not_replaced_between_the_first_parts...` and the two on samples.
+`thin_leader_sends_a_large_job`, in `regressions/`. In `crates/core/src/consensus/tests/election.rs`: `a_leader_whose_message_takes_too_long...`, `a_thin_leader_is_given_up_only_once...`, `a_leader_is_not_replaced_between_the_first_parts...` and the three on samples.
 
 ## Cost
 
-Two more kinds of message. In a group of five, each follower that is held up sends three eighths of the message's length.
+Two more kinds of message. In a group of five, each follower that is held up sends three eighths of the message's length each time.
 A thin leader lasts longer than 3.5 s if the samples take over 110 ms, beyond four round trips. For a job of 1 MB, that is where the others have under about 25 Mbit/s, by arithmetic.
 
 ## The first fix made it worse where every link is thin
@@ -39,3 +39,8 @@ These are five replicas at 5 Mbit/s each, with small writes through all of them,
 
 Sent through a follower, the job was saved after 9.0 to 9.7 s in six runs, and the longest pause was 7.3 s.
 No test in CI runs this case on real processes, since one needless election on a busy machine would fail it. The simulator does not deliver a message in parts.
+
+## Attack
+
+**`thin_leader_sends_a_large_job` failed 3 runs of 42** on a busy machine. The first samples on a connection took about 10 ms in most runs, but over 100 ms in one in five, and the next came only at 5 s.
+A sample that was too slow is now repeated soon, and the second took 2 ms at most. `samples_that_were_a_little_late_are_sent_again_in_time` tests that.

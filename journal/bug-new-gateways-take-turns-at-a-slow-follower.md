@@ -34,3 +34,5 @@ The first form remembered every such replica, so hiccups could herd all gateways
 
 A reviewer read the second form, and found it sound: it affects only the choice among replicas that serve, ranks below every other drawback but the number of gateways, and never moves a gateway from its home.
 It does nothing in a group of three, and remembers only one of two slow followers. There each gateway still finds out for itself, as before the fix.
+
+`was_found_slow` was read, and nothing was found: it never counts against a gateway's own home, and ranks below what the gateway measures now. P9's script holds, with no change of home.

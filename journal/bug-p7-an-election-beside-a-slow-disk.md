@@ -38,3 +38,5 @@ Where a majority's writes take over 20 ms, a failover can wait up to 150 ms more
 ## Attack
 
 The original script holds: 2.2 s in four runs. So does the promise check's `one_slow_disk` on embedded gateways, in one run: 3.6 s. It had taken 5.4 s while pre-votes waited for the disk.
+
+The longer hold was read: it changes only when requests are refused, and nothing about when a term or a vote is saved or acted on. With it, the original script gave 2.2 s in four runs, and both of H6's hold.

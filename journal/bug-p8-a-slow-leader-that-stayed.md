@@ -36,3 +36,5 @@ A hand-over that could never succeed would stop commits for as long as the leade
 
 **The successor's 3 s have a cost.** In the simulator, whichever of five led was slowed by 20 ms, and recovered some time after it had handed over. If that took up to 2.5 s, a minute had 2 hand-overs. With 3.5, 5 and 10 s it had 20, 19 and 11.
 No request failed, and the longest took 0.20 s, against 0.13 s. It was left so: to wait longer would keep a successor that is really slow, which is this bug.
+
+The rule for a dead predecessor was read, and both scripts still hold. A predecessor that is only out of touch for a moment counts as gone too, which can cost one more hand-over.
