@@ -42,3 +42,7 @@ A worker whose own path fails, to a gateway that the replicas still hear, looks 
 
 **The random seeds are not eased** by a `failover_lease` of 1 s. No lease there is shorter, so they run as they did before this fix. They do not test the stretch.
 In a trial build with 4 s, seeds 0 to 1,999 broke no promise, but only 8 leases ended, where the suite demands 100.
+
+## Attack
+
+Read only: a stretch can only lengthen a lease, and never beyond what the default lease would get. No fault was found in it.

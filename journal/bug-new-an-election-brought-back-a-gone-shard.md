@@ -19,3 +19,7 @@ A deadline that had passed when the latest outage ended stays passed (`Outages::
 ## Cost
 
 A shard that is in its grace after one outage gets none after the next. The refusals can be retried, and end when it is heard.
+
+## Attack
+
+Read only. An outage moves the deadline by less than it moves the log's time, so one that has passed cannot come back. Nothing was found.

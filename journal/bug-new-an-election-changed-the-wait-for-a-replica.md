@@ -29,3 +29,10 @@ The incident then held with its seed, 4802. So did `elections_recur` (3801 and 3
 
 Two directives in the log for each worker that is silent for 2 s and comes back. If elections recur and followers keep failing as well, a dead worker's jobs wait for 12 s of service, where they waited for 9.
 A leader that is replaced within 2 s of a worker's death has not marked it, so that much can be added once.
+
+## Attack
+
+Each change of a lease's news was read against a stall, an election and a mark that is still on its way, and nothing was found. The original reproductions of H5 and P13 hold.
+
+The simulator's new referee is stricter than the old but in one case: it excuses a heartbeat that came in a leader's last 150 ms, and so was never logged. No later leader can know of that one, and the guarantees say so.
+The wait of three leases was in the guarantees, but not among the known issues. It is now, with a marked test.

@@ -66,3 +66,13 @@ It costs a look-up and an insertion for each such submission, and at most 131,07
 
 **No more is possible for the rest.** The first argument above needs only that everything which saw the key is gone: the replicas, and the gateway, which may be embedded, restarted, or cut off for good. The new cluster cannot wait for every old gateway, since it cannot know that one is alive.
 Gateways that did survive could pass their notes to each other, which would cover a caller that changes gateways. That was not built: it narrows the gap for the last seconds before the loss, and cannot close it.
+
+## A third attack
+
+The gateway's notes were run on real processes, through two restores from one backup. The gateway was frozen across each, with 100 calls waiting, and their repeats were sent while it was frozen.
+The first copies got `outcome_unknown`, the repeats `no_quorum`, and every later one `key_expired`. Keys in the backup were duplicates. No key was refused after a mere crash of every replica, before or after a restore, though only six of those 150 had been in doubt.
+
+The table alone, optimised and on a busy machine, took 0.2 to 0.3 µs for a submission. It holds its lock for 4 to 20 ms at the worst, when it turns over. After five lineages of a million keys each it held 451,008 digests.
+So it grows with every restore that a gateway outlives, by a few megabytes, and no caller can add to that.
+
+Read: a caller that hangs up before it is refused is noted too, even with no token, and so can crowd out others' keys. The limits allow that.
