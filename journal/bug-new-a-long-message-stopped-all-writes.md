@@ -44,3 +44,8 @@ No test in CI runs this case on real processes, since one needless election on a
 
 **`thin_leader_sends_a_large_job` failed 3 runs of 42** on a busy machine. The first samples on a connection took about 10 ms in most runs, but over 100 ms in one in five, and the next came only at 5 s.
 A sample that was too slow is now repeated soon, and the second took 2 ms at most. `samples_that_were_a_little_late_are_sent_again_in_time` tests that.
+It fails without that change, after which the case passed 44 runs of 44. The announcement's test fails with the announcement taken out.
+
+With the leader alone thin, writes paused for 4.3 s at most: at 1 to 5 Mbit/s, with three, five and seven replicas, with some dead, with TLS, and with four jobs at once. One follower that receives slowly cost no election.
+With three replicas that all have 2 Mbit/s, a follower gave the leader up within 0.3 s in some runs, and then served 9 s after the others: 3 runs of 19, before and after the change. That was left.
+With five at 2 Mbit/s, writes resumed after 18.5 s, but a caller that sent the job again after every 10 s had no answer in 45 s. That was run once, and not traced.

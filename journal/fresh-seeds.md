@@ -83,3 +83,10 @@ The last shows that a submission has no bound on how often it is checked again. 
 | 1,081,000,000 | 2,500 | 1081001272 failed, as it did before these changes: [a dead run's claim unseated a sound replica](bug-new-a-dead-claim-unseats-a-sound-replica.md). The rest passed |
 | 2,081,000,000 | 100 | passed |
 | 3,081,000,000 | 600 | passed |
+
+## After an unseated replica kept its log
+
+| first seed | of | result |
+| --: | --: | --- |
+| 91,000,000 | 1,000 | stopped at 91000534, which fails just the same without the change: a worker with a lease of 1 s is dismissed after 0.39 s of silence. The cause was not found |
+| 1,091,000,000 | 1,000 | passed |
