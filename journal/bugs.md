@@ -147,6 +147,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [a dead run's claim unseated a sound replica](bug-new-a-dead-claim-unseats-a-sound-replica.md) | open |
 | new | [an unseated replica hid its log from a roll call](bug-new-an-unseated-replica-hid-its-log.md) | fixed |
 | new | [a newcomer's queue stopped all writes](bug-new-a-newcomers-queue-stopped-writes.md) | fixed |
+| new | [a starved replica sat on its workers' heartbeats](bug-new-a-starved-replica-sat-on-heartbeats.md) | fixed |
 | new | [a thin leader's long message stopped all writes](bug-new-a-long-message-stopped-all-writes.md) | fixed |
 | P17 | [a call on a silent stream could wait over 2 s for its error](bug-p17-late-errors.md) | fixed |
 | new | [a command waited for a stalled replica until its timeout](bug-new-a-command-stays-with-a-stalled-replica.md) | fixed |

@@ -88,5 +88,5 @@ The last shows that a submission has no bound on how often it is checked again. 
 
 | first seed | of | result |
 | --: | --: | --- |
-| 91,000,000 | 1,000 | stopped at 91000534, which fails just the same without the change: a worker with a lease of 1 s is dismissed after 0.39 s of silence. The cause was not found |
+| 91,000,000 | 1,000 | stopped at 91000534, which fails just the same without the change: [a starved replica sat on its workers' heartbeats](bug-new-a-starved-replica-sat-on-heartbeats.md) |
 | 1,091,000,000 | 1,000 | passed |

@@ -36,6 +36,11 @@ impl World {
         Self::settled(seed, Profile { network, ..Profile::calm(replicas) })
     }
 
+    pub fn calm_with_lease(replicas: usize, worker_lease: Duration, seed: u64) -> Self {
+        let calm = Profile::calm(replicas);
+        Self::settled(seed, Profile { settings: Settings { worker_lease, ..calm.settings.clone() }, ..calm })
+    }
+
     /// A replica that returns after any snapshot copies it, although the log is still there.
     pub fn calm_with_shortcuts(replicas: usize, seed: u64) -> Self {
         let calm = Profile::calm(replicas);

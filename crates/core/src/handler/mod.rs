@@ -106,6 +106,11 @@ impl Handler {
         self.outbox.set_time(now);
     }
 
+    /// The process has not run for this long, which its timers leave out. Leases have run on all the same.
+    pub(crate) fn note_pause(&mut self, pause: Duration) {
+        self.report_alive_at = self.report_alive_at.saturating_sub(pause);
+    }
+
     pub(crate) fn take_requests(&mut self, stream: StreamId, requests: Vec<(u64, Request)>, state: &State) {
         self.links.open(stream);
         let mut caller = CallerId::default();

@@ -141,7 +141,9 @@ impl Replica {
     pub fn advance(&mut self, now: Now) {
         let step = now.monotonic.saturating_sub(self.now.monotonic);
         self.uptime += step.min(LONGEST_STEP);
-        self.consensus.note_pause(step.saturating_sub(LONGEST_STEP));
+        let pause = step.saturating_sub(LONGEST_STEP);
+        self.consensus.note_pause(pause);
+        self.handler.note_pause(pause);
         self.now = now;
         self.consensus.set_time(self.uptime);
         self.handler.set_time(self.uptime);

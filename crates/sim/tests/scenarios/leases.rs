@@ -143,3 +143,17 @@ fn outages_that_recur_cost_a_healthy_worker_nothing() {
     }
     assert_eq!(world.count("leases expired"), 0);
 }
+
+/// No pause is long enough to give every worker a fresh lease, and the replica's own timers leave them all out.
+#[test]
+fn a_replica_that_hardly_runs_does_not_sit_on_the_heartbeats_that_it_has_taken() {
+    for seed in 0..4 {
+        let mut world = World::calm_with_lease(1, ms(1000), seed);
+        for _ in 0..60 {
+            world.inject(Pause(0, ms(400)));
+            world.run(ms(401));
+        }
+        assert_eq!(world.count("leases expired"), 0, "a healthy worker must keep its lease");
+        world.finish();
+    }
+}
