@@ -318,3 +318,23 @@ Somebody else then read the changes since b11f841 to three files:
 A debug build, seed 4803. `restore` exited with 0 through standalone gateways, with that narrower rule. All 68 incidents exited with 0 by both routes, and through standalone gateways the dead worker's job moved after 11.9 s at most.
 
 On 710488f, which also changes elections and thin leaders, all 68 exited with 0 through standalone gateways, in a debug build with seed 4804. The longest wait for a save was 3.80 s, in `leader_loses_large_packets`. No scenario was run on it.
+
+## The last round's fixes, merged
+
+Seed 4811, which was named beforehand. Each run was made once, one at a time, with eight cores and a raised priority, on a machine whose load average was 16 to 218.
+The scenarios ran on a release build of 7801833, and the incidents on a debug build of 088bd94. The Go and Python SDKs were b11f841's; only their tests have changed since.
+**Every run exited with 0.** Every fault was as planned, and every forgery was caught. Each cell gives the exit code, the longest time with no save, and the recorders' longest stall.
+
+| what | standalone | embedded |
+| --- | --- | --- |
+| `faults` | 0; 1.09 s; 0.36 s | 0; 1.02 s; 0.21 s |
+| `members` | 0; 0.79 s; 0.48 s | 0; 0.52 s; 0.47 s |
+| `restore` | 0; 0.65 s; 0.13 s | 0; 0.35 s; 0.21 s |
+| `overload` | 0; 0.36 s; 0.45 s | 0; 0.22 s; 0.08 s |
+| `fences` | 0 | 0 |
+| all 68 incidents | 0; 4.36 s; 0.47 s | 0; 2.84 s; 0.39 s |
+
+- The 4.36 s was in `leader_loses_large_packets`, where work took 4.42 s to end. That is close to the limit, and was not traced. The slowest error in an outage took 1.22 s.
+- **No scenario ran on the four fixes between those commits** (dc8d7d7, a2f6576, b82455d and 088bd94), which change rejoining, recovery, thin leaders and heartbeats. Only the incidents did. Nothing ran on a later commit.
+- A review of b82455d then reported two bugs in it, one of which loses saved work. The incidents showed neither.
+- `crowd` was not run. These passes change no row that [the list](../promises/PROMISES.md) calls broken.
