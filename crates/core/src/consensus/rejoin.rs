@@ -11,7 +11,8 @@
 //!    confirmed until the second way admits it. Its own roster may be as old as its disk, so "every" is by the best log,
 //!    and takes in any replica that it was started with and its own log has never heard of.
 //!
-//! A disk that has given way to a newer generation is stale, but takes the third way too if no other has a better log.
+//! A disk that has given way to a newer generation is stale, but takes the third way too if no other has a better log,
+//! and a majority counts without it.
 
 use super::{Consensus, Generation, Header, Member, Pulse, RaftBody, RaftMessage, Roster, Standing};
 use crate::{Epoch, Index, Position, ReplicaId};
@@ -108,8 +109,10 @@ impl Consensus {
         }
         let answers: Vec<_> = self.peers().filter_map(|id| self.pulse_of(id)).collect();
         let best = answers.iter().map(|answer| answer.last).max().unwrap_or_default();
-        // A directory that was left has missed what came since. If none has more, the others may need this one to lead.
-        if self.has_given_way && self.last_for_roll() < best {
+        // A directory that was left has missed what came since, so it must not make up a majority. But if the others
+        // are one, and none has more, they may need this one to lead.
+        let others_count = || self.roster().has_majority(|id| id != self.id && self.is_present(id));
+        if self.has_given_way && (self.last_for_roll() < best || !others_count()) {
             return;
         }
         if self.minimum.is_none() {

@@ -84,7 +84,8 @@ impl Replay {
         replay.compare_with(witnessed);
         for (preamble, _) in &chain[start..] {
             // The segment that is started after damage says in its preamble that the disk is stale.
-            replay.summary.hard.standing = preamble.before.hard.standing;
+            let HardState { standing, has_given_way, .. } = preamble.before.hard;
+            replay.summary.hard = HardState { standing, has_given_way, ..replay.summary.hard };
             if preamble.before != replay.summary {
                 return damaged(format!("the log breaks off before {}", segment::name(preamble.number)));
             }

@@ -354,8 +354,10 @@ fn a_disk_that_has_given_way_says_so_until_it_is_found_to_have_lost_something() 
             "damage" => rot_last_byte(&machine.newest_segment()),
             _ => {}
         }
-        let hard = machine.start().hard;
-        assert_eq!((hard.standing, hard.has_given_way), (Stale, ["none", "reboot"].contains(&fault)), "{fault}");
+        for _ in 0..2 {
+            let hard = machine.start().hard;
+            assert_eq!((hard.standing, hard.has_given_way), (Stale, ["none", "reboot"].contains(&fault)), "{fault}");
+        }
     }
 }
 

@@ -205,3 +205,37 @@ fn a_directory_that_was_left_does_not_count_by_a_roll_if_another_has_more() {
     cluster.run(1000);
     assert_eq!((cluster.leader(), cluster[C].durable_standing()), (None, Standing::Stale));
 }
+
+/// D and E only answered the copy's roll call, so no log is better than the one that C left. Yet it lacks "saved".
+#[test]
+fn a_directory_that_was_left_does_not_make_up_a_majority_by_a_roll() {
+    let mut cluster = Cluster::new(5);
+    cluster.drop_if(|packet| packet.raft().is_some() && [D, E].contains(&packet.to));
+    let left = relocate(&mut cluster, C, Move::ByCopy);
+    cluster.run_until(|cluster| cluster[C].durable_standing() == Standing::Confirmed);
+    cluster.commit(A, "saved");
+    [A, B].into_iter().for_each(|id| cluster.start(id, Disk::empty(), Standing::Stale));
+    cluster.start(C, left, Standing::Confirmed);
+    cluster.drop_if(|_| false);
+    cluster.run(2000);
+    assert_eq!((cluster.leader(), cluster[C].durable_standing()), (None, Standing::Stale));
+}
+
+/// A and B are left with an entry that nobody else has, so the others' roll calls wait for one of them to lead.
+#[test]
+fn directories_that_were_left_with_the_best_log_do_not_hold_up_a_majority() {
+    let mut cluster = Cluster::new(5);
+    cluster.partition(&[A, B]);
+    cluster[A].propose("unsaved".into());
+    cluster.run(10);
+    cluster.drop_if(|packet| packet.raft().is_some());
+    cluster.partition(&[]);
+    let left = [A, B].map(|id| (id, relocate(&mut cluster, id, Move::ToEmptyDisk)));
+    cluster.run(100);
+    left.into_iter().for_each(|(id, disk)| cluster.start(id, disk, Standing::Confirmed));
+    [C, D, E].into_iter().for_each(|id| cluster.restart(id, Standing::Unvouched));
+    cluster.drop_if(|_| false);
+    cluster
+        .run_until(|cluster| [A, B, C, D, E].iter().all(|&id| cluster[id].durable_standing() == Standing::Confirmed));
+    assert!(cluster.is_committed("unsaved"));
+}
