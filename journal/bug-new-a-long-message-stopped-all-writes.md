@@ -49,3 +49,5 @@ It fails without that change, after which the case passed 44 runs of 44. The ann
 With the leader alone thin, writes paused for 4.3 s at most: at 1 to 5 Mbit/s, with three, five and seven replicas, with some dead, with TLS, and with four jobs at once. One follower that receives slowly cost no election.
 With three replicas that all have 2 Mbit/s, a follower gave the leader up within 0.3 s in some runs, and then served 9 s after the others: 3 runs of 19, before and after the change. That was left.
 With five at 2 Mbit/s, writes resumed after 18.5 s, but a caller that sent the job again after every 10 s had no answer in 45 s. That was run once, and not traced.
+
+The repeated samples were then read for a loop that would flood a link, and their unit tests were run again. Nothing was found. No new case was run.

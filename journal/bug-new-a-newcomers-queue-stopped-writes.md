@@ -19,3 +19,7 @@ The leader waits only until it next hears anything from the newcomer: a heartbea
 ## Cost
 
 None.
+
+## Attack
+
+The change was read, and its test and the simulator's other stories were run again. Nothing was found. No new case was run.

@@ -20,3 +20,7 @@ Pauses count towards those 100 ms.
 ## Cost
 
 None.
+
+## Attack
+
+The change was read: a pause can only bring one report forward, and none is sent unless a worker has been heard. Its test and the simulator's other stories were run again. Nothing was found. No new case was run.

@@ -12,7 +12,7 @@ A stale replica answers a roll only for what it knows to be committed, since it 
 ## Fix
 
 The log records that a disk is stale only because it has given way (`HardState.has_given_way`). Such a replica answers a roll for its whole log. If that is the best of all, the others cannot elect a leader without it,
-so it then counts by its own roll call, as an unvouched disk does. Damage, or a witness that is ahead, clears the mark.
+so it then counts by its own roll call, as an unvouched disk does, provided that a majority counts without it. Damage, or a witness that is ahead, clears the mark.
 
 To call it unvouched from the start would be simpler. But `--trust-disk` would then believe a directory that is known to have been left.
 
@@ -23,4 +23,12 @@ To call it unvouched from the start would be simpler. But `--trust-disk` would t
 
 ## Cost
 
-One byte in each write to the log. If a majority of disks is lost, one of them a directory that was left, and no other replica has a better log than that, the group now serves from it, as it would after that machine's reboot. It used to wait for an operator.
+One byte in each write to the log. If such a replica has the best log, the others' roll call waits for it to lead. If no majority counts without it, the group waits for an operator, as it did before, although this disk may be sound.
+
+## Attack
+
+The first version had two bugs, both fixed: [a directory that was left made up a majority](bug-new-a-left-directory-made-up-a-majority.md), and [the mark broke the log's replay after damage](bug-new-a-mark-broke-replay-after-damage.md).
+
+After those fixes, 1,900 random schedules were run once on the unit tests' cluster, of three and five. A minority was moved and brought back on directories that it had left, among partitions, restarts and reboots.
+In 400 of them two live runs of one replica took turns on the network. Replicas gave way about 7,000 times, and then counted by a roll about 570 times. No entry was lost, no epoch had two leaders, and every group recovered.
+They did not change the group, and are not kept. A crash between the log's write and the witness's was only read: the mark is in the same frame as the standing, and a disk that is recorded as stale stays so whatever the witness says.

@@ -146,6 +146,8 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | new | [two restores with the same `--epoch-above` got the same epoch and tokens](bug-new-two-restores-with-one-epoch.md) | fixed |
 | new | [a dead run's claim unseated a sound replica](bug-new-a-dead-claim-unseats-a-sound-replica.md) | open |
 | new | [an unseated replica hid its log from a roll call](bug-new-an-unseated-replica-hid-its-log.md) | fixed |
+| new | [a directory that was left made up a majority](bug-new-a-left-directory-made-up-a-majority.md) | fixed |
+| new | [a mark broke the log's replay after damage](bug-new-a-mark-broke-replay-after-damage.md) | fixed |
 | new | [a newcomer's queue stopped all writes](bug-new-a-newcomers-queue-stopped-writes.md) | fixed |
 | new | [a starved replica sat on its workers' heartbeats](bug-new-a-starved-replica-sat-on-heartbeats.md) | fixed |
 | new | [a thin leader's long message stopped all writes](bug-new-a-long-message-stopped-all-writes.md) | fixed |
