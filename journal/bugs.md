@@ -130,7 +130,7 @@ Whatever is still open in Gavel itself is in the README's [known issues](../READ
 | P4 | [a provisional notice hid a gateway's silence](bug-p4-provisional-notice.md) | fixed |
 | P5 | [`retry-storm` failed at full size](bug-p5-retry-storm-at-full-size.md) | the test was wrong, and is replaced |
 | new | [gateways took turns to try a slow follower](bug-new-gateways-take-turns-at-a-slow-follower.md) | partly fixed |
-| new | [three workloads miss their own limits at full size](bug-new-three-workloads-miss-their-limits.md) | open for `slow-link` |
+| new | [three workloads miss their own limits at full size](bug-new-three-workloads-miss-their-limits.md) | open; fixed for a slow follower on real disks |
 | P6 | [a follower that could not send to the leader said that it was ready](bug-p6-a-follower-that-the-leader-cannot-hear.md) | fixed |
 | P7 | [an election that needed one slow disk took 20 s and more](bug-p7-an-election-beside-a-slow-disk.md) | fixed, but for a known issue |
 | P8 | [a leader that was starved, or slow from its election, stayed for 30 s](bug-p8-a-slow-leader-that-stayed.md) | fixed, but for a known issue |

@@ -38,6 +38,17 @@ Once more, after the fixes to lineages, catching up and the crowd, but before th
 
 The median p50 is 3% longer, and the processor time 1%. Both are within the spread of the runs.
 
+Last, near the final code, and then that code against 87afcfa. All twelve runs passed. The host kept the processors waiting for over 100 s in the runs marked *, and for 3 to 28 s in the others.
+
+| | e58a434 | 088bd94 | | 87afcfa | 29390b8 |
+| --- | --- | --- | --- | --- | --- |
+| decided, p50, ms | 65, 53, 50 | 137*, 78, 69 | | 126*, 69, 61 | 83, 74, 64 |
+| decided, p99, ms | 195, 145, 133 | 537*, 225, 180 | | 576*, 172, 153 | 232, 250, 181 |
+| processor time of the whole run, s | 3,161, 3,054, 3,059 | 2,979, 3,089, 3,093 | | 3,144, 3,058, 3,061 | 3,042, 3,064, 3,064 |
+
+Against e58a434, the median p50 is 46% longer, which is **outside** the spread, and the processor time 1%. The fixes since 87afcfa account for 8%, which is within it.
+The p50 has been longer in eight of the last nine pairs with e58a434, so the fixes do cost latency at the peak. How much, these runs cannot say closely.
+
 ## The three failures of the brief
 
 One run each of `scripts/full-size-faults`, on an idle machine. None broke a promise.
@@ -56,6 +67,16 @@ and so did [`slow-link`, `lossy-leader` and `tallowbrook-outage`](bug-new-three-
 
 On e1b217b all three passed, in one run each on an idle machine: `leader-stall` with 12,683 decisions undelivered, `orphan-suffix` with 20,002 orphans, and `retry-storm` with a gap of 76 ms.
 The last two are the replacements that their pages describe, and the server was not changed for them.
+
+On 29390b8, the whole of `scripts/full-size-faults` ran once, on an idle machine, and exited with 1.
+
+| scenario | result |
+| --- | --- |
+| `leader-stall`, `orphan-suffix`, `retry-storm` | passed: 12,558 decisions undelivered, 20,003 orphans, and a gap of 32 ms |
+| `slow-link` | failed, as expected |
+| `lossy-leader`, `tallowbrook-outage` | **failed,** and [are known issues again](bug-new-three-workloads-miss-their-limits.md) |
+| `crowd`, five gateways | passed. Its longest gap was 0.91 s. Of 6,961 searches, 2 took over 5 s, and the longest 5.49 s |
+| `crowd`, embedded | failed, as expected. Its longest gap was 5.25 s, and 2,022 of 11,977 searches took over 5 s |
 
 ## Simulator
 

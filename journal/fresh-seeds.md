@@ -90,3 +90,7 @@ The last shows that a submission has no bound on how often it is checked again. 
 | --: | --: | --- |
 | 91,000,000 | 1,000 | stopped at 91000534, which fails just the same without the change: [a starved replica sat on its workers' heartbeats](bug-new-a-starved-replica-sat-on-heartbeats.md) |
 | 1,091,000,000 | 1,000 | passed |
+
+## On 088bd94
+
+All passed: 2,000 from 95,000,000, 1,000 from 1,095,000,000, 300 from 2,095,000,000 and 1,000 from 3,095,000,000.

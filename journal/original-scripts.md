@@ -50,3 +50,13 @@ The 40 scripts of the L, W and S rows were run again. The same rig was given `--
 | --- | --- |
 | every L, W and S row that has scripts, but for S10 | all 38 scripts hold |
 | S10 | one holds. The other, `scrape-stalls-core`, cannot set up its 600,000 queues, which are over the bound. It held on 85956c9 when cut to 32,000 |
+
+## On 088bd94
+
+All 99, on a release build, seven at a time. The same rig was given `--alone`, and `scrape-stalls-core` 32,000 queues.
+
+| rows | result | in the known issues |
+| --- | --- | --- |
+| every row that has scripts, but for those below | all 95 hold | only what is left of some, which these scripts do not reach |
+| P15 | **both stand:** nothing was saved for 8.8 s, and for 5.3 s | yes |
+| P16 | **both stand** | yes |
