@@ -1,5 +1,262 @@
 # Journal
 
-One file for each decision that shaped Gavel: the problem, what was tried, the numbers, and the wrong guesses.
-[bugs.md](bugs.md) is an index of the bugs.
-Entries describe the code as it was when they were written. Those that speak of *fronts* are from before [gateways](gateways.md).
+How Gavel came to be as it is: each problem, what was tried, the numbers, and the wrong guesses.
+Entries describe the code as it was when they were written. Those that speak of *fronts* are from before
+[gateways](decisions/gateways.md).
+
+`scripts/index-journal` writes this page, so do not edit it. To mark a decision as outdated, begin its first paragraph
+with `*Superseded` or `*Partly superseded`, and link to what replaced it.
+
+## Decisions
+
+| decision | status |
+| --- | --- |
+| [A hundred machines](decisions/a-hundred-machines.md) | partly superseded |
+| [A thin leader: votes, reads and time all go through the log](decisions/a-thin-leader.md) | current |
+| [An outage in a crowd](decisions/an-outage-in-a-crowd.md) | partly superseded |
+| [Backup and restore](decisions/backup-and-restore.md) | current |
+| [One entry must not be able to stop the cluster](decisions/bounded-entries.md) | current |
+| [Bounds: what one bad neighbour can take](decisions/bounds.md) | current |
+| [Catching up](decisions/catching-up.md) | current |
+| [Changing the group](decisions/changing-the-group.md) | current |
+| [What clients, shards and workers cost](decisions/client-cost.md) | current |
+| [Congestion control](decisions/congestion-control.md) | current |
+| [Fencing](decisions/fencing.md) | current |
+| [What makes two requests the same](decisions/fingerprints.md) | current |
+| [fjall or RocksDB for the finished keys](decisions/fjall-or-rocksdb.md) | current |
+| [Gateways: the first attempt](decisions/gateways-first-attempt.md) | superseded |
+| [Gateways](decisions/gateways.md) | current |
+| [Ignoring dials](decisions/ignoring-dials.md) | superseded |
+| [Idempotency keys](decisions/keys.md) | current |
+| [The lab across machines](decisions/lab-across-machines.md) | current |
+| [The lab: how to record a history that can be believed](decisions/lab-design.md) | current |
+| [Learning addresses](decisions/learning-addresses.md) | partly superseded |
+| [Old and empty disks](decisions/old-disks.md) | current |
+| [Operating gateways](decisions/operating-gateways.md) | current |
+| [Overload](decisions/overload.md) | partly superseded |
+| [The PostgreSQL shard](decisions/postgres.md) | current |
+| [A retry budget that binds](decisions/retry-budget.md) | current |
+| [SDKs for Python and Go](decisions/sdks.md) | current |
+| [Security](decisions/security.md) | current |
+| [Seeing into a cluster without slowing it](decisions/seeing.md) | current |
+| [One list of settings](decisions/settings.md) | current |
+| [A shard's storage](decisions/shard-storage.md) | current |
+| [The simulator's blind spots](decisions/simulator-blind-spots.md) | current |
+| [Carrying the peak through a failover](decisions/surviving-a-failover.md) | partly superseded |
+| [Following the bottleneck](decisions/the-bottleneck.md) | current |
+| [The SDKs' rules for gateways](decisions/thin-sdks.md) | current |
+| [Carrying a trace](decisions/traces.md) | current |
+| [Two trade-offs: where to connect, and how soon to give up on a replica](decisions/trade-offs.md) | current |
+| [Truncation](decisions/truncation.md) | current |
+| [Measuring against etcd](decisions/versus-etcd.md) | current |
+
+## Runs
+
+Measurements and checks, as they came.
+
+- [Against the baseline](runs/against-the-baseline.md)
+- [The baseline](runs/baseline.md)
+- [The release's runs on one machine](runs/benchmarks-release.md)
+- [Every run on one machine: `11416dc`, and the baseline `a1ec60c`](runs/benchmarks.md)
+- [What the fixes cost, and how they did at full size](runs/cost-of-the-fixes.md)
+- [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
+- [What the lab found when it first ran gateways](runs/gateways-in-the-lab.md)
+- [The lab: what it found, and what it got wrong](runs/lab-findings.md)
+- [Mutation testing of consensus, the key store and the state machine](runs/mutation-testing.md)
+- [Trying the runbooks](runs/operations.md)
+- [The scripts that first showed the bugs](runs/original-scripts.md)
+- [Every run of the promise check](runs/promise-check-runs.md)
+- [The promises, checked by someone who did not write the code](runs/promise-check.md)
+- [The full load on separate machines](runs/real-machines.md)
+- [What the simulator found once its tests were restored](runs/simulating-congestion.md)
+- [What the simulator found](runs/simulator.md)
+- [Faults that leave a machine slow, and what they cost today](runs/slow-faults.md)
+
+## Reviews
+
+Reviews of the code, and of tests that were changed.
+
+- [Tests changed with the gateway itself](reviews/changed-tests-gateways-core.md)
+- [Tests that changed with the rule for packets](reviews/changed-tests-gateways-fix.md)
+- [Tests that changed when the lab gained gateways](reviews/changed-tests-gateways-lab2.md)
+- [Tests changed while adding gateways' operations](reviews/changed-tests-gateways-ops.md)
+- [Changed tests: the outside checker](reviews/changed-tests-gateways-promises.md)
+- [Tests of the SDKs that changed with gateways](reviews/changed-tests-gateways-sdks.md)
+- [Tests changed while putting gateways in the simulator](reviews/changed-tests-gateways-simulator.md)
+- [Fault tests that were changed after failing](reviews/changed-tests.md)
+- [Checking the gateways from outside](reviews/checking-gateways.md)
+- [Checking the promises from outside](reviews/release-check.md)
+- [A review of bounded entries](reviews/review-of-bounded-entries.md)
+- [A review of shortcuts, moving streams and the SDKs](reviews/review-of-catching-up.md)
+- [Review of the changed tests](reviews/review-of-changed-tests.md)
+- [Review of congestion control](reviews/review-of-congestion-control.md)
+- [The gateway and the request handler under simulated faults](reviews/review-of-gateways.md)
+- [A review of changing the group](reviews/review-of-membership.md)
+- [Review of pacing and balance](reviews/review-of-pacing.md)
+- [A review of backup and restore](reviews/review-of-restore.md)
+- [Review of the changed checks](reviews/review-of-the-changed-checks.md)
+
+## Bugs
+
+How each showed, its cause, the fix and the test. The open ones are the [known issues](../docs/known-issues).
+
+- [A backlog of refused calls outlasts a seed](bugs/a-backlog-outlasts-a-seed.md)
+- [A healthy PostgreSQL shard passed for gone](bugs/a-busy-shard-passed-for-gone.md)
+- [A caller that alone could reach a gateway heard no news of it](bugs/a-caller-that-alone-can-reach-a-gateway.md)
+- [A Python worker started jobs that had been cancelled seconds before](bugs/a-cancelled-python-job-starts.md)
+- [A command waited for a stalled replica until its timeout](bugs/a-command-stays-with-a-stalled-replica.md)
+- [A gateway that was cut off passed for congested](bugs/a-cut-passes-for-congestion.md)
+- [A dead run's claim unseated a sound replica](bugs/a-dead-claim-unseats-a-sound-replica.md)
+- [A slow download held up a Python worker's heartbeats](bugs/a-download-held-up-heartbeats.md)
+- [A worker's flood of reports stopped its replica from serving](bugs/a-flood-of-reports.md)
+- [Sorting the admission queue made a flood take more memory](bugs/a-flood-took-more-memory.md)
+- [A transaction named the shard that had taken a forgotten one's place](bugs/a-forgotten-shards-name.md)
+- [A forked child that left its Python handler went on as the worker](bugs/a-forked-child-goes-on-as-the-worker.md)
+- [A long greeting in pieces was never taken](bugs/a-greeting-in-pieces.md)
+- [A directory that was left made up a majority](bugs/a-left-directory-made-up-a-majority.md)
+- [After a restore, one shard's list got every transaction refused for good](bugs/a-list-fills-the-backlog.md)
+- [A thin leader's long message stopped all writes](bugs/a-long-message-stopped-all-writes.md)
+- [A mark broke the log's replay after damage](bugs/a-mark-broke-replay-after-damage.md)
+- [A newcomer's queue stopped all writes](bugs/a-newcomers-queue-stopped-writes.md)
+- [A Python worker whose queues were an enum did not start](bugs/a-python-workers-own-types.md)
+- [A restored replica with `--trust-disk` chose its first epoch by its own clock](bugs/a-restored-disk-was-trusted.md)
+- [A short lease ran out before a failed gateway was left](bugs/a-short-lease-and-a-silent-gateway.md)
+- [A silent stream hid the only gateway that served](bugs/a-silent-stream-hides-its-gateway.md)
+- [A starved replica sat on its workers' heartbeats](bugs/a-starved-replica-sat-on-heartbeats.md)
+- [A test's listener outlived its test step, now and then](bugs/a-test-keeps-a-port.md)
+- [A test killed a restored cluster's newcomer before it had its vote](bugs/a-test-killed-a-newcomer-before-its-vote.md)
+- [A test read one replica's view after waiting for another's](bugs/a-test-waits-for-the-wrong-view.md)
+- [A trusted disk was taken for stale](bugs/a-trusted-disk-under-a-slow-clock.md)
+- [A replica that was behind refused a sound `add`](bugs/an-add-refused-by-a-replica-that-is-behind.md)
+- [An election beside a hung disk took 3 s](bugs/an-election-beside-a-hung-disk.md)
+- [An election brought back a shard that was gone](bugs/an-election-brought-back-a-gone-shard.md)
+- [An election changed how long a lease waits for a replica](bugs/an-election-changed-the-wait-for-a-replica.md)
+- [An unseated replica hid its log from a roll call](bugs/an-unseated-replica-hid-its-log.md)
+- [Overlapping attempts starved each other](bugs/attempts-starve-each-other.md)
+- [Replicas that were cut off from a living leader were slow to replace it](bugs/backoff-beside-a-living-leader.md)
+- [Three wrong answers: a cancellation, a lease and a clock](bugs/cancellation-leases-and-clocks.md)
+- [The new search filled gateways' networks during an outage](bugs/dials-fill-an-outage.md)
+- [Gateways took turns to try a slow follower](bugs/gateways-take-turns-at-a-slow-follower.md)
+- [H1: a follower with a hung disk counted as present](bugs/h1-a-hung-disk-counted-as-present.md)
+- [H10: a gateway that lost its large packets held calls for good](bugs/h10-a-gateway-that-loses-large-packets.md)
+- [H11: a gateway forgot the majority's addresses](bugs/h11-forgotten-replicas.md)
+- [H12: a paused gateway made its home refuse everybody's large answers](bugs/h12-a-paused-gateway-takes-all-large-answers.md)
+- [H13: a large payload on a thin link was sent again for ever](bugs/h13-large-frames-on-thin-links.md)
+- [H14: a full queue never drained if its jobs finished by enqueueing another](bugs/h14-full-queue-never-drains.md)
+- [H15: a reboot waited for a newcomer that never came](bugs/h15-a-newcomer-that-never-came.md)
+- [H16: a rotten table of keys that a compaction met stopped the replica at every start](bugs/h16-a-rotten-table-stopped-every-start.md)
+- [H17: rot in log that the leader no longer needed made it discard its whole disk](bugs/h17-rot-in-spare-log.md)
+- [H18: listing failed jobs in a loop rewrote the whole key store](bugs/h18-listing-rewrote-the-store.md)
+- [H19: a backup ignored `--timeout`](bugs/h19-backup-ignored-its-timeout.md)
+- [H2: one follower's hung disk filled the disk of each leader in turn](bugs/h2-a-hung-follower-filled-the-leaders.md)
+- [H20: stuck confirms, or a slow deferred trigger, stopped the PostgreSQL shard](bugs/h20-stuck-confirms.md)
+- [H21: the Python worker took jobs and never ran them](bugs/h21-python-handlers-threads.md)
+- [H22: Python's `transact` deadlocked on a generator](bugs/h22-python-transact-deadlocks.md)
+- [H23: a fork in a Python handler stopped the worker, or aborted the child](bugs/h23-forks-in-a-python-handler.md)
+- [H24: a slow link passed for a long one](bugs/h24-a-slow-link-passed-for-distance.md)
+- [H24, in part: a slow transfer's buffers were bounded in number, and not in size](bugs/h24-a-slow-transfer-pinned-buffers.md)
+- [H24, in part: one entry could outlast the failure timeout](bugs/h24-long-entries.md)
+- [H24: a program whose only address was cut off found no other](bugs/h24-the-only-address.md)
+- [H24: what the journal admitted](bugs/h24-what-the-journal-admitted.md)
+- [H3: expired keys stayed on the disk once the store passed 256 MiB](bugs/h3-expired-keys-stayed-on-disk.md)
+- [H4: no replica could be rebuilt while the leader stepped over expired keys](bugs/h4-expired-keys-blocked-a-rebuild.md)
+- [H5: a dead worker kept its jobs while elections recurred](bugs/h5-a-dead-worker-outlived-every-leader.md)
+- [H5: slow commits or recurring elections stopped every deadline](bugs/h5-deadlines-never-end.md)
+- [H6: with slow disks all round, leaders stepped down for ever](bugs/h6-slow-disks-all-round.md)
+- [H7: dispatches had no flow control](bugs/h7-dispatches-without-flow-control.md)
+- [H8: one wrong clock spoiled a new cluster](bugs/h8-one-wrong-clock.md)
+- [H9: a fast clock spoiled a backup, or a restore](bugs/h9-restores-and-fast-clocks.md)
+- [After a restore, shards' lists of parts had no bound](bugs/inventories-without-bound.md)
+- [L1: a moved replica voted on the directory that it had left](bugs/l1-a-directory-that-was-left.md)
+- [L2: a disk from a smaller group served alone](bugs/l2-a-disk-from-a-smaller-group.md)
+- [L3: damage in the log was taken for a torn end](bugs/l3-damage-taken-for-a-torn-end.md)
+- [L4: two backups to one file replaced the last good one with a broken one](bugs/l4-two-backups-to-one-file.md)
+- [L5: the PostgreSQL shard lost applied work after a reload](bugs/l5-synchronous-commit-reloaded.md)
+- [L6: the PostgreSQL shard answered for work that its standby lacked](bugs/l6-cancelled-wait-for-the-standby.md)
+- [L7: a `lost` job was deleted before anybody had settled it](bugs/l7-lost-job-is-deleted.md)
+- [L8: the last replica set aside the only copy](bugs/l8-the-only-copy-set-aside.md)
+- [Healthy workers lost their leases while their homes could not reach the leader](bugs/leases-ended-behind-a-wedged-home.md)
+- [A viewer's lists and histories took memory and the disk without bound](bugs/lists-without-bounds.md)
+- [After a restore, one token could use up the room for lists](bugs/one-token-takes-the-room-for-lists.md)
+- [Why `orphan-suffix` stopped making its 12,000 orphans](bugs/orphans-at-full-size.md)
+- [P1: links that were made through a full queue carried nothing](bugs/p1-links-in-a-full-queue.md)
+- [P1: a crowd collapsed gateways that were short of packets](bugs/p1-the-crowd.md)
+- [P1: attempts at what is left of the crowd](bugs/p1-what-did-not-help.md)
+- [P10: a stream never got its `Welcome`](bugs/p10-lost-welcome.md)
+- [P11: unserved queues, or dead shards, got healthy ones' work refused](bugs/p11-stuck-work-refuses-all-work.md)
+- [P12: votes' details took memory past `--backlog-mib`](bugs/p12-vote-details-pass-the-backlog.md)
+- [P13: a busy, healthy worker lost its lease](bugs/p13-a-busy-worker-loses-its-lease.md)
+- [P14: one job of 1 MB deposed the leader on thin links](bugs/p14-a-large-job-deposed-the-leader.md)
+- [P15: a majority that needs a laggard saves nothing until that has caught up](bugs/p15-a-laggard-in-the-majority.md)
+- [P16: a majority on intact disks does not serve after a reboot, while a replica is missing](bugs/p16-a-rebooted-majority.md)
+- [P17: a call on a silent stream could wait over 2 s for its error](bugs/p17-late-errors.md)
+- [P2: one congested seed in 300 missed the 5 s](bugs/p2-congested-seeds.md)
+- [P3: a token that lied in a shared search slowed the others](bugs/p3-a-token-lies-in-a-shared-search.md)
+- [P3: the search for another gateway outlasted the lease and the 5 s](bugs/p3-slow-search.md)
+- [P4: a provisional notice hid a gateway's silence](bugs/p4-provisional-notice.md)
+- [P5: `retry-storm` failed at full size](bugs/p5-retry-storm-at-full-size.md)
+- [P6: a follower that could not send to the leader said that it was ready](bugs/p6-a-follower-that-the-leader-cannot-hear.md)
+- [P7: an election that needed one slow disk took 20 s and more](bugs/p7-an-election-beside-a-slow-disk.md)
+- [P8: a leader that was starved, or slow from its election, stayed for 30 s](bugs/p8-a-slow-leader-that-stayed.md)
+- [P9: gateways kept returning to a slow follower](bugs/p9-returning-to-a-slow-follower.md)
+- [Padded reads got other tokens' reads shed](bugs/padded-reads.md)
+- [A viewer's flood of reads got writes and cancellations shed](bugs/reads-get-writes-shed.md)
+- [A viewer's reads of a large record held up every write](bugs/reads-hold-up-writes.md)
+- [Repeating the key of a large record held up every write](bugs/repeated-keys-hold-up-writes.md)
+- [Results that waited for transactions took memory past `--backlog-mib`](bugs/results-pass-the-backlog.md)
+- [S1: workers' claims exhausted every replica's memory](bugs/s1-workers-claims-exhaust-memory.md)
+- [S10: with very many queues, each read of `/metrics` cost an election](bugs/s10-many-queues-stall-a-scrape.md)
+- [S11: shards' names were unbounded, and kept for good](bugs/s11-shards-for-ever.md)
+- [S12: a stranger's handshakes stopped service on open streams](bugs/s12-a-strangers-handshakes.md)
+- [S2: small reads built gigabytes of answers](bugs/s2-answers-multiply.md)
+- [S3: the remedy for a stolen certificate left the thief connected](bugs/s3-thief-outlasts-the-remedy.md)
+- [S4: a gateway voted as a shard whose token was revoked](bugs/s4-a-revoked-shard-votes.md)
+- [S5: any token could keep itself from being revoked](bugs/s5-a-token-that-cannot-be-revoked.md)
+- [S6: one gateway's token cut off the others, and exhausted a replica](bugs/s6-one-gateway-cuts-off-the-rest.md)
+- [S7: a viewer kept every shard and worker from attaching](bugs/s7-a-viewer-locks-out-participants.md)
+- [S8: unread answers piled up](bugs/s8-unread-answers.md)
+- [S9: calls that only waited got all other work refused](bugs/s9-waits-refuse-all-work.md)
+- [A stranger's slow handshakes shut out new connections](bugs/slow-handshakes-shut-the-door.md)
+- [T1: the promise check excused broken promises](bugs/t1-a-verdict-that-excused-a-gap.md)
+- [T2: fault tests that had been eased](bugs/t2-eased-tests.md)
+- [T3: a failed run's logs could be lost](bugs/t3-a-failed-run-lost-its-logs.md)
+- [T3: a fault that began late was shorter](bugs/t3-late-faults-were-shorter.md)
+- [T3: the orphan test with the default timeouts could have no orphans](bugs/t3-no-orphans.md)
+- [T3: `retry_storm` failed when its clients waited for a core](bugs/t3-retry-storm-waited-for-a-core.md)
+- [T3: the promise check could start a node twice](bugs/t3-the-check-starts-a-node-twice.md)
+- [T4: fixes with no test, and modules that were never mutated](bugs/t4-fixes-with-no-test.md)
+- [T5: the simulator's checker took `key_expired` for "had no effect"](bugs/t5-key-expired-taken-for-no-effect.md)
+- [T6: dependencies had never been checked against advisories](bugs/t6-advisories.md)
+- [A gateway gave a frame 10 s, however steadily it came](bugs/ten-seconds-for-a-frame.md)
+- [The promise check could take a shard's current disk for its old one](bugs/the-check-swaps-in-a-current-disk.md)
+- [The promise check's own faults came late, or were made milder](bugs/the-checks-faults-come-late.md)
+- [The end of an outage moved streams](bugs/the-end-of-an-outage-moves-streams.md)
+- [Three workloads miss their own limits at full size](bugs/three-workloads-miss-their-limits.md)
+- [A second restore under a slow clock reused fencing tokens](bugs/tokens-after-a-second-restore.md)
+- [`orphan-suffix` made too few orphans at full size](bugs/too-few-orphans-at-full-size.md)
+- [Two restores with the same `--epoch-above` got the same epoch and tokens](bugs/two-restores-with-one-epoch.md)
+- [Two lab runs that began together shared their witnesses](bugs/two-runs-with-one-name.md)
+- [An error came after 2 s when a link fell silent late in a replica's hold](bugs/two-waits-add-up.md)
+- [Any token could hold many times the memory that was counted](bugs/uncounted-memory.md)
+- [W1: a cancellation that was answered `not_found` ended a later job](bugs/w1-late-cancellation.md)
+- [W10: `gavel worker` failed jobs unrun when it was short of open files](bugs/w10-short-of-open-files.md)
+- [W11: jobs went to a worker whose connection had closed](bugs/w11-jobs-for-a-closed-worker.md)
+- [W12: the example oversold after an order for a negative quantity](bugs/w12-negative-quantity.md)
+- [W13: `null` was not a result over HTTP, and an unused backoff was not compared](bugs/w13-the-same-request.md)
+- [W14: a shard on an old disk answered its own reads](bugs/w14-reads-from-an-old-shard-disk.md)
+- [W15: a stream that was left went on sending, and ended the wrong calls](bugs/w15-streams-that-were-left.md)
+- [W16: two safety alarms in collapsed crowd runs](bugs/w16-alarms-amid-the-final-reads.md)
+- [W2: a transaction committed on a vote that was known to be lost](bugs/w2-commit-on-a-lost-vote.md)
+- [W3: an `at_most_once` job ran twice across a restore](bugs/w3-delayed-job-runs-again-after-a-restore.md)
+- [W4: a timed key from a fast client was applied twice across a restore](bugs/w4-fast-clients-key-runs-again.md)
+- [W5: a newcomer that was formatted by mistake served as the same cluster](bugs/w5-a-newcomer-formatted-by-mistake.md)
+- [W6: two timed keys shared a digest](bugs/w6-two-keys-with-one-digest.md)
+- [W7: the PostgreSQL shard called a new function with the old one's types](bugs/w7-old-argument-types.md)
+- [W8: `gavel worker` recorded success without the output](bugs/w8-output-in-a-filter.md)
+- [W9: a program under `timeout` outlived its attempt](bugs/w9-a-program-that-leaves-its-group.md)
+- [Callers that left, or claimed again, left things behind](bugs/what-callers-leave-behind.md)
+- [Idle streams kept a slow leader, and four more faults of the crowd's fixes](bugs/what-congestion-excused.md)
+- [X1: a witness that is restored together with its disk](bugs/x1-a-witness-restored-with-its-disk.md)
+- [X2: what a restore cannot know](bugs/x2-what-a-restore-cannot-know.md)
+- [X3: after a restore, a delayed job starts late by the backup's age](bugs/x3-a-delayed-job-is-late-after-a-restore.md)
+- [X4: a dead shard delays transactions that need rows which its own have locked](bugs/x4-a-dead-shard-holds-up-others.md)
