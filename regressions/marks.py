@@ -1,18 +1,21 @@
-"""Which tests are expected to fail, and whether the README's known issues name exactly those."""
+"""Which tests are expected to fail, and whether the known issues and limits name exactly those."""
 
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
 CASES = sorted(path.stem for path in (ROOT / "regressions/cases").glob("[a-z]*.py"))
+MARKS = ROOT / "regressions/expected-failures"
+KNOWN_ISSUES = ROOT / "docs/known-issues"
+# Pages that state limits, which are not bugs, and keep a marked test for each.
+LIMITS = [ROOT / "docs" / name for name in ("limits.md", "guarantees.md", "security.md", "simulator.md")]
 FULL_SIZE = "full-size/"
 RUST_TEST = re.compile(r"((?:#\[.*\]\s*)*)(?:async )?fn (known_issue_\w+)")
 
 
 def read():
     """For each marked test, the pattern that its complaint must match."""
-    lines = (ROOT / "regressions/expected-failures.txt").read_text().splitlines()
-    return dict(line.split(": ", 1) for line in lines if line and not line.startswith("#"))
+    return {str(path.relative_to(MARKS).with_suffix("")): path.read_text().strip() for path in MARKS.rglob("*.txt")}
 
 
 def rust_tests():
@@ -21,21 +24,28 @@ def rust_tests():
     return {name: above for text in sources if "known_issue_" in text for above, name in RUST_TEST.findall(text)}
 
 
-def tests_in_readme():
-    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    return {name for names in re.findall(r"Tests?: (.*)", section) for name in re.findall(r"`([^`]+)`", names)}
+def tests_named_in(page):
+    lines = re.findall(r"Tests?: (.*)", page.read_text())
+    return {name for line in lines for name in re.findall(r"`([^`]+)`", line)}
 
 
 def disagreements():
-    marks, rust, listed = read(), rust_tests(), tests_in_readme()
-    for name in marks:
+    marks, rust = read(), rust_tests()
+    bugs = sorted(page for page in KNOWN_ISSUES.glob("*.md") if page.name != "README.md")
+    listed = {name: page.relative_to(ROOT) for page in bugs + LIMITS for name in tests_named_in(page)}
+    for page in bugs:
+        if not tests_named_in(page):
+            yield f"{page.relative_to(ROOT)} names no test"
+    for name, pattern in marks.items():
+        if not pattern:
+            yield f"the mark of {name} has no pattern"
         if name not in CASES and not name.startswith(FULL_SIZE):
             yield f"{name} is marked, but there is no such case"
     for name, attributes in rust.items():
         if "should_panic(expected" not in attributes or "ignore" in attributes:
             yield f"{name} must have #[should_panic(expected = ...)] on one line, and no #[ignore]"
     marked = marks.keys() | rust.keys()
-    for name in sorted(marked - listed):
-        yield f"{name} is expected to fail, but the README's known issues do not name it"
-    for name in sorted(listed - marked):
-        yield f"the README's known issues name {name}, which is not expected to fail"
+    for name in sorted(marked - listed.keys()):
+        yield f"{name} is expected to fail, but no known issue or limit names it"
+    for name in sorted(listed.keys() - marked):
+        yield f"{listed[name]} names {name}, which is not expected to fail"

@@ -78,7 +78,7 @@ def run_all(names, is_verbose):
 def main():
     parser = argparse.ArgumentParser(prog="regressions/run", description=__doc__)
     parser.add_argument("names", nargs="*", metavar="CASE", help="files in cases/, without .py; by default all")
-    parser.add_argument("--check", action="store_true", help="only compare the marks with the README's known issues")
+    parser.add_argument("--check", action="store_true", help="only compare the marks with the known issues and limits")
     parser.add_argument("--repeat", type=int, default=1, metavar="N", help="run each N times; every run must be right")
     parser.add_argument("--verbose", action="store_true", help="show all that each case prints")
     options = parser.parse_args()
