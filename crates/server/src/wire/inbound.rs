@@ -276,7 +276,11 @@ fn worker_report(report: proto::WorkerReport) -> Result<WorkerReport> {
             Outcome::Result(result) => {
                 bounded("the bytes of a result", result, limits::RESULT_BYTES).map(Ending::Succeeded)
             }
-            Outcome::Error(error) => failed(error, false),
+            Outcome::Error(error)
+            | Outcome::NotStarted(error)
+            | Outcome::HandedBack(error)
+            | Outcome::Unknown(error) => failed(error, false),
+            Outcome::SnoozeMs(_) => failed("snoozed".into(), false),
             Outcome::PermanentError(error) => failed(error, true),
         };
         Ok((Sequence(ended.dispatch), ending?))

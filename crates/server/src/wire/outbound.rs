@@ -202,5 +202,6 @@ fn dispatch(dispatch: Dispatch) -> proto::Dispatch {
         attempt: dispatch.attempt,
         token: dispatch.token.0,
         traceparent: traceparent::format(dispatch.trace.as_deref()),
+        retry_key: String::new(),
     }
 }

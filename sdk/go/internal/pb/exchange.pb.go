@@ -2030,16 +2030,19 @@ func (x *Assignments) GetRevoked() []uint64 {
 type Dispatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1, 2, 3, ... for each session, in log order. One that ends before it can be sent is left out.
-	Number  uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The same for every attempt, also of a job that a person has retried: it is then the first job's key.
 	JobKey  string `protobuf:"bytes,2,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
 	Queue   string `protobuf:"bytes,3,opt,name=queue,proto3" json:"queue,omitempty"`
 	Payload []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
-	// 1 for the first attempt.
+	// 1, 2, 3, ... for each dispatch under this job_key, whether or not the earlier ones counted against max_attempts.
 	Attempt uint32 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Higher than that of every earlier attempt, of any job.
 	Token uint64 `protobuf:"varint,6,opt,name=token,proto3" json:"token,omitempty"`
 	// The job's W3C traceparent. Either valid or empty.
-	Traceparent   string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Traceparent string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	// If the job is a retry, the key under which clients read or cancel it. Otherwise empty.
+	RetryKey      string `protobuf:"bytes,8,opt,name=retry_key,json=retryKey,proto3" json:"retry_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2123,11 +2126,18 @@ func (x *Dispatch) GetTraceparent() string {
 	return ""
 }
 
+func (x *Dispatch) GetRetryKey() string {
+	if x != nil {
+		return x.RetryKey
+	}
+	return ""
+}
+
 // Every report renews the worker's lease, so an empty one is a heartbeat.
 type WorkerReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Endings []*WorkerReport_Ending `protobuf:"bytes,1,rep,name=endings,proto3" json:"endings,omitempty"`
-	// Close the session. Jobs that are still running are treated as if the worker had died.
+	// Close the session. Jobs that are still running are treated as if the worker had died, so hand them back first.
 	Goodbye       bool `protobuf:"varint,2,opt,name=goodbye,proto3" json:"goodbye,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2334,6 +2344,10 @@ type WorkerReport_Ending struct {
 	//	*WorkerReport_Ending_Result
 	//	*WorkerReport_Ending_Error
 	//	*WorkerReport_Ending_PermanentError
+	//	*WorkerReport_Ending_NotStarted
+	//	*WorkerReport_Ending_HandedBack
+	//	*WorkerReport_Ending_Unknown
+	//	*WorkerReport_Ending_SnoozeMs
 	Outcome       isWorkerReport_Ending_Outcome `protobuf_oneof:"outcome"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2410,6 +2424,42 @@ func (x *WorkerReport_Ending) GetPermanentError() string {
 	return ""
 }
 
+func (x *WorkerReport_Ending) GetNotStarted() string {
+	if x != nil {
+		if x, ok := x.Outcome.(*WorkerReport_Ending_NotStarted); ok {
+			return x.NotStarted
+		}
+	}
+	return ""
+}
+
+func (x *WorkerReport_Ending) GetHandedBack() string {
+	if x != nil {
+		if x, ok := x.Outcome.(*WorkerReport_Ending_HandedBack); ok {
+			return x.HandedBack
+		}
+	}
+	return ""
+}
+
+func (x *WorkerReport_Ending) GetUnknown() string {
+	if x != nil {
+		if x, ok := x.Outcome.(*WorkerReport_Ending_Unknown); ok {
+			return x.Unknown
+		}
+	}
+	return ""
+}
+
+func (x *WorkerReport_Ending) GetSnoozeMs() uint64 {
+	if x != nil {
+		if x, ok := x.Outcome.(*WorkerReport_Ending_SnoozeMs); ok {
+			return x.SnoozeMs
+		}
+	}
+	return 0
+}
+
 type isWorkerReport_Ending_Outcome interface {
 	isWorkerReport_Ending_Outcome()
 }
@@ -2428,11 +2478,43 @@ type WorkerReport_Ending_PermanentError struct {
 	PermanentError string `protobuf:"bytes,4,opt,name=permanent_error,json=permanentError,proto3,oneof"`
 }
 
+type WorkerReport_Ending_NotStarted struct {
+	// Why the worker could not begin the attempt. None of the job's code has run, so even an at-most-once job waits
+	// for another. It costs no attempt.
+	NotStarted string `protobuf:"bytes,5,opt,name=not_started,json=notStarted,proto3,oneof"`
+}
+
+type WorkerReport_Ending_HandedBack struct {
+	// Why the worker, which is shutting down, has interrupted the attempt. It costs no attempt, and the job is ready
+	// again at once. An at-most-once job is lost.
+	HandedBack string `protobuf:"bytes,6,opt,name=handed_back,json=handedBack,proto3,oneof"`
+}
+
+type WorkerReport_Ending_Unknown struct {
+	// Why nobody knows what the attempt did, as when its process was killed. An at-most-once job is lost. For any
+	// other, it is a failed attempt.
+	Unknown string `protobuf:"bytes,7,opt,name=unknown,proto3,oneof"`
+}
+
+type WorkerReport_Ending_SnoozeMs struct {
+	// The handler asks to be run again after this long, at most ten years. It costs no attempt, and is its word that
+	// even an at-most-once job may start again.
+	SnoozeMs uint64 `protobuf:"varint,8,opt,name=snooze_ms,json=snoozeMs,proto3,oneof"`
+}
+
 func (*WorkerReport_Ending_Result) isWorkerReport_Ending_Outcome() {}
 
 func (*WorkerReport_Ending_Error) isWorkerReport_Ending_Outcome() {}
 
 func (*WorkerReport_Ending_PermanentError) isWorkerReport_Ending_Outcome() {}
+
+func (*WorkerReport_Ending_NotStarted) isWorkerReport_Ending_Outcome() {}
+
+func (*WorkerReport_Ending_HandedBack) isWorkerReport_Ending_Outcome() {}
+
+func (*WorkerReport_Ending_Unknown) isWorkerReport_Ending_Outcome() {}
+
+func (*WorkerReport_Ending_SnoozeMs) isWorkerReport_Ending_Outcome() {}
 
 var File_gavel_v1_exchange_proto protoreflect.FileDescriptor
 
@@ -2592,7 +2674,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"dispatches\x18\x04 \x03(\v2\x12.gavel.v1.DispatchR\n" +
 	"dispatches\x12\x18\n" +
 	"\asettled\x18\x05 \x03(\x04R\asettled\x12\x18\n" +
-	"\arevoked\x18\x06 \x03(\x04R\arevoked\"\xbd\x01\n" +
+	"\arevoked\x18\x06 \x03(\x04R\arevoked\"\xda\x01\n" +
 	"\bDispatch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\ajob_key\x18\x02 \x01(\tR\x06jobKey\x12\x14\n" +
@@ -2600,15 +2682,22 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12\x18\n" +
 	"\aattempt\x18\x05 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\x04R\x05token\x12 \n" +
-	"\vtraceparent\x18\a \x01(\tR\vtraceparent\"\xf0\x01\n" +
+	"\vtraceparent\x18\a \x01(\tR\vtraceparent\x12\x1b\n" +
+	"\tretry_key\x18\b \x01(\tR\bretryKey\"\xf1\x02\n" +
 	"\fWorkerReport\x127\n" +
 	"\aendings\x18\x01 \x03(\v2\x1d.gavel.v1.WorkerReport.EndingR\aendings\x12\x18\n" +
-	"\agoodbye\x18\x02 \x01(\bR\agoodbye\x1a\x8c\x01\n" +
+	"\agoodbye\x18\x02 \x01(\bR\agoodbye\x1a\x8d\x02\n" +
 	"\x06Ending\x12\x1a\n" +
 	"\bdispatch\x18\x01 \x01(\x04R\bdispatch\x12\x18\n" +
 	"\x06result\x18\x02 \x01(\fH\x00R\x06result\x12\x16\n" +
 	"\x05error\x18\x03 \x01(\tH\x00R\x05error\x12)\n" +
-	"\x0fpermanent_error\x18\x04 \x01(\tH\x00R\x0epermanentErrorB\t\n" +
+	"\x0fpermanent_error\x18\x04 \x01(\tH\x00R\x0epermanentError\x12!\n" +
+	"\vnot_started\x18\x05 \x01(\tH\x00R\n" +
+	"notStarted\x12!\n" +
+	"\vhanded_back\x18\x06 \x01(\tH\x00R\n" +
+	"handedBack\x12\x1a\n" +
+	"\aunknown\x18\a \x01(\tH\x00R\aunknown\x12\x1d\n" +
+	"\tsnooze_ms\x18\b \x01(\x04H\x00R\bsnoozeMsB\t\n" +
 	"\aoutcomeb\x06proto3"
 
 var (
@@ -2758,6 +2847,10 @@ func file_gavel_v1_exchange_proto_init() {
 		(*WorkerReport_Ending_Result)(nil),
 		(*WorkerReport_Ending_Error)(nil),
 		(*WorkerReport_Ending_PermanentError)(nil),
+		(*WorkerReport_Ending_NotStarted)(nil),
+		(*WorkerReport_Ending_HandedBack)(nil),
+		(*WorkerReport_Ending_Unknown)(nil),
+		(*WorkerReport_Ending_SnoozeMs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -327,7 +327,7 @@ class Assignments(_message.Message):
     def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., dispatches: _Optional[_Iterable[_Union[Dispatch, _Mapping]]] = ..., settled: _Optional[_Iterable[int]] = ..., revoked: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Dispatch(_message.Message):
-    __slots__ = ("number", "job_key", "queue", "payload", "attempt", "token", "traceparent")
+    __slots__ = ("number", "job_key", "queue", "payload", "attempt", "token", "traceparent", "retry_key")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     JOB_KEY_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
@@ -335,6 +335,7 @@ class Dispatch(_message.Message):
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
+    RETRY_KEY_FIELD_NUMBER: _ClassVar[int]
     number: int
     job_key: str
     queue: str
@@ -342,21 +343,30 @@ class Dispatch(_message.Message):
     attempt: int
     token: int
     traceparent: str
-    def __init__(self, number: _Optional[int] = ..., job_key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., attempt: _Optional[int] = ..., token: _Optional[int] = ..., traceparent: _Optional[str] = ...) -> None: ...
+    retry_key: str
+    def __init__(self, number: _Optional[int] = ..., job_key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., attempt: _Optional[int] = ..., token: _Optional[int] = ..., traceparent: _Optional[str] = ..., retry_key: _Optional[str] = ...) -> None: ...
 
 class WorkerReport(_message.Message):
     __slots__ = ("endings", "goodbye")
     class Ending(_message.Message):
-        __slots__ = ("dispatch", "result", "error", "permanent_error")
+        __slots__ = ("dispatch", "result", "error", "permanent_error", "not_started", "handed_back", "unknown", "snooze_ms")
         DISPATCH_FIELD_NUMBER: _ClassVar[int]
         RESULT_FIELD_NUMBER: _ClassVar[int]
         ERROR_FIELD_NUMBER: _ClassVar[int]
         PERMANENT_ERROR_FIELD_NUMBER: _ClassVar[int]
+        NOT_STARTED_FIELD_NUMBER: _ClassVar[int]
+        HANDED_BACK_FIELD_NUMBER: _ClassVar[int]
+        UNKNOWN_FIELD_NUMBER: _ClassVar[int]
+        SNOOZE_MS_FIELD_NUMBER: _ClassVar[int]
         dispatch: int
         result: bytes
         error: str
         permanent_error: str
-        def __init__(self, dispatch: _Optional[int] = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., permanent_error: _Optional[str] = ...) -> None: ...
+        not_started: str
+        handed_back: str
+        unknown: str
+        snooze_ms: int
+        def __init__(self, dispatch: _Optional[int] = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., permanent_error: _Optional[str] = ..., not_started: _Optional[str] = ..., handed_back: _Optional[str] = ..., unknown: _Optional[str] = ..., snooze_ms: _Optional[int] = ...) -> None: ...
     ENDINGS_FIELD_NUMBER: _ClassVar[int]
     GOODBYE_FIELD_NUMBER: _ClassVar[int]
     endings: _containers.RepeatedCompositeFieldContainer[WorkerReport.Ending]
