@@ -10,7 +10,7 @@ use crate::{
     WriteNumber,
     consensus::{Entry, Generations, Header, Member, Pulse, RaftMessage, Roster, Write},
     handler::{Frame, Request},
-    state::{Image, Parcel},
+    state::{Parcel, Snapshot},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -97,13 +97,6 @@ pub enum Need {
     /// The log would do too, but finished work leaves far less in a snapshot, and need not be applied. It is not worth
     /// a scan of the key store.
     Shortcut,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Snapshot {
-    /// The term of the replica that took it, which is no earlier than the term that committed it.
-    pub term: Epoch,
-    pub image: Image,
 }
 
 #[derive(Debug)]

@@ -28,17 +28,17 @@ struct Tests {
 
 const SEEDS: Tests = Tests { target: "--test=seeds", filter: "random_faults", verdict: "Failure { seed" };
 const SCENARIOS: Tests = Tests { target: "--test=scenarios", filter: "", verdict: "must" };
-/// The exact schedules among the core's unit tests.
-const SCHEDULES: Tests = Tests { target: "--lib", filter: "consensus::tests::rejoin", verdict: "must" };
+/// The exact schedules among consensus's unit tests.
+const SCHEDULES: Tests = Tests { target: "--lib", filter: "tests::rejoin", verdict: "must" };
 const TWO_LEADERS: Tests = Tests { verdict: "an epoch must have one leader", ..SCHEDULES };
 const LOST_COMMIT: Tests = Tests { verdict: "an index must have one committed entry", ..SCHEDULES };
 
 const CALL: &str = "gateway/src/call.rs";
 const RELAY: &str = "gateway/src/relay.rs";
 const LEDGER: &str = "sdk/src/shard/ledger.rs";
-const CONSENSUS: &str = "core/src/consensus/mod.rs";
-const READY: &str = "core/src/consensus/ready.rs";
-const REJOIN: &str = "core/src/consensus/rejoin.rs";
+const CONSENSUS: &str = "consensus/src/lib.rs";
+const READY: &str = "consensus/src/ready.rs";
+const REJOIN: &str = "consensus/src/rejoin.rs";
 
 const BUGS: &[Bug] = &[
     Bug {
@@ -103,7 +103,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "recent keys left out of snapshots",
-        file: "core/src/state/keys.rs",
+        file: "state/src/keys.rs",
         sound: "ids.iter().copied()",
         broken: "ids.iter().copied().filter(|_| !PLANTED)",
         caught_by: SEEDS,
@@ -153,7 +153,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "believing a directory that the replica has left",
-        file: "core/src/consensus/generation.rs",
+        file: "consensus/src/generation.rs",
         sound: "self.knowledge.newest.of(id) > Some(generation)",
         broken: "self.knowledge.newest.of(id) > Some(generation) && !(PLANTED && (id != self.id || self.standing == Standing::Confirmed))",
         caught_by: SEEDS,
@@ -163,46 +163,46 @@ const BUGS: &[Bug] = &[
         file: REJOIN,
         sound: "_ if !self.knows_as_much_as(header)",
         broken: "_ if !PLANTED && !self.knows_as_much_as(header)",
-        caught_by: Tests { filter: "consensus::tests::generation", ..SCHEDULES },
+        caught_by: Tests { filter: "tests::generation", ..SCHEDULES },
     },
     Bug {
         name: "a roll call that leaves out the listed replicas",
-        file: "core/src/consensus/membership.rs",
+        file: "consensus/src/membership.rs",
         sound: "move |member| !is_known(member.id)",
         broken: "move |member| !PLANTED && !is_known(member.id)",
         caught_by: SEEDS,
     },
     Bug {
         name: "a restored disk that knows of no other replica",
-        file: "core/src/state/restoration.rs",
+        file: "state/src/restoration.rs",
         sound: ".iter().fold(alone, enrol)",
         broken: ".iter().filter(|_| !PLANTED).fold(alone, enrol)",
         caught_by: Tests { filter: "restoring_a_backup", ..SEEDS },
     },
     Bug {
         name: "a restore that does not wait for fast clients' keys",
-        file: "core/src/state/restoration.rs",
+        file: "state/src/restoration.rs",
         sound: "self.settings().key_lead + 2",
         broken: "self.settings().key_lead * u32::from(!PLANTED) + 2",
         caught_by: Tests { filter: "restoring_a_backup", ..SEEDS },
     },
     Bug {
         name: "a cut-off for keys by the restoring machine's clock",
-        file: "core/src/state/restoration.rs",
+        file: "state/src/restoration.rs",
         sound: "resumed_wall: None,",
         broken: "resumed_wall: Some(plan.now).filter(|_| PLANTED),",
         caught_by: Tests { filter: "restoring_a_backup", ..SEEDS },
     },
     Bug {
         name: "a cut-off for keys that is too late",
-        file: "core/src/state/restoration.rs",
+        file: "state/src/restoration.rs",
         sound: "saturating_sub(elapsed)",
         broken: "saturating_sub(if PLANTED { elapsed / 2 } else { elapsed })",
         caught_by: Tests { filter: "restoring_a_backup", ..SEEDS },
     },
     Bug {
         name: "a leader that is not judged by its commits",
-        file: "core/src/consensus/election.rs",
+        file: "consensus/src/election.rs",
         sound: "if waited <= HOLD {",
         broken: "if PLANTED || waited <= HOLD {",
         caught_by: Tests { filter: "needs_a_sick_disk", ..SCENARIOS },
@@ -230,7 +230,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "taking a repeat for a sign of life",
-        file: "core/src/consensus/peers.rs",
+        file: "consensus/src/peers.rs",
         sound: "if Some(header.written_at) > peer.newest {",
         broken: "if PLANTED || Some(header.written_at) > peer.newest {",
         caught_by: SCENARIOS,
@@ -251,7 +251,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "keeping a roster that was cut from the log",
-        file: "core/src/consensus/membership.rs",
+        file: "consensus/src/membership.rs",
         sound: "at.index > settled && !is_held(at)",
         broken: "!PLANTED && at.index > settled && !is_held(at)",
         caught_by: SCENARIOS,
@@ -300,7 +300,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "a roll call of a roster that is not committed",
-        file: "core/src/consensus/membership.rs",
+        file: "consensus/src/membership.rs",
         sound: "let rosters = self.rosters.since_committed(self.commit());",
         broken: "let rosters = self.rosters.since_committed(if PLANTED { Index(u64::MAX) } else { self.commit() });",
         caught_by: TWO_LEADERS,
@@ -314,7 +314,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "deadlines that a failover does not restart",
-        file: "core/src/state/deadline.rs",
+        file: "state/src/deadline.rs",
         sound: "(at > deadline.at)",
         broken: "(at > deadline.at && !PLANTED)",
         caught_by: SEEDS,
@@ -337,7 +337,7 @@ const BUGS: &[Bug] = &[
             }
             link.push_urgent(Outgoing { id, body: link_request::Body::Request(message), token });", caught_by: Tests { filter: "take_a_session_back", verdict: "must never speak", ..SCENARIOS } },
     Bug { name: "not telling participants to claim at a new home", file: "gateway/src/notices.rs", sound: "None => must_claim ||", broken: "None => (must_claim && !PLANTED) ||", caught_by: Tests { filter: "claims_again", verdict: "must", ..SCENARIOS } },
-    Bug { name: "an old home's detach that undoes a new claim", file: "core/src/state/workers.rs", sound: ".is_some_and(|holder| holder.serial == serial) {\n            self.workers.change(session, |entry| entry.worker.slots = 0);", broken: ".is_some_and(|holder| PLANTED || holder.serial == serial) { self.workers.change(session, |entry| entry.worker.slots = 0);", caught_by: Tests { filter: "detaches_a_worker_late", verdict: "must keep its slots", ..SCENARIOS } },
+    Bug { name: "an old home's detach that undoes a new claim", file: "state/src/workers.rs", sound: ".is_some_and(|holder| holder.serial == serial) {\n            self.workers.change(session, |entry| entry.worker.slots = 0);", broken: ".is_some_and(|holder| PLANTED || holder.serial == serial) { self.workers.change(session, |entry| entry.worker.slots = 0);", caught_by: Tests { filter: "detaches_a_worker_late", verdict: "must keep its slots", ..SCENARIOS } },
     Bug { name: "a gateway's ping that renews its workers' leases", file: "core/src/handler/mod.rs", sound: "(Request::Ping(report), _) => self.links.take_ping(from, report, self.now),", broken: "(Request::Ping(report), _) => {
                 if PLANTED { let attached = self.attached(); self.participants.alive.extend(attached); }
                 self.links.take_ping(from, report, self.now)
@@ -389,7 +389,15 @@ fn plant_all() -> PathBuf {
 fn run(sources: &Path, tests: &Tests, bug: &str) -> Output {
     let mut cargo = Command::new(env!("CARGO"));
     // Naming both packages every time keeps their dependencies' features the same, so nothing is built twice.
-    cargo.args(["test", "--offline", "--package=gavel-core", "--package=gavel-sim", tests.target, "--", tests.filter]);
+    cargo.args([
+        "test",
+        "--offline",
+        "--package=gavel-consensus",
+        "--package=gavel-sim",
+        tests.target,
+        "--",
+        tests.filter,
+    ]);
     cargo.current_dir(sources);
     cargo.env("CARGO_TARGET_DIR", sources.with_file_name("target")).env("RUST_BACKTRACE", "0").env("PLANTED_BUG", bug);
     cargo.output().unwrap()

@@ -9,8 +9,11 @@ use crate::{harness::*, members::add_in_vain};
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana.json");
 const GUIDE: &str = include_str!("../../../../docs/monitoring.md");
-const TUNING: &str =
-    concat!(include_str!("../../../gateway/src/tuning.rs"), include_str!("../../../core/src/tuning.rs"));
+const TUNING: &str = concat!(
+    include_str!("../../../gateway/src/tuning.rs"),
+    include_str!("../../../core/src/tuning.rs"),
+    include_str!("../../../consensus/src/tuning.rs")
+);
 
 async fn scrape(cluster: &Cluster, replica: &str) -> String {
     cluster.http(replica).get("/metrics").await.text

@@ -5,7 +5,7 @@ use crate::{
     Completion, Epoch, Found, JobSpec, KeyId, Keyed, Kind, LogTime, LookUp, Milestone, PartSpec, Position, Record,
     Retries, SessionId, TransactionSpec, UnixMillis, Vote,
     consensus::Entry,
-    sequencer::MOST_ENTRY_STEPS,
+    state::MOST_ENTRY_STEPS,
     state::{
         Batch, Claim, Command, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Order, Parcel, ShardReport,
         WorkerReport,

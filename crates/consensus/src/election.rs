@@ -1,0 +1,267 @@
+//! When to campaign, when to give up leading, and when to hand over. Only liveness depends on anything here.
+
+use std::time::Duration;
+
+use gavel_types::{BootId, Epoch, Index, Position, ReplicaId};
+use raft::StateRole;
+
+use super::{Consensus, Standing};
+use crate::tuning::{COMMIT_STALL, DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD};
+
+/// After a leader is lost, the others campaign one by one, this far apart.
+const STAGGER: Duration = ELECTION_TIMEOUT.checked_div(12).expect("twelve is not zero");
+/// On a full network, an election takes two round trips of half a second.
+const MOST_DOUBLINGS: u32 = 4;
+/// A leader whose own disk is this much later than a majority's makes way.
+const DISK_STALL: Duration = Duration::from_secs(1);
+
+pub(super) struct Timers {
+    pub(super) failure_timeout: Duration,
+    random: fastrand::Rng,
+    pulse_at: Duration,
+    campaign_at: Duration,
+    /// Since a leader was last known. Each makes the next wait longer, so that slow disks can finish an election.
+    campaigns: u32,
+    /// Votes have been asked for, or may have been, since a leader was last known.
+    has_election_begun: bool,
+    /// The commit index, and since when this replica has led with entries waiting beyond it.
+    commit: (Index, Duration),
+    /// Terms that it has given up since that index moved. Each makes it more patient, as a successor did no better.
+    fruitless_terms: u32,
+    handover_until: Duration,
+    /// It hands over whenever it leads.
+    making_way: bool,
+    retiring: bool,
+    /// Those that would only hand it back.
+    leavers: Vec<ReplicaId>,
+    /// It campaigns only for terms above this.
+    skipped_term: Epoch,
+}
+
+impl Timers {
+    pub(super) fn new(failure_timeout: Duration, seed: BootId) -> Self {
+        let mut random = fastrand::Rng::with_seed(seed.0);
+        Self {
+            failure_timeout,
+            // Time enough to hear from a leader, if there is one.
+            campaign_at: ELECTION_TIMEOUT.mul_f64(1.0 + random.f64()),
+            random,
+            pulse_at: Duration::ZERO,
+            campaigns: 0,
+            has_election_begun: false,
+            commit: Default::default(),
+            fruitless_terms: 0,
+            handover_until: Duration::ZERO,
+            making_way: false,
+            retiring: false,
+            leavers: Vec::new(),
+            skipped_term: Epoch(0),
+        }
+    }
+
+    pub(super) fn pulse_now(&mut self) {
+        self.pulse_at = Duration::ZERO;
+    }
+
+    fn wait_for_election(&mut self, now: Duration) {
+        let timeout = ELECTION_TIMEOUT * (1 << self.campaigns.saturating_sub(1).min(MOST_DOUBLINGS));
+        self.campaign_at = now + timeout.mul_f64(0.5 + self.random.f64());
+    }
+}
+
+impl Consensus {
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    /// Acts on whatever is due. Returns whether every peer should now be sent a pulse.
+    pub fn tick(&mut self) -> bool {
+        self.watch_commits();
+        match self.leader() {
+            Some(_) if self.is_leader() => self.check_fitness(),
+            Some(leader) if self.has_failed(leader) => self.forget_leader(),
+            Some(leader) => self.watch_long_message(leader),
+            None => {}
+        }
+        if self.leader().is_none() {
+            self.wait_for_disks();
+        }
+        if self.leader().is_none() && self.now >= self.timers.campaign_at {
+            self.campaign();
+        }
+        let pulse_due = self.now >= self.timers.pulse_at;
+        if pulse_due {
+            self.timers.pulse_at = self.now + HEARTBEAT_EVERY;
+            self.measure_delays();
+            self.note_level_followers();
+            self.node.ping();
+            self.free_read_back();
+            self.tend_strangers();
+        }
+        pulse_due
+    }
+
+    /// Keeps this replica's turn a wait away while disks hold an election up. A quick disk's turn then comes first,
+    /// since a slow one would only have to hand over.
+    fn wait_for_disks(&mut self) {
+        let from = self.now + self.disk_of(self.id).sync_time.min(2 * ELECTION_TIMEOUT);
+        if self.timers.campaign_at < from + ELECTION_TIMEOUT / 2
+            && self.is_election_waiting_for_disks(self.timers.has_election_begun)
+        {
+            self.timers.wait_for_election(from);
+        }
+    }
+
+    /// Another has asked for a pre-vote. If both went on, they could stand at once, and a slow disk makes a split vote dear.
+    pub(super) fn give_way_to_campaign(&mut self, rival: ReplicaId, last: Position) {
+        let is_asking = self.node.raft.state == StateRole::PreCandidate;
+        let has_precedence = if is_asking { (last, rival) > (self.last(), self.id) } else { last >= self.last() };
+        if self.leader().is_none() && has_precedence {
+            if is_asking {
+                self.node.raft.become_follower(self.term().0, raft::INVALID_ID);
+            }
+            self.timers.campaign_at = self.timers.campaign_at.max(self.now + ELECTION_TIMEOUT / 2);
+        }
+    }
+
+    fn campaign(&mut self) {
+        self.call_the_roll();
+        let is_fit = self.unwritten.is_empty() && !self.is_disk_stalled() && !self.timers.retiring;
+        if is_fit && self.may_campaign() && self.has_majority() {
+            // Those that follow a leader refuse however long it waits.
+            self.timers.campaigns = if self.is_cut_off_from_leader() { 0 } else { self.timers.campaigns + 1 };
+            self.timers.wait_for_election(self.now);
+            if self.term() < self.timers.skipped_term {
+                self.node.raft.become_follower(self.timers.skipped_term.0, raft::INVALID_ID);
+            }
+            self.node.campaign().expect("a member may campaign");
+        } else {
+            // Several replicas may be waiting for the same thing, and must not all start at once when it comes.
+            self.timers.campaign_at = self.now + STAGGER.mul_f64(4.0 * self.timers.random.f64());
+        }
+    }
+
+    pub fn skip_terms_through(&mut self, term: Epoch) {
+        self.timers.skipped_term = term;
+    }
+
+    /// The term, the vote or the leader has changed.
+    pub(super) fn note_election_progress(&mut self) {
+        self.timers.has_election_begun = self.leader().is_none();
+        if self.leader().is_some() {
+            self.timers.campaigns = 0;
+        }
+        self.timers.wait_for_election(self.now);
+        self.timers.pulse_now();
+    }
+
+    /// Frees this replica's vote, and books its turn to campaign: the lost leader's neighbour first.
+    pub(super) fn forget_leader(&mut self) {
+        let Some(leader) = self.leader() else { return };
+        let place = |id: ReplicaId| id.0.wrapping_sub(leader.0);
+        let ahead =
+            self.roster().voters().filter(|&id| id != leader && self.hears(id) && place(id) < place(self.id)).count();
+        self.timers.campaign_at = self.now + STAGGER / 2 + STAGGER * ahead as u32;
+        self.node.raft.become_follower(self.term().0, raft::INVALID_ID);
+        self.timers.pulse_now();
+    }
+
+    /// Applying waits only for the key store. Where most disks are as slow, a successor would be no better.
+    fn is_disk_stalled(&self) -> bool {
+        let stuck_for = self.disk_of(self.id).stuck_for.max(self.now - self.applied_at);
+        // Their figures may be from before they recovered, and get no fresher while this leader gives them nothing to write.
+        let allowance = || DISK_STALL + self.majority_disk_delay().unwrap_or_default() + self.cost_of_a_change();
+        stuck_for > DISK_STALL && stuck_for > allowance().min(DISK_HUNG)
+    }
+
+    /// How long a change of leader would wait for disks. Slow ones are also uneven, and a leader is allowed this much more.
+    pub(super) fn cost_of_a_change(&self) -> Duration {
+        (3 * self.majority_sync_time()).saturating_sub(HEARTBEAT_EVERY)
+    }
+
+    fn watch_commits(&mut self) {
+        let (commit, has_moved) = (self.commit(), self.commit() > self.timers.commit.0);
+        if has_moved {
+            self.timers.fruitless_terms = 0;
+        }
+        if has_moved || !self.is_leader() || commit == self.last().index {
+            self.timers.commit = (commit, self.now);
+        }
+    }
+
+    /// Whatever the cause. The followers would hear its heartbeats for ever, and never replace it.
+    fn is_failing_to_commit(&self) -> bool {
+        let waited = self.now - self.timers.commit.1;
+        if waited <= HOLD {
+            return false;
+        }
+        let elsewhere = self.followers().filter(|&id| self.is_present(id));
+        let best = elsewhere.filter_map(|id| self.pulse_of(id)?.majority_disk_delay).min();
+        let could_do_better = best.is_some_and(|best| Some(4 * best + DISK_STALL) < self.majority_disk_delay());
+        let patience = COMMIT_STALL * (1 << self.timers.fruitless_terms.min(MOST_DOUBLINGS));
+        could_do_better || waited > patience + 2 * self.majority_sync_time()
+    }
+
+    fn reason_to_step_down(&self) -> Option<&'static str> {
+        if !self.roster().has_majority(|voter| self.is_present(voter) && !self.has_failed(voter)) {
+            Some("it cannot reach a majority")
+        } else if self.is_alone() {
+            None
+        } else if self.is_disk_stalled() {
+            Some("its disk has stalled")
+        } else {
+            self.is_failing_to_commit().then_some("its entries are not being committed")
+        }
+    }
+
+    fn check_fitness(&mut self) {
+        if let Some(why) = self.reason_to_step_down() {
+            tracing::warn!(epoch = self.term().0, why, "stepping down");
+            self.timers.fruitless_terms += u32::from(self.is_failing_to_commit());
+            self.forget_leader();
+            self.timers.wait_for_election(self.now);
+        } else if self.now >= self.timers.handover_until {
+            self.node.raft.abort_leader_transfer();
+            if (self.timers.making_way || self.is_too_slow_to_lead())
+                && let Some(successor) = self.successor()
+            {
+                tracing::info!(is_slow = self.is_too_slow_to_lead(), "handing over the leadership");
+                self.hand_over(successor);
+            }
+        }
+    }
+
+    /// Nothing is appended meanwhile, so it is tried only for a moment.
+    pub fn hand_over(&mut self, successor: ReplicaId) {
+        self.timers.handover_until = self.now + 2 * ELECTION_TIMEOUT;
+        self.node.transfer_leader(successor.0);
+    }
+
+    fn successor(&mut self) -> Option<ReplicaId> {
+        let is_willing = |id| self.timers.retiring || !self.timers.leavers.contains(&id);
+        let fit = |&id: &ReplicaId| self.is_present(id) && self.is_confirmed(id) && is_willing(id);
+        let mut candidates: Vec<_> = self.roster().voters().filter(fit).collect();
+        // Among equals, a different one each time, in case the last choice is retiring too.
+        self.timers.random.shuffle(&mut candidates);
+        let is_quick = |id| !self.is_slow(id) && !self.admits_to_being_slow(id);
+        candidates.into_iter().max_by_key(|&id| (self.is_ready(id) && is_quick(id), self.matched(id)))
+    }
+
+    /// Hands over the leadership whenever it has it. It still campaigns, since it may have the best log.
+    pub fn make_way(&mut self, leavers: Vec<ReplicaId>) {
+        (self.timers.making_way, self.timers.leavers) = (true, leavers);
+    }
+
+    /// Makes way, and never seeks the leadership again.
+    pub fn retire(&mut self) {
+        (self.timers.making_way, self.timers.retiring) = (true, true);
+    }
+
+    /// Whether a retiring replica can go without leaving the others to an election.
+    pub fn has_retired(&self) -> bool {
+        self.is_alone()
+            || self.standing != Standing::Confirmed
+            || !self.has_majority()
+            || (!self.is_leader() && self.leader().is_some())
+    }
+}

@@ -1,0 +1,209 @@
+//! Wrong wall clocks: a client's, a lone replica's, and that of a machine that restores a backup.
+
+use gavel_types::Member;
+
+use super::{restores::plan, *};
+
+const MONTH: u64 = 30 * 86_400_000;
+const LEAD: Duration = Duration::from_secs(10);
+
+fn with_usual_lead() -> Log {
+    let mut log = Log::new();
+    log.configure(|settings| settings.key_lead = LEAD);
+    log
+}
+
+fn submit(log: &mut Log, made: u64) -> Verdict {
+    log.enqueue(&key_made_at(UnixMillis(made)), job_in("q"))
+}
+
+#[test]
+fn no_key_that_a_fast_client_can_use_runs_again_after_a_restore() {
+    let mut log = with_usual_lead();
+    let backup = log.backup();
+    assert_eq!(refused(submit(&mut log, START.0 + 10_001)), Code::Conflict);
+    assert_eq!(submit(&mut log, START.0 + 10_000), Verdict::Accepted);
+
+    log.stall(log.state.image().wait_before_restore());
+    log.restore_from(backup, RestorePlan { now: log.wall, ..plan(&log) });
+    assert_eq!(refused(submit(&mut log, START.0 + 10_000)), Code::KeyExpired);
+    assert_eq!(submit(&mut log, START.0 + 12_000), Verdict::Accepted);
+}
+
+#[test]
+fn a_restore_goes_by_the_new_replicas_clocks_and_not_by_the_restoring_machines() {
+    for restoring_clock in [START.0, START.0 + 2 * MONTH] {
+        let mut log = with_usual_lead();
+        let backup = log.backup();
+        log.wait(Duration::from_millis(MONTH));
+        assert_eq!(submit(&mut log, START.0 + MONTH), Verdict::Accepted);
+
+        log.restore_from(backup, RestorePlan { now: UnixMillis(restoring_clock), ..plan(&log) });
+        // The first replica leads alone by that clock, until the others outvote it.
+        log.wait(seconds(1));
+        log.wall = UnixMillis(START.0 + MONTH + 13_000);
+        assert_eq!(refused(submit(&mut log, START.0 + MONTH)), Code::KeyExpired);
+        assert_eq!(submit(&mut log, START.0 + MONTH + 12_000), Verdict::Accepted);
+
+        log.wall = START;
+        log.wait(seconds(1));
+        assert!(log.state.is_beyond_recall(KeyId::new(Kind::Job, &key_made_at(UnixMillis(START.0 + MONTH)))));
+    }
+}
+
+#[test]
+fn a_delayed_job_does_not_run_again_because_a_backup_seems_younger_than_it_is() {
+    let mut log = Log::new();
+    log.wall.0 += 65_000;
+    log.enqueue("job", JobSpec { delay: seconds(64), retries: Retries::AtMostOnce, ..job_in("q") });
+    log.restore(RestorePlan { now: log.wall, rerun_jobs: true, ..plan(&log) });
+    assert!(matches!(log.job("job"), Some(JobState::Lost(_))));
+}
+
+#[test]
+fn a_wrong_clock_at_a_clusters_start_leaves_no_trace_once_it_is_set() {
+    for first_clock in [START.0 + MONTH, START.0 - MONTH] {
+        let mut log = Log::at(UnixMillis(first_clock));
+        refused(submit(&mut log, START.0));
+        assert_eq!(log.state.horizon(), UnixMillis(0), "storage must be given no horizon that may yet fall");
+
+        log.wall = START;
+        assert_eq!(submit(&mut log, START.0), Verdict::Accepted);
+        assert_eq!(log.state.horizon().0, START.0 - RETENTION.as_millis() as u64);
+    }
+}
+
+#[test]
+fn a_backup_whose_time_is_ahead_makes_a_cluster_that_takes_new_keys() {
+    let mut log = Log::new();
+    log.wall.0 += MONTH;
+    log.wait(seconds(1));
+    log.restore(RestorePlan { now: UnixMillis(START.0 + 2000), ..plan(&log) });
+    assert_eq!(submit(&mut log, START.0 + 2000), Verdict::Accepted);
+}
+
+#[test]
+fn new_keys_are_taken_however_long_the_replicas_clocks_are_fast() {
+    let mut log = Log::new();
+    log.wall.0 += MONTH;
+    log.wait(seconds(1));
+    for _ in 0..100 {
+        let right_clock = log.wall.0 - MONTH;
+        assert_eq!(submit(&mut log, right_clock), Verdict::Accepted);
+        log.wait(RETENTION / 2);
+    }
+}
+
+#[test]
+fn the_horizon_makes_up_for_an_outage_once_a_client_has_confirmed_the_time() {
+    let mut log = Log::new();
+    submit(&mut log, START.0);
+    log.wall.0 += 60_000;
+    submit(&mut log, START.0 + 60_000);
+    log.wait(seconds(480));
+    assert_eq!(log.state.horizon().0, log.wall.0 - RETENTION.as_millis() as u64);
+}
+
+fn next_token(log: &mut Log) -> Token {
+    let worker = log.worker("w", &["q"], 1);
+    log.enqueue(&key_made_at(log.wall), job_in("q"));
+    log.state.dispatches(worker).1[0].token
+}
+
+#[test]
+fn epochs_and_tokens_keep_rising_after_a_restore_under_a_fast_clock() {
+    for has_later_backup in [false, true] {
+        let mut log = Log::new();
+        let mut backup = log.backup();
+        log.restore(RestorePlan { now: UnixMillis(START.0 + MONTH), ..plan(&log) });
+        log.wall = START;
+        log.wait(seconds(1));
+        if has_later_backup {
+            backup = log.backup();
+        }
+        (0..5).for_each(|_| log.elect());
+        let token = next_token(&mut log);
+        let epoch = log.state.epoch();
+
+        log.restore_from(backup, RestorePlan { epoch_above: (!has_later_backup).then_some(epoch), ..plan(&log) });
+        assert!(log.state.epoch() > epoch && next_token(&mut log) > token);
+    }
+}
+
+#[test]
+fn a_restore_that_is_repeated_with_the_same_epoch_above_reuses_no_number() {
+    let mut log = Log::new();
+    let epoch_above = Some(Epoch(START.0 + MONTH));
+    let [first, second] = [log.backup(), log.backup()].map(|backup| {
+        log.wait(seconds(60));
+        log.restore_from(backup, RestorePlan { epoch_above, ..plan(&log) });
+        [log.state.lineage().0, log.state.epoch().0, next_token(&mut log).0]
+    });
+    assert!(first.iter().zip(second).all(|(&first, second)| second > first), "{first:?}, and then {second:?}");
+}
+
+#[test]
+fn a_restored_cluster_that_is_restored_under_a_slow_clock_reuses_no_token() {
+    let voter = |id| Member { id: ReplicaId(id), name: format!("r{id}").into(), address: "r:1".into(), votes: true };
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    log.enqueue("rerun", job_in("q"));
+    let (backup, backup_time) = (log.backup(), log.wall);
+
+    // A day at 15,000 attempts a second.
+    log.wait(seconds(86_400));
+    log.state.head.counters.token.0 += 15_000 * 86_400;
+    let (lost_token, right_clock) = (next_token(&mut log), plan(&log));
+
+    let now = UnixMillis(backup_time.0 + 60_000);
+    let others = vec![voter(2), voter(3)];
+    log.restore_from(backup, RestorePlan { now, others: others.clone(), rerun_jobs: true, ..right_clock.clone() });
+    let worker = log.worker("w", &["q"], 1);
+    log.finish_due_work();
+    log.wall = right_clock.now;
+    for member in others {
+        log.change_roster(&log.state.roster().unwrap().with(member));
+    }
+    log.wait(seconds(1));
+    assert!(log.state.dispatches(worker).1[0].token > lost_token);
+}
+
+/// W4. Nothing tells this from a key that is new an hour earlier.
+#[test]
+#[should_panic(expected = "the key must not run again")]
+fn known_issue_a_lone_restored_replica_with_a_slow_clock_takes_a_key_again() {
+    let mut log = with_usual_lead();
+    let backup = log.backup();
+    log.wait(seconds(60));
+    assert_eq!(submit(&mut log, START.0 + 60_000), Verdict::Accepted);
+    log.wait(seconds(3600));
+
+    log.restore_from(backup, RestorePlan { now: UnixMillis(START.0 + 40_000), ..plan(&log) });
+    log.wait(seconds(20));
+    assert_ne!(submit(&mut log, START.0 + 60_000), Verdict::Accepted, "the key must not run again");
+}
+
+/// W4. The lost cluster can have taken a key from any future, and to refuse them all is to refuse every key for good.
+#[test]
+#[should_panic(expected = "the key must not run again")]
+fn known_issue_a_key_from_a_lost_cluster_whose_time_was_fast_runs_again_when_its_time_comes() {
+    let mut log = with_usual_lead();
+    let (backup, right_clock) = (log.backup(), plan(&log));
+    log.wall.0 += 3_600_000;
+    assert_eq!(submit(&mut log, START.0 + 3_600_000), Verdict::Accepted);
+
+    log.restore_from(backup, right_clock);
+    assert_eq!(refused(submit(&mut log, START.0 + 3_600_000)), Code::Conflict);
+    log.wait(seconds(3000));
+    assert_ne!(submit(&mut log, START.0 + 3_600_000), Verdict::Accepted, "the key must not run again");
+}
+
+/// H8. Nothing tells this from a month's outage, after which one client's clock is a month slow.
+#[test]
+#[should_panic(expected = "a new key from a right clock must be taken")]
+fn known_issue_fast_replicas_and_a_client_that_agrees_with_them_get_right_keys_refused() {
+    let mut log = Log::new();
+    log.wall.0 += MONTH;
+    assert_eq!(submit(&mut log, START.0 + MONTH), Verdict::Accepted);
+    assert_eq!(submit(&mut log, START.0), Verdict::Accepted, "a new key from a right clock must be taken");
+}

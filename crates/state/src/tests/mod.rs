@@ -1,0 +1,34 @@
+//! Stories told to the state machine through one [`Log`], and properties of arbitrary logs.
+
+mod admission;
+mod bounds;
+mod clocks;
+mod deadlines;
+mod entries;
+mod harness;
+mod jobs;
+mod keys;
+mod leases;
+mod losses;
+mod measures;
+mod names;
+mod orders;
+mod pins;
+mod properties;
+mod recoveries;
+mod restores;
+mod sessions;
+mod survey;
+mod traces;
+mod transactions;
+mod worst_entries;
+
+use std::collections::BTreeMap;
+
+use std::time::Duration;
+
+use gavel_types::*;
+use harness::*;
+use smallvec::smallvec;
+
+use super::*;

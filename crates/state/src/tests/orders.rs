@@ -1,0 +1,179 @@
+//! Operators' orders to change the group, and to revoke credentials.
+
+use gavel_types::Member;
+
+use super::{restores::plan, *};
+
+fn voter(id: u64) -> Member {
+    Member { id: ReplicaId(id), name: format!("r{id}").into(), address: format!("r{id}:1").into(), votes: true }
+}
+
+fn learner(id: u64) -> Member {
+    Member { votes: false, ..voter(id) }
+}
+
+fn with_voters(count: u64) -> Log {
+    let mut log = Log::new();
+    log.change_roster(&Roster { members: (1..=count).map(voter).collect(), ..Roster::default() });
+    log
+}
+
+fn put_in_roster(log: &mut Log, member: Member) {
+    log.change_roster(&log.state.roster().unwrap().with(member));
+}
+
+fn take_from_roster(log: &mut Log, id: u64) {
+    log.change_roster(&log.state.roster().unwrap().without(ReplicaId(id)));
+}
+
+fn add(log: &mut Log, newcomer: Member, replaces: Option<u64>) -> Verdict {
+    log.run(Command::Order(Order::Add { newcomer, replaces: replaces.map(ReplicaId) }))
+}
+
+fn remove(log: &mut Log, id: u64) -> Verdict {
+    log.run(Command::Order(Order::Remove(ReplicaId(id))))
+}
+
+fn wishes(log: &Log) -> Vec<(u64, Wish)> {
+    log.state.wishes().iter().map(|(id, wish)| (id.0, wish.clone())).collect()
+}
+
+fn members(log: &Log) -> Vec<u64> {
+    log.state.members().map(|member| member.id.0).collect()
+}
+
+#[test]
+fn a_replaced_replica_leaves_only_once_its_replacement_votes() {
+    let mut log = with_voters(3);
+    assert_eq!(add(&mut log, voter(4), Some(3)), Verdict::Done);
+    let joining = [(4, Wish::Join { newcomer: learner(4), replaces: Some(ReplicaId(3)) })];
+    assert_eq!(wishes(&log), joining);
+    assert_eq!(members(&log), [1, 2, 3, 4]);
+
+    put_in_roster(&mut log, learner(4));
+    assert_eq!(wishes(&log), joining);
+    assert_eq!(members(&log), [1, 2, 3, 4]);
+
+    put_in_roster(&mut log, voter(4));
+    assert_eq!(wishes(&log), [(3, Wish::Leave { since: log.state.time() })]);
+    take_from_roster(&mut log, 3);
+    assert_eq!(wishes(&log), []);
+    assert_eq!(members(&log), [1, 2, 4]);
+}
+
+#[test]
+fn a_replacement_can_be_ordered_again_at_every_stage() {
+    let mut log = with_voters(3);
+    let stages: [fn(&mut Log); 4] = [
+        |log| _ = add(log, voter(4), Some(3)),
+        |log| put_in_roster(log, learner(4)),
+        |log| put_in_roster(log, voter(4)),
+        |log| take_from_roster(log, 3),
+    ];
+    for stage in stages {
+        stage(&mut log);
+        let before = wishes(&log);
+        log.wait(seconds(1));
+        assert_eq!(add(&mut log, voter(4), Some(3)), Verdict::Done);
+        assert_eq!(wishes(&log), before);
+    }
+}
+
+#[test]
+fn a_name_is_never_used_again() {
+    let mut log = with_voters(3);
+    remove(&mut log, 3);
+    assert_eq!(refused(add(&mut log, voter(3), None)), Code::Invalid);
+    take_from_roster(&mut log, 3);
+    assert_eq!(refused(add(&mut log, voter(3), None)), Code::Invalid);
+}
+
+#[test]
+fn a_replica_keeps_its_address_and_shares_it_only_with_its_replacement() {
+    let mut log = with_voters(3);
+    let moved = Member { address: "elsewhere:1".into(), ..voter(3) };
+    assert_eq!(refused(add(&mut log, moved, None)), Code::Invalid);
+
+    let at_same_address = Member { address: voter(3).address, ..voter(4) };
+    for replaces in [None, Some(2)] {
+        assert_eq!(refused(add(&mut log, at_same_address.clone(), replaces)), Code::Invalid);
+    }
+    assert_eq!(add(&mut log, at_same_address, Some(3)), Verdict::Done);
+}
+
+#[test]
+fn newcomers_count_towards_the_limit_of_nine() {
+    let mut log = with_voters(7);
+    for id in [8, 9, 9] {
+        assert_eq!(add(&mut log, voter(id), None), Verdict::Done);
+    }
+    assert_eq!(refused(add(&mut log, voter(10), None)), Code::Invalid);
+}
+
+#[test]
+fn only_another_voter_can_be_replaced() {
+    let mut log = with_voters(3);
+    put_in_roster(&mut log, learner(4));
+    for (newcomer, old) in [(3, 3), (5, 4), (5, 99)] {
+        assert_eq!(refused(add(&mut log, voter(newcomer), Some(old))), Code::Invalid);
+    }
+    assert_eq!(wishes(&log), []);
+}
+
+#[test]
+fn the_last_voter_that_is_staying_cannot_be_removed() {
+    let mut log = with_voters(2);
+    put_in_roster(&mut log, learner(3));
+    assert_eq!(remove(&mut log, 1), Verdict::Done);
+    assert_eq!(refused(remove(&mut log, 2)), Code::Invalid);
+    assert_eq!(wishes(&log), [(1, Wish::Leave { since: log.state.time() })]);
+}
+
+#[test]
+fn removing_a_newcomer_withdraws_it_and_removing_a_stranger_is_refused() {
+    let mut log = with_voters(3);
+    assert_eq!(refused(remove(&mut log, 4)), Code::Invalid);
+    add(&mut log, voter(4), Some(3));
+    assert_eq!(remove(&mut log, 4), Verdict::Done);
+    assert_eq!(wishes(&log), []);
+}
+
+#[test]
+fn only_a_voter_that_is_staying_is_named_to_lead() {
+    let mut log = with_voters(3);
+    put_in_roster(&mut log, learner(4));
+    remove(&mut log, 3);
+    for id in [3, 4, 99] {
+        assert_eq!(refused(log.run(Command::Order(Order::Lead(ReplicaId(id))))), Code::Invalid);
+        assert_eq!(log.successor, None);
+    }
+    assert_eq!(log.run(Command::Order(Order::Lead(ReplicaId(2)))), Verdict::Done);
+    assert_eq!(log.successor, Some(ReplicaId(2)));
+}
+
+#[test]
+fn a_revocation_outlasts_a_restore_and_an_admission_does_not() {
+    let mut log = with_voters(1);
+    log.run(Command::Order(Order::Revoke("stolen".into())));
+    let generation = gavel_types::Generation { number: 1, boot: BootId(7) };
+    log.direct(Directive::Admit(ReplicaId(1), generation));
+    assert_eq!(log.state.admitted(ReplicaId(1)), Some(generation));
+    log.restore(plan(&log));
+    assert_eq!(Vec::from_iter(log.state.revoked()), ["stolen"]);
+    assert_eq!(log.state.admitted(ReplicaId(1)), None);
+}
+
+#[test]
+fn a_restored_cluster_regrows_until_its_planned_replicas_vote() {
+    let mut log = with_voters(3);
+    assert!(!log.state.is_regrowing());
+    log.restore(RestorePlan { first: voter(4), others: vec![voter(5), voter(6)], ..plan(&log) });
+    assert_eq!(members(&log), [4, 5, 6]);
+    for member in [voter(5), learner(6)] {
+        put_in_roster(&mut log, member);
+        assert!(log.state.is_regrowing());
+    }
+    put_in_roster(&mut log, voter(6));
+    add(&mut log, voter(7), None);
+    assert!(!log.state.is_regrowing());
+}

@@ -1,0 +1,339 @@
+//! Continuing from a backup, when the lost cluster had gone further.
+
+use gavel_types::Member;
+
+use super::*;
+
+pub(super) fn plan(log: &Log) -> RestorePlan {
+    let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
+    let now = UnixMillis(log.wall.0 + 600_000);
+    RestorePlan { now, first, others: Vec::new(), horizon: UnixMillis(0), rerun_jobs: false, epoch_above: None }
+}
+
+/// Brings back a shard that has seen `highest` deliveries, and holds these parts.
+pub(super) fn report(log: &mut Log, name: &str, highest: u64, held: &[(u64, &str, bool)]) -> Grant {
+    let grant = granted(log.run(open_shard(claim(name, 2, 1, Intent::StartIfFree), highest)));
+    assert_eq!((log.owed(grant), log.state.floor(shard_id(grant))), (vec![], Sequence(0)), "it is sent nothing yet");
+    list(log, grant, highest, held, held.len());
+    grant
+}
+
+/// Sends one message of a list that has `total` parts.
+pub(super) fn list(log: &mut Log, grant: Grant, highest: u64, held: &[(u64, &str, bool)], total: usize) {
+    let held = held.iter().map(|&(part, key, voted_yes)| Held { part: Sequence(part), key: key.into(), voted_yes });
+    let inventory = Inventory { highest: Sequence(highest), held: held.collect(), total, token: None };
+    log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
+}
+
+fn in_doubt(log: &Log) -> Vec<String> {
+    log.state.doubts().map(|doubt| doubt.key.to_string()).collect()
+}
+
+pub(super) fn settle(log: &mut Log, key: &str, commit: bool) -> Verdict {
+    log.run(Command::Order(Order::Settle { key: key.into(), commit, despite_silent_shards: false }))
+}
+
+fn restored_with_one_open() -> Log {
+    let mut log = Log::new();
+    log.shard("a");
+    log.shard("b");
+    log.begin("t", TransactionSpec { jobs: vec![keyed("ship", job_in("q"))], ..across(&["a", "b"]) });
+    log.restore(plan(&log));
+    log
+}
+
+#[test]
+fn an_open_transaction_never_times_out_and_is_finished_only_where_it_is_held() {
+    let mut log = restored_with_one_open();
+    log.wait(VOTE_TIMEOUT * 2);
+    let a = report(&mut log, "a", 40, &[]);
+    assert_eq!(refused(settle(&mut log, "t", true)), Code::Invalid, "b has not reported");
+    let b = report(&mut log, "b", 7, &[(1, "t", true)]);
+    let parts = vec![("a".into(), Evidence::Finished), ("b".into(), Evidence::Held)];
+    assert_eq!(Vec::from_iter(log.state.doubts()), [Doubt { key: "t".into(), is_in_backup: true, parts }]);
+    assert_eq!((log.transaction("t").decision, log.state.floor(shard_id(b))), (None, Sequence(1)));
+
+    assert_eq!(settle(&mut log, "t", true), Verdict::Done);
+    assert_eq!((log.owed(a), log.owed(b)), (vec![], vec![(8, 1, Step::Commit)]));
+    assert!(matches!(log.job("ship"), Some(JobState::Lost(_))), "it may have been shipped");
+    log.acknowledge(b, 1);
+    assert!(log.transaction("t").applied);
+}
+
+#[test]
+fn one_that_a_shard_never_saw_is_aborted_without_a_gap() {
+    let mut log = restored_with_one_open();
+    let b = report(&mut log, "b", 0, &[]);
+    let a = report(&mut log, "a", 1, &[(1, "t", true)]);
+    assert_eq!(log.transaction("t").decision, Some(Decision::Abort(AbortCause::Restored)));
+    assert_eq!((log.owed(a), log.owed(b)), (vec![(2, 1, Step::Abort)], vec![]));
+    log.begin("next", across(&["b"]));
+    assert_eq!(log.owed(b), [(1, 1, prepare())]);
+    assert_eq!(log.job("ship"), None);
+}
+
+#[test]
+fn a_transaction_from_after_the_backup_gets_one_outcome_however_late_a_shard_reports() {
+    let mut log = Log::new();
+    log.shard("a");
+    log.restore(plan(&log));
+    assert_eq!(refused(log.begin("early", across(&["a"]))), Code::ShardUnavailable);
+    let a = report(&mut log, "a", 10, &[(9, "stray", true)]);
+    assert_eq!(refused(log.begin("stray", across(&["a"]))), Code::KeyExpired);
+    settle(&mut log, "stray", true);
+    assert_eq!(log.owed(a), [(11, 9, Step::Commit)]);
+    log.acknowledge(a, 9);
+
+    let newer = report(&mut log, "joined after the backup", 3, &[(3, "stray", true)]);
+    assert_eq!(log.owed(newer), [(4, 3, Step::Commit)]);
+    assert_eq!(refused(settle(&mut log, "stray", false)), Code::Invalid);
+    log.begin("new", across(&["a"]));
+    assert_eq!(log.owed(a), [(12, 12, prepare())]);
+}
+
+#[test]
+fn no_key_job_or_token_of_the_lost_cluster_is_used_again() {
+    let mut log = Log::new();
+    log.enqueue("running", job_in("q"));
+    log.enqueue("waiting", job_in("q"));
+    log.enqueue("next week", JobSpec { delay: seconds(7 * 86_400), ..job_in("q") });
+    log.worker("w", &["q"], 1);
+    let (before, backup_time) = (log.state.epoch(), log.wall);
+    log.restore(plan(&log));
+    assert!(log.state.epoch().0 > before.0 + 1_000_000);
+    assert!(matches!((log.job("running"), log.job("waiting")), (Some(JobState::Lost(_)), Some(JobState::Lost(_)))));
+    assert!(matches!(log.job("next week"), Some(JobState::Lost(_))));
+
+    let in_the_gap = key_made_at(UnixMillis(backup_time.0 + 1));
+    assert_eq!(refused(log.enqueue(&in_the_gap, job_in("q"))), Code::KeyExpired);
+    log.worker("w", &["q"], 1);
+    log.enqueue(&key_made_at(log.wall), job_in("q"));
+    assert!(log.dispatched()[0].token.0 > 1 << 50);
+}
+
+#[test]
+fn a_backup_from_a_leader_with_a_slow_clock_shortens_no_delay() {
+    let day = seconds(86_400);
+    let mut log = Log::new();
+    let right_clock = plan(&log);
+    log.wall.0 -= 2 * day.as_millis() as u64;
+    log.enqueue("next week", JobSpec { delay: 7 * day, ..job_in("q") });
+    log.restore(RestorePlan { rerun_jobs: true, ..right_clock });
+    log.worker("w", &["q"], 1);
+
+    log.wait(6 * day);
+    assert_eq!(log.job("next week"), Some(JobState::Waiting));
+    log.wait(day);
+    assert_eq!(log.job("next week"), Some(JobState::Running));
+}
+
+#[test]
+fn only_jobs_that_allow_it_are_rerun() {
+    let mut log = Log::new();
+    log.enqueue("retried", job_in("q"));
+    log.enqueue("once", JobSpec { retries: Retries::AtMostOnce, ..job_in("q") });
+    log.restore(RestorePlan { rerun_jobs: true, ..plan(&log) });
+    assert!(matches!((log.job("retried"), log.job("once")), (Some(JobState::Waiting), Some(JobState::Lost(_)))));
+}
+
+#[test]
+fn a_shard_that_has_lost_data_too_is_owed_nothing_among_what_it_writes_off() {
+    let mut log = Log::new();
+    let old = log.shard("a");
+    for (key, part) in [("first", 1), ("second", 3)] {
+        log.begin(key, across(&["a"]));
+        log.vote(old, part, true);
+    }
+    log.restore(plan(&log));
+    let claim = claim("a", 2, 1, Intent::StartIfFree);
+    let a = granted(log.run(Command::OpenShard(OpenShard { claim, position: Sequence(1), accept_data_loss: true })));
+    list(&mut log, a, 3, &[(1, "first", true)], 1);
+    assert_eq!(log.owed(a), [(4, 1, Step::Commit), (5, 3, Step::Commit)]);
+}
+
+#[test]
+fn a_list_counts_only_when_all_of_it_has_come_from_one_process() {
+    let mut log = Log::new();
+    log.shard("a");
+    log.restore(plan(&log));
+    let first = granted(log.run(open_shard(claim("a", 2, 1, Intent::StartIfFree), 9)));
+    list(&mut log, first, 9, &[(7, "only on the first one's disk", true)], 2);
+    let a = granted(log.run(open_shard(claim("a", 3, 1, Intent::Replace(first.session)), 9)));
+    list(&mut log, a, 9, &[(9, "last", true)], 2);
+    assert!(log.state.wants_inventory(shard_id(a)), "its first message was lost");
+    list(&mut log, a, 9, &[(8, "first", true)], 2);
+    assert_eq!(in_doubt(&log), ["first", "last"]);
+}
+
+#[test]
+fn a_part_is_known_by_its_key_as_well_as_its_number() {
+    let mut log = Log::new();
+    let old = log.shard("a");
+    log.begin("timed out", across(&["a"]));
+    log.wait(VOTE_TIMEOUT);
+    assert_eq!(log.owed(old), [(1, 1, Step::Skip), (2, 1, Step::Abort)]);
+    log.restore(plan(&log));
+    // An older backup was restored first, and that cluster used the number again.
+    let a = report(&mut log, "a", 1, &[(1, "another", true)]);
+    assert_eq!((log.owed(a), log.state.floor(shard_id(a))), (vec![], Sequence(1)));
+    assert_eq!(in_doubt(&log), ["another"]);
+}
+
+#[test]
+fn a_disk_that_goes_back_after_its_inventory_is_quarantined() {
+    let mut log = Log::new();
+    log.shard("a");
+    log.restore(plan(&log));
+    let a = report(&mut log, "a", 40, &[]);
+    let verdict = log.run(open_shard(claim("a", 3, 1, Intent::Replace(a.session)), 30));
+    assert!(matches!(verdict, Verdict::Dismissed(Dismissal::Quarantined(_))), "{verdict:?}");
+}
+
+#[test]
+fn a_shard_that_never_saw_a_part_proves_nothing_once_another_has_finished() {
+    let mut log = Log::new();
+    _ = ["a", "b", "c"].map(|name| log.shard(name));
+    log.begin("t", across(&["a", "b", "c"]));
+    log.restore(plan(&log));
+    // It was committed, and the same disaster took c back to a copy from before it.
+    report(&mut log, "a", 2, &[]);
+    let b = report(&mut log, "b", 1, &[(1, "t", true)]);
+    report(&mut log, "c", 0, &[]);
+    assert_eq!(in_doubt(&log), ["t"]);
+    assert_eq!(settle(&mut log, "t", true), Verdict::Done);
+    assert_eq!((log.transaction("t").decision, log.owed(b)), (Some(Decision::Commit), vec![(2, 1, Step::Commit)]));
+}
+
+#[test]
+fn settling_can_be_repeated_and_cannot_be_reversed() {
+    let mut log = restored_with_one_open();
+    _ = ["a", "b"].map(|name| report(&mut log, name, 2, &[]));
+    assert_eq!([settle(&mut log, "t", true), settle(&mut log, "t", true)], [Verdict::Done, Verdict::Done]);
+    assert_eq!(refused(settle(&mut log, "t", false)), Code::Invalid);
+}
+
+#[test]
+fn a_stray_is_not_aborted_while_a_silent_shard_may_be_committing_it() {
+    let mut log = Log::new();
+    _ = ["a", "silent"].map(|name| log.shard(name));
+    log.restore(plan(&log));
+    let a = report(&mut log, "a", 9, &[(8, "seen to commit", true), (9, "stray", true)]);
+    assert_eq!(refused(settle(&mut log, "stray", false)), Code::Invalid);
+    assert_eq!(settle(&mut log, "seen to commit", true), Verdict::Done);
+    log.run(Command::Order(Order::Settle { key: "stray".into(), commit: false, despite_silent_shards: true }));
+    assert_eq!(log.owed(a), [(10, 8, Step::Commit), (11, 9, Step::Abort)]);
+}
+
+#[test]
+fn a_waiting_job_with_one_attempt_left_is_not_rerun() {
+    let mut log = Log::new();
+    log.enqueue("last try", JobSpec { retries: Retries::UpTo { attempts: 1, backoff: seconds(1) }, ..job_in("q") });
+    log.restore(RestorePlan { rerun_jobs: true, ..plan(&log) });
+    assert!(matches!(log.job("last try"), Some(JobState::Lost(_))), "that attempt may have been made");
+}
+
+#[test]
+fn a_running_job_is_rerun_as_its_next_attempt() {
+    let mut log = Log::new();
+    let old = log.worker("w", &["q"], 1);
+    log.enqueue("job", job_in("q"));
+    log.restore(RestorePlan { rerun_jobs: true, ..plan(&log) });
+    let new = log.worker("w", &["q"], 1);
+    assert_eq!(log.dispatched()[0].attempt, 2);
+    assert!(new.0 > old.0 + (1 << 50), "the lost cluster went on numbering sessions");
+}
+
+#[test]
+fn a_restore_under_a_slow_clock_still_raises_the_epoch() {
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    let (snapshot, _) = log.state.image().restore_from_backup(RestorePlan { now: START, ..plan(&log) });
+    assert!(snapshot.term > log.state.epoch());
+}
+
+#[test]
+fn a_restore_keeps_the_horizon_to_which_its_keys_were_swept() {
+    let mut log = Log::new();
+    log.enqueue(&key_made_at(START), job_in("q"));
+    log.restore(RestorePlan { horizon: START, ..plan(&log) });
+    assert_eq!([log.state.horizon(), log.state.image().horizon()], [START, START]);
+}
+
+#[test]
+fn a_no_that_is_held_proves_an_abort_although_another_shard_has_finished() {
+    let mut log = restored_with_one_open();
+    report(&mut log, "a", 2, &[]);
+    let b = report(&mut log, "b", 1, &[(1, "t", false)]);
+    assert_eq!(log.transaction("t").decision, Some(Decision::Abort(AbortCause::Restored)));
+    assert_eq!(log.owed(b), [(2, 1, Step::Abort)]);
+}
+
+#[test]
+fn a_shard_that_voted_no_is_never_told_to_commit() {
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    report(&mut log, "a", 1, &[(1, "stray", true)]);
+    assert_eq!(settle(&mut log, "stray", true), Verdict::Done);
+    let late = report(&mut log, "late", 1, &[(1, "stray", false)]);
+    assert_eq!(log.owed(late), [(2, 1, Step::Abort)]);
+}
+
+#[test]
+fn a_vote_in_the_backup_keeps_its_result() {
+    let mut log = Log::new();
+    let a = log.shard("a");
+    log.shard("b");
+    log.begin("t", across(&["a", "b"]));
+    let vote = Vote { yes: true, detail: b"result"[..].into() };
+    let votes = smallvec![(Sequence(1), vote.clone())];
+    log.run(Command::ShardReport(
+        shard_id(a),
+        a.session,
+        ShardReport { position: Sequence(1), votes, applied: Few::new() },
+    ));
+    log.restore(plan(&log));
+    report(&mut log, "a", 1, &[(1, "t", true)]);
+    assert_eq!(log.transaction("t").parts[0].1, Some(vote));
+}
+
+#[test]
+fn an_operator_is_shown_what_a_restore_has_lost_and_left_in_doubt() {
+    let mut log = restored_with_one_open();
+    let progress = log.state.progress(KeyId::new(Kind::Transaction, "t")).unwrap();
+    assert_eq!(progress.waits_for, Awaited::Settlement);
+    report(&mut log, "a", 40, &[(40, "u", true)]);
+    assert_eq!(Vec::from_iter(log.state.shards_owing_inventories()), ["b"]);
+    report(&mut log, "b", 7, &[]);
+    assert_eq!(log.state.shards_owing_inventories().count(), 0);
+    assert_eq!(log.state.lost_deliveries(), 39 + 6);
+    assert_eq!(Vec::from_iter(log.state.doubts_after("t".into()).map(|doubt| doubt.key)), ["u"]);
+    log.restore(plan(&log));
+    assert_eq!(log.state.lost_deliveries(), 0, "each restore counts its own");
+}
+
+#[test]
+fn a_transaction_in_doubt_holds_its_jobs_keys_until_it_aborts() {
+    let mut log = restored_with_one_open();
+    _ = ["a", "b"].map(|name| report(&mut log, name, 1, &[(1, "t", true)]));
+    assert_eq!(refused(log.enqueue("ship", job_in("q"))), Code::Conflict);
+    settle(&mut log, "t", false);
+    assert_eq!(log.enqueue("ship", job_in("q")), Verdict::Accepted);
+}
+
+#[test]
+fn a_job_is_lost_at_the_time_of_the_restore() {
+    let mut log = Log::new();
+    log.enqueue("job", job_in("q"));
+    log.restore(plan(&log));
+    assert_eq!(log.disk[&KeyId::new(Kind::Job, "job")].times().finished, log.wall);
+}
+
+#[test]
+fn a_report_of_the_lost_clusters_deliveries_shows_no_new_fence() {
+    let mut log = restored_with_one_open();
+    let a = report(&mut log, "a", 40, &[]);
+    log.acknowledge(a, 40);
+    let review = log.state.review_shards().remove(0);
+    assert_eq!(review.fence, Epoch(0));
+    assert_eq!(review.reported, Some(log.wall));
+}

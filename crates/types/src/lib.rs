@@ -1,0 +1,31 @@
+//! The plain data that consensus, the state machine and the replica share.
+
+mod detail;
+mod fingerprint;
+mod ids;
+mod key;
+mod log;
+mod model;
+mod roster;
+mod settings;
+mod times;
+
+pub use detail::Detail;
+pub use fingerprint::{Fingerprint, Fingerprinted};
+pub use ids::*;
+pub use key::*;
+pub use log::{Entry, Generation, Generations, Outline};
+pub use model::*;
+pub use roster::{Member, Roster};
+pub use settings::{ClusterSettings, Settings};
+pub use times::{PackedTimes, Times};
+
+/// For keys that the cluster chooses. The hasher is fixed, so that the order of iteration, and with it a whole
+/// simulated run, follows from the seed.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+/// For keys that clients choose. The hasher is seeded at random, or a client could pick keys that all collide, and make
+/// each look-up a scan on every replica. Nothing may depend on the order of iteration.
+pub type ClientKeyedMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
+pub type ClientKeyedSet<K> = std::collections::HashSet<K, foldhash::fast::RandomState>;
