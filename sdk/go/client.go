@@ -86,7 +86,8 @@ func (c *Client) Transact(ctx context.Context, spec TransactionSpec) (*Transacti
 
 // SubmitTransaction submits a transaction and waits until it is saved, decided or applied.
 func (c *Client) SubmitTransaction(ctx context.Context, spec TransactionSpec, until TransactionWait) (*Transaction, error) {
-	if spec.Key == "" {
+	isKeyNew := spec.Key == ""
+	if isKeyNew {
 		spec.Key = NewKey()
 	}
 	message, err := spec.message()
@@ -95,7 +96,7 @@ func (c *Client) SubmitTransaction(ctx context.Context, spec TransactionSpec, un
 	}
 	return call(ctx, c, spec.Key, transactionIn, func(waitMs *uint64) *pb.Request {
 		submit := &pb.SubmitTransactionRequest{Transaction: message, Wait: pb.TransactionWait(until), WaitMs: waitMs}
-		return &pb.Request{Body: &pb.Request_SubmitTransaction{SubmitTransaction: submit}}
+		return &pb.Request{IsKeyNew: isKeyNew, Body: &pb.Request_SubmitTransaction{SubmitTransaction: submit}}
 	})
 }
 
@@ -119,7 +120,8 @@ func (c *Client) Enqueue(ctx context.Context, spec JobSpec) (*Job, error) {
 
 // SubmitJob submits a job and waits until it is saved, started or finished.
 func (c *Client) SubmitJob(ctx context.Context, spec JobSpec, until JobWait) (*Job, error) {
-	if spec.Key == "" {
+	isKeyNew := spec.Key == ""
+	if isKeyNew {
 		spec.Key = NewKey()
 	}
 	message, err := spec.message()
@@ -128,7 +130,7 @@ func (c *Client) SubmitJob(ctx context.Context, spec JobSpec, until JobWait) (*J
 	}
 	return call(ctx, c, spec.Key, jobIn, func(waitMs *uint64) *pb.Request {
 		submit := &pb.SubmitJobRequest{Job: message, Wait: pb.JobWait(until), WaitMs: waitMs}
-		return &pb.Request{Body: &pb.Request_SubmitJob{SubmitJob: submit}}
+		return &pb.Request{IsKeyNew: isKeyNew, Body: &pb.Request_SubmitJob{SubmitJob: submit}}
 	})
 }
 

@@ -32,11 +32,12 @@ func call[T any](ctx context.Context, c *Client, key string, answerIn func(*pb.R
 		return nil, failure(ctx, key, problem, false)
 	}
 	deadline, _ := ctx.Deadline()
-	var lineage uint64
+	// The call keeps to the lineage of its first try that may have taken effect, even if the client's notes are crowded out.
+	var lineage, doubtedIn uint64
 	request := func(latestLineage uint64) *pb.Request {
 		left := max(time.Until(deadline), 0)
 		built := build(new(uint64((left - min(answerMargin, left/2)).Milliseconds())))
-		lineage = cmp.Or(c.unanswered.lineageOf(key), latestLineage)
+		lineage = cmp.Or(doubtedIn, c.unanswered.lineageOf(key), latestLineage)
 		built.Lineage = lineage
 		return built
 	}
@@ -56,6 +57,7 @@ func call[T any](ctx context.Context, c *Client, key string, answerIn func(*pb.R
 		isUnknown := problem.Code == pb.Code_CODE_OUTCOME_UNKNOWN
 		inDoubt = inDoubt || isUnknown
 		if isUnknown && !isRead {
+			doubtedIn = lineage
 			c.unanswered.note(key, lineage)
 		}
 		if hasFreeRetry && isUnknown && problem.RetryAfterMs == 0 && ctx.Err() == nil {
@@ -114,8 +116,10 @@ func checkSendable(request *pb.Request) *pb.Problem {
 // holdsForEveryCopy reports whether a problem also speaks for the earlier tries that went unanswered.
 func holdsForEveryCopy(problem *pb.Problem, isRead bool) bool {
 	switch Code(problem.Name()) {
-	case OutcomeUnknown, KeyReused, KeyExpired, TooLarge:
+	case OutcomeUnknown, KeyReused, TooLarge:
 		return true
+	case KeyExpired:
+		return isRead || !problem.EndsAtReopen
 	case NotFound:
 		return isRead
 	}

@@ -76,9 +76,7 @@ impl Call {
 
     /// What the caller may be told of a problem. A refusal speaks for one copy only, so it must not hide an earlier one.
     pub(crate) fn honest(&self, problem: Problem) -> Problem {
-        // These two say that the key's fate is settled, so every copy gets the same.
-        let covers_every_copy = matches!(problem.code(), Code::KeyReused | Code::KeyExpired | Code::OutcomeUnknown);
-        if !self.is_in_doubt || covers_every_copy {
+        if !self.is_in_doubt || problem.holds_for_every_copy() {
             return problem;
         }
         let detail = format!("the request may yet take effect; try again with the same key ({})", problem.detail);

@@ -432,7 +432,7 @@ mod tests {
     #[test]
     fn a_crowd_looks_slowly_except_just_after_one_of_it_has_moved() {
         let (mut fixture, streams) = cut_off_with(100);
-        let moved = Request { id: 0, lineage: 0, body: Some(request::Body::Moved(Moved {})) };
+        let moved = Request { id: 0, lineage: 0, is_key_new: false, body: Some(request::Body::Moved(Moved {})) };
         fixture.gateway.take_request(streams[0], moved);
         for (millis, news) in [(20, &["unavailable"][..]), (3900, &[]), (200, &["look slowly"])] {
             fixture.wait(Duration::from_millis(millis));
@@ -443,7 +443,7 @@ mod tests {
     impl Fixture {
         fn report(&mut self, stream: StreamId, address: &str) {
             let reached = request::Body::Reached(Reached { address: address.into() });
-            self.gateway.take_request(stream, Request { id: 0, lineage: 0, body: Some(reached) });
+            self.gateway.take_request(stream, Request { id: 0, lineage: 0, is_key_new: false, body: Some(reached) });
         }
 
         /// The last notice since the stream was read.

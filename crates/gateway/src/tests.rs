@@ -127,7 +127,7 @@ fn a_congested_gateway_holds_no_answer_back_once_it_has_stopped() {
     assert!(fixture.is_congested_after(ms(2000)));
     let stream = fixture.streams[150];
     fixture.gateway.stop();
-    let read = Request { id: 1, lineage: 0, body: Some(request::Body::GetJob(Default::default())) };
+    let read = Request { id: 1, lineage: 0, is_key_new: false, body: Some(request::Body::GetJob(Default::default())) };
     fixture.gateway.take_request(stream, read);
     fixture.run(DRAIN_WITHIN + 4 * TICK);
     // As if its turn to be told to go, which also ends the spacing, had not come.
@@ -161,4 +161,20 @@ fn streams_that_are_sent_away_are_dealt_out_to_the_other_gateways_that_have_room
     }
     assert_eq!(Vec::from_iter(sent_to.keys()), ["a", "b"]);
     assert!(sent_to["a"].abs_diff(sent_to["b"]) <= 1);
+}
+
+#[test]
+fn a_gateway_never_returns_to_replicas_that_a_restore_has_replaced() {
+    let mut fixture = Fixture::new(3, false);
+    let restored = fixture.replicas[2].link;
+    fixture.replicas.iter_mut().for_each(|replica| replica.status.lineage = 1);
+    // The restored replica is the worse home in every other way.
+    fixture.replicas[2].status = LinkStatus { lineage: 7, leads: true, ..fixture.replicas[2].status.clone() };
+    fixture.run(ms(2000));
+    assert_eq!(fixture.gateway.home.link, Some(restored));
+
+    fixture.gateway.close_link(restored);
+    fixture.replicas.pop();
+    fixture.run(ms(5000));
+    assert!(fixture.gateway.unavailable().is_some_and(|why| why.detail.contains("restored from a backup")));
 }

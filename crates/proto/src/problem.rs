@@ -7,6 +7,7 @@ use crate::{Code, Problem};
 const METADATA_KEY: &str = "gavel-code";
 /// gRPC's own name for it, which a client with a retry policy obeys by itself.
 const RETRY_AFTER_KEY: &str = "grpc-retry-pushback-ms";
+const ENDS_AT_REOPEN_KEY: &str = "gavel-ends-at-reopen";
 
 impl Code {
     /// Whether the same request may succeed later.
@@ -41,7 +42,12 @@ impl Code {
 
 impl Problem {
     pub fn new(code: Code, detail: impl Into<String>) -> Self {
-        Self { code: code.into(), detail: detail.into(), retry_after_ms: 0 }
+        Self { code: code.into(), detail: detail.into(), retry_after_ms: 0, ends_at_reopen: false }
+    }
+
+    /// Whether it also speaks for earlier copies of the request, which went unanswered.
+    pub fn holds_for_every_copy(&self) -> bool {
+        matches!(self.code(), Code::KeyReused | Code::KeyExpired | Code::OutcomeUnknown) && !self.ends_at_reopen
     }
 
     pub fn read_too_large() -> Self {
@@ -66,6 +72,9 @@ impl From<Problem> for tonic::Status {
         if problem.retry_after_ms > 0 {
             status.metadata_mut().insert(RETRY_AFTER_KEY, problem.retry_after_ms.into());
         }
+        if problem.ends_at_reopen {
+            status.metadata_mut().insert(ENDS_AT_REOPEN_KEY, 1.into());
+        }
         status
     }
 }
@@ -76,6 +85,7 @@ impl From<tonic::Status> for Problem {
         let entry = |key| status.metadata().get(key).and_then(|value| value.to_str().ok());
         let code = entry(METADATA_KEY).and_then(|name| Code::from_str_name(&format!("CODE_{}", name.to_uppercase())));
         let retry_after_ms = entry(RETRY_AFTER_KEY).and_then(|millis| millis.parse().ok()).unwrap_or(0);
-        Self { retry_after_ms, ..Self::new(code.unwrap_or(Code::OutcomeUnknown), status.message()) }
+        let ends_at_reopen = entry(ENDS_AT_REOPEN_KEY).is_some();
+        Self { retry_after_ms, ends_at_reopen, ..Self::new(code.unwrap_or(Code::OutcomeUnknown), status.message()) }
     }
 }

@@ -8,7 +8,10 @@ use gavel_proto::{
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Connection, RetryBudget, connection::Call};
+use crate::{
+    Connection, RetryBudget,
+    connection::{Call, KeyInUse},
+};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
@@ -94,12 +97,12 @@ impl Client {
         mut transaction: TransactionSpec,
         wait: TransactionWait,
     ) -> Result<Transaction, Error> {
-        let key = key_or_new(&mut transaction.key);
+        let is_key_new = make_key_if_missing(&mut transaction.key);
         let request = |wait_ms| {
             let transaction = Some(transaction.clone());
             request::Body::SubmitTransaction(SubmitTransactionRequest { transaction, wait: wait.into(), wait_ms })
         };
-        self.call(&key, Access::Write, request, as_transaction).await
+        self.call(KeyInUse::new(&transaction.key, is_key_new), Access::Write, request, as_transaction).await
     }
 
     /// Reads a transaction. The answer reflects everything acknowledged before the call.
@@ -112,7 +115,7 @@ impl Client {
         let request = |wait_ms| {
             request::Body::GetTransaction(GetTransactionRequest { key: key.into(), wait: wait.into(), wait_ms })
         };
-        self.call(key, Access::Read, request, as_transaction).await
+        self.call(KeyInUse::given(key), Access::Read, request, as_transaction).await
     }
 
     /// Submits a job and waits until it is saved.
@@ -122,10 +125,10 @@ impl Client {
 
     /// Submits a job and waits until it is saved, started or finished.
     pub async fn submit_job(&self, mut job: JobSpec, wait: JobWait) -> Result<Job, Error> {
-        let key = key_or_new(&mut job.key);
+        let is_key_new = make_key_if_missing(&mut job.key);
         let request =
             |wait_ms| request::Body::SubmitJob(SubmitJobRequest { job: Some(job.clone()), wait: wait.into(), wait_ms });
-        self.call(&key, Access::Write, request, as_job).await
+        self.call(KeyInUse::new(&job.key, is_key_new), Access::Write, request, as_job).await
     }
 
     /// Reads a job. The answer reflects everything acknowledged before the call.
@@ -136,7 +139,7 @@ impl Client {
     /// Reads a job once it has started or finished.
     pub async fn wait_for_job(&self, key: &str, wait: JobWait) -> Result<Job, Error> {
         let request = |wait_ms| request::Body::GetJob(GetJobRequest { key: key.into(), wait: wait.into(), wait_ms });
-        self.call(key, Access::Read, request, as_job).await
+        self.call(KeyInUse::given(key), Access::Read, request, as_job).await
     }
 
     /// Cancels a job, and returns its final state: not cancelled, if it had already finished.
@@ -149,12 +152,18 @@ impl Client {
             return Ok(job);
         }
         let rest = self.clone().deadline(self.deadline.saturating_sub(began.elapsed()));
-        rest.call(key, Access::Write, |_| request::Body::CancelJob(CancelJobRequest { key: key.into() }), as_job).await
+        rest.call(
+            KeyInUse::given(key),
+            Access::Write,
+            |_| request::Body::CancelJob(CancelJobRequest { key: key.into() }),
+            as_job,
+        )
+        .await
     }
 
     async fn call<T>(
         &self,
-        key: &str,
+        key: KeyInUse<'_>,
         access: Access,
         request: impl Fn(Option<u64>) -> request::Body,
         expected: fn(reply::Body) -> Option<T>,
@@ -166,7 +175,7 @@ impl Client {
         let mut has_free_move = true;
         let mut doubt = Doubt::default();
         let problem = loop {
-            let problem = match self.attempt(key, &request, give_up_at, deadline).await {
+            let problem = match self.attempt(&key, &request, give_up_at, deadline).await {
                 Ok(reply::Body::Problem(problem)) | Err(problem) => problem,
                 Ok(body) => match expected(body) {
                     Some(answer) => {
@@ -194,7 +203,7 @@ impl Client {
             }
             sent_at = Instant::now();
         };
-        Err(Error { key: key.to_owned(), problem })
+        Err(Error { key: key.text.to_owned(), problem })
     }
 
     /// Waits until a request that met `problem` may be sent again. Returns false if that would be too late.
@@ -216,7 +225,7 @@ impl Client {
 
     async fn attempt(
         &self,
-        key: &str,
+        key: &KeyInUse<'_>,
         request: impl Fn(Option<u64>) -> request::Body,
         connect_by: Instant,
         deadline: Instant,
@@ -238,7 +247,7 @@ impl Client {
 
     fn send<'a>(
         &'a self,
-        key: &'a str,
+        key: &'a KeyInUse<'a>,
         request: impl Fn(Option<u64>) -> request::Body,
         deadline: Instant,
     ) -> Result<Call<'a>, Problem> {
@@ -270,9 +279,9 @@ impl Doubt {
     /// A refusal of the latest copy says nothing of an earlier one, unless it holds for every copy.
     fn qualify(&self, problem: Problem, access: Access) -> Problem {
         let holds_for_all = match problem.code() {
-            Code::OutcomeUnknown | Code::KeyReused | Code::KeyExpired | Code::TooLarge => true,
-            Code::NotFound => access == Access::Read,
-            _ => false,
+            Code::TooLarge => true,
+            Code::NotFound | Code::KeyExpired if access == Access::Read => true,
+            _ => problem.holds_for_every_copy(),
         };
         if !self.0 || holds_for_all {
             return problem;
@@ -287,11 +296,13 @@ fn after(now: Instant, duration: Duration) -> Instant {
     now + duration.min(Duration::from_secs(10 * 365 * 86_400))
 }
 
-fn key_or_new(key: &mut String) -> String {
-    if key.is_empty() {
+/// Returns whether it has made one.
+fn make_key_if_missing(key: &mut String) -> bool {
+    let is_missing = key.is_empty();
+    if is_missing {
         *key = new_key();
     }
-    key.clone()
+    is_missing
 }
 
 fn as_transaction(body: reply::Body) -> Option<Transaction> {
@@ -319,5 +330,8 @@ mod tests {
             assert_eq!(last(&doubt, code), Code::OutcomeUnknown);
         }
         assert_eq!(last(&doubt, Code::KeyReused), Code::KeyReused);
+        assert_eq!(last(&doubt, Code::KeyExpired), Code::KeyExpired);
+        let while_closed = Problem { ends_at_reopen: true, ..Problem::new(Code::KeyExpired, "") };
+        assert_eq!(doubt.qualify(while_closed, Access::Write).code(), Code::OutcomeUnknown);
     }
 }

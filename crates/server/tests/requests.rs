@@ -89,7 +89,8 @@ fn body() -> impl Strategy<Value = Body> {
 /// A well-formed request, now and then with a few bytes overwritten.
 fn frame() -> impl Strategy<Value = Vec<u8>> {
     (body(), option::weighted(0.3, vec(any::<(usize, u8)>(), 1..4))).prop_map(|(body, damage)| {
-        let mut bytes = Requests { items: vec![Request { id: 1, lineage: 0, body: Some(body) }] }.encode_to_vec();
+        let mut bytes = Requests { items: vec![Request { id: 1, lineage: 0, is_key_new: false, body: Some(body) }] }
+            .encode_to_vec();
         let length = bytes.len();
         damage.into_iter().flatten().for_each(|(at, byte)| bytes[at % length] = byte);
         bytes

@@ -27,8 +27,7 @@ impl Common {
         let is_in_doubt = Cell::new(false);
         self.hedge(call, &is_in_doubt).await.map_err(|problem| {
             // A refusal speaks for one copy only.
-            let covers_every_copy = matches!(problem.code(), Code::KeyReused | Code::KeyExpired | Code::OutcomeUnknown);
-            if !is_in_doubt.get() || covers_every_copy {
+            if !is_in_doubt.get() || problem.holds_for_every_copy() {
                 return problem;
             }
             let detail = format!("it was sent to two replicas, and may yet take effect; run it again ({problem})");

@@ -65,7 +65,9 @@ async fn refusals_carry_both_codes() {
 async fn a_stream_that_speaks_a_newer_protocol_is_told_so() {
     let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
     let hello = Hello { protocol_version: PROTOCOL_VERSION + 1, ..Default::default() };
-    let frame = Requests { items: vec![Request { id: 1, lineage: 0, body: Some(request::Body::Hello(hello)) }] };
+    let frame = Requests {
+        items: vec![Request { id: 1, lineage: 0, is_key_new: false, body: Some(request::Body::Hello(hello)) }],
+    };
     let frames = tokio_stream::StreamExt::chain(tokio_stream::once(frame), tokio_stream::pending());
     let mut replies = GavelClient::new(channel(&cluster, "replica-1").await).exchange(frames).await.unwrap();
     let reply = until_some("it answers", async || replies.get_mut().message().await.unwrap().unwrap().items.pop());

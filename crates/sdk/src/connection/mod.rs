@@ -13,7 +13,10 @@ mod stream;
 mod tls;
 mod unanswered;
 
-use std::{fmt, sync::Arc};
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
 
 use gavel_proto::{Code, Problem, reply, request};
 use tokio::sync::{mpsc, oneshot};
@@ -79,10 +82,10 @@ impl Connection {
     }
 
     /// Sends one request about a key. An error here means that it was not sent.
-    pub(crate) fn call<'a>(&'a self, key: &'a str, body: request::Body) -> Result<Call<'a>, Problem> {
+    pub(crate) fn call<'a>(&'a self, key: &'a KeyInUse<'a>, body: request::Body) -> Result<Call<'a>, Problem> {
         let is_read = matches!(body, request::Body::GetTransaction(_) | request::Body::GetJob(_));
-        let lineage = self.multiplexer.lineage_for(key);
-        let (id, answer) = self.multiplexer.place_call(lineage, body)?;
+        let lineage = key.doubted_in.get().copied().unwrap_or_else(|| self.multiplexer.lineage_for(key.text));
+        let (id, answer) = self.multiplexer.place_call(lineage, key.is_new, body)?;
         Ok(Call { multiplexer: &self.multiplexer, id, answer, in_doubt: (!is_read).then_some((key, lineage)) })
     }
 
@@ -99,13 +102,32 @@ impl fmt::Debug for Connection {
     }
 }
 
+/// A key, for the length of one call with all its tries.
+pub(crate) struct KeyInUse<'a> {
+    pub(crate) text: &'a str,
+    /// The client made it for this call.
+    is_new: bool,
+    /// The lineage of the first try that may have taken effect. The connection's own notes can be crowded out.
+    doubted_in: OnceLock<u64>,
+}
+
+impl<'a> KeyInUse<'a> {
+    pub(crate) fn new(text: &'a str, is_new: bool) -> Self {
+        Self { text, is_new, doubted_in: OnceLock::new() }
+    }
+
+    pub(crate) fn given(text: &'a str) -> Self {
+        Self::new(text, false)
+    }
+}
+
 /// A request that has been sent.
 pub(crate) struct Call<'a> {
     multiplexer: &'a Multiplexer,
     id: u64,
     answer: oneshot::Receiver<reply::Body>,
     /// A write's key and lineage, until its outcome is known.
-    in_doubt: Option<(&'a str, u64)>,
+    in_doubt: Option<(&'a KeyInUse<'a>, u64)>,
 }
 
 impl Call<'_> {
@@ -125,7 +147,8 @@ impl Drop for Call<'_> {
             self.multiplexer.forget(self.id);
         }
         if let Some((key, lineage)) = self.in_doubt {
-            self.multiplexer.note_unanswered(key, lineage);
+            key.doubted_in.get_or_init(|| lineage);
+            self.multiplexer.note_unanswered(key.text, lineage);
         }
     }
 }

@@ -73,12 +73,14 @@ impl Multiplexer {
     pub(super) fn place_call(
         &self,
         lineage: u64,
+        is_key_new: bool,
         body: request::Body,
     ) -> Result<(u64, oneshot::Receiver<reply::Body>), Problem> {
         let users = &mut *self.users();
         let stream = users.stream.as_ref().filter(|stream| !stream.is_closed()).ok_or_else(moving)?;
         let id = users.last_id + 1;
-        if users.calls.len() >= MAX_CALLS || stream.try_send(Request { id, lineage, body: Some(body) }).is_err() {
+        let request = Request { id, lineage, is_key_new, body: Some(body) };
+        if users.calls.len() >= MAX_CALLS || stream.try_send(request).is_err() {
             return Err(Problem::new(Code::Overloaded, "this connection has too many calls in flight; send fewer"));
         }
         let (reply, answer) = oneshot::channel();
@@ -110,8 +112,11 @@ impl Multiplexer {
 
     /// A participant's message is either sent or followed by a `Welcome`, never silently dropped.
     pub(super) fn send(&self, id: u64, body: Option<request::Body>) {
-        let failed =
-            self.users().stream.as_ref().is_some_and(|to| to.try_send(Request { id, lineage: 0, body }).is_err());
+        let failed = self
+            .users()
+            .stream
+            .as_ref()
+            .is_some_and(|to| to.try_send(Request { id, lineage: 0, is_key_new: false, body }).is_err());
         if failed {
             self.give_up_stream();
         }
@@ -251,7 +256,7 @@ mod tests {
         }
 
         fn call(&self) -> (u64, oneshot::Receiver<reply::Body>) {
-            self.multiplexer.place_call(0, request::Body::GetJob(Default::default())).unwrap()
+            self.multiplexer.place_call(0, false, request::Body::GetJob(Default::default())).unwrap()
         }
     }
 

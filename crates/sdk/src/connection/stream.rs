@@ -92,7 +92,7 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     let client = endpoint.connect(retired.clone()).await.map_err(|error| unreachable(&error))?;
     let (requests, queued) = mpsc::channel(2 * MAX_CALLS);
     requests
-        .try_send(Request { id: 0, lineage: 0, body: Some(request::Body::Hello(hello)) })
+        .try_send(Request { id: 0, lineage: 0, is_key_new: false, body: Some(request::Body::Hello(hello)) })
         .expect("the channel is new");
     let mut client = client.max_decoding_message_size(LARGEST_FRAME_BYTES);
     let sending = Arc::new(Sending::default());
@@ -174,7 +174,7 @@ mod tests {
         let sending = Arc::new(Sending { frame_spacing_ms: AtomicU32::new(3_600_000), ..Sending::default() });
         let mut frames = Frames { queued, items: Vec::new(), bytes: 0, owes_ping: false, sending, pause: None };
         let mut items_sent_after = |body| {
-            requests.try_send(Request { id: 1, lineage: 0, body }).unwrap();
+            requests.try_send(Request { id: 1, lineage: 0, is_key_new: false, body }).unwrap();
             let frame = Pin::new(&mut frames).poll_next(&mut Context::from_waker(Waker::noop()));
             frame.map(|frame| frame.unwrap().items.len())
         };

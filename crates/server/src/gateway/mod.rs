@@ -96,7 +96,7 @@ impl GatewayHandle {
         let lineage = key.and_then(|key| self.recent_keys()?.lineage_of(key)).unwrap_or(0);
         let stream = self.open_stream(token);
         let sent_to = self.with(|gateway| {
-            gateway.take_request(stream.id, Request { id: 0, lineage, body: Some(body) });
+            gateway.take_request(stream.id, Request { id: 0, lineage, is_key_new: false, body: Some(body) });
             gateway.latest_lineage()
         });
         let mut write = Write { gateway: self, key, sent_to };

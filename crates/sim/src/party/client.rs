@@ -118,7 +118,7 @@ impl Client {
     fn place(&mut self, order: Order, persists: bool, env: &mut Env) -> Request {
         self.last_id += 1;
         let wait = if self.is_scripted || env.chance(0.8) { ms(3000) } else { env.up_to(ms(100)) };
-        let request = Request { id: self.last_id, lineage: 0, body: Some(order.request(wait)) };
+        let request = Request { id: self.last_id, lineage: 0, is_key_new: false, body: Some(order.request(wait)) };
         self.in_flight.insert(self.last_id, (env.referee.note_sent(order, env.now), persists));
         request
     }

@@ -64,7 +64,10 @@ impl Transport {
     }
 
     fn send(&mut self, id: u64, bodies: impl IntoIterator<Item = request::Body>, env: &mut Env) {
-        self.send_frame(bodies.into_iter().map(|body| Request { id, lineage: 0, body: Some(body) }).collect(), env);
+        self.send_frame(
+            bodies.into_iter().map(|body| Request { id, lineage: 0, is_key_new: false, body: Some(body) }).collect(),
+            env,
+        );
     }
 
     fn send_frame(&mut self, requests: Vec<Request>, env: &mut Env) {

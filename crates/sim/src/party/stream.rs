@@ -183,14 +183,17 @@ impl Streams {
         let (was_silent, shared_search) = (self.planner.is_silent(), self.planner.shares_search());
         if let Some(reached) = self.planner.report_of(id, &frame) {
             let (stream, _) = self.current.as_mut().expect("only a stream shares a search");
-            stream.send(vec![Request { id: 0, lineage: 0, body: Some(request::Body::Reached(reached)) }], env);
+            stream.send(
+                vec![Request { id: 0, lineage: 0, is_key_new: false, body: Some(request::Body::Reached(reached)) }],
+                env,
+            );
         }
         if !self.planner.take_greeting(id, &frame) {
             return close(Some(from), env);
         }
         env.referee.count("streams taken up");
         if let Some(old) = self.current_connection().filter(|_| shared_search) {
-            let moved = Request { id: 0, lineage: 0, body: Some(request::Body::Moved(Moved {})) };
+            let moved = Request { id: 0, lineage: 0, is_key_new: false, body: Some(request::Body::Moved(Moved {})) };
             env.send(old, Direction::FromCaller, Payload::Requests(vec![moved]));
         }
         self.leave(was_silent, news, env);
@@ -261,7 +264,7 @@ impl Streams {
         env.send(
             connection,
             Direction::FromCaller,
-            Payload::Requests(vec![Request { id: 0, lineage: 0, body: Some(hello) }]),
+            Payload::Requests(vec![Request { id: 0, lineage: 0, is_key_new: false, body: Some(hello) }]),
         );
     }
 }

@@ -235,7 +235,10 @@ type Request struct {
 	Body isRequest_Body `protobuf_oneof:"body"`
 	// For a call: that of the Welcome under which its key was first left unanswered, or else that of the latest.
 	// A cluster of another lineage answers `key_expired` if it does not know the key. With 0, any may take it for new.
-	Lineage       uint64 `protobuf:"varint,20,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage uint64 `protobuf:"varint,20,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// For a submission: you made its key for this very call, and no other lineage can have taken a copy of it.
+	// A restored cluster then takes it at once. Never set it for a key that your caller gave you.
+	IsKeyNew      bool `protobuf:"varint,21,opt,name=is_key_new,json=isKeyNew,proto3" json:"is_key_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +409,13 @@ func (x *Request) GetLineage() uint64 {
 		return x.Lineage
 	}
 	return 0
+}
+
+func (x *Request) GetIsKeyNew() bool {
+	if x != nil {
+		return x.IsKeyNew
+	}
+	return false
 }
 
 type isRequest_Body interface {
@@ -2529,7 +2539,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMs\x12 \n" +
 	"\fis_mid_frame\x18\b \x01(\bR\n" +
 	"isMidFrame\x12\x14\n" +
-	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xaa\x06\n" +
+	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xc8\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +
@@ -2550,7 +2560,9 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\tinventory\x18\f \x01(\v2\x13.gavel.v1.InventoryH\x00R\tinventory\x12'\n" +
 	"\x05moved\x18\r \x01(\v2\x0f.gavel.v1.MovedH\x00R\x05moved\x12-\n" +
 	"\areached\x18\x0e \x01(\v2\x11.gavel.v1.ReachedH\x00R\areached\x12\x18\n" +
-	"\alineage\x18\x14 \x01(\x04R\alineageB\x06\n" +
+	"\alineage\x18\x14 \x01(\x04R\alineage\x12\x1c\n" +
+	"\n" +
+	"is_key_new\x18\x15 \x01(\bR\bisKeyNewB\x06\n" +
 	"\x04body\"\xf8\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +

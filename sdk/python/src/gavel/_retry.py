@@ -35,9 +35,16 @@ class Caller:
         backoff = _Backoff(deadline)
         in_doubt = False
         has_free_retry = True
+        latest_try = request
+
+        def next_try() -> pb.Request:
+            nonlocal latest_try
+            latest_try = _waiting(request, deadline - now())
+            return latest_try
+
         while True:
             try:
-                reply = await self._link.call(key, lambda: _waiting(request, deadline - now()), deadline)
+                reply = await self._link.call(key, next_try, deadline)
             except Error as error:
                 last = error
             else:
@@ -45,7 +52,10 @@ class Caller:
                     raise OutcomeUnknown("outcome_unknown", "the replica's answer was of the wrong kind", key)
                 _PROCESS_BUDGET.record_success()
                 return reply
-            in_doubt |= isinstance(last, OutcomeUnknown)
+            if isinstance(last, OutcomeUnknown):
+                in_doubt = True
+                # The call keeps to this lineage, even if the link's own notes are crowded out.
+                request.lineage = latest_try.lineage
             if has_free_retry and isinstance(last, OutcomeUnknown) and not last.retry_after and now() < deadline:
                 # The first time that a stream is lost, the wait for the next one is backoff enough.
                 has_free_retry = False
@@ -89,7 +99,7 @@ def _failure(key: str, request: pb.Request, last: Error, in_doubt: bool) -> Erro
     """If an earlier try is in doubt, a refusal settles nothing unless it holds for every copy of the request."""
     is_read = request.WhichOneof("body") in ("get_job", "get_transaction")
     holds_for_every_copy = last.code in _HOLD_FOR_EVERY_COPY or (is_read and last.code == "not_found")
-    if in_doubt and not holds_for_every_copy:
+    if in_doubt and (not holds_for_every_copy or (last._ends_at_reopen and not is_read)):
         detail = f"an earlier try went unanswered, and the last got {last}; try again with the same key"
         return OutcomeUnknown("outcome_unknown", detail, key)
     return type(last)(last.code, last.detail, key, last.retry_after)

@@ -119,7 +119,9 @@ def job(message: pb.Job) -> Job:
 
 def error(problem: pb.Problem) -> errors.Error:
     code = _name(pb.Code, problem.code, "CODE_")
-    return _ERRORS.get(code, errors.Error)(code, problem.detail, retry_after=problem.retry_after_ms / 1000)
+    failure = _ERRORS.get(code, errors.Error)(code, problem.detail, retry_after=problem.retry_after_ms / 1000)
+    failure._ends_at_reopen = problem.ends_at_reopen
+    return failure
 
 
 def is_retryable(error: errors.Error) -> bool:

@@ -69,7 +69,7 @@ class AsyncClient:
         """
         spec = _wire.transaction_spec(key or new_key(), parts, jobs, completes, vote_timeout, traceparent)
         submit = types_pb2.SubmitTransactionRequest(transaction=spec, wait=f"TRANSACTION_WAIT_{wait.upper()}")
-        return await self._transaction(spec.key, Request(submit_transaction=submit), deadline)
+        return await self._transaction(spec.key, Request(submit_transaction=submit, is_key_new=key is None), deadline)
 
     async def get_transaction(
         self, key: str, *, wait: TransactionWait = "saved", deadline: float | None = None
@@ -95,6 +95,7 @@ class AsyncClient:
         deadline: float | None = None,
     ) -> Job:
         """Submits a job. `JobSpec` describes the options. Without a key, the client makes one for this call."""
+        is_key_new = key is None
         key = key or new_key()
         job = JobSpec(
             queue,
@@ -109,7 +110,7 @@ class AsyncClient:
             traceparent=traceparent,
         )
         submit = types_pb2.SubmitJobRequest(job=_wire.job_spec(job), wait=f"JOB_WAIT_{wait.upper()}")
-        return await self._job(key, Request(submit_job=submit), deadline)
+        return await self._job(key, Request(submit_job=submit, is_key_new=is_key_new), deadline)
 
     async def get_job(self, key: str, *, wait: JobWait = "saved", deadline: float | None = None) -> Job:
         """Reads a job. The answer reflects everything that was acknowledged before the call."""

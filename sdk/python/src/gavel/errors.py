@@ -9,6 +9,8 @@ class Error(Exception):
     `retry_after` is the least time that the cluster asked for before another try, or 0.
     """
 
+    _ends_at_reopen = False
+
     def __init__(self, code: str, detail: str, key: str = "", retry_after: float = 0) -> None:
         super().__init__(code, detail, key)
         self.code = code

@@ -25,7 +25,12 @@ fn grpc_message(bytes: &[u8]) -> Bytes {
 }
 
 fn odd_problem(random: &mut Rng) -> Problem {
-    Problem { code: random.i32(-1..20), detail: "\r\n\0é%".repeat(random.usize(..4)), retry_after_ms: random.u32(..2) }
+    Problem {
+        code: random.i32(-1..20),
+        detail: "\r\n\0é%".repeat(random.usize(..4)),
+        retry_after_ms: random.u32(..2),
+        ends_at_reopen: false,
+    }
 }
 
 fn odd_reply(id: u64, random: &mut Rng) -> LinkReply {
@@ -134,8 +139,12 @@ async fn keep_sending(address: String) {
 
     let hello = Body::Hello(Hello { protocol_version: PROTOCOL_VERSION, ..Default::default() });
     let bodies = [hello, Body::GetJob(Default::default()), Body::OpenShard(Default::default())];
-    let items =
-        (0..30).zip(bodies.iter().cycle()).map(|(id, body)| Request { id, lineage: 0, body: Some(body.clone()) });
+    let items = (0..30).zip(bodies.iter().cycle()).map(|(id, body)| Request {
+        id,
+        lineage: 0,
+        is_key_new: false,
+        body: Some(body.clone()),
+    });
     let frame = Requests { items: items.collect() };
     loop {
         let frames = tokio_stream::iter(vec![frame.clone(); 5]).throttle(Duration::from_millis(2));

@@ -201,7 +201,11 @@ async fn the_longest_lists_that_an_sdk_sends_are_taken_and_one_too_long_fails_al
     bodies.extend(proto::Inventory::in_messages(1, &held).into_iter().map(Body::Inventory));
     bodies.resize(limits::FRAME_ITEMS - 1, Body::WorkerReport(Default::default()));
     bodies.push(Body::OpenWorker(proto::OpenWorker { claim, queues, slots: 1, received: 0 }));
-    let items = bodies.into_iter().zip(1..).map(|(body, id)| Request { id, lineage: 0, body: Some(body) }).collect();
+    let items = bodies
+        .into_iter()
+        .zip(1..)
+        .map(|(body, id)| Request { id, lineage: 0, is_key_new: false, body: Some(body) })
+        .collect();
     let mut replies = grpc.exchange(tokio_stream::once(Requests { items })).await.unwrap().into_inner();
     let first =
         until_some("it answers", async || replies.message().await.unwrap().unwrap().items.into_iter().next()).await;

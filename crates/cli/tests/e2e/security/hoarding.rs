@@ -39,12 +39,18 @@ async fn no_stream_keeps_a_worker_from_attaching_by_naming_many_participants() {
     let cluster = Cluster::start(ALONE).await;
     for role in [Role::Viewer, Role::Worker] {
         let options = cluster.options_with(cluster.credentials().token(&cluster.token(role, "eve")).unwrap());
-        let report = |id| Request { id, lineage: 0, body: Some(Body::WorkerReport(WorkerReport::default())) };
+        let report =
+            |id| Request { id, lineage: 0, is_key_new: false, body: Some(Body::WorkerReport(WorkerReport::default())) };
         let items = limits::FRAME_ITEMS as u64;
         let frames = (0..FRAMES).map(move |n| Requests { items: (n * items..(n + 1) * items).map(report).collect() });
         // It is answered, unless the stream has been ended, once the rest has been taken.
         let last = Requests {
-            items: vec![Request { id: u64::MAX, lineage: 0, body: Some(Body::GetJob(Default::default())) }],
+            items: vec![Request {
+                id: u64::MAX,
+                lineage: 0,
+                is_key_new: false,
+                body: Some(Body::GetJob(Default::default())),
+            }],
         };
         let frames = tokio_stream::iter(frames.chain([last])).chain(tokio_stream::pending());
         let mut grpc = options.grpc(&cluster.endpoints()[0], PATIENCE).unwrap();
@@ -160,15 +166,18 @@ async fn waits_that_are_padded_with_unknown_fields_leave_room_in_their_gateway()
         for (padding, count) in [(4_000_000, large), (200_000, 21), (10_000, 21), (300, 20), (0, 5)] {
             for _ in 0..count {
                 send(with_field(
-                    Request { id: 1, lineage: 0, body: Some(body.clone()) }.encode_to_vec(),
+                    Request { id: 1, lineage: 0, is_key_new: false, body: Some(body.clone()) }.encode_to_vec(),
                     15,
                     &vec![0; padding],
                 ));
                 // So that the wait is with the replica before the next comes, and is not shed from a queue.
                 let probe = GetJobRequest { key: "absent".into(), ..Default::default() };
                 const PROBE: u64 = u64::MAX;
-                send(Request { id: PROBE, lineage: 0, body: Some(Body::GetJob(probe)) }.encode_to_vec());
-                let probes_id = Request { id: PROBE, lineage: 0, body: None }.encode_to_vec();
+                send(
+                    Request { id: PROBE, lineage: 0, is_key_new: false, body: Some(Body::GetJob(probe)) }
+                        .encode_to_vec(),
+                );
+                let probes_id = Request { id: PROBE, lineage: 0, is_key_new: false, body: None }.encode_to_vec();
                 loop {
                     let data = timeout(PATIENCE, answers.data()).await.unwrap().unwrap().unwrap();
                     answers.flow_control().release_capacity(data.len()).unwrap();

@@ -83,7 +83,7 @@ fn item(id: u64, body: Body) -> LinkRequest {
 }
 
 fn relayed(id: u64, token: Option<&str>, body: request::Body) -> LinkRequest {
-    let encoded = Request { id: 0, lineage: 0, body: Some(body) }.encode_to_vec();
+    let encoded = Request { id: 0, lineage: 0, is_key_new: false, body: Some(body) }.encode_to_vec();
     LinkRequest { token: token.map(Into::into), ..item(id, Body::Request(encoded.into())) }
 }
 

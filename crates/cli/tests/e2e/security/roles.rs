@@ -114,7 +114,7 @@ async fn first_answer(cluster: &Cluster, token: &str, items: Vec<Body>) -> reply
 async fn first_answer_to(cluster: &Cluster, token: &str, items: Vec<Body>, then_empty: bool) -> reply::Body {
     let options = cluster.options_with(cluster.credentials().token(token).unwrap());
     let bodies = items.into_iter().map(Some).chain(then_empty.then_some(None));
-    let frame = Requests { items: bodies.map(|body| Request { id: 1, lineage: 0, body }).collect() };
+    let frame = Requests { items: bodies.map(|body| Request { id: 1, lineage: 0, is_key_new: false, body }).collect() };
     let mut grpc = options.grpc(&cluster.endpoints()[0], PATIENCE).unwrap();
     let mut frames = grpc.exchange(tokio_stream::once(frame).chain(tokio_stream::pending())).await.unwrap();
     until_some("it answers", async || frames.get_mut().message().await.unwrap().unwrap().items.first()?.body.clone())

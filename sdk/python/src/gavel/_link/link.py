@@ -114,7 +114,7 @@ class Link:
             self._held -= 1
         request = build()
         request.id = next(self._ids)
-        request.lineage = self._unanswered.lineage_of(key) or self._lineage
+        request.lineage = request.lineage or self._unanswered.lineage_of(key) or self._lineage
         try:
             return await self._exchange(stream, request, deadline)
         except (OutcomeUnknown, asyncio.CancelledError):
