@@ -10,13 +10,13 @@ use gavel_types::{
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-/// Tells a batch from the entries that consensus writes for itself.
-const MARK: u8 = b'B';
+/// Tells a batch from the entries that consensus writes for itself, and from format 4's, which start with `B`.
+const MARK: u8 = b'C';
 
 /// No more parcels join an entry whose commands change this many rows, however few bytes they are.
 pub const MOST_ENTRY_STEPS: u32 = 4096;
 
-/// What a log entry holds, unless it opens an epoch or is a roster.
+/// What a log entry holds, unless it opens an epoch, or is a roster or an [`Upgrade`](super::Upgrade).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub time: LogTime,
@@ -38,7 +38,10 @@ impl Batch {
 
     /// How many transactions and jobs an entry submits.
     pub fn operations_in(data: &[u8]) -> u64 {
-        Self::decode(data).map_or(0, |batch| batch.parcels.iter().map(|parcel| u64::from(parcel.operations)).sum())
+        match Self::decode(data) {
+            Ok(batch) => batch.parcels.iter().map(|parcel| u64::from(parcel.operations)).sum(),
+            Err(_) => super::upgrade::operations_in(data),
+        }
     }
 }
 

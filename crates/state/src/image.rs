@@ -35,6 +35,9 @@ pub struct Image {
     queues: BTreeMap<Name, Token>,
     transactions: Table<Transaction>,
     jobs: Table<Job>,
+    /// Before the log's [`Upgrade`](super::Upgrade), this holds the work, and only the head is filled in beside it.
+    #[serde(default)]
+    pub(super) format4: Option<Arc<gavel_format4::state::Image>>,
 }
 
 impl Image {
@@ -81,6 +84,9 @@ impl Image {
 
 impl State {
     pub fn image(&self) -> Image {
+        if let Some(frozen) = &self.format4 {
+            return Image::of_format4(frozen.image());
+        }
         Image {
             head: self.head.clone(),
             keys: self.keys.rows.clone(),
@@ -91,11 +97,16 @@ impl State {
             queues: self.queues.rows(),
             transactions: self.transactions.rows.clone(),
             jobs: self.jobs.rows.clone(),
+            format4: None,
         }
     }
 
     pub fn restore(image: Image) -> Self {
-        let Image { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs } = image;
+        let Image { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs, format4 } = image;
+        if let Some(image) = format4 {
+            let frozen = gavel_format4::state::State::restore(Arc::unwrap_or_clone(image));
+            return Self { head, format4: Some(Box::new(frozen)), ..Self::default() };
+        }
         let shards = Shards::restore(shards, head.applied.epoch);
         let mut state = Self { head, keys: Keys::restore(keys), shards, ..Self::default() };
         for queues in pools {

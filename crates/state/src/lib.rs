@@ -30,6 +30,7 @@ mod shards;
 mod survey;
 mod table;
 mod transactions;
+mod upgrade;
 mod workers;
 
 #[cfg(test)]
@@ -59,6 +60,7 @@ pub use restoration::{Restoration, RestorePlan};
 pub use shards::ShardSummary;
 pub use survey::*;
 pub use transactions::{Doubt, Evidence};
+pub use upgrade::{Upgrade, convert_record};
 
 /// How many epochs' openings are remembered. The log cannot be sent to a follower from before the oldest.
 const EPOCH_HISTORY: usize = 1024;
@@ -113,6 +115,8 @@ pub struct State {
     /// What is left, in the entry being applied, for deciding transactions as their votes arrive.
     decision_budget: budget::Budget,
     out: Applied,
+    /// Holds all the work, and applies the entries, until the log's [`Upgrade`].
+    format4: Option<Box<gavel_format4::state::State>>,
 }
 
 /// An open transaction or job.
@@ -127,6 +131,14 @@ impl State {
     pub fn apply(&mut self, entry: &Entry, listener: BootId, out: &mut Applied) {
         std::mem::swap(&mut self.out, out);
         assert_eq!(entry.position.index, self.head.applied.index.next(), "entries are applied in order");
+        match self.format4.take() {
+            Some(frozen) => self.apply_format4(frozen, entry),
+            None => self.apply_entry(entry, listener),
+        }
+        std::mem::swap(&mut self.out, out);
+    }
+
+    fn apply_entry(&mut self, entry: &Entry, listener: BootId) {
         let opens_epoch = entry.position.epoch > self.epoch();
         if self.awaits_first_epoch() {
             self.skip_lost_sessions(entry.position.epoch);
@@ -141,10 +153,9 @@ impl State {
             self.out.effects.push(Effect::EpochOpened);
         } else if let Some(roster) = entry.roster() {
             self.take_roster(roster);
-        } else {
+        } else if !Upgrade::is(entry) {
             self.apply_batch(Batch::decode(&entry.data).expect("a committed entry is readable"), listener);
         }
-        std::mem::swap(&mut self.out, out);
     }
 
     fn apply_batch(&mut self, batch: Batch, listener: BootId) {

@@ -12,7 +12,7 @@ const MOST_MEMBERS: usize = 9;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Orders {
-    revoked: BTreeSet<Name>,
+    pub(super) revoked: BTreeSet<Name>,
     pub(super) wishes: BTreeMap<ReplicaId, Wish>,
 }
 

@@ -84,6 +84,7 @@ impl Image {
 
     /// Returns the new cluster's first snapshot, and the records to be stored with it.
     pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {
+        assert!(self.format4.is_none(), "a backup is converted as it is read");
         let mut state = State::restore(self);
         let backup_time = state.head.wall;
         let lost_lead = state.lead_of_numbers();

@@ -4,7 +4,7 @@
 
 use std::io::{self, Read, Write};
 
-use gavel_core::{KeyId, Record, Snapshot, UnixMillis};
+use gavel_core::{KeyId, Record, Snapshot, UnixMillis, state::convert_record};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, FORMAT, Result, damaged, frame, snapshot};
@@ -16,8 +16,8 @@ const LARGEST_FRAME: usize = 16 << 20;
 const RECORD_BYTES: usize = 128;
 
 #[derive(Serialize, Deserialize)]
-enum Piece {
-    Keys(Vec<(KeyId, Record)>),
+enum Piece<R = Record> {
+    Keys(Vec<(KeyId, R)>),
     Snapshot(Vec<u8>),
     End(Label),
 }
@@ -84,32 +84,49 @@ impl<W: Write> Writer<W> {
     }
 }
 
+/// Takes one piece off a backup's bytes, given the checksum of the one before.
+type TakePiece = fn(&mut &[u8], u32) -> Option<(Piece, u32)>;
+
+fn take_format4_piece(bytes: &mut &[u8], seed: u32) -> Option<(Piece, u32)> {
+    let (piece, checksum) = frame::take::<Piece<gavel_format4::Record>>(bytes, seed)?;
+    let piece = match piece {
+        Piece::Keys(records) => Piece::Keys(records.iter().map(|(id, old)| (*id, convert_record(old))).collect()),
+        Piece::Snapshot(bytes) => Piece::Snapshot(bytes),
+        Piece::End(label) => Piece::End(label),
+    };
+    Some((piece, checksum))
+}
+
 /// Reads and checks a whole backup, and passes its keys to `take` on the way.
 pub fn read(mut from: impl Read, mut take: impl FnMut(&[(KeyId, Record)]) -> Result<()>) -> Result<Backup> {
     let mut read_up_to = |length: usize, into: &mut Vec<u8>| from.by_ref().take(length as u64).read_to_end(into);
     let mut bytes = Vec::new();
     read_up_to(MAGIC.len() + size_of_val(&FORMAT), &mut bytes)?;
-    match bytes.strip_prefix(MAGIC) {
-        Some(format) if format == FORMAT.to_le_bytes() => {}
+    let (mut checksum, take_piece): (u32, TakePiece) = match bytes.strip_prefix(MAGIC) {
+        Some(format) if format == FORMAT.to_le_bytes() => (FORMAT, frame::take),
+        Some(format) if format == gavel_format4::FORMAT.to_le_bytes() => (gavel_format4::FORMAT, take_format4_piece),
         Some(_) => {
             return Err(Error::Unusable("it is in another format; use the version of gavel that took it".into()));
         }
         None => return Err(Error::Unusable("it is not a Gavel backup".into())),
-    }
-    let (mut checksum, mut encoded, mut keys) = (FORMAT, Vec::new(), 0);
+    };
+    let (mut encoded, mut keys) = (Vec::new(), 0);
     loop {
         bytes.clear();
         read_up_to(frame::HEADER_BYTES, &mut bytes)?;
         let length = bytes.first_chunk().and_then(frame::length).filter(|&length| length <= LARGEST_FRAME);
         read_up_to(length.map_or(0, |length| length - frame::HEADER_BYTES), &mut bytes)?;
-        let Some((piece, next)) = frame::take(&mut &bytes[..], checksum) else {
+        let Some((piece, next)) = take_piece(&mut &bytes[..], checksum) else {
             return damaged("the backup is cut short, or fails a checksum");
         };
         checksum = next;
         match piece {
             Piece::Keys(records) => keys += take(&records).map(|()| records.len() as u64)?,
             Piece::Snapshot(more) => encoded.extend(more),
-            Piece::End(label) => return Ok(Backup { label, snapshot: snapshot::decode(&encoded)?, keys }),
+            Piece::End(label) => {
+                let Snapshot { term, image } = snapshot::decode(&encoded)?;
+                return Ok(Backup { label, snapshot: Snapshot { term, image: image.upgraded() }, keys });
+            }
         }
     }
 }

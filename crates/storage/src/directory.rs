@@ -35,6 +35,8 @@ const KEYS: &str = "keys";
 const SET_ASIDE: &str = "damaged";
 /// Left by a replica that found damage while running, for its next start.
 const DAMAGE_NOTE: &str = "damage-found";
+/// The room that an upgrade needs besides its snapshots: for a new segment, and the keys that the old log finishes.
+const UPGRADE_BYTES: u64 = 64 << 20;
 
 /// Whose data it is.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,8 +63,8 @@ fn with_checksum(text: &str) -> String {
     format!("{text}checksum {:08x}\n", crc32fast::hash(text.as_bytes()))
 }
 
-fn identity_text(owner: &Owner) -> String {
-    with_checksum(&format!("format {FORMAT}\ncluster {}\nreplica {}\n", owner.cluster, owner.replica))
+fn identity_text(format: u32, owner: &Owner) -> String {
+    with_checksum(&format!("format {format}\ncluster {}\nreplica {}\n", owner.cluster, owner.replica))
 }
 
 impl DataDirectory {
@@ -82,11 +84,36 @@ impl DataDirectory {
     }
 
     fn check_identity(&self) -> Result<()> {
-        if let Some(other) = self.settle(IDENTITY, &identity_text(&self.owner), !self.has_log())? {
+        if !self.is_format4()?
+            && let Some(other) = self.settle(IDENTITY, &identity_text(FORMAT, &self.owner), !self.has_log())?
+        {
             return Err(Error::Unusable(self.describe_stranger(&other)));
         }
         // The directory itself may be new.
         Ok(Folder(self.path.join("..")).sync()?)
+    }
+
+    fn is_format4(&self) -> Result<bool> {
+        let found = disk::read_if_present(&self.root(), IDENTITY)?.unwrap_or_default();
+        let expected = identity_text(gavel_format4::FORMAT, &self.owner);
+        Ok(found.len() == expected.len() && differing_bits(&found, expected.as_bytes()) <= 1)
+    }
+
+    /// Claims a directory of format 4 for this format, so that the older release refuses it. Nothing else changes:
+    /// its files are read as they are, and replaced in the ordinary course.
+    fn leave_format4(&self) -> Result<()> {
+        let snapshot_bytes = fs::metadata(self.path.join(snapshot::NAME)).map_or(0, |file| file.len());
+        let needed = 2 * snapshot_bytes + UPGRADE_BYTES;
+        if let Some(free) = self.root().free_bytes().filter(|&free| free < needed) {
+            return Err(Error::Unusable(format!(
+                "upgrading it from format 4 needs {} MiB free on its disk, which has {}. Nothing has been changed; make \
+                 room, or start the version of gavel that wrote it",
+                needed.div_ceil(1 << 20),
+                free >> 20
+            )));
+        }
+        tracing::info!("upgrading the data directory from format 4; earlier versions of gavel will refuse it");
+        Ok(disk::replace(&self.root(), IDENTITY, identity_text(FORMAT, &self.owner).as_bytes())?)
     }
 
     /// Ties the directory to a group until its log has a roster. Under another list, majorities need not overlap.
@@ -131,7 +158,7 @@ impl DataDirectory {
             (Some(format), ..) if format > FORMAT => {
                 format!("it is in format {format}, which is newer than this version's {FORMAT}; upgrade gavel")
             }
-            (Some(format), ..) if format < FORMAT => {
+            (Some(format), ..) if format < gavel_format4::FORMAT => {
                 format!("it is in format {format}, from before the first release; use the gavel that wrote it")
             }
             (_, Some(its_cluster), Some(its_replica)) if (its_cluster, its_replica) != (cluster, replica) => format!(
@@ -163,6 +190,9 @@ impl DataDirectory {
 
     /// Makes this a founding replica of a new cluster.
     pub fn format(&self) -> Result<()> {
+        if self.is_format4()? {
+            return Err(crate::recovery::initialised_already());
+        }
         self.create_log_folder()?;
         crate::format(self.log())
     }
@@ -196,6 +226,9 @@ impl DataDirectory {
 
     /// Reads everything back. After [`Error::Damaged`], call [`DataDirectory::set_aside`] and try again.
     pub fn open(&self, witness: &WitnessPlace, limits: Limits, trust_disk: bool, wall: UnixMillis) -> Result<Opened> {
+        if self.is_format4()? {
+            self.leave_format4()?;
+        }
         if let Some(note) = disk::read_if_present(&self.root(), DAMAGE_NOTE)? {
             return Err(Error::Damaged(String::from_utf8_lossy(&note).into_owned()));
         }
@@ -204,7 +237,8 @@ impl DataDirectory {
         let generations = generations::load(&self.root())?;
         let index = snapshot.as_ref().map(|snapshot| snapshot.image.position().index);
         let keys = KeyStore::open(&self.path.join(KEYS), index.unwrap_or_default())?;
-        let witness = witness.open(&identity_text(&self.owner)).map_err(|error| {
+        // It names format 4 for good, so that a witness goes on vouching for its disk through an upgrade.
+        let witness = witness.open(&identity_text(gavel_format4::FORMAT, &self.owner)).map_err(|error| {
             Error::Unusable(format!(
                 "its witness {} cannot be opened: {error}; choose another with --witness",
                 witness.path.display()

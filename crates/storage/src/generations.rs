@@ -16,6 +16,6 @@ pub fn load(disk: &impl Disk) -> Result<Generations> {
     // A killed process may have renamed it into place without making that durable.
     disk.sync()?;
     let Some(bytes) = disk::read_if_present(disk, NAME)? else { return Ok(Generations::default()) };
-    let taken = frame::take(&mut &bytes[..], FORMAT);
+    let taken = [FORMAT, gavel_format4::FORMAT].into_iter().find_map(|seed| frame::take(&mut &bytes[..], seed));
     taken.map_or_else(|| damaged("the file of generations fails its checksum"), |(generations, _)| Ok(generations))
 }

@@ -24,7 +24,9 @@ pub use recovery::{Recovered, format, recover};
 pub use witness::{Witness, WitnessFile, WitnessPlace};
 
 /// The version of everything in a data directory, including the encoding of the core's types.
-pub const FORMAT: u32 = 4;
+///
+/// Each file says whether it is in this format or in format 4, and is read accordingly. Only this one is written.
+pub const FORMAT: u32 = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -48,11 +48,13 @@ pub fn format(disk: impl Disk) -> Result<()> {
             log.append(&Write { hard, restart_after: None, entries: Vec::new() });
             log.sync()
         }
-        Ok(Some(_)) | Err(Error::Damaged(_)) => {
-            Err(Error::Unusable("it has been initialised already; to start afresh, choose an empty directory".into()))
-        }
+        Ok(Some(_)) | Err(Error::Damaged(_)) => Err(initialised_already()),
         Err(error) => Err(error),
     }
+}
+
+pub(crate) fn initialised_already() -> Error {
+    Error::Unusable("it has been initialised already; to start afresh, choose an empty directory".into())
 }
 
 /// Reads the log from `snapshot` on, and durably records the disk's standing before anything else happens.

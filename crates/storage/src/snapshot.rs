@@ -16,11 +16,13 @@ pub fn encode(snapshot: &Snapshot) -> Vec<u8> {
 }
 
 pub fn decode(bytes: &[u8]) -> Result<Snapshot> {
-    check(bytes)
+    check::<Snapshot, gavel_format4::Snapshot>(bytes)
 }
 
-fn check<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T> {
-    frame::take(&mut bytes, FORMAT).map_or_else(|| damaged("the snapshot fails its checksum"), |(value, _)| Ok(value))
+fn check<T: DeserializeOwned, Old: DeserializeOwned + Into<T>>(bytes: &[u8]) -> Result<T> {
+    let value = frame::take(&mut &*bytes, FORMAT).map(|(value, _)| value);
+    let old = || frame::take::<Old>(&mut &*bytes, gavel_format4::FORMAT).map(|(value, _)| value.into());
+    value.or_else(old).map_or_else(|| damaged("the snapshot fails its checksum"), Ok)
 }
 
 /// Replaces the snapshot. Every key that finished by its entry must be durable first.
@@ -44,5 +46,5 @@ pub fn read_encoded(folder: &Folder, mut on_progress: impl FnMut()) -> Result<Op
     while (&file).take(1 << 20).read_to_end(&mut bytes)? > 0 {
         on_progress();
     }
-    check(&bytes).map(|()| Some(bytes))
+    check::<(), ()>(&bytes).map(|()| Some(bytes))
 }

@@ -94,7 +94,7 @@ impl Trouble {
 
 impl Replica {
     pub(super) fn note_freshness(&mut self) {
-        if self.settled_leader().is_some() && !self.is_behind() {
+        if self.settled_leader().is_some() && !self.is_behind() && !self.state.awaits_upgrade() {
             self.health.fresh_at = Some(self.uptime);
         }
     }

@@ -26,7 +26,7 @@ use crate::{
     consensus::{Action, Consensus, Identity, RaftBody, RaftMessage, RecoveredLog},
     handler::{Handler, Leadership},
     sequencer::Sequencer,
-    state::{Applied, Batch, State},
+    state::{Applied, Batch, Image, State},
     tuning::HEARTBEAT_EVERY,
 };
 
@@ -90,7 +90,7 @@ impl Replica {
         snapshot: Option<Snapshot>,
         now: Now,
     ) -> Self {
-        let image = snapshot.map(|snapshot| snapshot.image).unwrap_or_default();
+        let image = snapshot.map_or_else(Image::of_empty_log, |snapshot| snapshot.image);
         let consensus = Consensus::new(identity, &settings, log, image.outline());
         let state = State::restore(image);
         Self {

@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// The versions of the replicas' protocol that this build speaks.
-const VERSIONS: RangeInclusive<u32> = 9..=9;
+const VERSIONS: RangeInclusive<u32> = 10..=10;
 const FRAME_BYTES: usize = 32 << 20;
 /// A frame is read in parts, so that a long one on a thin link is not taken for silence.
 const PART_BYTES: usize = 4 << 10;

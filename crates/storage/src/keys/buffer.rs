@@ -25,7 +25,7 @@ impl Buffer {
 
     pub(super) fn add(&mut self, id: KeyId, record: &Record) {
         let start = self.encoded.len();
-        self.encoded = postcard::to_extend(record, std::mem::take(&mut self.encoded)).expect("records always encode");
+        self.encoded = super::record::append(record, std::mem::take(&mut self.encoded));
         self.places.insert(id, start..self.encoded.len());
         self.latest_finish = self.latest_finish.max(record.finished_at);
         self.attention.extend(attention::key_for(id, record).map(|key| (key, attention::value_for(record))));

@@ -10,6 +10,7 @@ mod attention;
 mod buffer;
 mod history;
 mod recent;
+mod record;
 
 use std::{
     collections::BTreeMap,
@@ -86,8 +87,8 @@ impl From<fjall::Error> for Error {
     }
 }
 
-fn decode(bytes: &[u8]) -> Result<Record> {
-    postcard::from_bytes(bytes).or_else(|_| damaged("a finished key's record is unreadable"))
+fn decode(mut bytes: &[u8]) -> Result<Record> {
+    record::take(&mut bytes)
 }
 
 fn id_at_end(key: &[u8]) -> Result<KeyId> {

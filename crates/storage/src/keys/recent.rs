@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{Index, KeyId, Record};
 
-use crate::{Error, Result};
+use crate::Result;
 
 const KEPT_BYTES: usize = 256 << 20;
 const KEPT_BATCHES: usize = 64;
@@ -28,11 +28,9 @@ impl Batch {
     pub fn records(&self) -> impl Iterator<Item = Result<(KeyId, Record)>> {
         let mut rest = &self.encoded[..];
         std::iter::from_fn(move || {
-            let bytes = Some(std::mem::take(&mut rest)).filter(|bytes| !bytes.is_empty())?;
-            let taken = postcard::take_from_bytes(bytes).inspect(|&(_, after)| rest = after);
-            Some(
-                taken.map(|(entry, _)| entry).map_err(|_| Error::Damaged("a recent key's record is unreadable".into())),
-            )
+            let (id, mut after) = std::mem::take(&mut rest).split_first_chunk()?;
+            let record = super::record::take(&mut after).inspect(|_| rest = after);
+            Some(record.map(|record| (KeyId(*id), record)))
         })
     }
 }

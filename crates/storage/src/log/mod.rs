@@ -3,6 +3,7 @@
 //! Each frame is one [`Write`], and none is ever changed in place. Cutting a conflicting suffix is itself an
 //! appended write, so a crash can lose the cut together with its replacement, but can never revive part of a suffix.
 
+mod format4;
 mod persisted;
 mod replay;
 mod segment;

@@ -7,7 +7,7 @@ use gavel_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Mark,
+    Mark, format4,
     persisted::{Beyond, Persisted, RECORD_BYTES},
 };
 use crate::{Disk, DiskFile, FORMAT, Result, frame};
@@ -96,17 +96,29 @@ impl Segment {
 /// A segment's preamble, if it is intact.
 pub(super) fn read_preamble(disk: &impl Disk, number: u64) -> Result<Option<Preamble>> {
     let bytes = disk.read(&name(number), PREAMBLE_BYTES)?;
-    let preamble = frame::take::<Preamble>(&mut after_record(&bytes), FORMAT);
+    let preamble = take_preamble(&mut after_record(&bytes));
     Ok(preamble.map(|(preamble, _)| preamble).filter(|preamble| preamble.number == number))
+}
+
+/// Takes one write off a segment's bytes, given the checksum of the one before.
+type TakeWrite = fn(&mut &[u8], u32) -> Option<(Write, u32)>;
+
+/// The preamble's checksum shows the segment's format, and so how its writes are read.
+fn take_preamble(bytes: &mut &[u8]) -> Option<(Preamble, TakeWrite)> {
+    match frame::take(bytes, FORMAT) {
+        Some((preamble, _)) => Some((preamble, frame::take)),
+        None => Some((format4::take_preamble(bytes)?, format4::take_write)),
+    }
 }
 
 /// Each write up to the first that is torn or damaged, with its checksum and the offset at which it ends.
 pub(super) fn frames(segment: &[u8]) -> impl Iterator<Item = (Write, u32, usize)> {
     let mut rest = after_record(segment);
-    let mut seed = frame::take::<Preamble>(&mut rest, FORMAT).map(|(preamble, _)| preamble.before.mark.checksum);
+    let mut reader = take_preamble(&mut rest).map(|(preamble, take_write)| (preamble.before.mark.checksum, take_write));
     std::iter::from_fn(move || {
-        let (write, checksum) = frame::take(&mut rest, seed?)?;
-        seed = Some(checksum);
+        let (seed, take_write) = reader.as_mut()?;
+        let (write, checksum) = take_write(&mut rest, *seed)?;
+        *seed = checksum;
         Some((write, checksum, segment.len() - rest.len()))
     })
 }

@@ -1,0 +1,80 @@
+//! Who is in the group.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Entry;
+use crate::{Lineage, Name, ReplicaId};
+
+/// No other entry starts with this byte.
+const MARK: u8 = b'R';
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: ReplicaId,
+    pub name: Name,
+    /// Where the other replicas reach it.
+    pub address: Name,
+    /// Otherwise it is only sent the log.
+    pub votes: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roster {
+    pub lineage: Lineage,
+    pub members: Vec<Member>,
+    /// They never come back, so an id means one replica for good.
+    pub removed: Vec<ReplicaId>,
+}
+
+impl Roster {
+    pub fn member(&self, id: ReplicaId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = ReplicaId> + Clone {
+        self.members.iter().map(|member| member.id)
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = ReplicaId> + Clone {
+        self.members.iter().filter(|member| member.votes).map(|member| member.id)
+    }
+
+    pub fn has_voter(&self, id: ReplicaId) -> bool {
+        self.voters().any(|voter| voter == id)
+    }
+
+    pub fn has_majority(&self, is_present: impl Fn(ReplicaId) -> bool) -> bool {
+        2 * self.voters().filter(|&voter| is_present(voter)).count() > self.voters().count()
+    }
+
+    /// Adds the member, or replaces what is known of it.
+    pub(crate) fn with(&self, member: Member) -> Self {
+        let others = self.members.iter().filter(|other| other.id != member.id).cloned();
+        let mut members: Vec<_> = others.chain([member.clone()]).collect();
+        members.sort_by(|a, b| a.name.cmp(&b.name));
+        Self { members, ..self.clone() }
+    }
+
+    pub(crate) fn without(&self, id: ReplicaId) -> Self {
+        let mut roster = self.clone();
+        roster.members.retain(|member| member.id != id);
+        roster.removed.push(id);
+        roster
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        postcard::to_extend(self, vec![MARK]).expect("rosters always encode").into()
+    }
+
+    pub(super) fn decode(data: &[u8]) -> Option<Self> {
+        data.strip_prefix(&[MARK]).map(|roster| postcard::from_bytes(roster).expect("a roster in the log is readable"))
+    }
+}
+
+impl Entry {
+    /// The roster that holds from this entry on, if it changes that.
+    pub fn roster(&self) -> Option<Roster> {
+        Roster::decode(&self.data)
+    }
+}

@@ -1,0 +1,209 @@
+//! What identifies a request, and so tells a retry from another use of the same key.
+//!
+//! A fingerprint covers what a request asks to have done. It leaves out whatever can differ between two honest tries:
+//! traces, times that count from the moment of sending, and the formatting of JSON. Of those, the first to be saved
+//! stands. Covering too much is the worse mistake, since a caller who is refused may do the work again under a new key.
+//!
+//! Each struct is taken apart without `..`, so a new field does not compile until it is put in or left out here.
+//! Fingerprints are stored with finished keys, so a change here is a change of the storage format.
+//! `docs/guarantees.md` states the same rule for users.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Completion, JobSpec, Keyed, PartSpec, TransactionSpec, key::digest};
+
+/// A digest of the fields that identify a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint([u8; 16]);
+
+impl Fingerprint {
+    /// For a row that no client submitted. It matches no request.
+    pub const NONE: Self = Self([0; 16]);
+
+    /// Covers one more field, which must match although the request has no use for it and does not keep it.
+    #[must_use]
+    pub fn with(self, field: &impl Serialize) -> Self {
+        let mut fields = Fields::new();
+        fields.add(&(self, field));
+        fields.finish()
+    }
+}
+
+/// A request that can be submitted under a key.
+pub trait Fingerprinted {
+    fn fingerprint(&self) -> Fingerprint;
+}
+
+impl Fingerprinted for TransactionSpec {
+    fn fingerprint(&self) -> Fingerprint {
+        let Self { parts, jobs, completes, vote_timeout: _ } = self;
+        let mut fields = Fields::new();
+
+        // Order counts, because votes are reported, and jobs without keys are named, by position.
+        fields.add(&parts.len());
+        for PartSpec { shard, payload } in parts {
+            fields.add(shard);
+            fields.add_payload(payload);
+        }
+
+        fields.add(&jobs.len());
+        // The job's own fingerprint stands for its spec, and its key for its id.
+        for Keyed { key, fingerprint, id: _, spec: _, trace: _ } in jobs {
+            fields.add(key);
+            fields.add(fingerprint);
+        }
+
+        if let Some(Completion { job, token, result }) = completes.as_deref() {
+            fields.add(job);
+            fields.add(token);
+            fields.add_payload(result);
+        }
+        fields.finish()
+    }
+}
+
+impl Fingerprinted for JobSpec {
+    fn fingerprint(&self) -> Fingerprint {
+        let Self { queue, payload, priority, timeout, retries, retry_of, delay: _ } = self;
+        let mut fields = Fields::new();
+        fields.add(queue);
+        fields.add_payload(payload);
+        fields.add(priority);
+        fields.add(timeout);
+        fields.add(retries);
+        fields.add(retry_of);
+        fields.finish()
+    }
+}
+
+/// The bytes to be hashed. Each field's encoding shows where it ends, so bytes cannot pass from one to the next.
+struct Fields(Vec<u8>);
+
+impl Fields {
+    fn new() -> Self {
+        Self(Vec::with_capacity(1024))
+    }
+
+    fn add(&mut self, field: &impl Serialize) {
+        postcard::to_io(field, &mut self.0).expect("a request's fields always encode");
+    }
+
+    fn add_payload(&mut self, payload: &[u8]) {
+        let bytes = comparable(payload);
+        self.add(&bytes.len());
+        self.0.extend_from_slice(&bytes);
+    }
+
+    fn finish(self) -> Fingerprint {
+        Fingerprint(digest(blake3::Hasher::new().update(&self.0)))
+    }
+}
+
+/// A payload's canonical form if it is JSON that has one, and otherwise its own bytes.
+fn comparable(payload: &[u8]) -> Cow<'_, [u8]> {
+    match serde_json::from_slice(payload).and_then(gavel_canonical_json::canonical) {
+        Ok(text) => Cow::Owned(text.into_bytes()),
+        Err(_) => Cow::Borrowed(payload),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::HashSet, time::Duration};
+
+    use super::*;
+    use crate::{KeyId, Kind, Retries, Token, Trace};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    type Change = fn(&mut TransactionSpec);
+
+    /// The fingerprint of a transaction that uses every field, after a change to it or to its job.
+    fn after(change: impl FnOnce(&mut TransactionSpec)) -> [u8; 16] {
+        let job = JobSpec {
+            queue: "q".into(),
+            payload: r#"{"a":1,"b":2}"#.into(),
+            priority: 0,
+            delay: Duration::ZERO,
+            timeout: None,
+            retries: Retries::UpTo { attempts: 2, backoff: SECOND },
+            retry_of: None,
+        };
+        let part = |shard: &str| PartSpec { shard: shard.into(), payload: "[1,2]".into() };
+        let completion = Completion { job: KeyId::new(Kind::Job, "done"), token: Token(1), result: "{}".into() };
+        let mut spec = TransactionSpec {
+            parts: [part("a"), part("b")].into(),
+            jobs: vec![Keyed::new(Kind::Job, "ship".into(), job)],
+            completes: Some(Box::new(completion)),
+            vote_timeout: SECOND,
+        };
+        change(&mut spec);
+        for job in &mut spec.jobs {
+            job.fingerprint = job.spec.fingerprint();
+        }
+        spec.fingerprint().0
+    }
+
+    #[test]
+    fn traces_relative_times_and_formatting_are_left_out() {
+        let changes: &[Change] = &[
+            |spec| spec.jobs[0].trace = Some(Box::new(Trace { id: [1; 16], parent: [1; 8], flags: 1 })),
+            |spec| spec.jobs[0].spec.delay = SECOND,
+            |spec| spec.vote_timeout = 2 * SECOND,
+            |spec| spec.parts[0].payload = "[1, 2]\n".into(),
+            |spec| spec.jobs[0].spec.payload = r#"{"b": 2, "\u0061": 1}"#.into(),
+            |spec| spec.completes.as_mut().unwrap().result = "{ }".into(),
+        ];
+        for (n, change) in changes.iter().enumerate() {
+            assert_eq!(after(change), after(|_| ()), "change {n}");
+        }
+    }
+
+    #[test]
+    fn everything_else_counts() {
+        let changes: &[Change] = &[
+            |_| (),
+            |spec| spec.parts[0].shard = "c".into(),
+            |spec| spec.parts[0].payload = "[2,1]".into(),
+            |spec| spec.parts[0].payload = "[1,2.0]".into(),
+            |spec| spec.parts.reverse(),
+            |spec| spec.parts.truncate(1),
+            |spec| spec.jobs.clear(),
+            |spec| spec.jobs[0].key = "other".into(),
+            |spec| spec.jobs[0].spec.queue = "r".into(),
+            |spec| spec.jobs[0].spec.payload = r#"{"a":2,"b":1}"#.into(),
+            |spec| spec.jobs[0].spec.priority = 1,
+            |spec| spec.jobs[0].spec.timeout = Some(SECOND),
+            |spec| spec.jobs[0].spec.retries = Retries::AtMostOnce,
+            |spec| spec.jobs[0].spec.retries = Retries::UpTo { attempts: 3, backoff: SECOND },
+            |spec| spec.jobs[0].spec.retries = Retries::UpTo { attempts: 2, backoff: 2 * SECOND },
+            |spec| spec.jobs[0].spec.retry_of = Some(Box::new("failed".into())),
+            |spec| spec.completes = None,
+            |spec| spec.completes.as_mut().unwrap().job = KeyId::new(Kind::Job, "other"),
+            |spec| spec.completes.as_mut().unwrap().token = Token(2),
+            |spec| spec.completes.as_mut().unwrap().result = "[]".into(),
+        ];
+        assert_eq!(HashSet::<_>::from_iter(changes.iter().map(after)).len(), changes.len());
+    }
+
+    #[test]
+    fn payloads_that_a_careless_reading_would_confuse_are_told_apart() {
+        let too_deep = |middle| format!("{}{middle}{}", "[".repeat(100), "]".repeat(100));
+        let pairs = [
+            ["9007199254740993", "9007199254740992"],
+            ["0.1", "0.10000000000000000001"],
+            [r#""a b""#, r#""ab""#],
+            [r#""\ud800""#, r#""\ud801""#],
+            [r#"{"a":1,"a":2}"#, r#"{"a":2}"#],
+            ["not json", "notjson"],
+            ["1 2", "1"],
+            [&too_deep(1), &too_deep(2)],
+        ];
+        for pair in pairs {
+            let [one, other] = pair.map(|text| after(|spec| spec.parts[0].payload = text.to_owned().into()));
+            assert_ne!(one, other, "{pair:?}");
+        }
+    }
+}

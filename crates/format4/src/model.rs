@@ -1,0 +1,272 @@
+//! What clients submit, and what becomes of it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{
+    Detail, Epoch, Fingerprint, Fingerprinted, Index, Key, KeyId, Kind, PackedTimes, Times, Token, UnixMillis,
+};
+
+/// The name of a shard, worker or queue.
+pub type Name = SmolStr;
+
+/// One name or, if it ends in `*`, every name that starts with the rest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Names(pub Name);
+
+impl Names {
+    pub fn include(&self, name: &str) -> bool {
+        self.0.strip_suffix('*').map_or(self.0 == name, |start| name.starts_with(start))
+    }
+}
+
+/// A list that usually has one or two items, and then needs no allocation. On a busy replica, each allocation that is
+/// followed later costs a cache miss, and those are what limit its rate.
+pub type Few<T> = smallvec::SmallVec<[T; 2]>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransactionSpec {
+    pub parts: Few<PartSpec>,
+    pub jobs: Vec<Keyed<JobSpec>>,
+    pub completes: Option<Box<Completion>>,
+    pub vote_timeout: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartSpec {
+    pub shard: Name,
+    pub payload: Bytes,
+}
+
+/// The attempt that a transaction completes if it commits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Completion {
+    pub job: KeyId,
+    pub token: Token,
+    pub result: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    pub queue: Name,
+    pub payload: Bytes,
+    pub priority: i32,
+    pub delay: Duration,
+    pub timeout: Option<Duration>,
+    pub retries: Retries,
+    pub retry_of: Option<Box<Key>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Retries {
+    AtMostOnce,
+    UpTo { attempts: u32, backoff: Duration },
+}
+
+/// A submission with its digests, which are computed once, off the replica's thread.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Keyed<T> {
+    pub key: Key,
+    pub id: KeyId,
+    pub fingerprint: Fingerprint,
+    pub spec: T,
+    pub trace: Option<Box<Trace>>,
+}
+
+/// The trace that a submission is part of. It is passed on to shards and workers, and forgotten when the work finishes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trace {
+    pub id: [u8; 16],
+    pub parent: [u8; 8],
+    pub flags: u8,
+}
+
+impl<T: Fingerprinted> Keyed<T> {
+    pub fn new(kind: Kind, key: Key, spec: T) -> Self {
+        Self { id: KeyId::new(kind, &key), fingerprint: spec.fingerprint(), key, spec, trace: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vote {
+    pub yes: bool,
+    /// The shard's result or reason.
+    pub detail: Detail,
+}
+
+impl Vote {
+    /// The longest detail. The host refuses a longer one.
+    pub const DETAIL_BYTES: usize = 4 << 10;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    Commit,
+    Abort(AbortCause),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AbortCause {
+    Refused,
+    TimedOut,
+    StaleAttempt,
+    Restored,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransactionStatus {
+    pub decision: Option<Decision>,
+    /// When it was decided or, until then, begun.
+    pub epoch: Epoch,
+    pub applied: bool,
+    /// Each part's shard, and its vote if that came before the decision.
+    pub parts: Few<(Name, Option<Vote>)>,
+    pub jobs: Vec<Key>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobState {
+    Waiting,
+    Running,
+    Succeeded(Bytes),
+    Cancelled,
+    /// Keeps the job, so that a person can examine and retry it.
+    Failed(Box<Keyed<JobSpec>>),
+    Lost(Box<Keyed<JobSpec>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub state: JobState,
+    pub queue: Name,
+    pub attempts: u32,
+    pub error: Option<SmolStr>,
+    pub retry_of: Option<Box<Key>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Status {
+    Transaction(TransactionStatus),
+    Job(JobStatus),
+}
+
+/// How far a transaction or job has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Milestone {
+    Saved,
+    /// A transaction is decided; a job has been started.
+    Underway,
+    /// A transaction is applied by every shard; a job is in a final state.
+    Finished,
+}
+
+/// All that is remembered of a finished transaction or job. It never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// It is forgotten when the horizon passes this. First, so that storage can read it alone.
+    pub expires: Option<UnixMillis>,
+    pub finished_at: Index,
+    pub fingerprint: Fingerprint,
+    pub status: Status,
+    pub times: PackedTimes,
+}
+
+impl Status {
+    /// About how much memory it holds besides its own.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Transaction(status) => {
+                TransactionStatus::bytes_of(status.parts.iter().map(|(shard, vote)| (shard, vote)), &status.jobs)
+            }
+            Self::Job(JobStatus { state, error, .. }) => {
+                let contents = match state {
+                    JobState::Succeeded(result) => result.len(),
+                    JobState::Failed(job) | JobState::Lost(job) => job.spec.payload.len(),
+                    _ => 0,
+                };
+                contents + error.as_ref().map_or(0, SmolStr::len)
+            }
+        }
+    }
+}
+
+impl TransactionStatus {
+    pub(crate) fn bytes_of<'a>(parts: impl Iterator<Item = (&'a Name, &'a Option<Vote>)>, jobs: &[Key]) -> usize {
+        let part = |(shard, vote): (&Name, &Option<Vote>)| {
+            size_of::<(Name, Option<Vote>)>() + shard.len() + vote.as_ref().map_or(0, |vote| vote.detail.len())
+        };
+        parts.map(part).chain(jobs.iter().map(|key| size_of::<Key>() + key.len())).sum()
+    }
+}
+
+impl Record {
+    pub fn times(&self) -> Times {
+        self.times.unpack(self.expires)
+    }
+
+    pub fn has_expired(&self, horizon: UnixMillis) -> bool {
+        self.expires.is_some_and(|expires| expires < horizon)
+    }
+}
+
+/// Why a request failed, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub code: Code,
+    pub detail: String,
+}
+
+impl Refusal {
+    pub fn new(code: Code, detail: impl Into<String>) -> Self {
+        Self { code, detail: detail.into() }
+    }
+
+    pub(crate) fn overloaded(what: &str) -> Self {
+        Self::new(Code::Overloaded, format!("{what}; try again shortly, and send less"))
+    }
+
+    /// `what` says whose key it is: the request's own, or that of one of its jobs.
+    pub(crate) fn key_reused(what: &str, key: &str) -> Self {
+        let detail = format!(
+            "{what} {key:?} is on record for a different request, so this one was not saved. The first request stands \
+             and may have taken effect; read it before using a new key"
+        );
+        Self::new(Code::KeyReused, detail)
+    }
+
+    pub(crate) fn key_expired(key: &str) -> Self {
+        let detail = format!(
+            "key {key:?} is older than the retention period, or than a restore from a backup; it may have run once, \
+             and was not run now. Look for its effect before using a new key. If it is new, this machine's clock is \
+             slow, or the replicas' clocks are fast"
+        );
+        Self::new(Code::KeyExpired, detail)
+    }
+
+    pub(crate) fn key_of_another_lineage(key: &str) -> Self {
+        let detail = format!(
+            "key {key:?} was first sent on the other side of a restore from a backup; it may have run once, and was \
+             not run now. Look for its effect before using a new key"
+        );
+        Self::new(Code::KeyExpired, detail)
+    }
+}
+
+/// The codes of the public protocol that a replica's core can give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Code {
+    NoQuorum,
+    Recovering,
+    ShardUnavailable,
+    Overloaded,
+    Conflict,
+    OutcomeUnknown,
+    KeyReused,
+    KeyExpired,
+    NotFound,
+    Invalid,
+    Forbidden,
+}

@@ -1,0 +1,232 @@
+//! What log entries hold.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{
+    BootId, ClusterSettings, Few, Index, JobSpec, Key, KeyId, Keyed, LogTime, Name, Names, ReplicaId, Sequence,
+    SessionId, TransactionSpec, UnixMillis, Vote,
+    consensus::{Generation, Member},
+};
+
+/// Tells a batch from the entries that consensus writes for itself.
+const MARK: u8 = b'B';
+
+/// What a log entry holds, unless it opens an epoch or is a roster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub time: LogTime,
+    /// The cluster's time: the median of the replicas' wall clocks.
+    pub wall: UnixMillis,
+    pub directives: Vec<Directive>,
+    pub parcels: Vec<Parcel>,
+}
+
+impl Batch {
+    pub fn encode(&self) -> Bytes {
+        let size = 64 + self.parcels.iter().map(|parcel| parcel.commands.len() + 32).sum::<usize>();
+        postcard::to_extend(&(MARK, self), Vec::with_capacity(size)).expect("batches always encode").into()
+    }
+
+    pub fn decode(data: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(data.strip_prefix(&[MARK]).ok_or(postcard::Error::DeserializeBadEncoding)?)
+    }
+
+    /// How many transactions and jobs an entry submits.
+    pub fn operations_in(data: &[u8]) -> u64 {
+        Self::decode(data).map_or(0, |batch| batch.parcels.iter().map(|parcel| u64::from(parcel.operations)).sum())
+    }
+}
+
+/// What the leader itself decides.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Directive {
+    /// Nobody could be heard since the last batch, so that time counts against no vote or attempt.
+    RestartDeadlines,
+    /// Puts the leader's settings in force, in its first batch.
+    Configure(ClusterSettings),
+    /// Confirms a generation of a replica once it has applied this.
+    Admit(ReplicaId, Generation),
+    ExpireWorker(SessionId),
+    /// Names the leader, in its first batch.
+    Introduce(Name),
+    /// The leader should have heard from this worker so long ago, and has not.
+    MissWorker(SessionId, Duration),
+    /// A worker that was missed has been heard from.
+    HearWorker(SessionId),
+}
+
+/// Commands from one handler, encoded there and not opened until they are applied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parcel {
+    pub origin: BootId,
+    pub number: u64,
+    /// How many of the commands submit a transaction or a job.
+    pub operations: u32,
+    /// The commands' [`steps`](CommandOf::steps) together.
+    pub steps: u32,
+    pub commands: Bytes,
+}
+
+impl Parcel {
+    pub fn commands(&self) -> impl Iterator<Item = postcard::Result<Command>> {
+        let mut rest = &self.commands[..];
+        std::iter::from_fn(move || {
+            let bytes = std::mem::take(&mut rest);
+            (!bytes.is_empty()).then(|| {
+                let command;
+                (command, rest) = postcard::take_from_bytes(bytes)?;
+                Ok(command)
+            })
+        })
+    }
+}
+
+pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;
+/// Encodes the same as a [`Command`], and lets the handler keep its submission without copying it.
+pub(crate) type Outgoing<'a> = CommandOf<&'a Keyed<TransactionSpec>, &'a Keyed<JobSpec>>;
+
+/// What a handler asks of the state. Repeating any command is harmless.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CommandOf<T, J> {
+    Begin(T, KeyCheck),
+    Enqueue(J, KeyCheck),
+    Cancel(KeyId),
+    /// Changes nothing. A handler that applies its own barrier has applied all that was acknowledged before it was sent.
+    Barrier,
+    OpenShard(OpenShard),
+    ShardReport(ShardId, SessionId, ShardReport),
+    OpenWorker(OpenWorker),
+    WorkerReport(SessionId, WorkerReport),
+    /// The stream on which the worker made the claim with this serial has closed, so it gets no more jobs for now.
+    DetachWorker(SessionId, u64),
+    Order(Order),
+    Inventory(ShardId, SessionId, Inventory),
+    /// A `Begin` that may complete only an attempt of one of these workers.
+    BeginFor(T, KeyCheck, Names),
+}
+
+impl<T, J> CommandOf<T, J> {
+    /// How many rows it may change, where its size does not show that: a listed part is two bytes.
+    pub(crate) fn steps(&self) -> usize {
+        match self {
+            Self::ShardReport(_, _, report) => report.votes.len() + report.applied.len(),
+            Self::WorkerReport(_, report) => report.endings.len(),
+            Self::Inventory(_, _, inventory) => inventory.held.len(),
+            Self::OpenWorker(open) => open.queues.len(),
+            _ => 0,
+        }
+        .max(1)
+    }
+}
+
+/// What an operator asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// No replica is to accept the credential with this id.
+    Revoke(Name),
+    Add {
+        newcomer: Member,
+        replaces: Option<ReplicaId>,
+    },
+    Remove(ReplicaId),
+    /// The leader is to try, once, to hand over to this replica.
+    Lead(ReplicaId),
+    /// Decides a transaction that a restore has left in doubt.
+    Settle {
+        key: Key,
+        commit: bool,
+        despite_silent_shards: bool,
+    },
+}
+
+/// A handler's word on what its disk held, which spares every replica from reading its own while it applies.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyCheck {
+    /// The submission's own key was not among those finished by this entry.
+    pub through: Index,
+    /// The position of one of the transaction's jobs whose key was.
+    pub taken_job: Option<usize>,
+}
+
+/// A shard's place in the order of joining.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardId(pub(super) usize);
+
+/// A process's claim on a shard's or worker's name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub name: Name,
+    pub incarnation: u64,
+    pub serial: u64,
+    pub intent: Intent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    StartIfFree,
+    Replace(SessionId),
+    Resume(SessionId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenShard {
+    pub claim: Claim,
+    pub position: Sequence,
+    pub accept_data_loss: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardReport {
+    /// How far the shard's disk had got.
+    pub position: Sequence,
+    pub votes: Few<(Sequence, Vote)>,
+    pub applied: Few<Sequence>,
+}
+
+/// What a shard tells a restored cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    /// It has seen no delivery with a higher number.
+    pub highest: Sequence,
+    pub held: Vec<Held>,
+    /// The length of the whole list. Any of its messages may be lost, and it is then asked for again.
+    pub total: usize,
+    /// The id of the token that it came with, in a secured cluster.
+    pub token: Option<Name>,
+}
+
+/// A part that awaits its decision.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    pub part: Sequence,
+    pub key: Key,
+    pub voted_yes: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenWorker {
+    pub claim: Claim,
+    /// In order, without repeats.
+    pub queues: Vec<Name>,
+    pub slots: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerReport {
+    pub endings: Few<(Sequence, Ending)>,
+    pub goodbye: bool,
+}
+
+/// How an attempt ends. A worker reports the first two; the state decides the others.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    Succeeded(Bytes),
+    Failed { error: SmolStr, permanent: bool },
+    TimedOut,
+    WorkerLost,
+    Cancelled,
+}

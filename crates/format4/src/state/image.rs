@@ -1,0 +1,119 @@
+//! The state's rows at one entry: what a snapshot holds.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Head, State,
+    jobs::Job,
+    keys::{KeyRows, Keys},
+    pools::{PendingChecks, PoolId},
+    shards::{Shard, Shards},
+    table::Table,
+    transactions::Transaction,
+    workers::Worker,
+};
+use crate::{
+    ClusterSettings, Name, Position, Token, UnixMillis,
+    consensus::{Outline, Roster},
+};
+
+/// Cheap to take, and unaffected by later entries, so another thread can save it at leisure.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Image {
+    pub(super) head: Head,
+    keys: KeyRows,
+    shards: Vec<Shard>,
+    pools: Vec<Arc<[Name]>>,
+    workers: Vec<Worker>,
+    pending_checks: PendingChecks,
+    queues: BTreeMap<Name, Token>,
+    transactions: Table<Transaction>,
+    jobs: Table<Job>,
+}
+
+impl Image {
+    /// The last entry that it reflects.
+    pub fn position(&self) -> Position {
+        self.head.applied
+    }
+
+    pub fn roster(&self) -> Option<&Roster> {
+        self.head.roster.as_ref()
+    }
+
+    pub(crate) fn outline(&self) -> Outline<'_> {
+        Outline {
+            last: self.position(),
+            epochs: &self.head.epochs,
+            roster: self.roster(),
+            admitted: &self.head.admitted,
+        }
+    }
+
+    pub(super) fn settings(&self) -> ClusterSettings {
+        self.head.settings
+    }
+
+    pub fn horizon(&self) -> UnixMillis {
+        self.head.retention.horizon()
+    }
+
+    /// A hash of all the work and the sessions that it holds. The passing of time alone does not change it.
+    pub fn digest(&self) -> [u8; 32] {
+        let mut transactions: Vec<_> = self.transactions.iter().map(|(_, row)| row).collect();
+        transactions.sort_by_key(|transaction| transaction.serial);
+        let mut jobs: Vec<_> = self.jobs.iter().map(|(_, row)| row).collect();
+        jobs.sort_by_key(|job| job.serial);
+        let Head {
+            counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards, ..
+        } = &self.head;
+        let head = (counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards);
+        let work = (head, &self.shards, &self.workers, &self.pending_checks, &self.queues, transactions, jobs);
+        postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
+    }
+}
+
+impl State {
+    pub fn image(&self) -> Image {
+        Image {
+            head: self.head.clone(),
+            keys: self.keys.rows.clone(),
+            shards: self.shards.rows.clone(),
+            pools: self.workers.pools.rows(),
+            workers: self.workers.rows(),
+            pending_checks: self.workers.pools.pending.clone(),
+            queues: self.queues.rows(),
+            transactions: self.transactions.rows.clone(),
+            jobs: self.jobs.rows.clone(),
+        }
+    }
+
+    pub fn restore(image: Image) -> Self {
+        let Image { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs } = image;
+        let shards = Shards::restore(shards, head.applied.epoch);
+        let mut state = Self { head, keys: Keys::restore(keys), shards, ..Self::default() };
+        for queues in pools {
+            state.workers.pools.ensure(PoolId::of(&queues), queues);
+        }
+        for worker in workers {
+            state.workers.add(worker);
+        }
+        for (queue, served) in queues {
+            state.queues.ensure(&queue, served);
+        }
+        state.transactions.rows = transactions;
+        for slot in state.transactions.rows.slots_by(|transaction| transaction.serial) {
+            state.index_transaction(slot);
+        }
+        state.resume_verdicts();
+        state.jobs.rows = jobs;
+        for slot in state.jobs.rows.slots_by(|job| job.serial) {
+            state.index_job(slot);
+        }
+        // Last, since rebuilding the indexes asks for checks of its own.
+        state.workers.pools.pending = pending_checks;
+        state
+    }
+}

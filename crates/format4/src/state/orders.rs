@@ -1,0 +1,154 @@
+//! What operators have asked for. A change to the group is kept as a wish until some leader has carried it out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Order, State, Verdict};
+use crate::{
+    Code, LogTime, Name, Refusal, ReplicaId,
+    consensus::{Member, Roster},
+};
+
+/// Seven, and room to replace two of them at once.
+const MOST_MEMBERS: usize = 9;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Orders {
+    revoked: BTreeSet<Name>,
+    pub(super) wishes: BTreeMap<ReplicaId, Wish>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wish {
+    /// Once it votes, the one that it replaces is to leave.
+    Join { newcomer: Member, replaces: Option<ReplicaId> },
+    /// It cannot be taken back.
+    Leave { since: LogTime },
+}
+
+impl Wish {
+    /// A newcomer does not vote until it has caught up.
+    pub(super) fn join(newcomer: Member, replaces: Option<ReplicaId>) -> Self {
+        Self::Join { newcomer: Member { votes: false, ..newcomer }, replaces }
+    }
+}
+
+impl State {
+    /// Repeating an order changes nothing, and is not refused.
+    pub(super) fn take_order(&mut self, order: Order) -> Verdict {
+        let outcome = match order {
+            Order::Revoke(credential) => return self.revoke(credential),
+            Order::Add { newcomer, replaces } => self.wish_to_add(newcomer, replaces),
+            Order::Remove(id) => self.wish_to_remove(id),
+            Order::Settle { key, commit, despite_silent_shards } => self.settle(&key, commit, despite_silent_shards),
+            Order::Lead(id) if self.will_stay(id) => return self.name_successor(id),
+            Order::Lead(_) => Err("only a replica that votes, and is not leaving, can lead".into()),
+        };
+        outcome.map_or_else(|why| Verdict::Refused(Refusal::new(Code::Invalid, why)), |()| Verdict::Done)
+    }
+
+    fn revoke(&mut self, credential: Name) -> Verdict {
+        self.head.orders.revoked.insert(credential);
+        Verdict::Done
+    }
+
+    fn name_successor(&mut self, id: ReplicaId) -> Verdict {
+        self.out.successor = Some(id);
+        Verdict::Done
+    }
+
+    fn settled_roster(&self) -> &Roster {
+        self.roster().expect("a log has a roster before its first command")
+    }
+
+    fn will_stay(&self, id: ReplicaId) -> bool {
+        self.settled_roster().has_voter(id) && !self.is_leaving(id)
+    }
+
+    /// Why an order to add this replica would be refused.
+    pub fn check_addition(&self, newcomer: &Member, replaces: Option<ReplicaId>) -> Result<(), String> {
+        // The order would wait for the first roster, and be checked then.
+        let (Some(roster), Member { id, name, address, .. }) = (self.roster(), newcomer) else { return Ok(()) };
+        let others: Vec<_> = self.members().filter(|member| member.id != *id).collect();
+        let known = self.members().find(|member| member.id == *id);
+        if roster.removed.contains(id) || self.is_leaving(*id) {
+            return Err(format!("{name} has been removed, and a name is used only once; choose another"));
+        } else if let Some(known) = known.filter(|known| (&known.name, &known.address) != (name, address)) {
+            return Err(format!("{} is a replica already, at {}; choose another name", known.name, known.address));
+        } else if let Some(twin) = others.iter().find(|other| other.address == *address && Some(other.id) != replaces) {
+            return Err(format!("{address} is the address of {}; choose another", twin.name));
+        } else if others.len() >= MOST_MEMBERS {
+            return Err(format!("a cluster has at most {MOST_MEMBERS} replicas; remove one first"));
+        } else if replaces.is_some_and(|old| old == *id || !(roster.has_voter(old) || roster.removed.contains(&old))) {
+            return Err("only another replica, and one that votes, can be replaced; see `gavel cluster status`".into());
+        }
+        Ok(())
+    }
+
+    fn wish_to_add(&mut self, newcomer: Member, replaces: Option<ReplicaId>) -> Result<(), String> {
+        self.check_addition(&newcomer, replaces)?;
+        if self.settled_roster().has_voter(newcomer.id) {
+            return replaces.map_or(Ok(()), |old| self.wish_to_remove(old));
+        }
+        self.head.orders.wishes.insert(newcomer.id, Wish::join(newcomer, replaces));
+        Ok(())
+    }
+
+    fn wish_to_remove(&mut self, id: ReplicaId) -> Result<(), String> {
+        let (roster, since) = (self.settled_roster(), self.time());
+        if roster.member(id).is_none() {
+            let was_known = roster.removed.contains(&id) | self.head.orders.wishes.remove(&id).is_some();
+            return was_known
+                .then_some(())
+                .ok_or_else(|| "there is no such replica; see `gavel cluster status`".into());
+        } else if !roster.voters().any(|other| other != id && self.will_stay(other)) {
+            return Err("no replica that votes would be left; add another first".into());
+        } else if !self.is_leaving(id) {
+            self.head.orders.wishes.insert(id, Wish::Leave { since });
+        }
+        Ok(())
+    }
+
+    pub(super) fn take_roster(&mut self, roster: Roster) {
+        let is_granted = |&id: &ReplicaId, wish: &mut Wish| match wish {
+            Wish::Join { .. } => roster.has_voter(id),
+            Wish::Leave { .. } => roster.member(id).is_none(),
+        };
+        let granted: Vec<_> = self.head.orders.wishes.extract_if(.., is_granted).collect();
+        self.head.roster = Some(roster);
+        for (_, wish) in granted {
+            if let Wish::Join { replaces: Some(old), .. } = wish {
+                self.wish_to_remove(old).expect("it has been a voter, and the newcomer stays");
+            }
+        }
+    }
+
+    /// The roster that was last applied.
+    pub fn roster(&self) -> Option<&Roster> {
+        self.head.roster.as_ref()
+    }
+
+    /// The members, and those that are about to be.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        let members = self.roster().map_or(&[][..], |roster| &roster.members);
+        let newcomers = self.wishes().values().filter_map(move |wish| match wish {
+            Wish::Join { newcomer, .. } if members.iter().all(|member| member.id != newcomer.id) => Some(newcomer),
+            _ => None,
+        });
+        members.iter().chain(newcomers)
+    }
+
+    pub fn wishes(&self) -> &BTreeMap<ReplicaId, Wish> {
+        &self.head.orders.wishes
+    }
+
+    pub fn is_leaving(&self, id: ReplicaId) -> bool {
+        matches!(self.wishes().get(&id), Some(Wish::Leave { .. }))
+    }
+
+    /// The ids of the credentials that have been revoked. The set only grows.
+    pub fn revoked(&self) -> &BTreeSet<Name> {
+        &self.head.orders.revoked
+    }
+}

@@ -1,0 +1,217 @@
+//! Continues from a backup, after a majority of replicas has been lost for good.
+//!
+//! The lost cluster went on after the backup, and shards, workers and clients remember what it said. So nothing that it
+//! may have decided is decided again: its open transactions are in doubt, its open jobs are lost, and every number that
+//! it may have issued is skipped. Each shard says what it still holds before it is sent anything.
+//!
+//! The restoring machine cannot tell whether its clock is right. So which epochs, keys and tokens the lost cluster may have used
+//! is decided later, by the time on which the new replicas agree.
+
+use std::{sync::Arc, time::Duration};
+
+use rpds::RedBlackTreeMapSync;
+use serde::{Deserialize, Serialize};
+
+use super::{Head, Image, State, Wish};
+use crate::{
+    Epoch, KeyId, Lineage, LogTime, Record, ReplicaId, SessionId, Snapshot, Token, UnixMillis,
+    consensus::{Member, Roster},
+};
+
+/// How far to skip past an epoch that an operator names. Its cluster's tokens began at a thousand times its first
+/// epoch, and would take nine years to get this far at 15,000 a second.
+const EPOCH_GAP: u64 = 1 << 32;
+
+/// What an operator asks of a restore.
+#[derive(Clone, Debug)]
+pub struct RestorePlan {
+    pub now: UnixMillis,
+    /// It is the only voter at first.
+    pub first: Member,
+    /// They join by themselves, and no new work is taken until they have.
+    pub others: Vec<Member>,
+    /// Keys may have been swept up to here while the backup was being taken.
+    pub horizon: UnixMillis,
+    /// Leave open the jobs that allow retries, although they may have finished since.
+    pub rerun_jobs: bool,
+    /// The last epoch of a cluster that was restored under a fast clock, and that shards may have seen.
+    pub epoch_above: Option<Epoch>,
+}
+
+/// What the state remembers of its latest restore.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Restoration {
+    /// The time of the backup's last entry. Whatever came later is lost.
+    pub backup_time: UnixMillis,
+    /// By the restoring machine's clock.
+    pub time: UnixMillis,
+    pub lost_jobs: u64,
+    newcomers: Vec<ReplicaId>,
+    /// The log's time at the restore.
+    resumed: LogTime,
+    /// The cluster's time at `resumed`, once a client's clock has agreed with the cluster's.
+    resumed_wall: Option<UnixMillis>,
+    /// Its tokens began at a thousand times this, and so did its epochs, roughly.
+    numbered_from: u64,
+    /// How far the lost cluster's numbers were ahead of its time. It is taken once the new replicas have all joined.
+    lost_lead: Option<u64>,
+    /// Whether each doubt that has been settled commits. One that only shards knew of is here from the start.
+    /// The map is persistent, or the first change after each snapshot would copy all of it.
+    pub(super) verdicts: RedBlackTreeMapSync<KeyId, Option<bool>>,
+}
+
+impl Restoration {
+    pub fn doubts_remembered(&self) -> usize {
+        self.verdicts.size()
+    }
+}
+
+impl Head {
+    fn awaits_first_epoch(&self) -> bool {
+        self.restoration.is_some() && self.roster.as_ref().is_some_and(|it| self.applied.epoch.0 < it.lineage.0)
+    }
+}
+
+impl Image {
+    /// Whether it is as a restore left it.
+    pub fn awaits_first_epoch(&self) -> bool {
+        self.head.awaits_first_epoch()
+    }
+
+    /// How long must pass between the lost cluster's end and the new one's start. By then the time in every key that
+    /// the lost cluster can have taken is past, although the time of each cluster may be off by the tolerance.
+    pub fn wait_before_restore(&self) -> Duration {
+        self.settings().key_lead + 2 * self.settings().clock_tolerance()
+    }
+
+    /// Returns the new cluster's first snapshot, and the records to be stored with it.
+    pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {
+        let mut state = State::restore(self);
+        let backup_time = state.head.wall;
+        let lost_lead = state.lead_of_numbers();
+        let term = state.epoch_after_restore(&plan);
+        state.head.wall = plan.now;
+        state.head.retention.raise_horizon(plan.horizon);
+
+        state.doubt_open_transactions();
+        state.lose_open_jobs(plan.rerun_jobs);
+        state.workers = Default::default();
+        state.shards.await_inventories();
+        state.head.recovering_shards.clear();
+
+        let newcomers = plan.others.iter().map(|member| member.id).collect();
+        // They are members from the start, so that a copy of this first disk calls on them before it counts.
+        let alone = Roster { lineage: Lineage(term.0), members: vec![plan.first], removed: Vec::new() };
+        let enrol = |roster: Roster, other: &Member| roster.with(Member { votes: false, ..other.clone() });
+        state.head.roster = Some(plan.others.iter().fold(alone, enrol));
+        let join = |member: Member| (member.id, Wish::join(member, None));
+        state.head.orders.wishes = plan.others.into_iter().map(join).collect();
+        state.head.admitted = Default::default();
+
+        let records = std::mem::take(&mut state.out.finished);
+        let verdicts = state.restoration().map(|earlier| earlier.verdicts.clone()).unwrap_or_default();
+        let restoration = Restoration {
+            backup_time,
+            time: plan.now,
+            lost_jobs: records.len() as u64,
+            newcomers,
+            resumed: state.time(),
+            resumed_wall: None,
+            numbered_from: term.0,
+            lost_lead: Some(lost_lead),
+            verdicts,
+        };
+        state.head.restoration = Some(Arc::new(restoration));
+        (Snapshot { term, image: state.image() }, records)
+    }
+}
+
+impl State {
+    pub fn restoration(&self) -> Option<&Restoration> {
+        self.head.restoration.as_deref()
+    }
+
+    /// What callers know this history by. The founders' own lineage is not in the state, so 1 stands for it.
+    pub fn lineage(&self) -> Lineage {
+        self.restoration().and(self.head.roster.as_ref()).map_or(Lineage(1), |roster| roster.lineage)
+    }
+
+    pub(super) fn verdicts_mut(&mut self) -> &mut RedBlackTreeMapSync<KeyId, Option<bool>> {
+        &mut Arc::make_mut(self.head.restoration.as_mut().expect("only a restored cluster has doubts")).verdicts
+    }
+
+    /// Whether a restored cluster is still short of the replicas that it was planned with.
+    pub fn is_regrowing(&self) -> bool {
+        let is_awaited = |id| matches!(self.wishes().get(id), Some(Wish::Join { .. }));
+        self.restoration().is_some_and(|restoration| restoration.newcomers.iter().any(is_awaited))
+    }
+
+    /// The log's time never runs faster than real time, so this is no earlier than the truth.
+    fn resumed_wall(&self, restoration: &Restoration) -> UnixMillis {
+        let elapsed = self.time().since(restoration.resumed).as_millis() as u64;
+        restoration.resumed_wall.unwrap_or(UnixMillis(self.wall().0.saturating_sub(elapsed)))
+    }
+
+    /// The lost cluster may have taken any key from before this.
+    pub fn restore_cut_off(&self) -> Option<UnixMillis> {
+        self.restoration().map(|restoration| self.resumed_wall(restoration))
+    }
+
+    /// Whether the cut-off still moves with the cluster's time.
+    pub fn is_restore_cut_off_provisional(&self) -> bool {
+        self.restoration().is_some_and(|restoration| restoration.resumed_wall.is_none())
+    }
+
+    pub(super) fn fix_restore_cut_off(&mut self) {
+        if self.is_restore_cut_off_provisional() {
+            let resumed_wall = self.restore_cut_off();
+            Arc::make_mut(self.head.restoration.as_mut().expect("it has a cut-off")).resumed_wall = resumed_wall;
+        }
+    }
+
+    /// Whether it is as a restore left it.
+    pub(crate) fn awaits_first_epoch(&self) -> bool {
+        self.head.awaits_first_epoch()
+    }
+
+    /// The most that the lost cluster's epoch can have been, given the cluster's time when the restored one `started`.
+    /// The restore has skipped epochs too, but by one machine's clock.
+    pub(crate) fn last_lost_epoch(&self, started: UnixMillis) -> Epoch {
+        Epoch(started.0 + self.restoration().and_then(|restoration| restoration.lost_lead).unwrap_or_default())
+    }
+
+    /// Sessions are numbered from the epochs that were skipped before the `first`.
+    pub(super) fn skip_lost_sessions(&mut self, first: Epoch) {
+        self.head.counters.session = self.head.counters.session.max(SessionId((first.0 - 1) * 1000));
+    }
+
+    /// No cluster issues a token each microsecond. So the time is past the lost cluster's last token, as soon as there
+    /// are replicas to outvote a slow clock.
+    pub(super) fn skip_lost_tokens(&mut self) {
+        let Some(restoration @ &Restoration { lost_lead: Some(lead), .. }) = self.restoration() else { return };
+        if self.is_regrowing() {
+            return;
+        }
+        let numbered_from = restoration.numbered_from.max(self.resumed_wall(restoration).0 + lead);
+        self.head.counters.token = self.head.counters.token.max(Token(numbered_from * 1000));
+        let restoration = Arc::make_mut(self.head.restoration.as_mut().expect("it has just been read"));
+        (restoration.numbered_from, restoration.lost_lead) = (numbered_from, None);
+    }
+
+    /// How many milliseconds a restore has left this cluster's epochs and tokens ahead of its time.
+    fn lead_of_numbers(&self) -> u64 {
+        let Some(restoration) = self.restoration() else { return 0 };
+        let own = restoration.numbered_from.saturating_sub(self.resumed_wall(restoration).0);
+        let of_epoch = self.epoch().0.saturating_sub(self.wall().0);
+        own.max(of_epoch).max(restoration.lost_lead.unwrap_or_default())
+    }
+
+    /// No cluster opens an epoch each millisecond, so the time is past the lost cluster's last.
+    fn epoch_after_restore(&self, plan: &RestorePlan) -> Epoch {
+        let by_clock = plan.now.0 + self.lead_of_numbers();
+        // The backup's age keeps a repeat of the same command above the last.
+        let age = plan.now.0.saturating_sub(self.wall().0);
+        let by_operator = plan.epoch_above.map_or(0, |epoch| epoch.0 + EPOCH_GAP + age);
+        Epoch(by_clock.max(by_operator).max(self.epoch().0 + 1))
+    }
+}
