@@ -129,6 +129,7 @@ pub struct Open {
 impl State {
     /// Applies the next committed entry. Verdicts are kept only for parcels from `listener`.
     pub fn apply(&mut self, entry: &Entry, listener: BootId, out: &mut Applied) {
+        self.upgrade_before(entry);
         std::mem::swap(&mut self.out, out);
         assert_eq!(entry.position.index, self.head.applied.index.next(), "entries are applied in order");
         match self.format4.take() {

@@ -4,7 +4,8 @@
 //! copy in `gavel-format4` applies everything up to the log's [`Upgrade`] entry, where every replica converts the same
 //! image. Until then the state has no rows of its own, and follows only what consensus needs. The replica does not serve.
 //!
-//! An empty log may yet turn out to be of format 4, so every log begins that way, and every cluster has such an entry.
+//! An empty log may yet turn out to be of format 4, so every log begins that way. One with no batch of that format has
+//! nothing to convert, and needs no such entry: today's rules hold from its first batch.
 
 use std::sync::Arc;
 
@@ -69,21 +70,21 @@ impl Image {
 impl State {
     /// Whether the log's [`Upgrade`] entry is still to be applied.
     pub fn awaits_upgrade(&self) -> bool {
-        self.format4.is_some()
+        self.format4.is_some() && self.time() > LogTime(0)
     }
 
-    /// Applies an entry up to and including the [`Upgrade`].
-    pub(super) fn apply_format4(&mut self, mut frozen: Box<old::state::State>, entry: &Entry) {
-        if Upgrade::is(entry) {
-            assert_eq!(entry.position.epoch, self.epoch(), "an epoch is opened before its leader upgrades the log");
-            let out = std::mem::take(&mut self.out);
-            *self = Self::restore(convert(&frozen.image()));
-            assert_eq!(self.applied().next(), entry.position.index, "the converted image is of the entry before");
-            self.head.applied = entry.position;
-            self.out = out;
-            return;
-        }
+    /// Converts the state if `entry` is the first that format 4 could not have written.
+    pub(super) fn upgrade_before(&mut self, entry: &Entry) {
+        let is_of_format4 = matches!(entry.data.first(), None | Some(b'B' | b'R'));
+        let Some(frozen) = self.format4.as_ref().filter(|_| !is_of_format4) else { return };
+        assert!(Upgrade::is(entry) || !self.awaits_upgrade(), "nothing new comes before the upgrade");
 
+        *self = Self::restore(convert(&frozen.image()));
+        assert_eq!(self.applied().next(), entry.position.index, "the converted image is of the entry before");
+    }
+
+    /// Applies an entry of format 4.
+    pub(super) fn apply_format4(&mut self, mut frozen: Box<old::state::State>, entry: &Entry) {
         let position =
             old::Position { epoch: old::Epoch(entry.position.epoch.0), index: old::Index(entry.position.index.0) };
         let mut applied = old::state::Applied::default();
