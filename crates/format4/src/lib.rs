@@ -46,11 +46,6 @@ pub struct Snapshot {
     pub image: Image,
 }
 
-#[cfg(test)]
-mod sequencer {
-    pub(crate) const MOST_ENTRY_STEPS: u32 = 4096;
-}
-
 /// For keys that the cluster chooses. The hasher is fixed, so that the order of iteration, and with it a whole
 /// simulated run, follows from the seed.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
@@ -60,3 +55,8 @@ type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
 /// each look-up a scan on every replica. Nothing may depend on the order of iteration.
 type ClientKeyedMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
 type ClientKeyedSet<K> = std::collections::HashSet<K, foldhash::fast::RandomState>;
+
+#[cfg(test)]
+mod sequencer {
+    pub(crate) const MOST_ENTRY_STEPS: u32 = 4096;
+}
