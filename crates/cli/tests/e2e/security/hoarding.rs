@@ -146,7 +146,7 @@ fn with_field(mut message: Vec<u8>, number: u8, contents: &[u8]) -> Vec<u8> {
 }
 
 #[tokio::test]
-async fn waits_that_are_padded_with_unknown_fields_leave_room_in_their_gateway() {
+async fn waits_that_are_padded_leave_room_in_their_gateway() {
     let cluster = Cluster::start(ALONE).await;
     let client = cluster.token(Role::Client, "c");
     cluster.client().enqueue(job("open")).await.unwrap();
@@ -165,11 +165,10 @@ async fn waits_that_are_padded_with_unknown_fields_leave_room_in_their_gateway()
         };
         for (padding, count) in [(4_000_000, large), (200_000, 21), (10_000, 21), (300, 20), (0, 5)] {
             for _ in 0..count {
-                send(with_field(
-                    Request { id: 1, lineage: 0, is_key_new: false, body: Some(body.clone()) }.encode_to_vec(),
-                    15,
-                    &vec![0; padding],
-                ));
+                // A field that comes twice keeps its second value. An unknown field would have the call refused.
+                let overwritten = Body::GetJob(GetJobRequest { key: "x".repeat(padding), ..Default::default() });
+                let encode = |body| Request { id: 1, body: Some(body), ..Default::default() }.encode_to_vec();
+                send([encode(overwritten), encode(body.clone())].concat());
                 // So that the wait is with the replica before the next comes, and is not shed from a queue.
                 let probe = GetJobRequest { key: "absent".into(), ..Default::default() };
                 const PROBE: u64 = u64::MAX;

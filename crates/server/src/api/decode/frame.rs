@@ -5,7 +5,10 @@ use gavel_proto::{Code, Problem, limits};
 use prost::DecodeError;
 use tonic::Status;
 
-use super::{Incoming, garbled, lists};
+use super::{
+    Incoming, garbled,
+    scan::{Value, take_field},
+};
 
 /// The number of the field `items`.
 const ITEMS_FIELD: u32 = 1;
@@ -35,8 +38,10 @@ impl Incoming for Frame {
 
 fn take_item<'a>(bytes: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Status> {
     while !bytes.is_empty() {
-        if let (ITEMS_FIELD, contents) = lists::take_field(bytes).map_err(garbled)? {
-            return contents.map(Some).ok_or_else(|| Status::internal("a frame's items must be messages"));
+        match take_field(bytes).map_err(garbled)? {
+            (ITEMS_FIELD, Value::Delimited(item)) => return Ok(Some(item)),
+            (ITEMS_FIELD, _) => return Err(Status::internal("a frame's items must be messages")),
+            _ => {}
         }
     }
     Ok(None)

@@ -1,10 +1,10 @@
-//! Decodes gRPC requests without letting a small one take much memory.
+//! Decodes gRPC requests without letting a small one take much memory, and without dropping any part of one.
 //!
-//! An empty entry in a list is two bytes on the wire, and up to 200 once decoded. So `lists` counts a request's entries
+//! An empty entry in a list is two bytes on the wire, and up to 200 once decoded. So `scan` counts a request's entries
 //! first, and a stream's `frame` stays as bytes until there is room for what it holds.
 
 mod frame;
-mod lists;
+mod scan;
 
 use std::marker::PhantomData;
 
@@ -28,7 +28,7 @@ pub(super) trait Incoming: Sized + Send + 'static {
 
 impl<T: Message + Name + Default + 'static> Incoming for T {
     fn read(bytes: Bytes) -> Result<Self, Status> {
-        if let Some(problem) = lists::check::<T>(&bytes, limits::CALL_ENTRIES).map_err(garbled)? {
+        if let Some(problem) = scan::check::<T>(&bytes, limits::CALL_ENTRIES).map_err(garbled)? {
             METERS.note_refusal(&problem);
             return Err(problem.into());
         }
@@ -39,8 +39,8 @@ impl<T: Message + Name + Default + 'static> Incoming for T {
 /// Decodes a request that a gateway has relayed. A bad one is refused alone, because a link has many users.
 pub(super) fn relayed(bytes: Bytes) -> Result<Request, Problem> {
     let unparsable = |why| Problem::new(Code::Invalid, format!("this request does not parse: {why}"));
-    match lists::check::<Request>(&bytes, limits::ITEM_ENTRIES).map_err(unparsable)? {
-        Some(too_much) => Err(too_much),
+    match scan::check::<Request>(&bytes, limits::ITEM_ENTRIES).map_err(unparsable)? {
+        Some(refusal) => Err(refusal),
         None => Request::decode(bytes).map_err(unparsable),
     }
 }

@@ -1,4 +1,7 @@
-//! Counts what a request's lists hold, at any depth, without decoding it. The protocol's descriptors say where they are.
+//! Walks an encoded request, at any depth, without decoding it. The protocol's descriptors say what to expect.
+//!
+//! It counts what the request's lists hold, and finds any field or enum value that this build does not know. Prost
+//! would drop such a field, and the work would then be acknowledged without an option that its sender relies on.
 
 use std::sync::LazyLock;
 
@@ -9,21 +12,28 @@ use prost::{
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
 use prost_types::{
-    DescriptorProto, FileDescriptorSet,
+    DescriptorProto, EnumDescriptorProto, FileDescriptorSet,
     field_descriptor_proto::{Label, Type},
 };
 
-/// The fields of every message, by its full name.
-static MESSAGES: LazyLock<HashMap<String, Vec<Field>>> = LazyLock::new(|| {
-    let mut messages = HashMap::default();
+static SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
+    let mut schema = Schema::default();
     for file in FileDescriptorSet::decode(gavel_proto::DESCRIPTORS).expect("the build wrote them").file {
-        file.message_type.iter().for_each(|message| describe(file.package(), message, &mut messages));
+        schema.describe(file.package(), &file.message_type, &file.enum_type);
     }
-    messages
+    schema
 });
+
+/// By full name.
+#[derive(Default)]
+struct Schema {
+    messages: HashMap<String, Vec<Field>>,
+    enums: HashMap<String, Vec<i32>>,
+}
 
 struct Field {
     number: u32,
+    name: String,
     /// A map is a list of pairs.
     is_list: bool,
     holds: Holds,
@@ -31,86 +41,118 @@ struct Field {
 
 enum Holds {
     Message(String),
+    Enum(String),
     Text,
     Number,
 }
 
 #[derive(Default)]
-struct Count {
+struct Findings {
     entries: usize,
     /// Apart, because they are small.
     numbers: usize,
+    /// The first field or value that this build does not know, in words.
+    unknown: Option<String>,
 }
 
-fn describe(scope: &str, message: &DescriptorProto, messages: &mut HashMap<String, Vec<Field>>) {
-    let name = format!("{scope}.{}", message.name());
-    message.nested_type.iter().for_each(|nested| describe(&name, nested, messages));
-    let fields = message.field.iter().map(|field| Field {
-        number: field.number() as u32,
-        is_list: field.label() == Label::Repeated,
-        holds: match field.r#type() {
-            Type::Message => Holds::Message(field.type_name().trim_start_matches('.').into()),
-            Type::String | Type::Bytes => Holds::Text,
-            _ => Holds::Number,
-        },
-    });
-    messages.insert(name, fields.collect());
-}
-
-/// Why this `T` must not be decoded, if it lists too much.
-pub(super) fn check<T: Name>(bytes: &[u8], most_entries: usize) -> Result<Option<Problem>, DecodeError> {
-    // An entry takes two bytes at least, so nearly every request is too short to be worth a look.
-    if bytes.len() <= 2 * most_entries {
-        return Ok(None);
+impl Schema {
+    fn describe(&mut self, scope: &str, messages: &[DescriptorProto], enums: &[EnumDescriptorProto]) {
+        for listed in enums {
+            let values = listed.value.iter().map(|value| value.number());
+            self.enums.insert(format!("{scope}.{}", listed.name()), values.collect());
+        }
+        for message in messages {
+            let name = format!("{scope}.{}", message.name());
+            self.describe(&name, &message.nested_type, &message.enum_type);
+            let fields = message.field.iter().map(|field| Field {
+                number: field.number() as u32,
+                name: field.name().into(),
+                is_list: field.label() == Label::Repeated,
+                holds: match field.r#type() {
+                    Type::Message => Holds::Message(field.type_name().trim_start_matches('.').into()),
+                    Type::Enum => Holds::Enum(field.type_name().trim_start_matches('.').into()),
+                    Type::String | Type::Bytes => Holds::Text,
+                    _ => Holds::Number,
+                },
+            });
+            self.messages.insert(name, fields.collect());
+        }
     }
-    let mut count = Count::default();
-    count.add(&T::full_name(), bytes)?;
-    let Count { entries, numbers } = count;
-    Ok((entries > most_entries || numbers > limits::LISTED_NUMBERS).then(|| {
+}
+
+/// Why this `T` must not be decoded, if it lists too much, or says something that decoding would lose.
+pub(super) fn check<T: Name>(bytes: &[u8], most_entries: usize) -> Result<Option<Problem>, DecodeError> {
+    let mut findings = Findings::default();
+    findings.add(&T::full_name(), bytes)?;
+    let Findings { entries, numbers, unknown } = findings;
+    if entries > most_entries || numbers > limits::LISTED_NUMBERS {
         let (parts, queues, most_numbers) = (limits::PARTS, limits::WORKER_QUEUES, limits::LISTED_NUMBERS);
         let detail = format!(
             "this request's lists hold {entries} entries and {numbers} numbers, and may hold {most_entries} and \
              {most_numbers}; give a transaction at most {parts} parts and {parts} jobs, give a worker at most {queues} \
              queues, and split a report"
         );
-        Problem::new(Code::Invalid, detail)
-    }))
+        return Ok(Some(Problem::new(Code::Invalid, detail)));
+    }
+    let refusal = |what| format!("{what} is unknown to this version of Gavel; leave it out, or upgrade the cluster");
+    Ok(unknown.map(|what| Problem::new(Code::Invalid, refusal(what))))
 }
 
-impl Count {
+impl Findings {
     /// It goes only as deep as the protocol's messages do, and none of them contains itself.
     fn add(&mut self, message: &str, mut bytes: &[u8]) -> Result<(), DecodeError> {
-        let fields = &MESSAGES[message];
+        let fields = &SCHEMA.messages[message];
         while !bytes.is_empty() {
-            let (number, contents) = take_field(&mut bytes)?;
-            // Prost keeps nothing of a field that it does not know.
-            let Some(Field { is_list, holds, .. }) = fields.iter().find(|field| field.number == number) else {
+            let (number, value) = take_field(&mut bytes)?;
+            let Some(Field { name, is_list, holds, .. }) = fields.iter().find(|field| field.number == number) else {
+                self.unknown.get_or_insert_with(|| format!("field {number} of {message}"));
                 continue;
             };
-            match holds {
-                _ if !is_list => {}
+            match (is_list, holds, value) {
+                (false, ..) => {}
+                (true, Holds::Message(_) | Holds::Text, _) => self.entries += 1,
                 // Each of a packed list's numbers ends with such a byte, unless it is as large here as in memory.
-                Holds::Number => self.numbers += contents.map_or(1, |it| it.iter().filter(|&&it| it < 0x80).count()),
-                Holds::Message(_) | Holds::Text => self.entries += 1,
+                (true, _, Value::Delimited(packed)) => self.numbers += packed.iter().filter(|&&it| it < 0x80).count(),
+                (true, ..) => self.numbers += 1,
             }
-            if let (Holds::Message(inner), Some(contents @ [_, ..])) = (holds, contents) {
-                self.add(inner, contents)?;
+            match (holds, value) {
+                (Holds::Message(inner), Value::Delimited(contents)) => self.add(inner, contents)?,
+                (Holds::Enum(values), Value::Varint(mut numbers) | Value::Delimited(mut numbers)) => {
+                    while !numbers.is_empty() {
+                        let value = decode_varint(&mut numbers)? as i32;
+                        if !SCHEMA.enums[values].contains(&value) {
+                            self.unknown.get_or_insert_with(|| format!("the value {value} for {name} in {message}"));
+                        }
+                    }
+                }
+                _ => {}
             }
         }
         Ok(())
     }
 }
 
-/// The next field's number and, if it is of the kind that has a length, its contents.
-pub(super) fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<(u32, Option<&'a [u8]>), DecodeError> {
+/// A field's value, still encoded.
+#[derive(Clone, Copy)]
+pub(super) enum Value<'a> {
+    Varint(&'a [u8]),
+    /// Without its length.
+    Delimited(&'a [u8]),
+    Other,
+}
+
+/// The next field's number and value.
+pub(super) fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<(u32, Value<'a>), DecodeError> {
     let (number, kind) = decode_key(bytes)?;
-    let mut value = *bytes;
+    let start = *bytes;
     skip_field(kind, number, bytes, DecodeContext::default())?;
-    if kind != WireType::LengthDelimited {
-        return Ok((number, None));
-    }
-    let length = decode_varint(&mut value)?;
-    Ok((number, Some(&value[..length as usize])))
+    let mut encoded = &start[..start.len() - bytes.len()];
+    let value = match kind {
+        WireType::Varint => Value::Varint(encoded),
+        WireType::LengthDelimited => decode_varint(&mut encoded).map(|_| Value::Delimited(encoded))?,
+        _ => Value::Other,
+    };
+    Ok((number, value))
 }
 
 #[cfg(test)]
@@ -122,7 +164,7 @@ mod tests {
     use super::*;
 
     fn count(bytes: &[u8]) -> Result<(usize, usize), DecodeError> {
-        let mut count = Count::default();
+        let mut count = Findings::default();
         count.add("gavel.v1.Request", bytes).map(|()| (count.entries, count.numbers))
     }
 
@@ -181,12 +223,12 @@ mod tests {
     fn no_message_contains_itself() {
         fn visit(message: &str, depth: usize) {
             assert!(depth < 16, "{message} could be nested until the stack overflows");
-            for field in &MESSAGES[message] {
+            for field in &SCHEMA.messages[message] {
                 if let Holds::Message(inner) = &field.holds {
                     visit(inner, depth + 1);
                 }
             }
         }
-        MESSAGES.keys().for_each(|message| visit(message, 0));
+        SCHEMA.messages.keys().for_each(|message| visit(message, 0));
     }
 }
