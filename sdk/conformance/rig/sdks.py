@@ -31,6 +31,8 @@ class Sdk:
         """For those that go through the proxy. It is so long that a slow machine moves no stream. None: the default."""
         self.env: dict[str, str] = {}
         """For the agents that are started from now on."""
+        self.launcher: list[str] = []
+        """A command that those are run under."""
 
     def client(self, endpoints: list[str] | None = None, cluster: str | None = None) -> Agent:
         return self._start([*AGENTS[self.language], "client"], endpoints, cluster)
@@ -55,5 +57,5 @@ class Sdk:
         env = dict(self.env)
         if self.keepalive_timeout and all(map(self._is_proxy, endpoints)):
             env["KEEPALIVE_TIMEOUT_MS"] = str(int(1000 * self.keepalive_timeout))
-        self.agents.append(Agent(argv, endpoints, cluster, learns, output, env))
+        self.agents.append(Agent([*self.launcher, *argv], endpoints, cluster, learns, output, env))
         return self.agents[-1]

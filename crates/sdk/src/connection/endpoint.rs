@@ -1,9 +1,14 @@
 //! How one gateway or replica is reached: its address, and TLS if the cluster is secured.
 
-use std::{error::Error, net::IpAddr, time::Duration};
+use std::{
+    error::Error,
+    io,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use gavel_proto::{Code, Problem, gavel_client::GavelClient};
-use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use hyper_util::rt::TokioIo;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -13,16 +18,12 @@ use tonic::{
     service::interceptor::InterceptedService,
     transport::{self, Channel, Uri},
 };
-use tower::{ServiceExt, service_fn, util::BoxService};
+use tower::{service_fn, util::BoxService};
 
-use super::tls::Tls;
+use super::{dial, tls::Tls};
 use crate::{Credentials, Options};
 
 const WINDOW_BYTES: u32 = 4 << 20;
-/// An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
-const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(60);
-const PROBE_EVERY: Duration = Duration::from_secs(5);
-const PROBES: u32 = 4;
 
 /// The generated gRPC client, with the credentials in place.
 pub type Grpc = GavelClient<InterceptedService<Channel, Credentials>>;
@@ -86,25 +87,34 @@ impl Endpoint {
 
     /// Tonic's own would build the TLS settings anew for each endpoint, and never read the CA file again.
     fn connector(&self, retired: Option<CancellationToken>) -> Connector {
-        let Self { local_address, configure_socket, credentials, .. } = self.clone();
-        let mut tcp = HttpConnector::new();
-        tcp.set_nodelay(true);
-        tcp.set_local_address(local_address);
-        tcp.set_keepalive(Some(KEEP_ALIVE_AFTER));
-        tcp.set_keepalive_interval(Some(PROBE_EVERY));
-        tcp.set_keepalive_retries(Some(PROBES));
-        BoxService::new(service_fn(move |uri| {
-            let connecting = tcp.clone().oneshot(uri);
-            let (trust, retired) = (credentials.trust(), retired.clone());
+        let endpoint = self.clone();
+        BoxService::new(service_fn(move |_| {
+            let (endpoint, retired) = (endpoint.clone(), retired.clone());
             async move {
-                let socket = connecting.await?.into_inner();
-                configure_socket(&socket);
-                let io: Box<dyn Io> = match trust {
-                    Some(trust) => Box::new(Tls::connect(socket, trust, retired).await?),
-                    None => Box::new(socket),
-                };
-                Ok(TokioIo::new(io))
+                let addresses = dial::resolve(endpoint.address()).await?;
+                let has_rivals = addresses.len() > 1;
+                let open = |address| endpoint.clone().open(address, has_rivals, retired.clone());
+                Ok(TokioIo::new(dial::race(addresses, open).await?))
             }
         }))
+    }
+
+    /// If the address `has_rivals`, this returns only once its process has answered.
+    async fn open(
+        self,
+        address: SocketAddr,
+        has_rivals: bool,
+        retired: Option<CancellationToken>,
+    ) -> io::Result<Box<dyn Io>> {
+        let trust = self.credentials.trust();
+        if has_rivals && trust.is_none() {
+            dial::probe(dial::connect(address, self.local_address).await?).await?;
+        }
+        let socket = dial::connect(address, self.local_address).await?;
+        (self.configure_socket)(&socket);
+        Ok(match trust {
+            Some(trust) => Box::new(Tls::connect(socket, trust, retired).await?),
+            None => Box::new(socket),
+        })
     }
 }

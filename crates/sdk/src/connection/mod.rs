@@ -3,6 +3,7 @@
 //! The connection never repeats a message. When it moves, it fails the calls that the old stream will not answer
 //! and tells each participant, and they decide what to send again.
 
+mod dial;
 mod driver;
 mod endpoint;
 mod endpoints;

@@ -6,7 +6,7 @@
 
 use std::{
     io::{self, Read},
-    net::{Ipv4Addr, SocketAddr, TcpStream, ToSocketAddrs},
+    net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream, ToSocketAddrs},
     ops::RangeInclusive,
     time::{Duration, Instant},
 };
@@ -72,13 +72,33 @@ impl Link {
         Self::dial_member(group, &group.member(to).ok_or(io::ErrorKind::AddrNotAvailable)?, purpose)
     }
 
+    /// Tries each address of the member's host until one greets as that member. The others may be stale, or dark.
     pub(super) fn dial_member(group: &Group, member: &Member, purpose: Purpose) -> io::Result<Self> {
-        let (to, source) = (member.id, group.source.get().copied().unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
-        let addresses: Vec<_> = member.address.to_socket_addrs()?.collect();
-        let same_family = addresses.iter().find(|address| address.is_ipv4() == source.is_ipv4());
-        let address = *same_family.or(addresses.first()).ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let source = group.source.get().copied().unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        let mut addresses = Vec::from_iter(member.address.to_socket_addrs()?);
+        addresses.sort_by_key(|address| address.is_ipv4() != source.is_ipv4());
+        let mut errors = Vec::new();
+        for address in addresses {
+            match Self::dial_address(group, member, purpose, source, address) {
+                Ok(link) => return Ok(link),
+                Err(error) => errors.push(error),
+            }
+        }
+        // A refusal says more than silence does.
+        let most_telling = errors.into_iter().min_by_key(|error| error.kind() != io::ErrorKind::InvalidInput);
+        Err(most_telling.unwrap_or(io::ErrorKind::AddrNotAvailable.into()))
+    }
+
+    fn dial_address(
+        group: &Group,
+        member: &Member,
+        purpose: Purpose,
+        source: IpAddr,
+        address: SocketAddr,
+    ) -> io::Result<Self> {
+        let to = member.id;
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        if same_family.is_some() && !source.is_unspecified() {
+        if address.is_ipv4() == source.is_ipv4() && !source.is_unspecified() {
             socket.bind(&SocketAddr::new(source, 0).into())?;
         }
         tcp::send_bursts_at_once((&socket).into());

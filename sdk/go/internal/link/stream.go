@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -70,8 +71,12 @@ func unreachable(address, why string) *pb.Problem {
 }
 
 func (s *stream) run(ctx context.Context, address string, security []grpc.DialOption) error {
-	conn, err := grpc.NewClient("passthrough:///"+address, append(security,
+	conn, err := grpc.NewClient("dns:///"+url.PathEscape(address), append(security,
 		grpc.WithNoProxy(),
+		// gRPC races a name's addresses, and takes the first whose process answers. They are shuffled, so that one that
+		// answers and cannot serve is not met every time.
+		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": true}}]}`),
+		grpc.WithDisableServiceConfig(),
 		// An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(largestFrameBytes)))...)

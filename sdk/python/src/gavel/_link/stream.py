@@ -27,6 +27,8 @@ def _connect(endpoint: str, ca: bytes | None) -> grpc.aio.Channel:
     options: list[tuple[str, int | str]] = [
         ("grpc.max_receive_message_length", _LARGEST_FRAME_BYTES),
         ("grpc.enable_http_proxy", 0),
+        # So that of a name's addresses, one that answers and cannot serve is not met every time.
+        ("grpc.service_config", '{"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": true}}]}'),
         # An idle stream is owed nothing, so only this shows that its machine has gone, and that it is learning nothing.
         ("grpc.keepalive_time_ms", 60_000),
         ("grpc.http2.max_pings_without_data", 0),
