@@ -17,6 +17,8 @@ use tracing_subscriber::{
     util::SubscriberInitExt,
 };
 
+use crate::stderr;
+
 const DEFAULT_FILTER: &str = "info,fjall=warn,lsm_tree=warn";
 const LINES_PER_PERIOD: u64 = 10;
 const PERIOD: Duration = Duration::from_secs(10);
@@ -32,7 +34,8 @@ pub enum Format {
 pub fn start(format: Format, throttled: bool) -> anyhow::Result<()> {
     let filter = env::var("GAVEL_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
     let filter = EnvFilter::try_new(filter).context("GAVEL_LOG is not a filter; try `debug` or `warn`")?;
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false).log_internal_errors(false);
+    let lines =
+        tracing_subscriber::fmt::layer().with_writer(|| stderr::Lossy).with_target(false).log_internal_errors(false);
     let lines = match format {
         Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
         Format::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),

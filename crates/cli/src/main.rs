@@ -11,9 +11,10 @@ mod nodes;
 mod output;
 mod process;
 mod settings;
+mod stderr;
 mod trust;
 
-use std::{env, process::ExitCode};
+use std::{env, process::ExitCode, time::Duration};
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tokio::runtime;
@@ -81,7 +82,15 @@ enum Command {
 }
 
 impl Command {
+    /// Whether it is a part of a cluster, which runs until it is stopped.
+    fn is_node(&self) -> bool {
+        matches!(self, Self::Server(_) | Self::Gateway(_) | Self::Shard(_) | Self::Worker(_))
+    }
+
     async fn run(self) -> anyhow::Result<Exit> {
+        if self.is_node() {
+            process::survive_hangups()?;
+        }
         match self {
             Self::Dev(args) => dev::run(args).await?,
             Self::Server(args) => nodes::server::run(*args).await?,
@@ -165,14 +174,21 @@ fn main() -> ExitCode {
         return code;
     }
     let Cli { command, log_format } = parse().unwrap_or_else(|error| error.exit());
+    if let Err(error) = stderr::start() {
+        output::warn(format_args!("error: cannot start a thread: {error}"));
+        return ExitCode::FAILURE;
+    }
+    // A node that has failed must end, so that it is restarted, even if nobody reads why.
+    let last_lines_within = if command.is_node() { stderr::LAST_LINES_WITHIN } else { Duration::MAX };
     let exit = run(command, log_format).unwrap_or_else(|error| {
         if log_format == logging::Format::Json && tracing::enabled!(tracing::Level::ERROR) {
             tracing::error!("{error:#}");
         } else {
-            output::warn(format_args!("error: {error:#}"));
+            stderr::last_words(format!("error: {error:#}"));
         }
         Exit::of_error(&error)
     });
+    stderr::flush(last_lines_within);
     ExitCode::from(exit as u8)
 }
 

@@ -1,10 +1,12 @@
 //! How a `gavel` process panics and is told to stop.
 
-use std::{env, io, os::unix::process::parent_id, panic};
+use std::{env, io, os::unix::process::parent_id, panic, thread};
 
 use anyhow::ensure;
 use nix::sys::{prctl, signal::Signal::SIGKILL};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::stderr;
 
 /// A parent that sets this variable to its own process id takes the child with it when it dies, however it dies.
 pub const PARENT_VARIABLE: &str = "GAVEL_DIE_WITH_PARENT";
@@ -16,6 +18,12 @@ pub const TRACE_VARIABLE: &str = "TRACEPARENT";
 pub fn abort_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
+        // Writing the report waits for ever if nobody reads it, and the other threads would carry on meanwhile.
+        let _ = thread::Builder::new().spawn(|| {
+            thread::sleep(2 * stderr::LAST_LINES_WITHIN);
+            std::process::abort();
+        });
+        stderr::flush(stderr::LAST_LINES_WITHIN);
         report(info);
         std::process::abort();
     }));
@@ -28,6 +36,12 @@ pub fn die_with_parent_if_asked() -> anyhow::Result<()> {
         ensure!(parent == parent_id().to_string(), "{PARENT_VARIABLE} is {parent}, which is not the parent; unset it");
     }
     Ok(())
+}
+
+/// From now on SIGHUP does nothing. Log rotators send it, and systemd does not restart a service that it has ended.
+/// It is caught and not ignored, since the programs that this process starts would inherit that.
+pub fn survive_hangups() -> io::Result<()> {
+    signal(SignalKind::hangup()).map(drop)
 }
 
 /// Empty if there is none.

@@ -70,11 +70,13 @@ pub fn write_secret(path: &Path, text: &str) -> anyhow::Result<()> {
 fn write(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
     let replace = || {
         let path = std::path::absolute(path)?;
-        let mut draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+        let folder = path.parent().unwrap_or(&path);
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
         draft.write_all(text.as_bytes())?;
         draft.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
         draft.as_file().sync_all()?;
-        draft.persist(path).map(drop).map_err(|failed| failed.error)
+        draft.persist(&path).map_err(|failed| failed.error)?;
+        fs::File::open(folder)?.sync_all()
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
 }

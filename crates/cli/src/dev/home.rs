@@ -137,6 +137,7 @@ impl Home {
         fs::write(&draft, serde_json::to_string_pretty(value)? + "\n")
             .and_then(|()| File::open(&draft)?.sync_all())
             .and_then(|()| fs::rename(&draft, &path))
+            .and_then(|()| File::open(&self.path)?.sync_all())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

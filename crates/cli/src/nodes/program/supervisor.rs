@@ -20,7 +20,7 @@ use rustix::{
 use tokio::{io::AsyncReadExt, net::unix::pipe, process::Command, runtime};
 
 use super::{family::Family, output::Pipes};
-use crate::process::StopSignals;
+use crate::process::{StopSignals, survive_hangups};
 
 /// Without "gavel" in it, so that whoever kills the worker by name spares what cleans up after it.
 const NAME: &str = "job-supervisor";
@@ -95,6 +95,7 @@ pub fn run_if_asked() -> Option<ExitCode> {
 async fn supervise(program: &mut process::Command, file_limit: u64, payload_bytes: usize) -> io::Result<Ending> {
     // A signal to all of a service's processes is for the worker and the program to act on.
     let _ignored = StopSignals::catch()?;
+    survive_hangups()?;
     setrlimit(Resource::Nofile, Rlimit { current: Some(file_limit), ..getrlimit(Resource::Nofile) })?;
     let mut lifeline = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
     let mut payload = vec![0; payload_bytes];
