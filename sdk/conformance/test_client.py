@@ -156,3 +156,13 @@ def test_retries_do_not_sustain_an_overload(sdk: Sdk, proxy: Proxy, name: str) -
     assert {client.answer(number).get("state") for number in numbers} == {"waiting"}
     probes = spell / 0.25 + 1
     assert len(refused_at) <= calls + saved_retries + probes
+
+
+def test_a_key_that_is_given_but_empty_is_refused(sdk: Sdk, name: str) -> None:
+    client, parts = sdk.client(), [{"shard": "shard-0", "payload": {"item": name, "add": 1}}]
+    for answer in (
+        client.call("enqueue", key="", queue=name),
+        client.call("transact", key="", parts=parts),
+        client.call("transact", key=name, parts=parts, jobs=[{"key": "", "queue": name}]),
+    ):
+        assert (answer.get("code"), answer.get("kind")) == ("invalid", "refused"), answer

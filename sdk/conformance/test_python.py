@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import gc
 import os
 import pickle
@@ -12,7 +13,11 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
+from datetime import datetime, timedelta
+from decimal import Decimal
 from pathlib import Path
+from typing import Any
+from uuid import UUID
 
 import pytest
 
@@ -406,3 +411,25 @@ worker.run()
         assert control.get_job(gate, wait="finished").state == "succeeded"
         worker.terminate()
         assert "a cancelled job ran" not in worker.communicate(timeout=PATIENCE)[0]
+
+
+def test_everyday_values_are_payloads_and_results(serve: Serve, control: gavel.Client, name: str) -> None:
+    @dataclasses.dataclass
+    class Line:
+        price: Decimal
+        tags: set[str]
+
+    zero = "00000000-0000-0000-0000-000000000000"
+    value = {200: datetime(2030, 1, 2), "line": Line(Decimal("0.10"), {"b", "a"}), UUID(zero): timedelta(minutes=1)}
+    plain = {"200": "2030-01-02T00:00:00", "line": {"price": "0.10", "tags": ["a", "b"]}, zero: 60}
+    serve(lambda attempt: [attempt.json(), value])
+    job = control.enqueue(name, value, delay=timedelta(milliseconds=1), wait="finished", deadline=timedelta(minutes=1))
+    assert job.json() == [plain, plain]
+
+
+@pytest.mark.parametrize("key", [0, False, (), b""])
+def test_no_false_value_passes_for_a_key_that_was_left_out(control: gavel.Client, name: str, key: Any) -> None:
+    with pytest.raises((TypeError, gavel.Invalid)):
+        control.enqueue(name, key=key)
+    with pytest.raises((TypeError, gavel.Invalid)):
+        control.transact(gavel.Part("shard-0", None), key=key)

@@ -6,6 +6,7 @@ package gavel
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -63,6 +64,8 @@ func (c *Client) Close() { c.link.Close() }
 // NewKey makes an idempotency key that carries its time (a UUIDv7), so that the cluster can safely forget it one day.
 func NewKey() string { return uuid.Must(uuid.NewV7()).String() }
 
+var errEmptyKey = errors.New("a key was given but is empty, so a repeat could not be noticed; give one, or leave it out")
+
 // A TransactionWait is how far a transaction must have got before a call returns.
 type TransactionWait int32
 
@@ -86,7 +89,7 @@ func (c *Client) Transact(ctx context.Context, spec TransactionSpec) (*Transacti
 
 // SubmitTransaction submits a transaction and waits until it is saved, decided or applied.
 func (c *Client) SubmitTransaction(ctx context.Context, spec TransactionSpec, until TransactionWait) (*Transaction, error) {
-	isKeyNew := spec.Key == ""
+	isKeyNew := spec.Key == "" && !spec.isKeyRequired
 	if isKeyNew {
 		spec.Key = NewKey()
 	}
@@ -120,7 +123,7 @@ func (c *Client) Enqueue(ctx context.Context, spec JobSpec) (*Job, error) {
 
 // SubmitJob submits a job and waits until it is saved, started or finished.
 func (c *Client) SubmitJob(ctx context.Context, spec JobSpec, until JobWait) (*Job, error) {
-	isKeyNew := spec.Key == ""
+	isKeyNew := spec.Key == "" && !spec.isKeyRequired
 	if isKeyNew {
 		spec.Key = NewKey()
 	}

@@ -12,6 +12,7 @@ import (
 // A JobSpec is work for any worker that serves its queue.
 type JobSpec struct {
 	// Key is the idempotency key. Without one, the client makes one for each call.
+	// An empty string counts as none, so set a key that comes from elsewhere with [JobSpec.WithKey].
 	Key     string
 	Queue   string
 	Payload any
@@ -29,6 +30,15 @@ type JobSpec struct {
 	AtMostOnce bool
 	// Traceparent is a W3C traceparent for every attempt. Without one, a transaction's job has the transaction's.
 	Traceparent string
+
+	isKeyRequired bool
+}
+
+// WithKey returns the spec with this idempotency key. If that is empty, as from an unset variable, the call is refused
+// as [Invalid].
+func (s JobSpec) WithKey(key string) JobSpec {
+	s.Key, s.isKeyRequired = key, true
+	return s
 }
 
 // A JobState never changes once it is neither waiting nor running.
@@ -60,6 +70,9 @@ type Job struct {
 }
 
 func (s JobSpec) message() (*pb.JobSpec, error) {
+	if s.isKeyRequired && s.Key == "" {
+		return nil, errEmptyKey
+	}
 	encoded, err := payload.Encode(s.Payload)
 	if err != nil {
 		return nil, fmt.Errorf("the payload for queue %s: %w", s.Queue, err)

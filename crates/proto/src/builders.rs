@@ -13,10 +13,18 @@ fn millis(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
+/// What a builder stores for a key that was given but is empty, since an empty field means that none was given.
+/// No cluster accepts it.
+pub const EMPTY_KEY: &str = "\0";
+
+fn given_key(key: String) -> String {
+    if key.is_empty() { EMPTY_KEY.into() } else { key }
+}
+
 impl TransactionSpec {
-    /// Sets the idempotency key. Without one, the client makes one for each call.
+    /// Sets the idempotency key. Without one, the client makes one for each call. An empty one is refused as invalid.
     pub fn key(self, key: impl Into<String>) -> Self {
-        Self { key: key.into(), ..self }
+        Self { key: given_key(key.into()), ..self }
     }
 
     /// Adds a part for `shard` to prepare.
@@ -80,9 +88,9 @@ impl JobSpec {
         Self { queue: queue.into(), payload: payload.into(), ..Self::default() }
     }
 
-    /// Sets the idempotency key. Without one, the client makes one for each call.
+    /// Sets the idempotency key. Without one, the client makes one for each call. An empty one is refused as invalid.
     pub fn key(self, key: impl Into<String>) -> Self {
-        Self { key: key.into(), ..self }
+        Self { key: given_key(key.into()), ..self }
     }
 
     /// Within a queue, higher starts first. The default is 0.

@@ -9,6 +9,7 @@ mod outline;
 mod problem;
 mod words;
 
+pub use builders::EMPTY_KEY;
 pub use generated::*;
 pub use outline::{EncodedRequest, RequestKind};
 

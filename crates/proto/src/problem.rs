@@ -50,6 +50,13 @@ impl Problem {
         matches!(self.code(), Code::KeyReused | Code::KeyExpired | Code::OutcomeUnknown) && !self.ends_at_reopen
     }
 
+    pub fn empty_key() -> Self {
+        Self::new(
+            Code::Invalid,
+            "a key was given but is empty, so a repeat could not be noticed; give one, or leave it out",
+        )
+    }
+
     pub fn read_too_large() -> Self {
         let most = crate::limits::READ_BYTES;
         Self::new(Code::TooLarge, format!("a read may be {most} bytes at most; send only its key and its wait"))

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gavel_proto::{
-    CancelJobRequest, Code, GetJobRequest, GetTransactionRequest, Job, JobSpec, JobWait, Problem, SubmitJobRequest,
-    SubmitTransactionRequest, Transaction, TransactionSpec, TransactionWait, limits, reply, request,
+    CancelJobRequest, Code, EMPTY_KEY, GetJobRequest, GetTransactionRequest, Job, JobSpec, JobWait, Problem,
+    SubmitJobRequest, SubmitTransactionRequest, Transaction, TransactionSpec, TransactionWait, limits, reply, request,
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -97,6 +97,8 @@ impl Client {
         mut transaction: TransactionSpec,
         wait: TransactionWait,
     ) -> Result<Transaction, Error> {
+        refuse_empty_key(&transaction.key)?;
+        transaction.jobs.iter().try_for_each(|job| refuse_empty_key(&job.key))?;
         let is_key_new = make_key_if_missing(&mut transaction.key);
         let request = |wait_ms| {
             let transaction = Some(transaction.clone());
@@ -125,6 +127,7 @@ impl Client {
 
     /// Submits a job and waits until it is saved, started or finished.
     pub async fn submit_job(&self, mut job: JobSpec, wait: JobWait) -> Result<Job, Error> {
+        refuse_empty_key(&job.key)?;
         let is_key_new = make_key_if_missing(&mut job.key);
         let request =
             |wait_ms| request::Body::SubmitJob(SubmitJobRequest { job: Some(job.clone()), wait: wait.into(), wait_ms });
@@ -294,6 +297,10 @@ impl Doubt {
 /// Adds a duration that may stand for "forever".
 fn after(now: Instant, duration: Duration) -> Instant {
     now + duration.min(Duration::from_secs(10 * 365 * 86_400))
+}
+
+fn refuse_empty_key(key: &str) -> Result<(), Error> {
+    if key == EMPTY_KEY { Err(Error { key: String::new(), problem: Problem::empty_key() }) } else { Ok(()) }
 }
 
 /// Returns whether it has made one.

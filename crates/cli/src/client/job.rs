@@ -218,6 +218,9 @@ async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
 
 impl Draft {
     fn into_spec(self) -> Result<JobSpec, Problem> {
+        if self.key.as_deref() == Some("") {
+            return Err(Problem::empty_key());
+        }
         Ok(JobSpec {
             key: self.key.unwrap_or_default(),
             queue: self.queue,

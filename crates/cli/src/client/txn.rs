@@ -180,7 +180,7 @@ async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
 
 impl Draft {
     fn into_spec(self) -> Result<TransactionSpec, Problem> {
-        let mut spec = TransactionSpec::default().key(self.key.unwrap_or_default());
+        let mut spec = self.key.map_or_else(TransactionSpec::default, |key| TransactionSpec::default().key(key));
         spec.vote_timeout_ms = self.vote_timeout.map(millis);
         for part in self.parts {
             spec = spec.part(part.name, self.encoding.read(&part.payload)?);

@@ -57,7 +57,7 @@ async fn malformed_jobs_are_refused() {
         http.put("/v1/jobs/k", body).await.is_problem(400, "invalid", &[fault]);
     }
     http.put("/v1/jobs/%ff", json!({"queue": "q", "payload": 1})).await.is_problem(400, "invalid", &[]);
-    http.get("/v1/no-such-thing").await.is_problem(404, "not_found", &[]);
+    http.get("/v1/no-such-thing").await.is_problem(404, "invalid", &["no route"]);
     assert_untouched_and_well(&cluster).await;
 }
 

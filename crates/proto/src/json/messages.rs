@@ -2,25 +2,28 @@
 
 use std::collections::BTreeMap;
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::value::RawValue;
 
 use crate::*;
 
 /// Implements `Serialize` as an object with these members, in this order. A bare name is that field, as it is.
+/// `name => bytes` is for a user's bytes: see [`opaque`].
 macro_rules! object {
-    ($type:ty, |$this:ident| { $($name:ident $(: $value:expr)?),* $(,)? }) => {
+    ($type:ty, |$this:ident| { $($name:ident $(: $value:expr)? $(=> $bytes:expr)?),* $(,)? }) => {
         impl Serialize for $type {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 let $this = self;
                 let mut map = serializer.serialize_map(None)?;
-                $(map.serialize_entry(stringify!($name), &object!(@value $this.$name $(, $value)?))?;)*
+                $(object!(@member map, $this, $name $(: $value)? $(=> $bytes)?)?;)*
                 map.end()
             }
         }
     };
-    (@value $field:expr) => { $field };
-    (@value $field:expr, $value:expr) => { $value };
+    (@member $map:ident, $this:ident, $name:ident) => { $map.serialize_entry(stringify!($name), &$this.$name) };
+    (@member $map:ident, $this:ident, $name:ident: $value:expr) => { $map.serialize_entry(stringify!($name), &$value) };
+    (@member $map:ident, $this:ident, $name:ident => $bytes:expr) => { opaque(&mut $map, stringify!($name), $bytes) };
 }
 
 object!(Problem, |problem| { code: problem.code().name(), detail });
@@ -36,7 +39,7 @@ object!(Transaction, |transaction| {
 object!(PartStatus, |part| {
     shard,
     vote: part.vote.as_ref().map(|vote| if vote.yes { "yes" } else { "no" }),
-    result: part.vote.as_ref().filter(|vote| vote.yes).map(|vote| Opaque(&vote.detail)),
+    result => part.vote.as_ref().filter(|vote| vote.yes).map_or(&[], |vote| &vote.detail[..]),
     reason: part.vote.as_ref().filter(|vote| !vote.yes).map(|vote| String::from_utf8_lossy(&vote.detail)),
 });
 
@@ -44,7 +47,7 @@ object!(Job, |job| {
     key,
     state: job.state().name(),
     queue, attempts, duplicate, resent,
-    result: Opaque(&job.result),
+    result => &job.result,
     error: non_empty(&job.error),
     retry_of: non_empty(&job.retry_of),
     spec,
@@ -52,7 +55,7 @@ object!(Job, |job| {
 
 object!(JobSpec, |spec| {
     queue,
-    payload: Opaque(&spec.payload),
+    payload => &spec.payload,
     priority, delay_ms, timeout_ms, max_attempts, backoff_ms, at_most_once,
 });
 
@@ -131,17 +134,21 @@ object!(History, |history| { transaction, job, events, waiting });
 
 object!(Event, |event| { kind, text, at_ms, epoch, job });
 
-/// Bytes from a participant: shown as they are if they are JSON, as null if empty, and otherwise as a string.
-struct Opaque<'a>(&'a [u8]);
-
-impl Serialize for Opaque<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match serde_json::from_slice::<&RawValue>(self.0) {
-            Ok(value) => value.serialize(serializer),
-            Err(_) if self.0.is_empty() => serializer.serialize_none(),
-            Err(_) => serializer.serialize_str(&String::from_utf8_lossy(self.0)),
+/// Writes a user's bytes as the member `name`: as they are if they are JSON, and as null if there are none. Anything
+/// else is a string, and a second member, `NAME_encoding`, says whether that is the `text` itself or its `base64`.
+fn opaque<M: SerializeMap>(map: &mut M, name: &str, bytes: &[u8]) -> Result<(), M::Error> {
+    let (written, encoding) = match str::from_utf8(bytes) {
+        Ok("") => (map.serialize_entry(name, &()), None),
+        Ok(text) if serde_json::from_str::<&RawValue>(text).is_ok() => {
+            // In JSON, a line can break only between two tokens.
+            let line = RawValue::from_string(text.replace(['\n', '\r'], "")).expect("only white space has gone");
+            (map.serialize_entry(name, &line), None)
         }
-    }
+        Ok(text) => (map.serialize_entry(name, text), Some("text")),
+        Err(_) => (map.serialize_entry(name, &BASE64_STANDARD.encode(bytes)), Some("base64")),
+    };
+    written?;
+    map.serialize_entry(&format!("{name}_encoding"), &encoding)
 }
 
 fn non_empty(text: &str) -> Option<&str> {

@@ -31,12 +31,13 @@ function item(found, changed) {
   const { job, transaction } = found;
   const { key, state } = job ?? transaction;
   const what = job ? `job in the queue ${job.queue}` : "transaction";
+  const resultTitle = job?.result_encoding === "base64" ? "Result, in base64" : "Result";
   const tools = job && [canBeRetried(job) && retryButton(job, changed), isOpen(job) && cancelButton(job, changed)];
   return h(
     "section",
     { class: "card item" },
     h("header", null, h("h1", null, key), badge(state), muted(what), tools),
-    h("div", { class: "body" }, history(found, state), data("Result", job?.result), data("As submitted", job?.spec)),
+    h("div", { class: "body" }, history(found, state), data(resultTitle, job?.result), data("As submitted", job?.spec)),
   );
 }
 

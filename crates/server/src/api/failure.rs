@@ -65,8 +65,18 @@ pub(crate) fn invalid(detail: String) -> Failure {
     Problem::new(Code::Invalid, detail).into()
 }
 
+/// Never `not_found`, which says that nothing is saved under a key. Where a key belongs, not even the status is 404,
+/// since a proxy that decodes `%2F` turns the path of a saved job into an unknown one.
 pub(crate) fn no_such_path(uri: &Uri) -> Failure {
-    Problem::new(Code::NotFound, format!("there is no {:.300}; see /openapi.json", uri.path())).into()
+    let path = uri.path();
+    if path.contains("/v1/jobs/") || path.contains("/v1/transactions/") {
+        return invalid(format!(
+            "there is no route {path:.300}; see /openapi.json. A key must not be empty, and a slash in one must arrive \
+             as %2F, so have any proxy pass the path on as it is"
+        ));
+    }
+    let Failure(_, problem) = invalid(format!("there is no route {path:.300}; see /openapi.json"));
+    Failure(StatusCode::NOT_FOUND, problem)
 }
 
 pub(crate) fn no_such_method(method: &Method, uri: &Uri) -> Failure {

@@ -70,35 +70,43 @@ func (ms millis) duration() time.Duration { return time.Duration(ms) * time.Mill
 
 // An order is a call to make, a job to submit, or the payload of one.
 type order struct {
-	ID, Client                       int
-	Do, Key, Wait, Queue, Gate, Text string
-	Traceparent                      string
-	Payload                          any
-	Parts                            []gavel.Part
-	Jobs                             []order
-	Priority                         int32
-	Deadline                         millis `json:"deadline_ms"`
-	VoteTimeout                      millis `json:"vote_timeout_ms"`
-	Delay                            millis `json:"delay_ms"`
-	Timeout                          millis `json:"timeout_ms"`
-	Backoff                          millis `json:"backoff_ms"`
-	MaxAttempts                      uint32 `json:"max_attempts"`
-	AtMostOnce                       bool   `json:"at_most_once"`
-	Stubborn                         bool
+	ID, Client                  int
+	Do, Wait, Queue, Gate, Text string
+	Key                         *string
+	Traceparent                 string
+	Payload                     any
+	Parts                       []gavel.Part
+	Jobs                        []order
+	Priority                    int32
+	Deadline                    millis `json:"deadline_ms"`
+	VoteTimeout                 millis `json:"vote_timeout_ms"`
+	Delay                       millis `json:"delay_ms"`
+	Timeout                     millis `json:"timeout_ms"`
+	Backoff                     millis `json:"backoff_ms"`
+	MaxAttempts                 uint32 `json:"max_attempts"`
+	AtMostOnce                  bool   `json:"at_most_once"`
+	Stubborn                    bool
 }
 
 func (o order) job() gavel.JobSpec {
-	return gavel.JobSpec{
-		Key: o.Key, Queue: o.Queue, Payload: o.Payload, Priority: o.Priority, Delay: o.Delay.duration(),
+	spec := gavel.JobSpec{
+		Queue: o.Queue, Payload: o.Payload, Priority: o.Priority, Delay: o.Delay.duration(),
 		Timeout: o.Timeout.duration(), MaxAttempts: o.MaxAttempts, Backoff: o.Backoff.duration(), AtMostOnce: o.AtMostOnce,
 		Traceparent: o.Traceparent,
 	}
+	if o.Key != nil {
+		return spec.WithKey(*o.Key)
+	}
+	return spec
 }
 
 func (o order) transaction() gavel.TransactionSpec {
-	spec := gavel.TransactionSpec{Key: o.Key, Parts: o.Parts, VoteTimeout: o.VoteTimeout.duration(), Traceparent: o.Traceparent}
+	spec := gavel.TransactionSpec{Parts: o.Parts, VoteTimeout: o.VoteTimeout.duration(), Traceparent: o.Traceparent}
 	for _, job := range o.Jobs {
 		spec.Jobs = append(spec.Jobs, job.job())
+	}
+	if o.Key != nil {
+		return spec.WithKey(*o.Key)
 	}
 	return spec
 }
@@ -135,13 +143,13 @@ func makeCall(client *gavel.Client, call order) object {
 	case "transact":
 		return transaction(client.SubmitTransaction(ctx, call.transaction(), transactionWait))
 	case "get_transaction":
-		return transaction(client.WaitForTransaction(ctx, call.Key, transactionWait))
+		return transaction(client.WaitForTransaction(ctx, *call.Key, transactionWait))
 	case "enqueue":
 		return job(client.SubmitJob(ctx, call.job(), jobWait))
 	case "get_job":
-		return job(client.WaitForJob(ctx, call.Key, jobWait))
+		return job(client.WaitForJob(ctx, *call.Key, jobWait))
 	}
-	return job(client.CancelJob(ctx, call.Key))
+	return job(client.CancelJob(ctx, *call.Key))
 }
 
 func transaction(t *gavel.Transaction, err error) object {

@@ -4,6 +4,9 @@ package payload
 import (
 	"bytes"
 	"encoding/json"
+	"reflect"
+	"regexp"
+	"strings"
 )
 
 // Encode copies a []byte, and writes anything else as JSON.
@@ -18,8 +21,57 @@ func Encode(value any) ([]byte, error) {
 func Decode[T any](data []byte) (value T, err error) {
 	if raw, ok := any(&value).(*[]byte); ok {
 		*raw = data
-	} else if len(data) > 0 {
+		return value, nil
+	} else if len(data) == 0 {
+		return value, nil
+	} else if !longNumber.Match(data) || !json.Valid(data) {
 		err = json.Unmarshal(data, &value)
+		return value, err
 	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	err = decoder.Decode(&value)
+	restoreFloats(reflect.ValueOf(&value))
 	return value, err
+}
+
+// A float64 holds every integer that has fewer digits.
+var longNumber = regexp.MustCompile(`[0-9]{16}`)
+
+// restoreFloats makes a float64 of each json.Number in an interface, as json.Unmarshal would have, unless it is an
+// integer beyond 2^53. Those stay as they are, since a rounded id is another id.
+func restoreFloats(value reflect.Value) {
+	switch value.Kind() {
+	case reflect.Interface:
+		if number, ok := reflect.TypeAssert[json.Number](value); !ok {
+			restoreFloats(value.Elem())
+		} else if float, err := number.Float64(); err == nil && !isLongInteger(number) && value.CanSet() {
+			value.Set(reflect.ValueOf(float))
+		}
+	case reflect.Pointer:
+		restoreFloats(value.Elem())
+	case reflect.Struct:
+		for field, inner := range value.Fields() {
+			if field.IsExported() || (field.Anonymous && inner.Kind() == reflect.Struct) {
+				restoreFloats(inner)
+			}
+		}
+	case reflect.Slice, reflect.Array:
+		for i := range value.Len() {
+			restoreFloats(value.Index(i))
+		}
+	case reflect.Map:
+		for key, inner := range value.Seq2() {
+			// A map's values cannot be changed in place.
+			changed := reflect.New(inner.Type()).Elem()
+			changed.Set(inner)
+			restoreFloats(changed)
+			value.SetMapIndex(key, changed)
+		}
+	}
+}
+
+func isLongInteger(number json.Number) bool {
+	integer, err := number.Int64()
+	return !strings.ContainsAny(string(number), ".eE") && (err != nil || integer > 1<<53 || integer < -1<<53)
 }

@@ -1,12 +1,12 @@
 """Translates between the SDK's types and the protocol's messages."""
 
-import json
 import math
 from collections.abc import Iterable
+from datetime import timedelta
 from typing import Any
 
-from . import errors
-from .model import Completion, Job, JobSpec, Part, Transaction, Vote
+from . import _json, errors
+from .model import Completion, Job, JobSpec, Part, Seconds, Transaction, Vote
 from .v1 import types_pb2 as pb
 
 VERSION = 2
@@ -34,13 +34,28 @@ _ERRORS: dict[str, type[errors.Error]] = {
 def payload(value: object) -> bytes:
     if isinstance(value, bytes | bytearray | memoryview):
         return bytes(value)
-    # The same spelling as a payload that is sent over HTTP.
-    return json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False).encode()
+    return _json.encode(value)
 
 
-def millis(seconds: float | None) -> int | None:
+def millis(seconds: Seconds | None) -> int | None:
     """Rounds up, so that a job never starts early. A time that has passed is no time."""
-    return None if seconds is None else max(math.ceil(seconds * 1000), 0)
+    return None if seconds is None else max(math.ceil(in_seconds(seconds) * 1000), 0)
+
+
+def in_seconds(time: Seconds) -> float:
+    return time.total_seconds() if isinstance(time, timedelta) else time
+
+
+def given_key(key: object) -> str | None:
+    """Only None means that there is none. To take "" or 0 for that would run a repeated request twice."""
+    if key is None or (isinstance(key, str) and key):
+        return key
+    if isinstance(key, str):
+        detail = "a key was given but is empty, so a repeat could not be noticed; give one, or leave it out"
+        raise errors.Invalid("invalid", detail)
+    if isinstance(key, bytes):
+        return given_key(key.decode())
+    raise TypeError(f"a key must be a str, not {type(key).__name__}")
 
 
 def _name(enum: Any, number: int, prefix: str) -> Any:
@@ -57,7 +72,7 @@ def _sendable(traceparent: str | None) -> str | None:
 
 def job_spec(job: JobSpec) -> pb.JobSpec:
     return pb.JobSpec(
-        key=job.key,
+        key=given_key(job.key),
         queue=job.queue,
         payload=payload(job.payload),
         priority=job.priority,
@@ -75,7 +90,7 @@ def transaction_spec(
     parts: Iterable[Part],
     jobs: Iterable[JobSpec],
     completes: Completion | None,
-    vote_timeout: float | None,
+    vote_timeout: Seconds | None,
     traceparent: str | None,
 ) -> pb.TransactionSpec:
     return pb.TransactionSpec(

@@ -9,7 +9,7 @@ from . import _thread, _wire
 from ._link import Options
 from ._retry import Caller
 from .credentials import Credentials
-from .model import Completion, Job, JobSpec, JobWait, Part, Transaction, TransactionWait, new_key
+from .model import Completion, Job, JobSpec, JobWait, Part, Seconds, Transaction, TransactionWait, new_key
 from .v1 import exchange_pb2, types_pb2
 
 P = ParamSpec("P")
@@ -42,7 +42,7 @@ class AsyncClient:
         fixed_endpoints: bool = False,
         credentials: Credentials | None = None,
         keepalive_timeout: float = 0.25,
-        deadline: float = 40,
+        deadline: Seconds = 40,
     ) -> None:
         self._caller = Caller(Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints))
         self._deadline = deadline
@@ -53,10 +53,10 @@ class AsyncClient:
         key: str | None = None,
         jobs: Iterable[JobSpec] = (),
         completes: Completion | None = None,
-        vote_timeout: float | None = None,
+        vote_timeout: Seconds | None = None,
         traceparent: str | None = None,
         wait: TransactionWait = "decided",
-        deadline: float | None = None,
+        deadline: Seconds | None = None,
     ) -> Transaction:
         """Submits a transaction, of which all happens or none does. An abort is an outcome, not an error.
 
@@ -67,12 +67,14 @@ class AsyncClient:
             vote_timeout: How long the shards have to vote. 30 s by default.
             traceparent: A W3C traceparent for its shards and jobs. A retry may have another; an invalid one is ignored.
         """
-        spec = _wire.transaction_spec(key or new_key(), parts, jobs, completes, vote_timeout, traceparent)
+        is_key_new = key is None
+        key = _wire.given_key(key) or new_key()
+        spec = _wire.transaction_spec(key, parts, jobs, completes, vote_timeout, traceparent)
         submit = types_pb2.SubmitTransactionRequest(transaction=spec, wait=f"TRANSACTION_WAIT_{wait.upper()}")
-        return await self._transaction(spec.key, Request(submit_transaction=submit, is_key_new=key is None), deadline)
+        return await self._transaction(spec.key, Request(submit_transaction=submit, is_key_new=is_key_new), deadline)
 
     async def get_transaction(
-        self, key: str, *, wait: TransactionWait = "saved", deadline: float | None = None
+        self, key: str, *, wait: TransactionWait = "saved", deadline: Seconds | None = None
     ) -> Transaction:
         """Reads a transaction. The answer reflects everything that was acknowledged before the call."""
         get = types_pb2.GetTransactionRequest(key=key, wait=f"TRANSACTION_WAIT_{wait.upper()}")
@@ -85,18 +87,18 @@ class AsyncClient:
         *,
         key: str | None = None,
         priority: int = 0,
-        delay: float = 0,
-        timeout: float | None = None,
+        delay: Seconds = 0,
+        timeout: Seconds | None = None,
         max_attempts: int | None = None,
-        backoff: float | None = None,
+        backoff: Seconds | None = None,
         at_most_once: bool = False,
         traceparent: str | None = None,
         wait: JobWait = "saved",
-        deadline: float | None = None,
+        deadline: Seconds | None = None,
     ) -> Job:
         """Submits a job. `JobSpec` describes the options. Without a key, the client makes one for this call."""
         is_key_new = key is None
-        key = key or new_key()
+        key = _wire.given_key(key) or new_key()
         job = JobSpec(
             queue,
             payload,
@@ -112,12 +114,12 @@ class AsyncClient:
         submit = types_pb2.SubmitJobRequest(job=_wire.job_spec(job), wait=f"JOB_WAIT_{wait.upper()}")
         return await self._job(key, Request(submit_job=submit, is_key_new=is_key_new), deadline)
 
-    async def get_job(self, key: str, *, wait: JobWait = "saved", deadline: float | None = None) -> Job:
+    async def get_job(self, key: str, *, wait: JobWait = "saved", deadline: Seconds | None = None) -> Job:
         """Reads a job. The answer reflects everything that was acknowledged before the call."""
         get = types_pb2.GetJobRequest(key=key, wait=f"JOB_WAIT_{wait.upper()}")
         return await self._job(key, Request(get_job=get), deadline)
 
-    async def cancel_job(self, key: str, *, deadline: float | None = None) -> Job:
+    async def cancel_job(self, key: str, *, deadline: Seconds | None = None) -> Job:
         """Cancels a job and returns its final state, which is another if it had already finished.
 
         After `NotFound`, no cancellation is left on its way to a job that is submitted later.
@@ -140,16 +142,16 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _transaction(self, key: str, request: Request, deadline: float | None) -> Transaction:
+    async def _transaction(self, key: str, request: Request, deadline: Seconds | None) -> Transaction:
         reply = await self._run(self._caller.call(key, request, "transaction", self._within(deadline)))
         return _wire.transaction(reply.transaction)
 
-    async def _job(self, key: str, request: Request, deadline: float | None) -> Job:
+    async def _job(self, key: str, request: Request, deadline: Seconds | None) -> Job:
         reply = await self._run(self._caller.call(key, request, "job", self._within(deadline)))
         return _wire.job(reply.job)
 
-    def _within(self, deadline: float | None) -> float:
-        return self._deadline if deadline is None else deadline
+    def _within(self, deadline: Seconds | None) -> float:
+        return _wire.in_seconds(self._deadline if deadline is None else deadline)
 
     async def _run(self, work: Coroutine[Any, Any, T]) -> T:
         """All waiting goes through here."""
@@ -191,7 +193,7 @@ class Client:
         fixed_endpoints: bool = False,
         credentials: Credentials | None = None,
         keepalive_timeout: float = 0.25,
-        deadline: float = 40,
+        deadline: Seconds = 40,
     ) -> None:
         self._client = _BlockingCalls(
             endpoints,

@@ -5,8 +5,10 @@ import secrets
 import time
 import uuid
 from dataclasses import KW_ONLY, dataclass
+from datetime import timedelta
 from typing import Any, Literal
 
+Seconds = float | timedelta
 TransactionWait = Literal["saved", "decided", "applied"]
 JobWait = Literal["saved", "started", "finished"]
 
@@ -38,13 +40,13 @@ class JobSpec:
     """The idempotency key. Within a transaction, a job without one is called KEY.job-N."""
     priority: int = 0
     """Within a queue, higher starts first."""
-    delay: float = 0
+    delay: Seconds = 0
     """How long after it is saved the job may start."""
-    timeout: float | None = None
+    timeout: Seconds | None = None
     """The limit on one attempt."""
     max_attempts: int | None = None
     """10 by default."""
-    backoff: float | None = None
+    backoff: Seconds | None = None
     """The wait after the first failure, doubled after each later one. 1 s by default."""
     at_most_once: bool = False
     """Never start the job a second time. If its worker vanishes, it ends as lost."""

@@ -44,9 +44,9 @@ pub fn connect_only_to(endpoints: impl IntoIterator<Item = String>) -> Connectio
     Connection::with_options(Options { fixed_endpoints: true, ..Options::new(endpoints) }).unwrap()
 }
 
-/// A transaction that adds each amount to the item "sku" on the shard of that number.
+/// A transaction that adds each amount to the item "sku" on the shard of that number. With "", it has no key.
 pub fn movement(key: &str, amounts: &[(usize, i64)]) -> TransactionSpec {
-    amounts.iter().fold(TransactionSpec::default().key(key), |spec, (shard, add)| {
+    amounts.iter().fold(TransactionSpec { key: key.into(), ..Default::default() }, |spec, (shard, add)| {
         spec.part(format!("shard-{shard}"), format!(r#"{{"add":{add},"item":"sku"}}"#))
     })
 }
@@ -59,7 +59,7 @@ pub fn movement_json(amounts: &[(usize, i64)]) -> Value {
 
 /// A job in the default queue, whose payload is its key.
 pub fn job(key: &str) -> JobSpec {
-    JobSpec::new("default", key.to_owned()).key(key)
+    JobSpec { key: key.into(), ..JobSpec::new("default", key.to_owned()) }
 }
 
 pub fn traceparent(number: u8) -> String {

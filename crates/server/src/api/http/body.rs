@@ -112,6 +112,9 @@ impl Job {
     }
 
     fn spec(self) -> Result<proto::JobSpec, Problem> {
+        if self.key.as_deref() == Some("") {
+            return Err(Problem::empty_key());
+        }
         Ok(proto::JobSpec {
             key: self.key.unwrap_or_default(),
             queue: self.queue,

@@ -61,7 +61,7 @@ fn list(value: &Value) -> impl Iterator<Item = &Value> {
 }
 
 fn job_spec(job: &Value) -> JobSpec {
-    JobSpec {
+    let spec = JobSpec {
         priority: job["priority"].as_i64().unwrap_or(0) as i32,
         delay_ms: job["delay_ms"].as_u64().unwrap_or(0),
         timeout_ms: job["timeout_ms"].as_u64(),
@@ -69,18 +69,19 @@ fn job_spec(job: &Value) -> JobSpec {
         backoff_ms: job["backoff_ms"].as_u64(),
         at_most_once: job["at_most_once"] == true,
         traceparent: text(&job["traceparent"]),
-        ..JobSpec::new(text(&job["queue"]), job["payload"].to_string()).key(text(&job["key"]))
-    }
+        ..JobSpec::new(text(&job["queue"]), job["payload"].to_string())
+    };
+    job["key"].as_str().into_iter().fold(spec, JobSpec::key)
 }
 
 fn transaction_spec(call: &Value) -> TransactionSpec {
     let spec = TransactionSpec {
-        key: text(&call["key"]),
         jobs: list(&call["jobs"]).map(job_spec).collect(),
         vote_timeout_ms: call["vote_timeout_ms"].as_u64(),
         traceparent: text(&call["traceparent"]),
         ..TransactionSpec::default()
     };
+    let spec = call["key"].as_str().into_iter().fold(spec, TransactionSpec::key);
     list(&call["parts"]).fold(spec, |spec, part| spec.part(text(&part["shard"]), part["payload"].to_string()))
 }
 

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
-from ..model import JobSpec, Part
+from ..model import JobSpec, Part, Seconds
 
 
 @dataclass(frozen=True, eq=False)
@@ -46,7 +46,7 @@ class Finish:
         *parts: Part,
         result: object = None,
         jobs: Iterable[JobSpec] = (),
-        vote_timeout: float | None = None,
+        vote_timeout: Seconds | None = None,
         traceparent: str | None = None,
     ) -> None:
         self.parts = parts
