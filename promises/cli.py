@@ -18,7 +18,7 @@ from pathlib import Path
 
 from . import plan
 from .check import verdict
-from .incidents import INCIDENTS
+from .incidents import INCIDENTS, upgrades
 from .incidents.rig import run, sdks
 from .record import credentials, fences, local, postgres
 from .record.gateway_machine import GatewayMachine
@@ -27,6 +27,7 @@ from .record.machine import Machine
 ROOT = Path(__file__).parents[1]
 ROUTES = ["standalone", "embedded"]
 NAMES = [*plan.SCENARIOS, "fences", "incidents"]
+UPGRADES = ["upgrade", *(incident.__name__ for incident in upgrades.INCIDENTS)]
 BY_SEVERITY = [0, 3, 2, 1]
 # Each has a core to itself.
 MOST_INCIDENTS_AT_ONCE = 12
@@ -82,6 +83,7 @@ def _parser():
     load.add_argument(
         "--packets", type=int, default=2000, help="in `crowd`, how many a replica or gateway may send in a second"
     )
+    load.add_argument("--old-gavel", type=_path, help="the last release's binary, which the upgrades begin on")
     parser = argparse.ArgumentParser(prog="promises/run", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
 
@@ -95,6 +97,7 @@ def _parser():
         "--only", nargs="+", choices=[*NAMES, *INCIDENTS], default=NAMES, metavar="NAME", help="of %(choices)s"
     )
     every.add_argument("--through", nargs="+", choices=ROUTES, default=ROUTES, help="which gateways the programs use")
+    every.add_argument("--old-sdks", type=_path, help="the last release's checkout, whose SDKs the upgrades use")
     every.add_argument("--machines", type=int, default=6)
     every.add_argument("--out", type=_path, help="a new folder for the records; by default, a temporary one")
 
@@ -131,13 +134,14 @@ def _record(options, name, route):
     arguments = ["--gavel", options.gavel, "--gateways", str(gateways)]
     if name == "fences":
         return subprocess.run([*local.RUN, "fences", folder / "record", *arguments])
+    old = ["--old-gavel", options.old_gavel] if name in UPGRADES else []
     if name in INCIDENTS:
-        arguments = ["--gavel", options.gavel, "--gateways", str(plan.GATEWAYS if gateways else 0)]
-        arguments += ["--sdks", options.sdks, "--seed", str(options.seed)]
+        arguments = ["--gavel", options.gavel, "--gateways", str(plan.GATEWAYS if gateways else 0), *old]
+        arguments += ["--sdks", options.old_sdks if old else options.sdks, "--seed", str(options.seed)]
         arguments += ["--data", folder / "data", "--out", folder / "record"]
         return subprocess.run([*local.UNSHARE, *local.RUN, "incident", name, *arguments])
     arguments += ["--scenario", name, "--seed", str(options.seed), "--rate", str(options.rate)]
-    arguments += ["--packets", str(options.packets)]
+    arguments += ["--packets", str(options.packets), *old]
     arguments += ["--postgres"] if postgres.programs() else []
     if name in ("members", "restore"):
         folder.mkdir()
@@ -160,11 +164,21 @@ def _all(options):
     )
 
     incidents = [name for name in INCIDENTS if name in options.only or "incidents" in options.only]
-    if incidents:
-        if not options.gavel.with_name("conformance-agent").is_file():
-            print(f"incidents need `conformance-agent` beside {options.gavel}: cargo builds it", file=sys.stderr)
+    left_out = []
+    if not (options.old_gavel and options.old_sdks):
+        if options.only != NAMES and set(options.only) & set(UPGRADES):
+            print("an upgrade needs --old-gavel and --old-sdks", file=sys.stderr)
             return 2
-        sdks.build(options.sdks)
+        left_out = [name for name in UPGRADES if name in [*options.only, *incidents]]
+        incidents = [name for name in incidents if name not in left_out]
+    for gavel, checkout in {
+        (options.old_gavel, options.old_sdks) if name in UPGRADES else (options.gavel, options.sdks)
+        for name in incidents
+    }:
+        if not gavel.with_name("conformance-agent").is_file():
+            print(f"incidents need `conformance-agent` beside {gavel}: cargo builds it", file=sys.stderr)
+            return 2
+        sdks.build(checkout)
 
     failures = []
 
@@ -184,16 +198,18 @@ def _all(options):
         return codes
 
     def runs(names, routes):
-        return [(name, route) for name in names if name in options.only for route in routes]
+        return [(name, route) for name in names if name in options.only and name not in left_out for route in routes]
 
     # The lanes take about as long as each other. The crowd needs the machine to itself.
-    light = ["faults", "fences"], ["members", "restore", "overload"]
+    light = ["faults", "fences", "upgrade"], ["members", "restore", "overload"]
     with ThreadPoolExecutor() as pool:
         lanes = list(pool.map(lane, [runs(names, [route]) for names in light for route in options.through]))
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MOST_INCIDENTS_AT_ONCE)) as pool:
         lanes += pool.map(lane, [[(name, route)] for name in incidents for route in options.through])
     lanes.append(lane(runs(["crowd"], options.through)))
     worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index)
+    if left_out:
+        print("not run, for want of --old-gavel and --old-sdks:", *left_out)
     print(*sorted(failures), VERDICTS[worst], sep="\n")
     return worst
 

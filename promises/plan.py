@@ -7,7 +7,7 @@ FOUNDERS = [f"replica-{n}" for n in range(5)]
 REPLICAS = [*FOUNDERS, "replica-5", "replica-6"]
 POSTGRES_SHARDS = ["prepared-0", "reserve-0"]
 KEY_RETENTION_S = 30
-SCENARIOS = ["faults", "members", "restore", "overload", "crowd"]
+SCENARIOS = ["faults", "members", "restore", "overload", "upgrade", "crowd"]
 # How many streams that is, and how many machines it has to itself when they are namespaces.
 CROWD, CROWD_MACHINES = 2100, 7
 # Between steps: time to recover, and then to move the leadership to the next victim.
@@ -199,6 +199,12 @@ def _blackout(members, machines):
     return Step("power off everything", acts, None, members, members)
 
 
+def _upgrade(machines):
+    """Every process is killed under load, and starts on the new binary."""
+    acts = [Act("power", f"machine-{n}", 0, 2, {"upgrade": True}, True) for n in range(machines)]
+    return Step("power off everything, and start the new release", acts, None, FOUNDERS)
+
+
 def _changes_of_members():
     r0, r1, r2, r3, r4, r5, r6 = REPLICAS
     replace = [Act("retire", r1, 0, 0), Act("join", r5, 0, 8, {"replaces": r1}), Act("kill", r2, 0.3, 3)]
@@ -223,6 +229,7 @@ def _disaster():
     first, *rest = FOUNDERS
     # A paused shard keeps transactions open in the backup, and half done at the disaster.
     lose = [Act("lose_all", node, 1, 5, strands=True) for node in rest] + [Act("restore", first, 1, 5, strands=True)]
+    lose.append(Act("reopen", first, 5, 5))
     return [
         Step("kill the leader", [Act("kill", first, 0, 2)], first),
         Step("back up", [Act("pause", "shard-1", 0, 3), Act("backup", first, 1, 4)]),
@@ -271,6 +278,8 @@ def timetable(scenario, seed, machines, gateway_count):
     if scenario == "members":
         members, changes = _changes_of_members()
         steps = steps[:5] + changes
+    if scenario == "upgrade":
+        steps = [*steps[:4], _upgrade(machines + gateway_count), *steps[4:9]]
     if scenario == "overload":
         steps = _overloaded(rng, gateways)
     # The blackout is last so that no request is still in a socket when the final reads begin.

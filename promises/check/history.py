@@ -91,6 +91,8 @@ class History:
         self.transactions = [key for key in self.keys.values() if not key.is_job]
         self.jobs = [key for key in self.keys.values() if key.is_job]
         self.dumped = {event["shard"] for event in self.events["dumped"]}
+        # From when to when a restored cluster refused every key that it did not know.
+        self.closed = 0, 0
         self._allow_for_restore()
 
     def _allow_for_restore(self):
@@ -98,8 +100,14 @@ class History:
         if faults["restore"]:
             backup_at = faults["backup"][0]["asked"] - SKEW_S
             lost_at = max(fault["began"] for fault in faults["restore"] + faults["lose_all"]) + SKEW_S
+            # Where a release has no such command, that act ends before the restore does.
+            reopened_at = max(fault["at"] for fault in faults["restore"] + faults["reopen"])
+            self.closed = (
+                faults["restore"][0]["ended"] - SKEW_S,
+                max((f["at"] for f in faults["reopen"]), default=0) + SKEW_S,
+            )
             for key in self.keys.values():
-                if key.work["at"] < faults["restore"][0]["at"] + SKEW_S:
+                if key.work["at"] < reopened_at + SKEW_S:
                     key.restored_at = faults["restore"][0]["at"]
                 if key.work["at"] < lost_at and not any(
                     c["state"] in FINISHED and c["at"] < backup_at for c in key.answers

@@ -64,6 +64,32 @@ def healthy_workers_keep_their_jobs(history, expect):
             expect(is_kept, "lost, or run again", job.work, job.last)
 
 
+def a_job_waits_for_its_rows(history, expect):
+    """Each of these reads began after a worker had started the job."""
+    for stock in history.events["stock"]:
+        if "for_job" in stock:
+            expect(stock["count"] == 1, "the job started, and a shard had not applied its transaction", stock)
+
+
+def sound_jobs(history):
+    return [job for job in history.jobs if job.work.get("sound") and job.last]
+
+
+def a_sound_job_outlives_faulty_workers(history, expect):
+    for job in sound_jobs(history):
+        expect(job.outcome == "succeeded", "charged with a worker's fault", job.work, job.last)
+
+
+def calls_about_lost_keys(history):
+    """Their keys were acknowledged after the backup, and the restored cluster has not been reopened."""
+    return [call for call in history.events["call"] if call.get("lost_key")]
+
+
+def a_closed_cluster_neither_denies_nor_repeats_a_key(history, expect):
+    for call in calls_about_lost_keys(history):
+        expect(call["code"] not in ("ok", "not_found"), f"answered {call['code']}", call)
+
+
 def owed_calls(history):
     """The load's new keys, which nothing but an outage gives cause to refuse."""
     return [call for call in history.events["call"] if call.get("owed")]
@@ -129,10 +155,17 @@ def each_call_ends_by_its_deadline(history, expect):
 
 SAFETY_TRIALS = {
     "backups": "the_last_good_backup_stays_good",
+    "chains": "a_chain_of_retries_has_one_key_and_one_open_job",
+    "deployments": "a_deployment_costs_no_attempt",
     "durability": "no_save_outruns_its_sync",
+    "failures": "a_failed_job_stays_until_it_is_dealt_with",
+    "follow-ups": "a_job_whose_rows_are_missing_never_starts",
+    "forms": "a_key_of_any_form_runs_once",
     "group": "the_group_is_as_its_commands_said",
     "order": "jobs_keep_to_their_options",
+    "payloads of others": "a_shard_applies_only_what_was_committed",
     "programs": "a_program_ends_with_its_attempt",
+    "reminders": "a_job_that_is_not_yet_due_survives_a_restore",
     "repair": "a_damaged_replica_is_rebuilt",
     "restores": "a_restore_works_and_repeats_nothing",
     "retention": "keys_are_kept_as_long_as_promised",
@@ -140,6 +173,7 @@ SAFETY_TRIALS = {
     "retries": "a_retry_by_hand_makes_one_job",
     "sameness": "another_request_is_not_a_repeat",
     "shards": "a_shard_counts_each_commit_once",
+    "upgrades": "an_upgrade_keeps_what_was_stored",
 }
 TIMING_TRIALS = {
     "commands": "a_command_leaves_a_stalled_replica",
@@ -162,12 +196,16 @@ SHARED_CHECKS = [
     effects.transactions_apply_once_everywhere_or_nowhere,
     effects.attempts_start_once_with_rising_tokens,
     effects.no_job_starts_before_its_delay,
+    effects.jobs_are_enqueued_only_by_a_commit,
 ]
 GROUPS = {
     "record": [the_incident_went_as_planned],
     "safety": [
         *SHARED_CHECKS,
         a_job_ends_for_a_reason,
+        a_job_waits_for_its_rows,
+        a_sound_job_outlives_faulty_workers,
+        a_closed_cluster_neither_denies_nor_repeats_a_key,
         a_failover_aborts_nothing,
         no_write_in_an_outage_is_saved,
         no_node_stops_by_itself,
@@ -205,6 +243,21 @@ def a_cancellation_that_found_nothing_takes_effect(h):
         if not may_have_been_cancelled(job):
             cancel = {"again": True, "verb": "cancel", "code": "not_found", "at": job.work["at"]}
             yield [*((call, {"state": "cancelled"}) for call in job.answers[1:]), (job.answers[0], cancel)]
+
+
+@forges(a_job_waits_for_its_rows)
+def a_handler_finds_no_row(h):
+    return ([(stock, {"count": 0})] for stock in h.events["stock"] if "for_job" in stock and stock["count"] == 1)
+
+
+@forges(a_sound_job_outlives_faulty_workers)
+def a_sound_job_fails_for_good(h):
+    return ([(job.last, {"state": "failed"})] for job in sound_jobs(h) if job.outcome == "succeeded")
+
+
+@forges(a_closed_cluster_neither_denies_nor_repeats_a_key)
+def a_lost_key_is_denied(h):
+    return ([(call, {"code": "not_found"})] for call in calls_about_lost_keys(h) if call["code"] == "key_expired")
 
 
 @forges(healthy_workers_keep_their_jobs)

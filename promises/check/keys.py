@@ -65,7 +65,8 @@ def a_repeat_is_a_duplicate(history, expect):
             elif call["code"] == "key_expired":
                 is_known = key.restored_at and (key.time or was_passed_to_the_lost_cluster(history, key, call))
                 is_restored = is_known and call["at"] > key.restored_at - SKEW_S
-                expect(key.may_be_forgotten(call["at"]) or is_restored, "expired early", call)
+                was_closed = history.closed[0] < call["at"] and call["began"] < history.closed[1]
+                expect(key.may_be_forgotten(call["at"]) or is_restored or was_closed, "expired early", call)
 
 
 def a_refusal_has_no_effect(history, expect):

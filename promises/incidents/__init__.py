@@ -3,11 +3,28 @@
 An incident is a function of a `Cluster` and a `Load`. It only acts and records: `check/incidents.py` judges the record.
 """
 
-from . import clocks, combined, disks, jobs, leases, links, operators, participants, power, requests, restores
+from . import (
+    clocks,
+    combined,
+    disks,
+    follow_ups,
+    jobs,
+    keys,
+    leases,
+    links,
+    operators,
+    participants,
+    power,
+    reopening,
+    requests,
+    restores,
+    retries,
+    reverts,
+    upgrades,
+    workers,
+)
 
 # The longest come first, so that the others run beside them.
-INCIDENTS = {
-    incident.__name__: incident
-    for subject in (combined, power, restores, leases, clocks, disks, links, requests, jobs, participants, operators)
-    for incident in subject.INCIDENTS
-}
+SUBJECTS = [combined, power, reopening, upgrades, restores, reverts, workers, retries, follow_ups, keys]
+SUBJECTS += [leases, clocks, disks, links, requests, jobs, participants, operators]
+INCIDENTS = {incident.__name__: incident for subject in SUBJECTS for incident in subject.INCIDENTS}

@@ -68,20 +68,24 @@ async def leaders_clock_jumps(cluster, load):
         await asyncio.sleep(3)
 
 
-async def serve_again(cluster, load):
-    """Starts the restored replicas, and gives whether the shards commit under them."""
+async def serve_again(cluster, load, while_closed=None):
+    """Starts the restored replicas, reopens them, and gives whether the shards commit under them."""
     await cluster.start(*cluster.members)
     if not await until(lambda: cluster.are_ready(*cluster.members), 25):
         return False
+    if while_closed:
+        await while_closed()
+    await cluster.reopen()
     return bool((await load.call("submit", load.transaction(declared=False), "applied")).get("applied"))
 
 
-async def restore_rightly(cluster, load):
+async def restore_rightly(cluster, load, while_closed=None):
     is_restored = await cluster.restore()
     cluster.site.trial("restores", "a sound backup is restored under a right clock", is_restored, True)
     if not is_restored:
         raise NotAsPlanned("there is no cluster to go on with")
-    cluster.site.trial("restores", "the shards serve the restored cluster", await serve_again(cluster, load), True)
+    serves = await serve_again(cluster, load, while_closed)
+    cluster.site.trial("restores", "the shards serve the restored cluster", serves, True)
 
 
 async def _send(load, works):
@@ -103,16 +107,18 @@ async def _resend(cluster, load, works):
 
 
 async def clients_with_wrong_clocks(cluster, load):
-    """Their keys are from after the backup, and are sent again after the restore."""
+    """Their keys are from after the backup, and are sent again after the restore. Those over 10 s ahead are covered only until `reopen`."""
     await cluster.found(3)
     await load.start()
     async with load.at_rest():
         await cluster.back_up()
-        batches = await asyncio.gather(*(_apply_timed_keys(load, ahead_s) for ahead_s in (-300, 0, 30, 300)))
+        batches = await asyncio.gather(*(_apply_timed_keys(load, ahead_s) for ahead_s in (30, 300, -300, 0)))
         # The fastest key that may be taken comes last, just before the loss.
         batches.append(await _apply_timed_keys(load, 9))
-        await restore_rightly(cluster, load)
-        for works in batches:
+        await restore_rightly(
+            cluster, load, lambda: asyncio.gather(*(_resend(cluster, load, each) for each in batches))
+        )
+        for works in batches[2:]:
             await _resend(cluster, load, works)
 
 

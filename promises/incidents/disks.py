@@ -198,7 +198,7 @@ async def old_directory_with_its_witness(cluster, load):
     await asyncio.sleep(3)
 
 
-async def _return_alone(cluster, load, copy, alone_s):
+async def return_alone(cluster, load, copy, alone_s):
     """The first replica reboots onto that copy while the others are paused."""
     name, *others = cluster.members
     await asyncio.sleep(1)
@@ -212,24 +212,6 @@ async def _return_alone(cluster, load, copy, alone_s):
     await asyncio.sleep(3)
 
 
-async def copy_from_a_smaller_group(cluster, load):
-    first, *others = cluster.plan(3)
-    cluster[first].peers = [first]
-    await cluster.format(first, alone=True)
-    await cluster.start(first)
-    await cluster.await_ready(first)
-    await cluster.kill(first)
-    copy = shutil.copytree(cluster[first].data, cluster.site.disk / "copy")
-    await cluster.start(first)
-    for name in others:
-        await cluster.start(name)
-        await cluster.insist("cluster", "add", cluster.site.peer(name))
-    cluster[first].peers = None
-    await cluster.open()
-    await load.start()
-    await _return_alone(cluster, load, copy, 3)
-
-
 async def copy_from_just_after_a_restore(cluster, load):
     """A restored cluster begins as a group of one."""
     names = await cluster.found(3)
@@ -240,15 +222,15 @@ async def copy_from_just_after_a_restore(cluster, load):
         copy = shutil.copytree(cluster[names[0]].data, cluster.site.disk / "copy")
         await cluster.start(*names)
         await cluster.await_ready(*names)
+        await cluster.reopen()
         await load.call("submit", load.transaction(), "applied")
     # Longer than a restored cluster waits before it serves.
-    await _return_alone(cluster, load, copy, 13)
+    await return_alone(cluster, load, copy, 13)
 
 
 INCIDENTS = [
     flipped_bit_in_the_key_store,
     old_directory_with_its_witness,
-    copy_from_a_smaller_group,
     copy_from_just_after_a_restore,
     flipped_bit_in_the_log,
     hung_leader,

@@ -17,12 +17,6 @@ from .rig.sdks import SDKS
 SLOTS = 16
 
 
-async def _fail_over(cluster):
-    async with harms.killed(cluster, await cluster.leader()):
-        await asyncio.sleep(1)
-    await cluster.await_ready(*cluster.members)
-
-
 async def priorities_slots_and_backoff(cluster, load):
     site = cluster.site
     await cluster.found()
@@ -33,10 +27,10 @@ async def priorities_slots_and_backoff(cluster, load):
     failer = await load.worker("python", "failing")
     failing = load.job(failer.queue, may_fail=True, payload={"do": "fail"}, max_attempts=3, backoff_ms=1500)
     await load.call("submit", failing)
-    await _fail_over(cluster)
+    await cluster.fail_over()
     workers = [await load.worker(sdk, sdk) for sdk in SDKS]
     await need("full workers", lambda: all(len(worker.started) >= SLOTS for worker in workers))
-    await _fail_over(cluster)
+    await cluster.fail_over()
     await load.await_end(failing)
     for worker in workers:
         started = sorted(job.body["priority"] for job in queues[worker.sdk] if job.key in worker.started)
@@ -55,6 +49,8 @@ async def job_is_retried_by_many_hands(cluster, load):
     worker = await load.worker("rust", "failing")
     job = load.job(worker.queue, may_fail=True, payload={"do": "give_up"})
     await load.call("submit", job, "finished")
+    # With no worker the retry stays open, so no hand has cause to retry that in turn.
+    await worker.kill()
 
     async def retry(after_s=0):
         await asyncio.sleep(after_s)
@@ -70,9 +66,12 @@ async def job_is_retried_by_many_hands(cluster, load):
     async with harms.paused(cluster, leader):
         await retries
     await need("a retry to succeed", retry)
+    load.job(worker.queue, key=f"{job.key}.retry", may_fail=True)
+    worker = await load.worker("rust", "failing")
+    worker.retries[job.key] = f"{job.key}.retry"
     await asyncio.sleep(3)
     starts = {key: len(times) for key, times in worker.started.items()}
-    site.trial("retries", "the starts of each job", starts, {job.key: 1, f"{job.key}.retry": 1})
+    site.trial("retries", "the starts since the first job's", starts, {job.key: 1})
 
 
 async def retries_by_hand_lose_their_majority(cluster, load):
@@ -86,6 +85,7 @@ async def retries_by_hand_lose_their_majority(cluster, load):
     async def retry(job, after_s):
         await asyncio.sleep(after_s)
         again = load.job(worker.queue, key=f"{job.key}.retry", **failing)
+        worker.retries[job.key] = again.key
         await load.submit_by_command(again, ["job", "retry", job.key], 2)
 
     for harm, sync_ms in product([harms.cut_off, harms.deaf, harms.paused], [400, HUNG_MS]):
@@ -123,7 +123,7 @@ async def programs_end_with_their_attempts(cluster, load):
 
     workers["stopped"].is_stopping = True
     workers["stopped"].signal(signal.SIGTERM)
-    await asyncio.gather(_fail_over(cluster), workers["killed"].kill(), load.call("cancel", jobs["cancelled"]))
+    await asyncio.gather(cluster.fail_over(), workers["killed"].kill(), load.call("cancel", jobs["cancelled"]))
     states = {fate: (await load.await_end(job)).get("state") for fate, job in jobs.items()}
     wanted = {"cancelled": "cancelled", "timed-out": "failed", "killed": "failed", "stopped": "succeeded"}
     site.trial("programs", "how the jobs ended", states, wanted)

@@ -74,7 +74,7 @@ async def shard_is_taken_to_be_gone(cluster, load):
     site.trial("gone", "a new transaction, once it is back", answer.get("state"), "committed")
 
 
-async def _start_postgres(cluster, load):
+async def start_postgres(cluster, load):
     await cluster.found(3)
     await load.start()
     cluster.site.postgres_shards = POSTGRES_SHARDS
@@ -101,7 +101,7 @@ async def _read_rows(cluster, load, server, works):
 
 async def postgres_is_reloaded(cluster, load):
     """It stops syncing commits under a running adapter, and then crashes."""
-    server = await _start_postgres(cluster, load)
+    server = await start_postgres(cluster, load)
     await asyncio.gather(*(load.call("submit", work, "applied") for work in _on_each_mode(load, 8)))
     await server.configure(synchronous_commit="off", wal_writer_delay="10s")
     # A prepared transaction would sync what came before it, so those in the other mode are last.
@@ -115,7 +115,7 @@ async def postgres_is_reloaded(cluster, load):
 
 async def postgres_fails_over(cluster, load):
     """The synchronous standby is away, somebody cancels the statements that wait for it, and then it takes over."""
-    primary = await _start_postgres(cluster, load)
+    primary = await start_postgres(cluster, load)
     standby = postgres.Server(cluster.site, "postgres-1")
     await standby.follow(primary)
     await primary.configure(synchronous_standby_names="*")
@@ -145,7 +145,7 @@ async def postgres_fails_over(cluster, load):
 
 async def adapters_are_replaced(cluster, load):
     """Each is paused with work in hand, and wakes beside its successor."""
-    site, server, works = cluster.site, await _start_postgres(cluster, load), []
+    site, server, works = cluster.site, await start_postgres(cluster, load), []
 
     async def submit(count):
         works.extend(batch := _on_each_mode(load, count))

@@ -13,9 +13,9 @@ from .rig.scene import NotAsPlanned, need
 from .rig.sdks import SDKS
 
 
-async def _effects(cluster, worker, work):
+async def effects(cluster, worker, work):
     if work.noun == "job":
-        return len(worker.started.get(work.key, []))
+        return sum(len(times) for key, times in worker.started.items() if key.lower() == work.key.lower())
     return max([(await cluster.client.look(shard, f"/stock/{work.key}"))["count"] for shard in SHARDS])
 
 
@@ -40,7 +40,7 @@ async def unanswered_keys_across_restores(cluster, load):
                     calls.append(asyncio.create_task(load.call("submit", work, client=client, deadline_s=deadline_s)))
         await asyncio.sleep(1)
         # TCP sends only so much with no acknowledgement, and the SDK may have found out first.
-        arrived = {(client.sdk, work.noun) for client, work in batch if await _effects(cluster, worker, work)}
+        arrived = {(client.sdk, work.noun) for client, work in batch if await effects(cluster, worker, work)}
         if len(arrived) < 2 * len(SDKS):
             raise NotAsPlanned(f"only these arrived: {sorted(arrived)}")
         sent.extend(batch)
@@ -56,7 +56,7 @@ async def unanswered_keys_across_restores(cluster, load):
             await asyncio.sleep(1)
             for client, work in sent:
                 what = f"effects of the {work.noun} {work.key}, which {client.sdk} sent again"
-                site.trial("restores", what, await _effects(cluster, worker, work), 0, 1)
+                site.trial("restores", what, await effects(cluster, worker, work), 0, 1)
         for client in clients:
             answer = await load.call("submit", load.transaction(), "applied", client)
             site.trial("restores", f"a new key of that client on {client.sdk}", answer["code"], "ok")
@@ -84,7 +84,7 @@ async def http_keys_across_a_restore(cluster, load):
             await load.try_at(cluster.door, work)
             await asyncio.sleep(1)
             site.trial(
-                "restores", f"effects of a {work.noun} that was sent again", await _effects(cluster, worker, work), 1
+                "restores", f"effects of a {work.noun} that was sent again", await effects(cluster, worker, work), 1
             )
 
 

@@ -8,7 +8,7 @@ import time
 from contextlib import asynccontextmanager
 
 from ..plan import FOUNDERS, LEAD_S
-from . import host
+from . import host, releases
 from .site import command, sleep_until
 
 # How often a victim's role is looked at, and the least time between the last look and its fault.
@@ -108,7 +108,7 @@ class Faults:
         return self._dropping(replicas, host.LINK_PORTS, one_way)
 
     @asynccontextmanager
-    async def power(self, _):
+    async def power(self, _, upgrade=False):
         running = [node for node in self.nodes.values() if node.running]
         await asyncio.gather(*(node.kill() for node in running))
         for node in running:
@@ -117,6 +117,8 @@ class Faults:
         remounting = asyncio.create_task(self.disk.lose_power())
         yield
         await remounting
+        if upgrade:
+            releases.install_the_new(self.site)
         for node in running:
             await node.start()
 
@@ -206,6 +208,9 @@ class Faults:
             shutil.rmtree(node.data)
             node.witness.unlink(missing_ok=True)
             yield
+            # A restore is refused while anything answers at an old replica's address.
+            while node.name != FOUNDERS[0] and not await self._role(FOUNDERS[0]):
+                await asyncio.sleep(0.05)
 
     @asynccontextmanager
     async def restore(self, node):
@@ -229,6 +234,12 @@ class Faults:
                         *(self._settle(doubt["key"], postgres) for doubt in report["doubts"][first : first + 8])
                     )
             await asyncio.sleep(0.5)
+        yield
+
+    @asynccontextmanager
+    async def reopen(self, _):
+        if await releases.offers(self.site, "cluster", "reopen"):
+            await self._operate("reopen")
         yield
 
     async def _settle(self, key, postgres):

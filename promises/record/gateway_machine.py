@@ -7,7 +7,7 @@ import signal
 import time
 
 from .. import plan
-from . import host, nodes
+from . import host, nodes, releases
 from .client import Client
 from .faults import Faults
 from .machine import FINISH_S, QUIET_S, SET_UP_S
@@ -18,6 +18,8 @@ from .site import Site, sleep_until
 class GatewayMachine:
     def __init__(self, options):
         site = self.site = Site(options)
+        if options.scenario == "upgrade":
+            releases.begin_on_the_old(site)
         self.steps, self.members = site.timetable()
         self.client = Client(site)
         self.gateway = nodes.gateway(site, site.gateways[site.index - len(site.hosts)])

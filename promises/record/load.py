@@ -25,6 +25,8 @@ class Work:
     amount: int = 1
     began: float = field(default_factory=time.time)
     saved_at: float = math.inf
+    # How the key is written in a request, if in another letter case.
+    spelt: str | None = None
 
 
 def timed_key(moment, rng):

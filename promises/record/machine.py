@@ -6,7 +6,7 @@ import signal
 import time
 
 from .. import plan
-from . import ending, host, nodes, postgres
+from . import ending, host, nodes, postgres, releases
 from .client import Client
 from .crowd import Crowd
 from .faults import Faults
@@ -23,6 +23,8 @@ FINISH_S = 2 * QUIET_S + 210
 class Machine:
     def __init__(self, options):
         site = self.site = Site(options)
+        if options.scenario == "upgrade":
+            releases.begin_on_the_old(site)
         self.steps, self.members = site.timetable()
         self.client, self.disk, self.nodes = Client(site), host.Disk(site.disk), {}
         # The replicas' machines are short of packets, and the others hold the crowd.

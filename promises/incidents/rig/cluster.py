@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from ...plan import FOUNDERS, REPLICAS
-from ...record import credentials, host, nodes
+from ...record import credentials, host, nodes, releases
 from ...record.client import Client
 from ...record.site import CLUSTER, command
 from . import network
@@ -110,7 +110,7 @@ class Cluster:
     async def found(self, count=5, *flags, **settings):
         """Starts a new cluster, and gives its members. The first of them leads."""
         names = self.plan(count, *flags, **settings)
-        await self.format(*names)
+        await self.format(*names, alone=count == 1)
         await self.start(*names)
         await self.open()
         return names
@@ -118,7 +118,7 @@ class Cluster:
     async def format(self, *names, alone=False, check=True):
         init = [self.site.options.gavel, "cluster", "init", "--cluster", CLUSTER]
         # Older releases let any directory found a group of one.
-        init += ["--alone"] if alone and "--alone" in (await command(*init, "--help"))[1] else []
+        init += ["--alone"] if alone and await releases.offers(self.site, "cluster", "init", "--alone") else []
         for name in names:
             await command(*init, "--data", self[name].data, "--name", name, check=check)
 
@@ -221,6 +221,23 @@ class Cluster:
 
     async def back_up(self):
         await self.insist("cluster", "backup", self.site.data / "backup")
+
+    async def reopen(self):
+        if await releases.offers(self.site, "cluster", "reopen"):
+            await self.insist("cluster", "reopen")
+
+    async def fail_over(self):
+        await self.kill(leader := await self.leader())
+        await asyncio.sleep(1)
+        await self.start(leader)
+        await self.await_ready(*self.members)
+
+    async def crash(self):
+        """Kills every replica, and starts them again."""
+        with self.site.outage():
+            await self.kill(*self.members)
+            await self.start(*self.members)
+            await self.await_ready(*self.members)
 
     async def restore(self, clock_s=0, *flags):
         """Loses every replica, and restores the first on a machine with that clock. Starts none. False if it is refused."""

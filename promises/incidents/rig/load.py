@@ -10,6 +10,7 @@ from contextlib import asynccontextmanager
 from ...record import ending, nodes
 from ...record.load import Work, part, timed_key
 from ...record.site import CLUSTER, command
+from ...wire.http import Http
 from . import network, sdks
 from .scene import need, until
 from .sdks import SDKS
@@ -43,6 +44,8 @@ class Load:
         self.serials, self.works, self.saved, self.tasks = itertools.count(), [], [], set()
         self.clients, self.pacer, self.uses_timed_keys = {}, None, True
         self.connections, self.owes_ends, self.turns = 1, False, {sdk: itertools.count() for sdk in SDKS}
+        # The transaction of each job that came in one. Set if an incident ends with a shard that can never serve again.
+        self.parents, self.leaves_work_open = {}, False
         # A job that names this file runs until it exists.
         self.gate = self.site.data / "gate"
 
@@ -83,9 +86,11 @@ class Load:
         self._resume()
         await asyncio.sleep(2)
 
-    def shard(self, name, *flags):
+    def shard(self, name, *flags, machine=network.PROGRAMS):
+        self.site.machines[name] = machine
+        self.cluster.client.http[name] = Http(self.site.address(name))
         shard = self.cluster.nodes[name] = nodes.stock_shard(self.site, name)
-        shard.argv = [*network.enter(network.PROGRAMS), *shard.argv, *flags]
+        shard.argv = [*network.enter(machine), *shard.argv, *flags]
         return shard
 
     async def await_shards(self, *names, patience_s=20):
@@ -101,8 +106,20 @@ class Load:
     async def worker(self, sdk, queue, **options):
         name = f"worker-{sdk}-{next(self.serials)}"
         worker = await self._agent(sdk, "worker", name, [name, queue], **options)
-        worker.queue = queue
+        worker.queue, worker.on_start = queue, self._look_for_rows
         return worker
+
+    def program(self, name, queue, script, *flags):
+        """A `gavel worker` that runs a line of shell, and has not been started."""
+        argv = [self.site.options.gavel, "worker", "--name", name, "--queue", queue, *flags]
+        argv += [*self.site.reach("worker", self.site.endpoints), "--", "sh", "-c", script]
+        return nodes.Node(self.site, name, argv)
+
+    def _look_for_rows(self, key):
+        """Reads what the handler of a transaction's job would."""
+        if parent := self.parents.get(key):
+            for shard in parent.stock_shards:
+                self.spawn(self.cluster.client.read_stock(shard, parent.key, for_job=key))
 
     def sdk_shard(self, sdk):
         name = f"shard-{sdk}"
@@ -123,17 +140,24 @@ class Load:
     def new_key(self):
         return f"k{next(self.serials)}"
 
-    def job(self, queue=None, key=None, may_fail=False, declared=True, payload=None, **options):
-        """`may_fail` says that the incident itself harms its worker or its attempts. One that is not `declared` is not judged."""
+    def job(self, queue=None, key=None, may_fail=False, sound=False, declared=True, payload=None, **options):
+        """`may_fail` says that the incident itself harms its worker or its attempts. If it is `sound`, it must succeed even so.
+        One that is not `declared` is not judged."""
         options["queue"] = queue or queue_of(self.rng.choice(SDKS))
         work = Work("job", key or self.new_key(), options | {"payload": {"text": ""} | (payload or {})})
-        return self._declare(work, may_fail=may_fail, **options) if declared else work
+        return self._declare(work, may_fail=may_fail or sound, sound=sound, **options) if declared else work
 
     def transaction(self, shards=SHARDS, key=None, declared=True, **options):
         key = key or self.new_key()
         stock_shards = [shard for shard in shards if shard in self.site.stock_shards]
         work = Work("transaction", key, {"parts": [part(shard, key, 1) for shard in shards]} | options, stock_shards)
         return self._declare(work, shards=shards) if declared else work
+
+    def transaction_with_job(self, shards=SHARDS, queue=None, may_fail=False, **options):
+        work, queue = self.transaction(shards, **options), queue or queue_of(self.rng.choice(SDKS))
+        job = Work("job", f"{work.key}.job-0", {"queue": queue, "payload": {"text": ""}})
+        work.body["jobs"], self.parents[job.key] = [job.body], work
+        return work, self._declare(job, may_fail=may_fail, parent=work.key, queue=queue)
 
     def _declare(self, work, **facts):
         self.works.append(work)
@@ -143,7 +167,7 @@ class Load:
     async def call(self, verb, work, wait="saved", client=None, deadline_s=DEADLINE_S, connection=0, **labels):
         """One call of an SDK, with all of its own retries. Each `connection` of a client is made at its first use."""
         client, began = client or self.clients[self.rng.choice(SDKS)], time.time()
-        order = {"do": METHODS[verb, work.noun], "key": work.key, "deadline_ms": int(deadline_s * 1000)}
+        order = {"do": METHODS[verb, work.noun], "key": work.spelt or work.key, "deadline_ms": int(deadline_s * 1000)}
         order |= {"client": connection} | (work.body if verb == "submit" else {})
         order |= {} if verb == "cancel" else {"wait": wait}
         try:
@@ -163,13 +187,26 @@ class Load:
         return self._over_http("submit", endpoint, work, **labels)
 
     async def _over_http(self, verb, endpoint, work, timeout=5, **labels):
-        client, began, path = self.cluster.client, time.time(), f"/v1/{work.noun}s/{work.key}"
+        client, began, path = self.cluster.client, time.time(), f"/v1/{work.noun}s/{work.spelt or work.key}"
         request = ("GET", path) if verb == "get" else ("PUT", f"{path}?wait=saved", json.dumps(work.body).encode())
         try:
             _, answer = await client.http[endpoint].request(*request, token=client.token, timeout=timeout)
         except (OSError, EOFError):
             answer = {"code": "unanswered"}
         return self.note_call(verb, work, endpoint, "http", began, answer, **labels)
+
+    async def ask(self, method, path, body=None, endpoint=None):
+        """One request over HTTP that no key's history has a place for. A refusal has a `code`."""
+        client, content = self.cluster.client, body and json.dumps(body).encode()
+        try:
+            http = client.http[endpoint or self.rng.choice(self.site.endpoints)]
+            return (await http.request(method, path, content, client.token))[1]
+        except (OSError, EOFError):
+            return {"code": "unanswered"}
+
+    async def listed(self, state, replica):
+        listing = await need("a list", lambda: self.cluster.client.look(replica, f"/v1/jobs?state={state}&limit=200"))
+        return {job["key"] for job in listing["jobs"]}
 
     async def submit_by_command(self, work, argv, timeout_s):
         """Runs a command that submits that work."""

@@ -35,7 +35,7 @@ async def record(incident, options):
 
 async def _read_everything(site, cluster, load):
     await host.flush_requests(site)
-    is_drained = await ending.drain(site, cluster.client, cluster.members, DRAIN_S)
+    is_drained = not load.leaves_work_open and await ending.drain(site, cluster.client, cluster.members, DRAIN_S)
     deadline = time.time() + READ_S
 
     async def read_key(work, replica):

@@ -42,6 +42,8 @@ class Scene(Site):
         self.stock_shards, self.probe_shards = [f"shard-{n}" for n in range(4)], []
         # A short name for the nodes' folder, since the path of PostgreSQL's socket is limited to 107 bytes.
         self.disk = Path("/run/disk")
+        # Where each stock shard runs, if not beside the other programs.
+        self.machines = {}
         self.rng = random.Random(f"{options.seed} {options.name}")
 
     def note_run(self):
@@ -51,7 +53,7 @@ class Scene(Site):
     def address(self, node):
         if node in REPLICAS or node in self.gateways:
             return network.address(node), API_PORT if node in REPLICAS else GATEWAY_PORT
-        return network.address(network.PROGRAMS), SHARD_PORT + number(node)
+        return network.address(self.machines.get(node, network.PROGRAMS)), SHARD_PORT + number(node)
 
     def peer(self, replica):
         return f"{replica}={network.address(replica)}:{PEER_PORT}"

@@ -21,7 +21,7 @@ def program(options, sdk, role):
     tools = options.sdks / "target/sdk-tools"
     style = "asyncio" if role == "client" else "blocking"
     return {
-        "rust": [options.gavel.with_name("conformance-agent"), role],
+        "rust": [(options.old_gavel or options.gavel).with_name("conformance-agent"), role],
         "go": [tools / "promises-agent", role],
         "python": [tools / "python/bin/python", options.sdks / "sdk/conformance/agents/python.py", style, role],
     }[sdk]
@@ -34,6 +34,8 @@ class Agent:
         self.site, self.sdk, self.name = site, sdk, name
         # `started` has, for each job, the times of its attempts.
         self.ids, self.waiting, self.started, self.may_exit = itertools.count(1), {}, {}, False
+        # `on_start` is called with each attempt's key. A retry's handler is given the first job's, so `retries` says whose it is.
+        self.on_start, self.retries = lambda key: None, {}
 
     async def start(self, argv, env):
         pipe = asyncio.subprocess.PIPE
@@ -61,7 +63,10 @@ class Agent:
             if "started" in said:
                 self.started.setdefault(said["started"], []).append(time.time())
                 facts = {name: said[name] for name in ("attempt", "token", "epoch")}
-                self.site.note("start", worker=self.name, key=said["started"], **facts)
+                self.site.note(
+                    "start", worker=self.name, key=self.retries.get(said["started"], said["started"]), **facts
+                )
+                self.on_start(said["started"])
             elif (answer := self.waiting.pop(said.get("id"), None)) and not answer.done():
                 answer.set_result(said)
         self.site.note("exit", node=self.name, code=await self.process.wait(), expected=self.may_exit)
