@@ -6,8 +6,10 @@ import signal
 from contextlib import AsyncExitStack
 
 from ..plan import POSTGRES_SHARDS
-from ..record import postgres
+from ..record import ending, postgres
 from ..record.load import part
+from .participants import start_postgres
+from .rig import network
 from .rig.scene import NotAsPlanned, need, until
 
 # How long a majority that ought not to serve is given to do so.
@@ -255,7 +257,64 @@ async def shards_outlive_a_cluster_that_goes_back(cluster, load):
             site.trial("payloads of others", f"what {shard} added, for a part of 1", total, 1)
 
 
+def _delaying(seconds):
+    return f"""CREATE OR REPLACE FUNCTION api.put_try(item text, amount int) RETURNS void LANGUAGE sql AS $$
+        SELECT pg_sleep(CASE WHEN item LIKE 'slow%' THEN {seconds} ELSE 0 END); SELECT move(item, amount, 0, 1) $$"""
+
+
+async def postgres_fails_over_and_back(cluster, load):
+    """The database that was left has finished as many deliveries as the other, but two votes that nobody heard of, and not the commit."""
+    site, shard, machine = cluster.site, "reserve-0", network.REMOTE["go"]
+    server = await start_postgres(cluster, load)
+    adapter = cluster[shard]
+    argv, adapter.may_exit = [*network.enter(machine), *adapter.argv], True
+
+    async def move_to(database):
+        await adapter.kill()
+        adapter.argv = [str(word).replace(f"///{shard}?", f"///{database}?") for word in argv]
+        await adapter.start()
+
+    def transaction(key=None):
+        return load.transaction([shard], key, vote_timeout_ms=60_000)
+
+    await load.call("submit", transaction(), "applied")
+    await adapter.kill()
+    await asyncio.sleep(0.5)
+    await server.sql("postgres", f'CREATE DATABASE first TEMPLATE "{shard}"')
+    await server.sql("first", _delaying(1.5))
+    await server.sql(shard, _delaying(20))
+    await move_to("first")
+    await asyncio.sleep(2)
+    slow = [transaction(f"slow-{n}") for n in range(2)]
+    await asyncio.gather(*(load.call("submit", work) for work in slow))
+    await asyncio.sleep(0.3)
+
+    async def has_reserved():
+        return {work.key for work in slow} <= set(await server.stock("first"))
+
+    async with cluster.network.cut([machine], cluster.members + site.gateways):
+        await need("two votes", has_reserved)
+        await adapter.kill()
+        # So that nothing is left to hear what TCP sends again.
+        with site.outage():
+            await cluster.kill(*site.gateways)
+            await cluster.start(*site.gateways)
+            await cluster.crash()
+    await move_to(shard)
+    if not (await load.call("submit", transaction(), "applied", deadline_s=10)).get("applied"):
+        raise NotAsPlanned("nothing was applied after the failover")
+    await move_to("first")
+    has_stopped = await until(lambda: not adapter.running, 6)
+    site.trial("payloads of others", "a database that lacks an applied transaction is refused", has_stopped, True)
+    await server.sql("postgres", "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+    await server.sql(shard, _delaying(0))
+    await move_to(shard if has_stopped else "first")
+    await asyncio.gather(*map(load.await_end, slow))
+    ending.note_stock(site, shard, await server.stock(shard if has_stopped else "first"))
+
+
 INCIDENTS = [
+    *([postgres_fails_over_and_back] if postgres.programs() else []),
     files_beside_the_log_are_lost,
     one_of_three_is_reverted_with_its_witness,
     one_of_five_is_reverted_with_its_witness,
