@@ -147,7 +147,8 @@ def a_minority_acknowledges(h):
 
 @forges(keys.replicas_converge)
 def one_replica_lacks_a_key(h):
-    return ([(key.finals[0], {"code": "not_found", "state": None})] for key in _firm(h.jobs, "succeeded"))
+    replicated = (key for key in _firm(h.jobs, "succeeded") if len(key.finals) > 1)
+    return ([(key.finals[0], {"code": "not_found", "state": None})] for key in replicated)
 
 
 @forges(keys.all_work_finishes)

@@ -6,15 +6,20 @@ from ..plan import number
 from .history import grouped
 
 RESUME_S, REFUSE_S, LEASE_S, STOP_S = 5, 2, 4, 5
+# How long `gavel cluster reopen` waits, so that every key which a fast client can have used is in the past.
+REOPEN_S = 12
 
 
 def outages(history):
-    """(begin, end) of each time without a majority."""
-    return [
-        (min(f["asked"] for f in faults), max(f["at"] for f in faults))
-        for step, faults in history.strandings()
-        if step.is_outage
-    ]
+    """(begin, end) of each time without a majority. One that ends in a restore lasts while `reopen` has to wait."""
+    found = []
+    for step, faults in history.strandings():
+        if step.is_outage:
+            end = max(f["at"] for f in faults)
+            if any(f["verb"] == "restore" for f in faults):
+                end = max(end, min(history.closed[1], end + REOPEN_S))
+            found.append((min(f["asked"] for f in faults), end))
+    return found
 
 
 def gaps(history, via=None):

@@ -75,7 +75,8 @@ async def serve_again(cluster, load, while_closed=None):
         return False
     if while_closed:
         await while_closed()
-    await cluster.reopen()
+    if not await cluster.reopen():
+        return False
     return bool((await load.call("submit", load.transaction(declared=False), "applied")).get("applied"))
 
 

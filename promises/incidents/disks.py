@@ -222,7 +222,7 @@ async def copy_from_just_after_a_restore(cluster, load):
         copy = shutil.copytree(cluster[names[0]].data, cluster.site.disk / "copy")
         await cluster.start(*names)
         await cluster.await_ready(*names)
-        await cluster.reopen()
+        await need("a reopening", cluster.reopen)
         await load.call("submit", load.transaction(), "applied")
     # Longer than a restored cluster waits before it serves.
     await return_alone(cluster, load, copy, 13)

@@ -82,7 +82,7 @@ async def closed_until_reopened(cluster, load):
             for work in kept:
                 site.trial("restores", "a key of the backup's", (await load.call("submit", work))["code"], "ok")
         await expect_one_effect("before it is reopened", works)
-        await cluster.reopen()
+        await need("a reopening", cluster.reopen)
         await cluster.fail_over()
         works = [work for work in works if work.key in timed]
         await _ask_everywhere(cluster, load, works)
@@ -123,7 +123,7 @@ async def reminders_across_a_restore(cluster, load):
         await sleep_until(began + soon_s + 5)
         for job in next_week, *soon:
             await expect("before it is reopened", job, "waiting", 0)
-        await cluster.reopen()
+        await need("a reopening", cluster.reopen)
         # It may be late by the time in which no replica ran.
         await until(lambda: all(job.key in worker.started for job in soon), soon_s)
         await cluster.fail_over()

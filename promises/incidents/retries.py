@@ -87,7 +87,10 @@ async def chains_of_retries(cluster, load):
         site.trial("chains", f"the states of {chain}", states, ["failed", "failed", "succeeded"])
         site.trial("failures", f"what is still listed of {kind}'s chain", sorted(listed & set(chain)), [])
         # A chain that has succeeded has nothing to retry.
-        site.trial("chains", "open after a retry too many", await _retry_by_many_hands(cluster, load, chain), [])
+        surplus = await _retry_by_many_hands(cluster, load, chain)
+        site.trial("chains", "open after a retry too many", surplus, [])
+        for key in surplus:
+            await load.ask("POST", f"/v1/jobs/{key}/cancel")
         stock = await cluster.client.look(SHARDS[0], f"/stock/{kind}")
         site.trial("chains", f"the effects of {kind}'s chain", stock["count"], 1)
 

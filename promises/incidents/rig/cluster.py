@@ -223,8 +223,8 @@ class Cluster:
         await self.insist("cluster", "backup", self.site.data / "backup")
 
     async def reopen(self):
-        if await releases.offers(self.site, "cluster", "reopen"):
-            await self.insist("cluster", "reopen")
+        """False if it is refused."""
+        return not await releases.offers(self.site, "cluster", "reopen") or await self.admin("cluster", "reopen")
 
     async def fail_over(self):
         await self.kill(leader := await self.leader())
