@@ -12,7 +12,10 @@ def transactions_apply_once_everywhere_or_nowhere(history, expect):
         amounts = saved or {call["amount"] for call in key.submissions if call["code"] not in REFUSALS}
         if key.outcome == "committed":
             allowed = amounts
-        elif not key.outcome and (key.shaken or any(key.may_be_forgotten(call["at"]) for call in key.finals)):
+        # One that was never read back fails the run as a gap in its record, and is no proof of a breach.
+        elif not key.outcome and (
+            key.shaken or not key.finals or any(key.may_be_forgotten(c["at"]) for c in key.finals)
+        ):
             allowed = amounts | {0}
         else:
             allowed = {0}

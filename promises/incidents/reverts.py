@@ -257,9 +257,14 @@ async def shards_outlive_a_cluster_that_goes_back(cluster, load):
             site.trial("payloads of others", f"what {shard} added, for a part of 1", total, 1)
 
 
-def _delaying(seconds):
-    return f"""CREATE OR REPLACE FUNCTION api.put_try(item text, amount int) RETURNS void LANGUAGE sql AS $$
-        SELECT pg_sleep(CASE WHEN item LIKE 'slow%' THEN {seconds} ELSE 0 END); SELECT move(item, amount, 0, 1) $$"""
+# Parts whose items are slow wait for as long as the table has a row.
+GATE = """
+CREATE TABLE shut AS SELECT;
+CREATE OR REPLACE FUNCTION api.put_try(item text, amount int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    WHILE item LIKE 'slow%' AND EXISTS (SELECT FROM shut) LOOP PERFORM pg_sleep(0.05); END LOOP;
+    PERFORM move(item, amount, 0, 1);
+END $$"""
 
 
 async def postgres_fails_over_and_back(cluster, load):
@@ -279,20 +284,23 @@ async def postgres_fails_over_and_back(cluster, load):
 
     await load.call("submit", transaction(), "applied")
     await adapter.kill()
-    await asyncio.sleep(0.5)
+    await server.sql(shard, GATE)
     await server.sql("postgres", f'CREATE DATABASE first TEMPLATE "{shard}"')
-    await server.sql("first", _delaying(1.5))
-    await server.sql(shard, _delaying(20))
     await move_to("first")
-    await asyncio.sleep(2)
     slow = [transaction(f"slow-{n}") for n in range(2)]
     await asyncio.gather(*(load.call("submit", work) for work in slow))
-    await asyncio.sleep(0.3)
+
+    async def are_waiting():
+        return await server.sql("postgres", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == [
+            ["2"]
+        ]
 
     async def has_reserved():
         return {work.key for work in slow} <= set(await server.stock("first"))
 
+    await need("two prepares", are_waiting)
     async with cluster.network.cut([machine], cluster.members + site.gateways):
+        await server.sql("first", "DELETE FROM shut")
         await need("two votes", has_reserved)
         await adapter.kill()
         # So that nothing is left to hear what TCP sends again.
@@ -307,7 +315,7 @@ async def postgres_fails_over_and_back(cluster, load):
     has_stopped = await until(lambda: not adapter.running, 6)
     site.trial("payloads of others", "a database that lacks an applied transaction is refused", has_stopped, True)
     await server.sql("postgres", "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
-    await server.sql(shard, _delaying(0))
+    await server.sql(shard, "DELETE FROM shut")
     await move_to(shard if has_stopped else "first")
     await asyncio.gather(*map(load.await_end, slow))
     ending.note_stock(site, shard, await server.stock(shard if has_stopped else "first"))
