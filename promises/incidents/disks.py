@@ -6,7 +6,7 @@ import time
 
 from ..record.site import command
 from .rig.cluster import FAILING_MS, HUNG_MS
-from .rig.scene import NotAsPlanned, until
+from .rig.scene import NotAsPlanned, need, until
 
 SMALL_LOG = "--snapshot-every-mib", 1, "--log-mib", 2
 
