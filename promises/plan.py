@@ -12,6 +12,8 @@ SCENARIOS = ["faults", "members", "restore", "overload", "upgrade", "crowd"]
 CROWD, CROWD_MACHINES = 2100, 7
 # Between steps: time to recover, and then to move the leadership to the next victim.
 CALM_S, LEAD_S = 4, 1.5
+# How long `gavel cluster reopen` waits, so that every key which a fast client can have used is in the past.
+REOPEN_S = 12
 # How long the load goes on after the last step.
 LAST_CALM_S = 10
 # The fewest that docs/operations.md ever asks for, and as many as the replicas, which once carried the crowd by themselves.
@@ -229,7 +231,7 @@ def _disaster():
     first, *rest = FOUNDERS
     # A paused shard keeps transactions open in the backup, and half done at the disaster.
     lose = [Act("lose_all", node, 1, 5, strands=True) for node in rest] + [Act("restore", first, 1, 5, strands=True)]
-    lose.append(Act("reopen", first, 5, 5))
+    lose.append(Act("reopen", first, 5, 5 + REOPEN_S))
     return [
         Step("kill the leader", [Act("kill", first, 0, 2)], first),
         Step("back up", [Act("pause", "shard-1", 0, 3), Act("backup", first, 1, 4)]),

@@ -100,7 +100,6 @@ class History:
         if faults["restore"]:
             backup_at = faults["backup"][0]["asked"] - SKEW_S
             lost_at = max(fault["began"] for fault in faults["restore"] + faults["lose_all"]) + SKEW_S
-            # Where a release has no such command, that act ends before the restore does.
             reopened_at = max(fault["at"] for fault in faults["restore"] + faults["reopen"])
             self.closed = (
                 faults["restore"][0]["ended"] - SKEW_S,

@@ -2,12 +2,10 @@
 
 from itertools import pairwise
 
-from ..plan import number
+from ..plan import REOPEN_S, number
 from .history import grouped
 
 RESUME_S, REFUSE_S, LEASE_S, STOP_S = 5, 2, 4, 5
-# How long `gavel cluster reopen` waits, so that every key which a fast client can have used is in the past.
-REOPEN_S = 12
 
 
 def outages(history):

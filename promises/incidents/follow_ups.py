@@ -75,7 +75,10 @@ async def jobs_wait_for_a_late_shard(cluster, load):
 
 
 async def jobs_race_their_rows(cluster, load):
-    """Nothing holds the race open. One shard loses a share of its packets, and leaders stall with decisions half sent."""
+    """Nothing holds the race open.
+
+    One shard loses a share of its packets, and leaders stall with decisions half sent.
+    """
     await cluster.found()
     await load.start()
     await start_shards(cluster, load)

@@ -57,7 +57,10 @@ async def _expect_one_effect(cluster, load, worker, works):
 
 
 async def keys_in_either_letter_case(cluster, load):
-    """The spellings race as the leader fails, and are sent again after a crash. Other keys that differ so are different."""
+    """The spellings race as the leader fails, and are sent again after a crash.
+
+    Other keys that differ so are different.
+    """
     site, rng = cluster.site, load.rng
     await cluster.found(3, *SMALL_LOG)
     await load.start()
@@ -98,7 +101,10 @@ async def keys_in_either_letter_case(cluster, load):
 
 
 async def keys_that_only_look_timed(cluster, load):
-    """Hashes, and keys from years ago, next year and a moment ahead. Each is repeated until long after its time and retention."""
+    """Hashes, and keys from years ago, next year and a moment ahead.
+
+    Each is repeated until long after its time and retention.
+    """
     site, rng, retention_s = cluster.site, load.rng, 5
     *_, rebuilt = await cluster.found(3, *SMALL_LOG, key_retention_s=retention_s)
     load.uses_timed_keys = False

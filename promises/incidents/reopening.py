@@ -48,7 +48,10 @@ async def _ask_everywhere(cluster, load, works):
 
 
 async def closed_until_reopened(cluster, load):
-    """Keys of every form are acknowledged after the backup. The restored cluster fails over, crashes, and is itself backed up and lost."""
+    """Keys of every form are acknowledged after the backup.
+
+    The restored cluster fails over, crashes, and is itself backed up and lost.
+    """
     site, rng = cluster.site, load.rng
     await cluster.found(3)
     await load.start()
@@ -92,7 +95,10 @@ async def closed_until_reopened(cluster, load):
 
 
 async def reminders_across_a_restore(cluster, load):
-    """One falls due before the restore, some between that and the reopening, and one next week. Another waits for a shard."""
+    """One falls due before the restore, some between that and the reopening, and one next week.
+
+    Another waits for a shard.
+    """
     site = cluster.site
     await cluster.found(3)
     await load.start()

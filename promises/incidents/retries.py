@@ -16,7 +16,10 @@ TIMEOUT_MS = 1500
 
 
 async def _retry_by_many_hands(cluster, load, chain):
-    """Hands retry any job of the chain, some under keys of their own, as the leader stalls. Gives the jobs that are then open."""
+    """Hands retry any job of the chain, some under keys of their own, as the leader stalls.
+
+    Gives the jobs that are then open.
+    """
     asked = set(chain)
 
     async def retry(n):

@@ -17,7 +17,8 @@ TEMPTATION_S = 4
 
 
 async def _snapshot(cluster, name):
-    """Gives what puts a replica's disk back to now, with its witness as a virtual machine's snapshot would, or as after a reboot."""
+    """Gives what puts a replica's disk back to now, with its witness as a virtual machine's snapshot would,
+    or as after a reboot."""
     replica, copy = cluster[name], cluster.site.disk / f"copy-of-{name}"
     shutil.rmtree(copy, ignore_errors=True)
     with cluster.paused(name):
@@ -54,7 +55,10 @@ async def _all_return(cluster, *suspects):
 
 
 async def _reverted_replica(cluster, load, count):
-    """The survivors have heard from it since its snapshot, and have been restarted. Only it and the dead had the last job."""
+    """The survivors have heard from it since its snapshot, and have been restarted.
+
+    Only it and the dead had the last job.
+    """
     names = await cluster.found(count)
     await load.start()
     for was_leader, is_trusted in (False, False), (True, False), (False, True):
@@ -82,7 +86,10 @@ async def one_of_five_is_reverted_with_its_witness(cluster, load):
 
 
 async def old_disks_pass_for_the_group_before_it_grew(cluster, load):
-    """Two newcomers are added while a founder is away, if the cluster lets them. Then the other founders' disks go back."""
+    """Two newcomers are added while a founder is away, if the cluster lets them.
+
+    Then the other founders' disks go back.
+    """
     site = cluster.site
     *old, away = founders = await cluster.found(3)
     await load.start()
@@ -135,7 +142,10 @@ def _side_files(replica):
 
 
 async def files_beside_the_log_are_lost(cluster, load):
-    """One replica returns on a directory that it had left. Of the two beside it, the only one that knew has lost its small files."""
+    """One replica returns on a directory that it had left.
+
+    Of the two beside it, the only one that knew has lost its small files.
+    """
     site = cluster.site
     names = await cluster.found()
     await load.start()
@@ -168,7 +178,8 @@ async def files_beside_the_log_are_lost(cluster, load):
 
 
 async def a_copy_is_trusted(cluster, load):
-    """After a power cut, the operator vouches for an old copy in another directory, beside a replica that heard nothing later."""
+    """After a power cut, the operator vouches for an old copy in another directory, beside a replica that
+    heard nothing later."""
     first, name, behind = await cluster.found(3)
     await load.start()
     await cluster.kill(behind)
@@ -195,7 +206,10 @@ async def a_name_in_peers_was_never_added(cluster, load):
 
 
 async def shards_outlive_a_cluster_that_goes_back(cluster, load):
-    """A group of one returns on an old disk. Shards of every kind keep running, and hold parts under numbers that it issues again."""
+    """A group of one returns on an old disk.
+
+    Shards of every kind keep running, and hold parts under numbers that it issues again.
+    """
     site = cluster.site
     [name] = await cluster.found(1)
     await load.start()
@@ -268,7 +282,8 @@ END $$"""
 
 
 async def postgres_fails_over_and_back(cluster, load):
-    """The database that was left has finished as many deliveries as the other, but two votes that nobody heard of, and not the commit."""
+    """The database that was left has finished as many deliveries as the other, but two votes that nobody
+    heard of, and not the commit."""
     site, shard, machine = cluster.site, "reserve-0", network.REMOTE["go"]
     server = await start_postgres(cluster, load)
     adapter = cluster[shard]
