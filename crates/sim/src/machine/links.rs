@@ -22,8 +22,8 @@ pub(super) struct Links {
     sender: wire::Sender,
     streams: BTreeMap<ConnectionId, StreamId>,
     connections: BTreeMap<StreamId, ConnectionId>,
-    /// The session that was last opened for each participant, by its link and its id there.
-    pub(super) sessions: BTreeMap<(StreamId, u64), SessionId>,
+    /// The session that was last opened for each participant, and its claim's serial, by its link and its id there.
+    pub(super) sessions: BTreeMap<(StreamId, u64), (SessionId, u64)>,
 }
 
 impl Links {
@@ -57,8 +57,9 @@ impl Links {
             status.window_bytes = status.window_bytes.min(env.profile.largest_window_bytes);
         }
         for (id, reply) in items {
-            if let Reply::Opened { session, .. } = reply {
-                self.sessions.insert((stream, id), session);
+            if let Reply::Opened { session, serial, .. } = reply {
+                self.sessions.insert((stream, id), (session, serial));
+                env.referee.leases.note_claim(session, serial);
             }
             let item = self.sender.link_reply(id, reply);
             if item.has_more {

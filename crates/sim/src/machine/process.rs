@@ -341,7 +341,9 @@ impl Process {
             }
             Input::Requests(stream, requests) => {
                 for (id, _) in requests.iter().filter(|(_, request)| matches!(request, Request::WorkerReport(_))) {
-                    if let Some(&session) = self.links.sessions.get(&(*stream, *id)) {
+                    if let Some(&(session, serial)) = self.links.sessions.get(&(*stream, *id))
+                        && env.referee.leases.is_latest_claim(session, serial)
+                    {
                         env.referee.leases.note_heartbeat(epoch, session, env.now);
                     }
                 }

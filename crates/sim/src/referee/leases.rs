@@ -18,6 +18,8 @@ const REACTION: Duration = Duration::from_millis(150);
 pub(crate) struct LeaseReferee {
     /// The lease that each session's worker was last told.
     leases: BTreeMap<SessionId, Duration>,
+    /// The serial of each session's latest claim that has been granted.
+    claims: BTreeMap<SessionId, u64>,
     /// When each epoch's leader first knew of each session, and each time that it heard from it.
     heartbeats: BTreeMap<(SessionId, Epoch), Heartbeats>,
     /// Each committed batch, in order.
@@ -50,6 +52,16 @@ impl Heartbeats {
 impl LeaseReferee {
     pub(super) fn note_lease(&mut self, session: SessionId, lease: Duration) {
         self.leases.insert(session, lease);
+    }
+
+    pub(crate) fn note_claim(&mut self, session: SessionId, serial: u64) {
+        let latest = self.claims.entry(session).or_default();
+        *latest = serial.max(*latest);
+    }
+
+    /// A heartbeat under an earlier claim was sent before the latest, however late it arrives, so it shows nothing new.
+    pub(crate) fn is_latest_claim(&self, session: SessionId, serial: u64) -> bool {
+        self.claims[&session] == serial
     }
 
     pub(super) fn note_open_sessions(&mut self, epoch: Epoch, state: &State, now: Duration) {
