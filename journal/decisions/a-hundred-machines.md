@@ -102,7 +102,7 @@ Over half of what a follower then receives is retries, with their payloads. The 
 
 ## Where it ended
 
-At `21fa6ce`, three runs gave 733, 1,149 and 1,459, and kept every promise. So did the thirteen other runs of that commit, of which three were overloaded: [docs/performance.md](../../docs/performance.md) has them.
+At `21fa6ce`, three runs gave 733, 1,149 and 1,459, and kept every promise. So did the thirteen other runs of that commit, of which three were overloaded: [docs/performance.md](../runs/performance-before-gateways.md) has them.
 One loop was left: when the majority was lost on a network that was already full, redialling kept it down. [That has its own story.](an-outage-in-a-crowd.md)
 
 At `0544981` three runs gave 502, 511 and 704, and at `5b71154` 512, 577 and 625. Those hosts took 4 to 11% of a replica's time, where the earlier took 9 to 19%, so we do not know how much of the gain is ours.

@@ -33,7 +33,7 @@ The conformance suite's proxy did the refusing, on a busy machine. There were th
 **Wrong guess:** that with conflicts gone, nothing could stay `overloaded` for reasons of its own. A queue with no workers can, and the last row showed the old starvation again. Hence the reserve.
 
 **What is left.** The reserve does not help a process that keeps sending new calls to a full queue faster than its budget refills. A code of its own for a full queue, as a dead shard has, would.
-The overload runs in [performance.md](../../docs/performance.md) have not been repeated. With 20,000 client processes, the refill alone allows 80,000 retries a second, so the cluster must still refuse cheaply.
+The overload runs in [performance.md](../runs/performance-before-gateways.md) have not been repeated. With 20,000 client processes, the refill alone allows 80,000 retries a second, so the cluster must still refuse cheaply.
 
 ## A failed run of `retry-storm`
 

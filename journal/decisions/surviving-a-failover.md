@@ -79,7 +79,7 @@ most, and answers here take longer.
 ## It is not enough
 
 Step 5's one good run flattered us. At `4783ed1`, on 22 other machines, three runs gave worst figures of 852, 8,410 and 30,406 ms, and the last reran 111 jobs needlessly.
-[docs/performance.md](../../docs/performance.md) has them. On one machine, three runs gave 276 to 292.
+[docs/performance.md](../runs/performance-before-gateways.md) has them. On one machine, three runs gave 276 to 292.
 
 Both overloads began during a laggard's return, when the leader still has a quarter of the streams and also feeds the laggard. Next, in this order:
 

@@ -1,6 +1,6 @@
 # Following the bottleneck
 
-In the order in which they were found. [docs/performance.md](../../docs/performance.md) has where things stand.
+In the order in which they were found. [docs/performance.md](../runs/performance-before-gateways.md) has where things stand.
 
 1. **The core thread, rebuilding deadlines.** See [overload](overload.md). With that gone, throughput stopped falling as the load rose.
 2. **The core thread, applying.** Every replica applies every operation on one thread, at about 6.6 µs each in all, of which applying alone is 3 to 4.

@@ -1,6 +1,6 @@
 # Every run on one machine: `11416dc`, and the baseline `a1ec60c`
 
-[docs/performance.md](../../docs/performance.md) sums these up. The old lab's load generator had no raised priority, which may account for part of its waits.
+[docs/performance.md](performance-before-gateways.md) sums these up. The old lab's load generator had no raised priority, which may account for part of its waits.
 
 Machine: an otherwise idle 32-vCPU AMD EPYC VM, 125 GiB, Linux 6.18.44, ext4, 20,000 files a process; release builds.
 Parts 1 and 2 each had a fresh VM (the details were read on the first). The host has other tenants.

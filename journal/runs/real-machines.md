@@ -54,7 +54,7 @@ waiting, at each of twelve hops and three syncs, and less computing would win li
 
 ## The collapse
 
-![Answers a second and waits, through the five faults](../../docs/img/collapse.svg)
+![Answers a second and waits, through the five faults](../img/collapse.svg)
 
 | the leader's fault | kill | pause | isolate | split | deafen |
 | --- | --- | --- | --- | --- | --- |
