@@ -1,0 +1,72 @@
+"""Lints every file by its language, wherever it is, and type-checks Python that is not a test.
+
+A file that is added is checked by default. Only those in lint-exempt.txt are not.
+"""
+
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+EXEMPT = ROOT / "scripts/lint-exempt.txt"
+BY_SUFFIX = {".py": "python", ".sh": "shell", ".bash": "shell", ".c": "c", ".go": "go"}
+# Languages that no new file has needed yet. The first must bring its linter, or it would go unchecked.
+WITHOUT_A_LINTER = {".js", ".mjs", ".cjs", ".jsx", ".ts", ".tsx", ".java", ".kt", ".rb", ".pl", ".cc", ".cpp", ".lua"}
+# sdk/lint checks the Python in these, types and all.
+CHECKED_BY_SDK_LINT = ("sdk/python/src/", "sdk/conformance/", "examples/")
+TEST_FOLDERS = {"tests", "cases", "incidents"}
+# Older modules have no annotations, and new ones may call them.
+MYPY = ["mypy", "--strict", "--allow-untyped-calls", "--no-warn-return-any", "--follow-imports=silent"]
+
+
+def language(path: Path) -> str | None:
+    if path.suffix:
+        return "unlinted" if path.suffix in WITHOUT_A_LINTER else BY_SUFFIX.get(path.suffix)
+    first_line = path.read_bytes().partition(b"\n")[0]
+    if not first_line.startswith(b"#!"):
+        return None
+    return "python" if b"python" in first_line else "shell"
+
+
+def is_test(path: Path) -> bool:
+    return path.name.startswith("test_") or path.name == "conftest.py" or not TEST_FOLDERS.isdisjoint(path.parts)
+
+
+def commands(files: list[Path]) -> list[list[str]]:
+    def written_in(name: str) -> list[str]:
+        return [str(path) for path in files if language(path) == name]
+
+    python = [name for name in written_in("python") if not name.startswith(CHECKED_BY_SDK_LINT)]
+    source = [name for name in python if not is_test(Path(name))]
+    # regressions/ has settings of its own, by which sdk/lint runs ruff there.
+    to_ruff = [name for name in python if not name.startswith("regressions/")]
+    tools = [
+        (["ruff", "check", "--config=scripts/ruff.toml"], to_ruff),
+        (["ruff", "format", "--check", "--config=scripts/ruff.toml"], to_ruff),
+        ([*MYPY, "--explicit-package-bases", "--scripts-are-modules", "--cache-dir=target/mypy"], source),
+        (["shellcheck", "--external-sources"], written_in("shell")),
+        (["cc", "-fsyntax-only", "-Wall", "-Wextra", "-Werror"], written_in("c")),
+        (["gofmt", "-d"], written_in("go")),
+    ]
+    return [[*tool, *names] for tool, names in tools if names]
+
+
+def files_to_check() -> list[Path]:
+    git = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
+    names = set(subprocess.check_output(git, text=True).split("\0")) - set(EXEMPT.read_text().splitlines())
+    return [Path(name) for name in sorted(names) if Path(name).is_file()]
+
+
+def main() -> int:
+    files = files_to_check()
+    problems = [
+        f"{path}: add a linter for its language to {__file__}" for path in files if language(path) == "unlinted"
+    ]
+    problems += [" ".join(command[:2]) for command in commands(files) if subprocess.call(command) != 0]
+    for problem in problems:
+        print(f"FAILED {problem}")
+    return 1 if problems else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""What `scripts/test` runs. See docs/testing.md."""
