@@ -1,6 +1,7 @@
 //! A process of clients. It preloads keys, sends its share of the load on schedule whatever comes back, and at
 //! the end reads every key that it used.
 
+mod burst;
 mod calls;
 pub mod control;
 pub mod pacer;
@@ -222,13 +223,12 @@ impl Load {
             match commands.recv().await {
                 Some(Command::Burst { operations, abandon, small }) => {
                     let due = clock::now();
-                    for caller in (0..self.callers.len()).cycle().take(operations as usize) {
+                    burst::send(operations as usize, self.callers.len(), |caller| {
                         let op = self.draw(Origin::Load, due).0.op;
                         let op = if small { op.small() } else { op };
                         self.launch(Sent { op, due }, caller, abandon, deadlines);
-                    }
-                    // Tasks start in order, so after this one has run, all of the burst has been sent.
-                    tokio::spawn(async {}).await.expect("it does nothing");
+                    })
+                    .await;
                 }
                 Some(Command::Disconnect(clients)) => {
                     for client in clients.into_iter().filter(|client| self.host.hosted.contains(client)) {
