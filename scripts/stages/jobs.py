@@ -43,10 +43,6 @@ def unit(_lanes: int) -> list[Job]:
     ]
 
 
-def simulator(_lanes: int) -> list[Job]:
-    return [Job(f"simulator-{target}", [*CARGO_TEST, f"--test={target}"]) for target in ("seeds", "scenarios")]
-
-
 def integration(_lanes: int) -> list[Job]:
     packages = json.loads(output_of(["cargo", "metadata", "--no-deps", "--format-version=1"]))["packages"]
     targets = {target["name"] for package in packages for target in package["targets"] if "test" in target["kind"]}
@@ -64,13 +60,17 @@ def in_parts(name: str, target: str) -> Callable[[int], list[Job]]:
     """One job for each lane, for a Rust test target that is too long for one."""
 
     def jobs(lanes: int) -> list[Job]:
-        command = [*CARGO_TEST, "--quiet", f"--test={target}", "--"]
-        listed = output_of([*command, "--list"]).splitlines()
+        command = [*CARGO_TEST, f"--test={target}"]
+        listed = output_of([*command, "--quiet", "--", "--list"]).splitlines()
         tests = [line.removesuffix(": test") for line in listed if line.endswith(": test")]
-        command.remove("--quiet")
-        return [Job(f"{name}-{n}", [*command, "--exact", *part]) for n, part in enumerate(deal(tests, lanes), 1)]
+        parts = enumerate(deal(tests, lanes), 1)
+        return [Job(f"{name}-{n}", [*command, "--", "--exact", *part]) for n, part in parts]
 
     return jobs
+
+
+def simulator(lanes: int) -> list[Job]:
+    return in_parts("seeds", "seeds")(lanes) + in_parts("scenarios", "scenarios")(lanes)
 
 
 def promises(_lanes: int) -> list[Job]:
