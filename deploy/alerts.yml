@@ -138,12 +138,20 @@ groups:
           description: "Check that it is running, and can reach the replicas."
           runbook_url: docs/operations.md#work-is-stuck
 
+      - alert: GavelClusterLostWork
+        expr: max by (job) (gavel_shards_ahead and gavel_serving == 1) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards hold work that the cluster has lost"
+          description: "The replicas have gone back in time. Stop the callers, and keep the shards' data."
+          runbook_url: docs/operations.md#a-shard-that-is-ahead-of-the-cluster
+
       - alert: GavelShardQuarantined
         expr: max by (job) (gavel_shards_quarantined and gavel_serving == 1) > 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} shards have lost what they acknowledged"
+          summary: "{{ $value }} shards have data that does not match the cluster's"
           description: "`gavel cluster shards` names them. Start each on its current disk, or accept the loss."
           runbook_url: docs/operations.md#a-quarantined-shard
 

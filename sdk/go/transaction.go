@@ -78,6 +78,8 @@ type Transaction struct {
 	// Applied says that every shard has applied the decision.
 	Applied    bool
 	AbortCause AbortCause
+	// Retryable says that it is aborted, and that the same work may succeed under a new key. This key stays aborted.
+	Retryable bool
 	// Votes are in the order of the parts.
 	Votes []Vote
 	// Jobs are the keys of the jobs that it enqueues if it commits.
@@ -92,6 +94,8 @@ type Vote struct {
 	Yes  bool
 	// Detail is the shard's result after a yes, and its reason after a no.
 	Detail []byte
+	// Truncated says that the detail was longer than 4 KiB, and that this is only its start.
+	Truncated bool
 }
 
 // Reason says in words why the transaction has not committed. It is empty if it has.
@@ -148,7 +152,7 @@ func transactionIn(reply *pb.Reply) *Transaction {
 	}
 	var votes []Vote
 	for _, part := range message.Parts {
-		votes = append(votes, Vote{part.Shard, part.Vote != nil, part.Vote.GetYes(), part.Vote.GetDetail()})
+		votes = append(votes, Vote{part.Shard, part.Vote != nil, part.Vote.GetYes(), part.Vote.GetDetail(), part.Vote.GetTruncated()})
 	}
 	return &Transaction{
 		Key:        message.Key,
@@ -157,6 +161,7 @@ func transactionIn(reply *pb.Reply) *Transaction {
 		Duplicate:  message.Duplicate,
 		Applied:    message.Applied,
 		AbortCause: AbortCause(pb.Name(message.AbortCause, "ABORT_CAUSE_")),
+		Retryable:  message.Retryable,
 		Votes:      votes,
 		Jobs:       message.Jobs,
 	}

@@ -73,6 +73,7 @@ impl ShardReport {
                 position,
                 votes: take_front(&mut votes, limits::FRAME_TARGET_BYTES / limits::DETAIL_BYTES),
                 applied: take_front(&mut applied, limits::FRAME_TARGET_BYTES / size_of::<u64>()),
+                ..Self::default()
             });
         }
         reports
@@ -127,11 +128,24 @@ impl JobSpec {
 impl Vote {
     /// A promise that the part can be committed, whatever happens. `result` is passed to the client.
     pub fn yes(result: impl Into<Bytes>) -> Self {
-        Self { yes: true, detail: result.into() }
+        Self { yes: true, detail: result.into(), ..Self::default() }
     }
 
     /// A refusal, which aborts the transaction. `reason` is passed to the client.
     pub fn no(reason: impl Into<String>) -> Self {
-        Self { yes: false, detail: reason.into().into() }
+        Self { yes: false, detail: reason.into().into(), ..Self::default() }
+    }
+
+    /// A refusal whose cause will pass. It aborts the transaction too, and tells the client to try a new key.
+    pub fn not_now(reason: impl Into<String>) -> Self {
+        Self { retryable: true, ..Self::no(reason) }
+    }
+
+    /// Cuts a detail that is over the limit, and says so. What is kept is a copy, so that the rest is freed.
+    pub fn within_limit(self) -> Self {
+        if self.detail.len() <= limits::DETAIL_BYTES {
+            return self;
+        }
+        Self { detail: Bytes::copy_from_slice(&self.detail[..limits::DETAIL_BYTES]), truncated: true, ..self }
     }
 }

@@ -41,7 +41,14 @@ pub enum Stopped {
     #[error("this data belongs to cluster {ours:?}, not {theirs:?}; check the endpoints and the data directory")]
     WrongCluster { ours: String, theirs: String },
     #[error("storage failed: {0}")]
-    Storage(#[from] std::io::Error),
+    Storage(#[source] std::io::Error),
+}
+
+/// A ledger's steps return I/O errors, which may carry another reason to stop.
+impl From<std::io::Error> for Stopped {
+    fn from(error: std::io::Error) -> Self {
+        error.downcast().unwrap_or_else(Self::Storage)
+    }
 }
 
 /// Why a participant did not act on a message.

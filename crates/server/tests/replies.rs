@@ -54,6 +54,7 @@ fn opened(session: u64, epoch: u64, position: u64, running: Vec<u64>) -> Event {
         running,
         lease_ms: 4000,
         wants_inventory: false,
+        written_off: None,
         serial: 0,
     };
     Event::Message(Body::SessionOpened(opened))

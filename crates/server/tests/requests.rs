@@ -82,7 +82,7 @@ fn body() -> impl Strategy<Value = Body> {
         2 => (claim(), vec(text(), 0..4), select(&[0, 2, u32::MAX]))
             .prop_map(|(claim, queues, slots)| Body::OpenWorker(OpenWorker { claim, queues, slots, received: 0 })),
         1 => (number(), vec(vote, 0..3), vec(number(), 0..3))
-            .prop_map(|(position, votes, applied)| Body::ShardReport(ShardReport { position, votes, applied })),
+            .prop_map(|(position, votes, applied)| Body::ShardReport(ShardReport { position, votes, applied, ..Default::default() })),
     ]
 }
 

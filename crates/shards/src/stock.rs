@@ -105,7 +105,9 @@ impl Shard for Stock {
         let mut level = self.level(store.get(item)?)?;
         let available = level.count - level.reserved;
         if taken > available {
-            return Ok(Vote::no(format!("{item} has {available} available, and {taken} were asked for")));
+            let reason = format!("{item} has {available} available, and {taken} were asked for");
+            // Undecided transactions may yet give back what they have reserved.
+            return Ok(if taken <= level.count { Vote::not_now(reason) } else { Vote::no(reason) });
         }
         if (level.count + level.incoming).checked_add(added).is_none() {
             return Ok(Vote::no(format!("{item} cannot hold {added} more")));

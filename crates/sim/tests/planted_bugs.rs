@@ -61,8 +61,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "no abort tombstone",
         file: LEDGER,
-        sound: "if is_new {",
-        broken: "if is_new || (PLANTED && !self.voted.contains_key(&part)) {",
+        sound: "if is_new {\n                    self.prepare(",
+        broken: "if is_new || (PLANTED && !self.voted.contains_key(&part)) { self.prepare(",
         caught_by: SEEDS,
     },
     Bug {

@@ -45,7 +45,9 @@ impl State {
 
         let spans_shards = transaction.parts.windows(2).any(|pair| pair[0].shard != pair[1].shard);
         for shard in transaction.parts.iter().filter_map(|part| self.shard(&part.shard)) {
-            let trouble = if shard.quarantined {
+            let trouble = if shard.is_ahead {
+                "is quarantined, because it holds work that the cluster has lost; see that shard's log"
+            } else if shard.quarantined {
                 "is quarantined, because its disk has lost what it acknowledged; see that shard's log"
             } else if spans_shards && self.is_shard_gone(&shard.name) {
                 // The other shards would hold their locks until the vote timeout, for nothing.

@@ -181,14 +181,33 @@ pub struct OpenShard {
     pub claim: Claim,
     pub position: Sequence,
     pub accept_data_loss: bool,
+    /// Absent if the shard's library is too old to keep them.
+    pub receipts: Option<Receipts>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What a shard saves with its position, by which the state can tell whether the two have the same past.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Receipts {
+    pub claim: SavedClaim,
+    /// The highest delivery that it has taken.
+    pub delivery: Sequence,
+    pub issued_at: UnixMillis,
+}
+
+/// The latest grant that a shard's disk records. A later one compares as greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SavedClaim {
+    pub session: SessionId,
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardReport {
     /// How far the shard's disk had got.
     pub position: Sequence,
     pub votes: Few<(Sequence, Vote)>,
     pub applied: Few<Sequence>,
+    pub claim: SavedClaim,
 }
 
 /// What a shard tells a restored cluster.

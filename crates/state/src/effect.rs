@@ -1,7 +1,9 @@
 //! What applying an entry asks the handler to do. Every effect follows from committed work.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use gavel_types::{Key, KeyId, Name, Record, Refusal, ReplicaId, Sequence, SessionId, Token, Trace};
+use gavel_types::{Key, KeyId, Name, Record, Refusal, ReplicaId, Sequence, SessionId, Token, Trace, UnixMillis};
 
 use super::ShardId;
 
@@ -53,6 +55,10 @@ pub struct Delivery {
     pub part: Sequence,
     pub transaction: Key,
     pub step: Step,
+    /// Shards hand it back in their receipts, so it must never change for this number, even through an upgrade.
+    pub issued_at: UnixMillis,
+    /// For a prepare, how long remains until the vote timeout.
+    pub vote_within: Duration,
     pub trace: Option<Box<Trace>>,
 }
 

@@ -2,6 +2,7 @@
 
 mod forgetting;
 mod inventory;
+mod quarantine;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,9 +15,11 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use forgetting::Tombstones;
 use inventory::{Listed, Listing};
+use quarantine::Comparison;
 
 use super::{
-    Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, ShardId, ShardReport, State, Verdict,
+    Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, SavedClaim, ShardId, ShardReport, State,
+    Verdict,
     budget::Budget,
     deadline::Deadline,
     limits,
@@ -43,6 +46,15 @@ pub(super) struct Shard {
     position: Sequence,
     /// The latest process to claim the name had a disk that cannot be trusted.
     quarantined: bool,
+    /// Set if that disk was ahead of the cluster. Later numbers have not been sent, so no sound disk has one.
+    #[serde(default)]
+    issued_before_quarantine: Option<Sequence>,
+    /// The latest claim that it had saved when it reported new work. Absent if its library sends no receipts.
+    #[serde(default)]
+    reported_claim: Option<SavedClaim>,
+    /// Its latest delivery when it last accepted a loss. Absent in a row from format 4, until the shard claims.
+    #[serde(default)]
+    written_off: Option<Sequence>,
     /// After a restore, it is sent nothing until it has listed what it holds.
     inventory: Option<Listing>,
     listed: Option<Listed>,
@@ -115,12 +127,20 @@ pub struct ShardSummary {
     pub parts: usize,
     pub bytes: usize,
     pub quarantined: bool,
+    /// It is quarantined because it holds work that the cluster has lost.
+    pub is_ahead: bool,
+    /// Its library sends no receipts.
+    pub is_outdated: bool,
 }
 
 impl Shard {
     fn note_seen(&mut self, now: LogTime) {
         self.last_seen = now;
         self.gone_at = None;
+    }
+
+    fn note_reported_under(&mut self, claim: SavedClaim) {
+        self.reported_claim = self.reported_claim.map(|earlier| earlier.max(claim));
     }
 
     /// Whether it may be neither sent work nor believed, until the state has caught up with what its disk holds.
@@ -168,13 +188,16 @@ impl Shards {
         }
     }
 
-    fn grant(&mut self, id: ShardId, holder: Holder, now: LogTime) {
+    fn grant(&mut self, id: ShardId, holder: Holder, has_receipts: bool, now: LogTime) {
         let shard = &mut self.rows[id.0];
         self.unused.remove(&(shard.claimed, id));
         shard.holder = holder;
         shard.claimed = now;
         shard.note_seen(now);
         shard.quarantined = false;
+        shard.issued_before_quarantine = None;
+        shard.reported_claim = has_receipts.then(|| shard.reported_claim.unwrap_or_default());
+        shard.written_off.get_or_insert(shard.issued);
         self.note_if_unused(id);
     }
 
@@ -210,6 +233,7 @@ impl Shards {
             shard.inventory = Some(Listing::default());
             shard.listed = None;
             shard.write_off = None;
+            shard.issued_before_quarantine = None;
             shard.lost_deliveries = 0;
         }
     }
@@ -296,29 +320,10 @@ impl Shards {
             parts: backlog.owed,
             bytes: backlog.owed_bytes,
             quarantined: row.quarantined,
+            is_ahead: row.issued_before_quarantine.is_some(),
+            is_outdated: row.reported_claim.is_none(),
         }
     }
-}
-
-/// What is wrong with a disk that has got as far as the request says.
-fn doubt(open: &OpenShard, is_known: bool, issued: Sequence, acknowledged: Sequence) -> Option<Dismissal> {
-    let (name, found) = (&open.claim.name, open.position);
-    let why = if found > issued {
-        format!("{name} has seen {found} deliveries, and this cluster has made only {issued}; check its data directory")
-    } else if found >= acknowledged || open.accept_data_loss {
-        return None;
-    } else if is_known {
-        format!(
-            "{name} had acknowledged {acknowledged} deliveries, and its disk now has {found}; start it on its current \
-             disk, or accept the loss with --accept-data-loss"
-        )
-    } else {
-        format!(
-            "{name} may be a forgotten shard that had {acknowledged} deliveries, and its disk has {found}; start it on \
-             its current disk or, if this is that or the name is new, once with --accept-data-loss"
-        )
-    };
-    Some(Dismissal::Quarantined(why))
 }
 
 impl State {
@@ -335,16 +340,7 @@ impl State {
             return Verdict::Refused(Refusal::new(Code::Overloaded, detail));
         };
         let was_quarantined = known.is_some_and(|id| self.shards.is_quarantined(id));
-        let ruled =
-            judge(known.map(|id| self.shards.holder(id)).filter(|holder| *holder != Holder::NOBODY), &open.claim)
-                .and_then(|ruling| match ruling {
-                    Ruling::Resume(holder) => {
-                        self.note_moved(holder);
-                        Ok(holder)
-                    }
-                    Ruling::Start => self.start_shard(known, &open),
-                });
-        let holder = match ruled {
+        let holder = match self.rule_on_claim(known, &open) {
             Ok(holder) => holder,
             Err(verdict) => return verdict,
         };
@@ -359,6 +355,9 @@ impl State {
                 issued: last_number,
                 position: last_number,
                 quarantined: false,
+                issued_before_quarantine: None,
+                reported_claim: None,
+                written_off: None,
                 // It may have joined the lost cluster after the backup.
                 inventory: self.restoration().map(|_| Listing::default()),
                 listed: None,
@@ -371,37 +370,43 @@ impl State {
                 self.out.effects.push(Effect::Dismiss(forgotten.holder.session, Dismissal::Challenged));
             }
         }
-        self.shards.grant(id, holder, self.time());
+        self.shards.grant(id, holder, open.receipts.is_some(), self.time());
         if was_quarantined {
             self.head.returned_shards.insert(id, Sequence(0)..self.next_delivery(id));
         }
         holder.grant(Participant::Shard(id))
     }
 
-    fn start_shard(&mut self, known: Option<ShardId>, open: &OpenShard) -> Result<Holder, Verdict> {
-        let may_know_more = known.map_or(self.restoration().is_some(), |id| self.shards.lacks_inventory(id));
-        let shard = known.map(|id| &mut self.shards.rows[id.0]);
-        let buried = self.head.forgotten_shards.last_number(&open.claim.name);
-        let (issued, acknowledged) = shard.as_ref().map_or((buried, buried), |shard| (shard.issued, shard.position));
-        let doubt = doubt(open, shard.is_some(), if may_know_more { open.position } else { issued }, acknowledged);
-        if let Some(shard) = shard {
-            // A doubtful newcomer displaces nobody. If the holder is alive, it lifts the quarantine by claiming again.
-            shard.quarantined = doubt.is_some();
-            let why = if shard.quarantined { Dismissal::Challenged } else { Dismissal::Replaced };
-            self.out.effects.push(Effect::Dismiss(shard.holder.session, why));
+    fn rule_on_claim(&mut self, known: Option<ShardId>, open: &OpenShard) -> Result<Holder, Verdict> {
+        let holder = known.map(|id| self.shards.holder(id)).filter(|holder| *holder != Holder::NOBODY);
+        let ruling = judge(holder, &open.claim)?;
+        let comparison = self.compare_disk(known, open, matches!(ruling, Ruling::Resume(_)));
+        let has_lost_data = comparison == Comparison::Behind;
+        if comparison == Comparison::Ahead || (has_lost_data && !open.accept_data_loss) {
+            return Err(self.quarantine(known, open, comparison));
         }
-        if let Some(why) = doubt {
-            return Err(Verdict::Dismissed(why));
+        if let Ruling::Resume(holder) = ruling {
+            self.note_moved(holder);
+            return Ok(holder);
         }
         if let Some(id) = known {
-            let has_lost_data = open.position < acknowledged;
-            self.restart_inventory(id, has_lost_data);
-            // An inventory gives every decision a number above the shard's position anyway.
-            if has_lost_data && !self.shards.owes_inventory(id) {
-                self.write_off(id, acknowledged);
-            }
+            self.replace_shard(id, has_lost_data);
         }
         Ok(self.start_session(&open.claim))
+    }
+
+    fn replace_shard(&mut self, id: ShardId, has_lost_data: bool) {
+        let shard = &mut self.shards.rows[id.0];
+        let acknowledged = shard.position;
+        if has_lost_data {
+            shard.written_off = shard.written_off.max(Some(shard.issued));
+        }
+        self.out.effects.push(Effect::Dismiss(shard.holder.session, Dismissal::Replaced));
+        self.restart_inventory(id, has_lost_data);
+        // An inventory gives every decision a number above the shard's position anyway.
+        if has_lost_data && !self.shards.owes_inventory(id) {
+            self.write_off(id, acknowledged);
+        }
     }
 
     fn write_off(&mut self, id: ShardId, skipped_through: Sequence) {
@@ -464,7 +469,11 @@ impl State {
         if shard.holder.session != session || shard.is_recovering() {
             return;
         }
-        shard.position = shard.position.max(report.position.min(shard.issued));
+        let position = report.position.min(shard.issued);
+        if position > shard.position {
+            shard.position = position;
+            shard.note_reported_under(report.claim);
+        }
         shard.note_seen(self.head.time);
         shard.heard.at = Some(self.head.wall);
         if shard.position > shard.heard.issued_earlier {
@@ -500,7 +509,10 @@ impl State {
         first: Sequence,
     ) -> impl Iterator<Item = (Sequence, Option<Delivery>)> {
         let issued = (!self.shards.rows[shard.0].is_recovering()).then(|| self.shards.issued_from(shard, first));
-        issued.into_iter().flatten().map(|(number, kind, part)| (number, self.transactions.delivery(part, kind)))
+        issued
+            .into_iter()
+            .flatten()
+            .map(|(number, kind, part)| (number, self.transactions.delivery(part, kind, self.time())))
     }
 
     /// No part with a lower number is unfinished.

@@ -180,8 +180,16 @@ impl Transactions {
         self.deadlines.first().map(|&(deadline, ..)| deadline)
     }
 
+    pub(super) fn issued_at(&self, at: PartRef, kind: DeliveryKind) -> UnixMillis {
+        let transaction = &self.rows[at.slot];
+        match (kind, &transaction.phase) {
+            (DeliveryKind::Decision, &Phase::Decided(_, decided)) => decided,
+            _ => transaction.saved.at,
+        }
+    }
+
     /// A prepare is delivered only until the shard has voted.
-    pub(super) fn delivery(&self, at: PartRef, kind: DeliveryKind) -> Option<Delivery> {
+    pub(super) fn delivery(&self, at: PartRef, kind: DeliveryKind, now: LogTime) -> Option<Delivery> {
         let transaction = &self.rows[at.slot];
         let part = &transaction.parts[usize::from(at.position)];
         let (number, step) = match (kind, transaction.decision()) {
@@ -192,7 +200,20 @@ impl Transactions {
             (DeliveryKind::Decision, None) => unreachable!("only a decided part has a decision to deliver"),
         };
         let trace = transaction.trace.clone();
-        Some(Delivery { number, part: part.prepare, transaction: transaction.key.clone(), step, trace })
+        let vote_within = match &transaction.phase {
+            Phase::Voting(voting) => voting.deadline.at.since(now),
+            Phase::Decided(..) | Phase::InDoubt(_) => Duration::ZERO,
+        };
+        let issued_at = self.issued_at(at, kind);
+        Some(Delivery {
+            number,
+            part: part.prepare,
+            transaction: transaction.key.clone(),
+            step,
+            issued_at,
+            vote_within,
+            trace,
+        })
     }
 
     fn change_voting(&mut self, slot: Slot, change: impl FnOnce(&mut Voting)) {
@@ -434,7 +455,7 @@ impl State {
         if part.is_owed() {
             self.shards.discharge(part.shard, part.share_of(transaction.bytes));
         }
-        part.vote = Some(Vote { yes: false, detail: VOTE_WRITTEN_OFF.into() });
+        part.vote = Some(Vote { retryable: true, ..Vote::new(false, VOTE_WRITTEN_OFF.into()) });
         self.decide(at.slot, Decision::Abort(AbortCause::Refused));
     }
 

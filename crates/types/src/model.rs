@@ -95,11 +95,26 @@ pub struct Vote {
     pub yes: bool,
     /// The shard's result or reason.
     pub detail: Detail,
+    /// With a no: the cause will pass.
+    #[serde(default)]
+    pub retryable: bool,
+    /// Whether the shard cut the detail short. Absent if its library is too old to say.
+    #[serde(default)]
+    pub truncated: Option<bool>,
 }
 
 impl Vote {
     /// The longest detail. The host refuses a longer one.
     pub const DETAIL_BYTES: usize = 4 << 10;
+
+    pub fn new(yes: bool, detail: Detail) -> Self {
+        Self { yes, detail, retryable: false, truncated: None }
+    }
+
+    /// Unless the shard has said, a detail that fills the limit was almost certainly longer.
+    pub fn is_truncated(&self) -> bool {
+        self.truncated.unwrap_or(self.detail.len() == Self::DETAIL_BYTES)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +209,17 @@ impl Status {
 }
 
 impl TransactionStatus {
+    /// Whether it is aborted, and the same work may succeed under a new key.
+    pub fn is_retryable(&self) -> bool {
+        let mut votes = self.parts.iter().flat_map(|(_, vote)| vote);
+        match self.decision {
+            Some(Decision::Abort(AbortCause::Refused)) => votes.all(|vote| vote.yes || vote.retryable),
+            Some(Decision::Abort(AbortCause::TimedOut | AbortCause::Restored)) => true,
+            // An attempt that has been superseded never becomes current again.
+            Some(Decision::Abort(AbortCause::StaleAttempt) | Decision::Commit) | None => false,
+        }
+    }
+
     pub fn bytes_of<'a>(parts: impl Iterator<Item = (&'a Name, &'a Option<Vote>)>, jobs: &[Key]) -> usize {
         let part = |(shard, vote): (&Name, &Option<Vote>)| {
             size_of::<(Name, Option<Vote>)>() + shard.len() + vote.as_ref().map_or(0, |vote| vote.detail.len())

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 
+	"gavel"
 	"gavel/internal/pb"
 	"gavel/internal/session"
 )
@@ -40,6 +42,10 @@ type ledger struct {
 	floor           uint64
 	unsaved         map[string][]byte
 
+	acceptDataLoss bool
+	// An accepted loss may have taken parts up to this number. Until the cluster has said, it may have taken any.
+	writtenOff uint64
+
 	votesOwed            []*pb.ShardReport_PartVote
 	acknowledgementsOwed []uint64
 }
@@ -49,6 +55,30 @@ type head struct {
 	Name     string        `json:"name"`
 	Fence    session.Fence `json:"fence"`
 	Position uint64        `json:"position"`
+	Receipts receipts      `json:"receipts"`
+}
+
+// Receipts let the cluster tell that it and the shard have the same past, where their positions alone would agree.
+type receipts struct {
+	// The latest claim that was granted. A copy of the data that was left behind has an earlier one.
+	Session uint64 `json:"session"`
+	Serial  uint64 `json:"serial"`
+	// The last delivery that was taken. A cluster that has gone back gives its number out again at another time.
+	Delivery   uint64 `json:"delivery"`
+	IssuedAtMs uint64 `json:"issued_at_ms"`
+}
+
+func (r *receipts) noteOpened(opened *pb.SessionOpened) {
+	if cmp.Or(cmp.Compare(opened.Session, r.Session), cmp.Compare(opened.Serial, r.Serial)) > 0 {
+		r.Session, r.Serial = opened.Session, opened.Serial
+	}
+	if opened.WantsInventory {
+		r.Delivery, r.IssuedAtMs = 0, 0
+	}
+}
+
+func (r receipts) message() *pb.Receipts {
+	return &pb.Receipts{Session: r.Session, Serial: r.Serial, Delivery: r.Delivery, IssuedAtMs: r.IssuedAtMs}
 }
 
 // A voted part awaits its decision.
@@ -58,6 +88,27 @@ type voted struct {
 	Yes            bool   `json:"yes"`
 	Detail         []byte `json:"detail"`
 	Payload        []byte `json:"payload"`
+	Retryable      bool   `json:"retryable,omitempty"`
+	// IsWhole is absent from old records, where a detail that fills the limit was almost certainly longer.
+	IsWhole bool `json:"whole"`
+}
+
+func (v voted) vote() *pb.Vote {
+	truncated := !v.IsWhole && len(v.Detail) == pb.DetailBytes
+	return &pb.Vote{Yes: v.Yes, Detail: v.Detail, Retryable: v.Retryable, Truncated: truncated}
+}
+
+// check fails if a delivery with this part's number is about other work. Answering it would vote for, or commit, the
+// wrong payload.
+func (v voted) check(delivery *pb.Delivery) error {
+	prepare, isPrepare := delivery.Step.(*pb.Delivery_Prepare)
+	isOtherPayload := isPrepare && v.Yes && !bytes.Equal(prepare.Prepare, v.Payload)
+	if v.TransactionKey == delivery.TransactionKey && !isOtherPayload {
+		return nil
+	}
+	return fmt.Errorf("%w: the cluster has lost saved work: part %d belongs to transaction %q here, and to another, %q, in "+
+		`the cluster. Keep this shard's data, and see "A shard that is ahead of the cluster" in the operations guide`,
+		gavel.ErrQuarantined, v.Number, v.TransactionKey, delivery.TransactionKey)
 }
 
 func votedKey(number uint64) string { return fmt.Sprint(votedPrefix, number) }
@@ -65,6 +116,7 @@ func votedKey(number uint64) string { return fmt.Sprint(votedPrefix, number) }
 // openLedger carries on from what the backend holds, which must be nothing or this shard's data.
 func openLedger(name string, shard Shard, backend Backend, log *slog.Logger) (*ledger, error) {
 	l := &ledger{shard: shard, backend: backend, log: log, voted: map[uint64]voted{}, unsaved: map[string][]byte{}}
+	l.writtenOff = math.MaxUint64
 	saved, err := backend.Get(headKey)
 	if err != nil {
 		return nil, err
@@ -88,6 +140,11 @@ func openLedger(name string, shard Shard, backend Backend, log *slog.Logger) (*l
 func (l *ledger) openSession(opened *pb.SessionOpened, acceptDataLoss bool) error {
 	if err := l.head.Fence.Open(opened); err != nil {
 		return err
+	}
+	l.head.Receipts.noteOpened(opened)
+	l.acceptDataLoss = acceptDataLoss
+	if opened.WrittenOff != nil {
+		l.writtenOff = *opened.WrittenOff
 	}
 	if acceptDataLoss && opened.Position > l.head.Position {
 		l.log.Warn("gavel: carrying on without forgotten deliveries", "lost", opened.Position-l.head.Position)
@@ -115,8 +172,17 @@ func (l *ledger) receive(message *pb.Deliveries) (gap bool, err error) {
 }
 
 func (l *ledger) take(delivery *pb.Delivery, epoch uint64) error {
+	held, isHeld := l.voted[delivery.Part]
+	if isHeld {
+		if err := held.check(delivery); err != nil {
+			return err
+		}
+	}
 	isNew := delivery.Number > l.head.Position
-	l.head.Position = max(l.head.Position, delivery.Number)
+	if isNew {
+		l.head.Position = delivery.Number
+		l.head.Receipts.Delivery, l.head.Receipts.IssuedAtMs = delivery.Number, delivery.IssuedAtMs
+	}
 	switch step := delivery.Step.(type) {
 	case *pb.Delivery_Prepare:
 		if isNew {
@@ -126,11 +192,13 @@ func (l *ledger) take(delivery *pb.Delivery, epoch uint64) error {
 		}
 		// A repeat gets the same vote, or none if the part has since been decided.
 		if part, ok := l.voted[delivery.Part]; ok {
-			vote := &pb.Vote{Yes: part.Yes, Detail: part.Detail}
-			l.votesOwed = append(l.votesOwed, &pb.ShardReport_PartVote{Part: part.Number, Vote: vote})
+			l.votesOwed = append(l.votesOwed, &pb.ShardReport_PartVote{Part: part.Number, Vote: part.vote()})
 		}
 	case *pb.Delivery_Commit:
-		if _, ok := l.voted[delivery.Part]; isNew && step.Commit && !ok {
+		if step.Commit && !held.Yes && (isNew || isHeld) {
+			if err := l.noteLoss(delivery.Part, delivery.TransactionKey, "the yes that it voted"); err != nil {
+				return err
+			}
 			l.log.Error("gavel: a committed part may be among the data lost; check it", "key", delivery.TransactionKey)
 		}
 		l.acknowledgementsOwed = append(l.acknowledgementsOwed, delivery.Part)
@@ -140,6 +208,15 @@ func (l *ledger) take(delivery *pb.Delivery, epoch uint64) error {
 		return errors.New("a delivery is of an unknown kind; upgrade the SDK")
 	}
 	return nil
+}
+
+// noteLoss is called when the data lacks something about a part. It fails unless a person has accepted the loss.
+func (l *ledger) noteLoss(part uint64, key, what string) error {
+	if part <= l.writtenOff || l.acceptDataLoss {
+		return nil
+	}
+	return fmt.Errorf("%w: this data lacks %s in transaction %q, so it is not the copy that the cluster last heard from; "+
+		"start the shard on its current data, or set AcceptDataLoss", gavel.ErrQuarantined, what, key)
 }
 
 func (l *ledger) prepare(part Part) error {
@@ -153,6 +230,7 @@ func (l *ledger) prepare(part Part) error {
 		vote = No(fmt.Sprintf("the shard cannot store a key of over %d bytes", MaxKeyBytes))
 	}
 	record.Yes, record.Detail = vote.yes, []byte(vote.detail[:min(len(vote.detail), pb.DetailBytes)])
+	record.Retryable, record.IsWhole = vote.retryable, len(vote.detail) <= pb.DetailBytes
 	if vote.yes {
 		maps.Copy(l.unsaved, store.written)
 	} else {
@@ -197,6 +275,9 @@ func (l *ledger) releaseBelow(floor, epoch uint64) error {
 	}
 	slices.Sort(lost)
 	for _, number := range lost {
+		if err := l.noteLoss(number, l.voted[number].TransactionKey, "the decision that it acknowledged"); err != nil {
+			return err
+		}
 		l.log.Error("gavel: releasing a part whose decision was lost; check its outcome", "key", l.voted[number].TransactionKey)
 		if err := l.decide(number, false, epoch, ""); err != nil {
 			return err
@@ -225,6 +306,9 @@ func (l *ledger) save() (reports []*pb.ShardReport, err error) {
 	}
 	for applied := range slices.Chunk(l.acknowledgementsOwed, acknowledgementsPerReport) {
 		reports = append(reports, &pb.ShardReport{Position: l.head.Position, Applied: applied})
+	}
+	for _, report := range reports {
+		report.Session, report.Serial = l.head.Receipts.Session, l.head.Receipts.Serial
 	}
 	l.votesOwed, l.acknowledgementsOwed = nil, nil
 	return reports, nil

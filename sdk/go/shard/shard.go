@@ -45,10 +45,12 @@ type Part struct {
 	Traceparent string
 }
 
-// A Vote comes from [Yes] or [No]. The client sees up to 4 KiB of its result or reason.
+// A Vote comes from [Yes], [No] or [NotNow]. The client sees up to 4 KiB of its result or reason, and is told if
+// there was more.
 type Vote struct {
-	yes    bool
-	detail string
+	yes       bool
+	detail    string
+	retryable bool
 }
 
 // Yes promises that the part can be committed, whatever happens.
@@ -56,6 +58,9 @@ func Yes(result []byte) Vote { return Vote{yes: true, detail: string(result)} }
 
 // No aborts the transaction.
 func No(reason string) Vote { return Vote{detail: reason} }
+
+// NotNow is a no whose cause will pass. It aborts the transaction too, and tells the client to try a new key.
+func NotNow(reason string) Vote { return Vote{detail: reason, retryable: true} }
 
 // A Server connects a shard to a cluster.
 type Server struct {
@@ -164,6 +169,7 @@ func (c *clerk) process(first *pb.Reply) error {
 			Position:       c.ledger.head.Position,
 			Cluster:        c.ledger.head.Fence.Cluster,
 			AcceptDataLoss: c.acceptDataLoss,
+			Receipts:       c.ledger.head.Receipts.message(),
 		}}})
 	}
 	return nil

@@ -93,12 +93,17 @@ async fn shards(common: &Common) -> anyhow::Result<Exit> {
     let shards = common.ask(async |admin| admin.shards().await).await?;
     let row = |shard @ Shard { name, backlog, .. }: &Shard| {
         let (replica, fence) = (or_dash(shard.replica.as_ref()), or_dash(shard.fence));
-        let (waited, quarantined) =
-            (or_dash(shard.owed_for_ms.map(span)), if shard.quarantined { "YES" } else { "no" });
-        format!("{name}\t{replica}\t{fence}\t{backlog}\t{waited}\t{quarantined}")
+        let waited = or_dash(shard.owed_for_ms.map(span));
+        let quarantined = match (shard.quarantined, shard.ahead_of_cluster) {
+            (true, true) => "YES: the cluster has lost work",
+            (true, false) => "YES",
+            (false, _) => "no",
+        };
+        let library = if shard.outdated { "outdated" } else { "current" };
+        format!("{name}\t{replica}\t{fence}\t{backlog}\t{waited}\t{quarantined}\t{library}")
     };
     common.format.print(&json!({"shards": shards}), |_| {
-        let headings = "SHARD\tATTACHED TO\tFENCE\tBACKLOG\tOLDEST\tQUARANTINED";
+        let headings = "SHARD\tATTACHED TO\tFENCE\tBACKLOG\tOLDEST\tQUARANTINED\tSDK";
         titled(headings, shards.iter().map(row), "no shard has joined; start one with `gavel shard`")
     });
     Ok(Exit::Success)

@@ -213,8 +213,15 @@ fn describe(transaction: &Transaction) -> String {
 
     let mut rows = vec![headline];
     rows.extend(transaction.reason().map(|reason| format!("  reason\t{}", cell(reason))));
+    if transaction.state() == TransactionState::Aborted {
+        let advice = if transaction.retryable { "yes: the same work may succeed under a new key" } else { "no" };
+        rows.push(format!("  retryable\t{advice}"));
+    }
     rows.extend(transaction.parts.iter().map(|PartStatus { shard, vote }| match vote {
-        Some(vote) => format!("  {shard}\t{}\t{}", if vote.yes { "yes" } else { "no" }, cell(&vote.detail)),
+        Some(vote) => {
+            let cut = if vote.truncated { "(cut at 4 KiB) " } else { "" };
+            format!("  {shard}\t{}\t{cut}{}", if vote.yes { "yes" } else { "no" }, cell(&vote.detail))
+        }
         None => format!("  {shard}\tno vote"),
     }));
     if transaction.state() != TransactionState::Aborted {

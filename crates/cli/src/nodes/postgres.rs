@@ -31,11 +31,11 @@ pub struct Args {
     #[arg(long, value_name = "COUNT", default_value_t = 16, value_parser = clap::value_parser!(u16).range(2..))]
     connections: u16,
 
-    /// How long a function may wait for a lock before its part is refused
+    /// How long a function may wait for a lock before it makes way for others, and is tried again. 0 is no limit
     #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
     lock_timeout: Duration,
 
-    /// How long a function may run before its part is refused, or its decision is tried again
+    /// How long a function may run before its part is refused, or its decision is tried again. 0 is no limit
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
     statement_timeout: Duration,
 

@@ -164,6 +164,7 @@ pub enum Reply {
         running: Vec<Sequence>,
         lease: Duration,
         wants_inventory: bool,
+        written_off: Option<Sequence>,
     },
     Dismissed(Dismissal),
     Deliveries {

@@ -104,7 +104,8 @@ impl Line {
             }
         };
         let lease = state.worker_lease(session).unwrap_or_default();
-        Reply::Opened { epoch: state.epoch(), session, serial, position, running, lease, wants_inventory }
+        let written_off = if let Participant::Shard(shard) = participant { state.written_off(shard) } else { None };
+        Reply::Opened { epoch: state.epoch(), session, serial, position, running, lease, wants_inventory, written_off }
     }
 
     pub(super) fn has_work(&self, state: &State) -> bool {

@@ -170,10 +170,10 @@ impl Handler {
             return;
         };
         // A report may acknowledge 65,536 parts, which is too much for one entry.
-        let ShardReport { position, mut votes, applied } = report;
+        let ShardReport { position, mut votes, applied, claim } = report;
         let first_chunk = applied.is_empty().then_some(&[][..]);
         for chunk in first_chunk.into_iter().chain(applied.chunks(FULL_PARCEL_STEPS)) {
-            let report = ShardReport { position, votes: mem::take(&mut votes), applied: chunk.into() };
+            let report = ShardReport { position, votes: mem::take(&mut votes), applied: chunk.into(), claim };
             self.report(from, &Outgoing::ShardReport(shard, session, report), Waiter::Nobody);
         }
     }

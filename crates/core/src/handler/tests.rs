@@ -296,8 +296,15 @@ fn the_answers_to_many_reads_of_one_large_transaction_are_not_all_built() {
     let parts = [PartSpec { shard: "s".into(), payload: Default::default() }].into_iter().collect();
     let spec = TransactionSpec { parts, jobs, completes: None, vote_timeout: Duration::from_secs(1) };
     let claim = Claim { name: "s".into(), incarnation: 1, serial: 1, intent: Intent::StartIfFree };
-    fixture
-        .send(1, Request::OpenShard(crate::state::OpenShard { claim, position: Sequence(0), accept_data_loss: false }));
+    fixture.send(
+        1,
+        Request::OpenShard(crate::state::OpenShard {
+            claim,
+            position: Sequence(0),
+            accept_data_loss: false,
+            receipts: None,
+        }),
+    );
     fixture.settle();
     let begin = Action::Begin(Box::new(Keyed::new(Kind::Transaction, "t".into(), spec)));
     fixture.call(Kind::Transaction, "t", begin, Milestone::Saved);
@@ -408,7 +415,7 @@ fn ending(dispatch: u64, result_bytes: usize) -> Request {
 
 fn shard_claim(name: &str, serial: u64) -> Request {
     let claim = Claim { name: name.into(), incarnation: 1, serial, intent: Intent::StartIfFree };
-    Request::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: false })
+    Request::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: false, receipts: None })
 }
 
 impl Fixture {
@@ -434,9 +441,14 @@ impl Fixture {
 fn no_flood_of_a_participants_messages_holds_up_calls_or_other_participants() {
     const FLOODER: u64 = 3;
     let report = |votes: Vec<_>, applied: Vec<_>| {
-        Request::ShardReport(ShardReport { position: Sequence(0), votes: votes.into(), applied: applied.into() })
+        Request::ShardReport(ShardReport {
+            position: Sequence(0),
+            votes: votes.into(),
+            applied: applied.into(),
+            ..Default::default()
+        })
     };
-    let vote = (Sequence(9), Vote { yes: true, detail: (&bytes::Bytes::from(vec![0; 4096])).into() });
+    let vote = (Sequence(9), Vote::new(true, (&bytes::Bytes::from(vec![0; 4096])).into()));
     let held = Held { part: Sequence(1), key: "k".repeat(255).as_str().into(), voted_yes: true };
     let claim = Claim { name: FLOODER.to_string().into(), incarnation: 1, serial: 0, intent: Intent::StartIfFree };
     let queues = Vec::from_iter((0..1024).map(|n| format!("{n:x<128}").into()));
@@ -535,8 +547,13 @@ fn ten_times_tallowbrooks_participants_can_all_report_while_the_log_stands_still
     (10_000..30_000).for_each(|id| fixture.claim(id, Intent::StartIfFree, 1, 0));
     fixture.settle();
     // Of 200,000 calls in flight, two in three are transactions. Each vote and each ending comes by itself.
-    let votes = [(Sequence(1), Vote { yes: true, detail: Default::default() })].into_iter().collect();
-    let vote = Request::ShardReport(ShardReport { position: Sequence(1), votes, applied: Default::default() });
+    let votes = [(Sequence(1), Vote::new(true, Default::default()))].into_iter().collect();
+    let vote = Request::ShardReport(ShardReport {
+        position: Sequence(1),
+        votes,
+        applied: Default::default(),
+        ..Default::default()
+    });
     (0..266_000).for_each(|n| fixture.send(SHARD + n % SHARDS, vote.clone()));
     (0..67_000).for_each(|n| fixture.send(10_000 + n % 20_000, ending(1, 100)));
     fixture.settle();
@@ -611,9 +628,14 @@ fn a_long_report_is_split_over_parcels_and_loses_nothing() {
     let mut fixture = Fixture::new(Settings::default());
     fixture.send(SHARD, shard_claim("s", 1));
     fixture.settle();
-    let vote = (Sequence(1), Vote { yes: true, detail: Default::default() });
+    let vote = (Sequence(1), Vote::new(true, Default::default()));
     let applied = Vec::from_iter((1..=10_000).map(Sequence));
-    let report = ShardReport { position: Sequence(0), votes: vec![vote].into(), applied: applied.clone().into() };
+    let report = ShardReport {
+        position: Sequence(0),
+        votes: vec![vote].into(),
+        applied: applied.clone().into(),
+        ..Default::default()
+    };
     fixture.send(SHARD, Request::ShardReport(report));
     fixture.flush();
 

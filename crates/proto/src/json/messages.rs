@@ -33,12 +33,14 @@ object!(Transaction, |transaction| {
     state: transaction.state().name(),
     epoch, duplicate, resent, applied,
     reason: transaction.reason(),
+    retryable: (transaction.state() == TransactionState::Aborted).then_some(transaction.retryable),
     parts, jobs,
 });
 
 object!(PartStatus, |part| {
     shard,
     vote: part.vote.as_ref().map(|vote| if vote.yes { "yes" } else { "no" }),
+    truncated: part.vote.as_ref().is_some_and(|vote| vote.truncated),
     result => part.vote.as_ref().filter(|vote| vote.yes).map_or(&[], |vote| &vote.detail[..]),
     reason: part.vote.as_ref().filter(|vote| !vote.yes).map(|vote| String::from_utf8_lossy(&vote.detail)),
 });
@@ -120,7 +122,7 @@ object!(ListWorkersResponse, |list| { workers });
 object!(WorkerView, |worker| { name, queues, slots, running, started, replica });
 
 object!(list_shards_response::Shard, |shard| {
-    name, backlog, quarantined, replica, fence, owed_for_ms, reported_ago_ms,
+    name, backlog, quarantined, ahead_of_cluster, outdated, replica, fence, owed_for_ms, reported_ago_ms,
 });
 
 object!(ListTransactionsResponse, |list| { transactions, more });

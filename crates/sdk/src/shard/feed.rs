@@ -2,6 +2,7 @@
 
 use gavel_proto::{Deliveries, Inventory, OpenShard, ShardReport, inventory::Held, reply, request};
 
+use super::Receipts;
 use crate::{
     Connection,
     connection::Line,
@@ -28,13 +29,25 @@ pub struct Feed {
     claimant: Claimant,
     fence: Fence,
     is_open: bool,
+    receipts: Receipts,
+    saved_receipts: Option<Receipts>,
+    written_off: Option<u64>,
 }
 
 impl Feed {
     /// Starts a claim on `name`, from the fence that was last saved.
     pub fn new(connection: &Connection, name: &str, fence: Fence) -> Self {
         let claimant = Claimant::new(name, unique_number());
-        Self { name: name.into(), line: connection.line(), claimant, fence, is_open: false }
+        Self {
+            name: name.into(),
+            line: connection.line(),
+            claimant,
+            fence,
+            is_open: false,
+            receipts: Receipts::default(),
+            saved_receipts: None,
+            written_off: None,
+        }
     }
 
     /// Keeps the session, but drops whatever is on its way. All that has no answer comes again, in order.
@@ -44,6 +57,27 @@ impl Feed {
 
     pub fn fence(&self) -> &Fence {
         &self.fence
+    }
+
+    /// Carries on from the receipts that were last saved. Call it before the first claim, and after a rewind. Without
+    /// it, the cluster can judge the shard's data only by its position.
+    pub fn with_receipts(self, saved: Receipts) -> Self {
+        Self { receipts: saved, saved_receipts: Some(saved), ..self }
+    }
+
+    /// Those of all that has arrived. Save them with the position, and then call [`Feed::note_saved`].
+    pub fn receipts(&self) -> Receipts {
+        self.receipts
+    }
+
+    /// Later claims and reports carry these.
+    pub fn note_saved(&mut self, receipts: Receipts) {
+        self.saved_receipts = Some(receipts);
+    }
+
+    /// An accepted loss may have taken parts and deliveries up to this number, if the cluster has said.
+    pub fn written_off(&self) -> Option<u64> {
+        self.written_off
     }
 
     /// Nothing is lost if the future is dropped.
@@ -60,6 +94,8 @@ impl Feed {
                         return Ok(Arrival::MustClaim);
                     }
                     self.is_open = true;
+                    self.receipts.note_opened(&opened);
+                    self.written_off = opened.written_off;
                     return Ok(Arrival::Opened { position: opened.position, wants_inventory: opened.wants_inventory });
                 }
                 Event::Message(reply::Body::SessionRefused(refused)) => {
@@ -69,7 +105,10 @@ impl Feed {
                 }
                 Event::Message(reply::Body::Deliveries(deliveries)) => {
                     match self.fence.admit(&deliveries.cluster, deliveries.epoch) {
-                        Ok(()) if self.is_open => return Ok(Arrival::Deliveries(deliveries)),
+                        Ok(()) if self.is_open => {
+                            deliveries.items.iter().for_each(|delivery| self.receipts.note_delivery(delivery));
+                            return Ok(Arrival::Deliveries(deliveries));
+                        }
                         verdict => tracing::debug!(shard = self.name, ?verdict, "deliveries dropped"),
                     }
                 }
@@ -82,7 +121,8 @@ impl Feed {
     /// Asks for a session. A new one is refused if `position` is behind one reported, or above the deliveries made.
     pub fn claim(&mut self, position: u64, accept_data_loss: bool) {
         let (claim, cluster) = (Some(self.claimant.claim()), self.fence.cluster().unwrap_or_default().into());
-        self.line.send(request::Body::OpenShard(OpenShard { claim, position, accept_data_loss, cluster }));
+        let receipts = self.saved_receipts.map(Receipts::message);
+        self.line.send(request::Body::OpenShard(OpenShard { claim, position, accept_data_loss, cluster, receipts }));
     }
 
     /// Says which parts await decisions. The fence must be saved, and `position` with it. No delivery above that may have
@@ -94,6 +134,6 @@ impl Feed {
     }
 
     pub fn report(&self, report: ShardReport) {
-        self.line.send(request::Body::ShardReport(report));
+        self.line.send(request::Body::ShardReport(self.saved_receipts.unwrap_or_default().attach_to(report)));
     }
 }

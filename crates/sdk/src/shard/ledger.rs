@@ -4,38 +4,20 @@
 //! the record of every decision applied and the tombstone of every abort: a prepare at or below it is never run
 //! again, and a decision cannot overtake its prepare. Only parts that await a decision need records of their own.
 
+mod records;
+
 use std::{collections::BTreeMap, io, mem};
 
 use bytes::Bytes;
 use gavel_proto::{
     Claim, Deliveries, Delivery, Inventory, OpenShard, SessionOpened, ShardReport, Vote, delivery::Step,
-    inventory::Held, limits, shard_report::PartVote,
+    inventory::Held, shard_report::PartVote,
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::Serialize;
 
-use super::{Backend, Part, Shard, Store, Writes, store::user_key};
+use super::{Backend, HeldPart, Part, Receipts, Shard, Store, Writes, store::user_key};
 use crate::participant::{Fence, Rejection, Stopped};
-
-const FORMAT: u8 = 1;
-const HEAD_KEY: &[u8] = b"h";
-const VOTED_PREFIX: &[u8] = b"v";
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Head {
-    name: String,
-    fence: Fence,
-    position: u64,
-}
-
-/// A part that has been voted on and awaits its decision.
-#[derive(Debug, Serialize, Deserialize)]
-struct Voted {
-    number: u64,
-    transaction_key: String,
-    yes: bool,
-    detail: Bytes,
-    payload: Bytes,
-}
+use records::{HEAD_KEY, Head, Record, VOTED_PREFIX, Voted, voted_key};
 
 /// A ledger's figures, for monitoring.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -61,6 +43,8 @@ pub struct Ledger<S, B> {
     votes_owed: Vec<PartVote>,
     acknowledgements_owed: Vec<u64>,
     accept_data_loss: bool,
+    /// An accepted loss may have taken parts up to this number. Until the cluster has said, it may have taken any.
+    written_off: u64,
     fenced: u64,
     /// The cluster has opened a session since this started, which it does not for a disk that has lost anything.
     is_confirmed: bool,
@@ -119,7 +103,19 @@ impl<S, B> Ledger<S, B> {
             position: self.saved_head.position,
             accept_data_loss: self.accept_data_loss,
             cluster: self.cluster().unwrap_or_default().into(),
+            receipts: Some(self.saved_head.receipts.message()),
         }
+    }
+
+    /// The data lacks something about a part. That stops the shard, unless a person has accepted the loss.
+    fn note_loss(&self, part: u64, key: &str, what: &str) -> io::Result<()> {
+        if part > self.written_off && !self.accept_data_loss {
+            return Err(io::Error::other(Stopped::Quarantined(format!(
+                "this data lacks {what} in transaction {key:?}, so it is not the copy that the cluster last heard from; \
+                 start the shard on its current disk, or accept the loss with --accept-data-loss"
+            ))));
+        }
+        Ok(())
     }
 }
 
@@ -127,15 +123,15 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
     /// Carries on from what `backend` holds, which must be nothing or the data of the shard called `name`.
     pub fn open(name: &str, shard: S, backend: B) -> io::Result<Self> {
         let head = match backend.get(HEAD_KEY)? {
-            Some(bytes) => decode(&bytes)?,
-            None => Head { name: name.into(), fence: Fence::default(), position: 0 },
+            Some(bytes) => Head::decode(&bytes)?,
+            None => Head { name: name.into(), fence: Fence::default(), position: 0, receipts: Receipts::default() },
         };
         if head.name != name {
             let owner = head.name;
             return Err(io::Error::other(format!("this data belongs to shard {owner:?}; give {name:?} its own")));
         }
         let records = backend.scan(VOTED_PREFIX)?;
-        let voted = records.iter().map(|(_, bytes)| decode(bytes).map(|part: Voted| (part.number, part)));
+        let voted = records.iter().map(|(_, bytes)| Voted::decode(bytes).map(|part| (part.number, part)));
         Ok(Self {
             voted: voted.collect::<io::Result<_>>()?,
             shard,
@@ -146,6 +142,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             votes_owed: Vec::new(),
             acknowledgements_owed: Vec::new(),
             accept_data_loss: false,
+            written_off: u64::MAX,
             fenced: 0,
             is_confirmed: false,
             is_broken: false,
@@ -181,6 +178,8 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
 
     pub fn open_session(&mut self, opened: &SessionOpened) -> Result<(), Stopped> {
         self.head.fence.open(opened)?;
+        self.head.receipts.note_opened(opened);
+        self.written_off = opened.written_off.unwrap_or(u64::MAX);
         self.is_confirmed = true;
         if self.accept_data_loss && opened.position > self.head.position {
             tracing::warn!(lost = opened.position - self.head.position, "carrying on without forgotten deliveries");
@@ -213,6 +212,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             }
             // Only a shard that has accepted data loss can still hold a part that the cluster has finished with.
             while let Some((&number, part)) = ledger.voted.range(..floor).next() {
+                ledger.note_loss(number, &part.transaction_key, "the decision that it acknowledged")?;
                 tracing::error!(
                     key = part.transaction_key,
                     "releasing a part whose decision was lost; check its outcome"
@@ -224,20 +224,29 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
     }
 
     fn take(&mut self, delivery: Delivery, epoch: u64) -> io::Result<()> {
-        let Delivery { number, part, transaction_key, step, traceparent } = delivery;
-        let is_new = number > self.head.position;
+        if let Some(Voted { transaction_key, yes, payload, .. }) = self.voted.get(&delivery.part) {
+            let held = HeldPart { transaction_key, payload: yes.then_some(payload) };
+            held.check(&delivery).map_err(io::Error::other)?;
+        }
+        let is_new = delivery.number > self.head.position;
+        if is_new {
+            self.head.receipts.note_delivery(&delivery);
+        }
+        let Delivery { number, part, transaction_key, step, traceparent, .. } = delivery;
         match step.ok_or_else(|| io::Error::other("a delivery is of an unknown kind; upgrade this shard"))? {
             Step::Prepare(payload) => {
                 if is_new {
                     self.prepare(Part { transaction_key, payload, number: part, epoch, traceparent })?;
                 }
                 // A repeat gets the same vote, or none if the part has since been decided.
-                if let Some(Voted { yes, detail, .. }) = self.voted.get(&part) {
-                    self.votes_owed.push(PartVote { part, vote: Some(Vote { yes: *yes, detail: detail.clone() }) });
+                if let Some(voted) = self.voted.get(&part) {
+                    self.votes_owed.push(PartVote { part, vote: Some(voted.vote()) });
                 }
             }
             Step::Commit(commit) => {
-                if is_new && commit && !self.voted.contains_key(&part) {
+                let lacks_yes = self.voted.get(&part).map_or(is_new, |voted| !voted.yes);
+                if commit && lacks_yes {
+                    self.note_loss(part, &transaction_key, "the yes that it voted")?;
                     tracing::error!(key = transaction_key, "a committed part may be among the data lost; check it");
                 }
                 self.decide(part, commit, epoch, traceparent)?;
@@ -255,16 +264,23 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
         if store.has_overlong_key() {
             vote = Vote::no("the shard cannot store a key of over 64 KiB");
         }
-        let Vote { yes, mut detail } = vote;
+        let Vote { yes, detail, retryable, truncated } = vote.within_limit();
         if !yes {
             store.undo();
         }
         drop(store);
-        detail.truncate(limits::DETAIL_BYTES);
         // A copy, so that a long wait for the decision does not pin the whole frame that the payload came in.
         let payload = if yes { Bytes::copy_from_slice(&part.payload) } else { Bytes::new() };
-        let voted = Voted { number: part.number, transaction_key: part.transaction_key, yes, detail, payload };
-        self.unsaved.insert(voted_key(part.number), Some(encode(&voted)));
+        let voted = Voted {
+            number: part.number,
+            transaction_key: part.transaction_key,
+            yes,
+            detail,
+            payload,
+            retryable,
+            truncated,
+        };
+        self.unsaved.insert(voted_key(part.number), Some(voted.encode()));
         self.voted.insert(part.number, voted);
         Ok(())
     }
@@ -286,9 +302,10 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
     pub fn save(&mut self) -> io::Result<Vec<ShardReport>> {
         self.guarded(|ledger| {
             if ledger.head != ledger.saved_head || !ledger.unsaved.is_empty() {
-                ledger.unsaved.insert(HEAD_KEY.to_vec(), Some(encode(&ledger.head)));
+                ledger.unsaved.insert(HEAD_KEY.to_vec(), Some(ledger.head.encode()));
                 ledger.backend.write(mem::take(&mut ledger.unsaved))?;
                 ledger.saved_head.position = ledger.head.position;
+                ledger.saved_head.receipts = ledger.head.receipts;
                 if ledger.saved_head != ledger.head {
                     ledger.saved_head.clone_from(&ledger.head);
                 }
@@ -296,25 +313,8 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             Ok(())
         })?;
         let (votes, applied) = (mem::take(&mut self.votes_owed), mem::take(&mut self.acknowledgements_owed));
-        Ok(ShardReport::in_messages(self.head.position, votes, applied))
-    }
-}
-
-fn voted_key(number: u64) -> Vec<u8> {
-    [VOTED_PREFIX, &number.to_be_bytes()].concat()
-}
-
-fn encode(record: &impl Serialize) -> Bytes {
-    let size = postcard::experimental::serialized_size(record).expect("records always encode");
-    let mut bytes = vec![FORMAT; 1 + size];
-    postcard::to_slice(record, &mut bytes[1..]).expect("it was measured");
-    bytes.into()
-}
-
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    match bytes {
-        [FORMAT, record @ ..] => postcard::from_bytes(record).map_err(io::Error::other),
-        _ => Err(io::Error::other("this shard's data is in a newer format; upgrade the shard")),
+        let reports = ShardReport::in_messages(self.head.position, votes, applied);
+        Ok(reports.into_iter().map(|report| self.head.receipts.attach_to(report)).collect())
     }
 }
 

@@ -40,6 +40,7 @@
 mod disk;
 mod feed;
 mod ledger;
+mod receipts;
 mod session;
 mod store;
 
@@ -55,6 +56,7 @@ use tokio_util::sync::CancellationToken;
 pub use disk::{Disk, Durability};
 pub use feed::{Arrival, Feed};
 pub use ledger::{Ledger, LedgerStatus};
+pub use receipts::{HeldPart, Receipts};
 pub use session::{Clerk, Incoming, Session};
 pub use store::{Backend, Memory, Store, Writes};
 
@@ -79,6 +81,7 @@ pub struct Part {
 pub trait Shard {
     /// Votes on a part. After a yes, commit must be able to succeed whatever else is prepared, so reserve what
     /// it needs. After a no, writes to the store are discarded, and nothing more is heard of the part.
+    /// [`Vote::not_now`] is a no that tells the client to try again under a new key.
     fn prepare(&mut self, store: &mut Store, part: &Part) -> io::Result<Vote>;
 
     /// Carries out a part that it voted for.

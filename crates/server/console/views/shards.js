@@ -12,6 +12,7 @@ const STATES = [
   { name: "stalled", tone: "bad", fits: ({ owed_for_ms }) => owed_for_ms >= STUCK_AFTER_MS },
   { name: "detached", tone: "quiet", fits: ({ replica }) => replica == null },
   { name: "slow", tone: "warn", fits: ({ owed_for_ms }) => owed_for_ms >= 1000 },
+  { name: "outdated", tone: "warn", fits: ({ outdated }) => outdated },
   { name: "well", tone: "good", fits: () => true },
 ];
 

@@ -5,9 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use gavel_core::{
     Completion, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Retries, Sequence, SessionId, Token,
-    TransactionSpec, Vote, derived_job_key,
+    TransactionSpec, UnixMillis, Vote, derived_job_key,
     handler::{Action, Call, Request},
-    state::{Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, ShardReport, WorkerReport},
+    state::{
+        Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Receipts, SavedClaim, ShardReport, WorkerReport,
+    },
 };
 use gavel_proto::{
     self as proto, Code, JobWait, Problem, TransactionWait, limits, request::Body, worker_report::ending::Outcome,
@@ -220,21 +222,27 @@ fn open_shard(open: proto::OpenShard, cluster: &str) -> Result<OpenShard> {
         claim: claim(open.claim)?,
         position: Sequence(open.position),
         accept_data_loss: open.accept_data_loss,
+        receipts: open.receipts.map(|receipts| Receipts {
+            claim: SavedClaim { session: SessionId(receipts.session), serial: receipts.serial },
+            delivery: Sequence(receipts.delivery),
+            issued_at: UnixMillis(receipts.issued_at_ms),
+        }),
     })
 }
 
 fn shard_report(report: proto::ShardReport) -> Result<ShardReport> {
     let vote = |cast: proto::shard_report::PartVote| {
-        let proto::Vote { yes, detail } = required("vote", cast.vote)?;
-        Ok((
-            Sequence(cast.part),
-            Vote { yes, detail: (&bounded("the bytes of a vote", detail, limits::DETAIL_BYTES)?).into() },
-        ))
+        let proto::Vote { yes, detail, retryable, truncated } = required("vote", cast.vote)?;
+        let detail = (&bounded("the bytes of a vote", detail, limits::DETAIL_BYTES)?).into();
+        // A library that is too old for receipts cuts a detail without saying so.
+        let truncated = (truncated || report.session != 0).then_some(truncated);
+        Ok((Sequence(cast.part), Vote { yes, detail, retryable: retryable && !yes, truncated }))
     };
     Ok(ShardReport {
         position: Sequence(report.position),
         votes: report.votes.into_iter().map(vote).collect::<Result<_>>()?,
         applied: report.applied.into_iter().map(Sequence).collect(),
+        claim: SavedClaim { session: SessionId(report.session), serial: report.serial },
     })
 }
 

@@ -34,7 +34,7 @@ impl Sender {
             Reply::Status { key, status: Status::Job(status), duplicate, .. } => {
                 Body::Job(proto::Job { duplicate, ..job(&key, status) })
             }
-            Reply::Opened { epoch, session, serial, position, running, lease, wants_inventory } => {
+            Reply::Opened { epoch, session, serial, position, running, lease, wants_inventory, written_off } => {
                 Body::SessionOpened(proto::SessionOpened {
                     cluster: cluster(),
                     epoch: epoch.0,
@@ -44,6 +44,7 @@ impl Sender {
                     running: numbers(running),
                     lease_ms: lease.as_millis() as u64,
                     wants_inventory,
+                    written_off: written_off.map(|number| number.0),
                 })
             }
             Reply::Dismissed(why) => Body::SessionRefused(dismissal(why)),
@@ -107,9 +108,15 @@ fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
             },
         ),
     };
+    let retryable = status.is_retryable();
     let parts = status.parts.into_iter().map(|(shard, vote)| proto::PartStatus {
         shard: shard.into(),
-        vote: vote.map(|vote| proto::Vote { yes: vote.yes, detail: vote.detail.to_vec().into() }),
+        vote: vote.map(|vote| proto::Vote {
+            yes: vote.yes,
+            detail: vote.detail.to_vec().into(),
+            retryable: vote.retryable,
+            truncated: vote.is_truncated(),
+        }),
     });
     proto::Transaction {
         key: key.into(),
@@ -119,6 +126,7 @@ fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
         resent: false,
         applied: status.applied,
         abort_cause: abort_cause.into(),
+        retryable,
         parts: parts.collect(),
         jobs: status.jobs.into_iter().map(Key::into_string).collect(),
     }
@@ -189,6 +197,8 @@ fn delivery(delivery: Delivery) -> proto::Delivery {
         part: delivery.part.0,
         transaction_key: delivery.transaction.into_string(),
         step: Some(step),
+        issued_at_ms: delivery.issued_at.0,
+        vote_within_ms: delivery.vote_within.as_millis() as u64,
         traceparent: traceparent::format(delivery.trace.as_deref()),
     }
 }

@@ -128,6 +128,7 @@ impl Cluster {
                 running: vec![],
                 lease: Duration::ZERO,
                 wants_inventory,
+                written_off: self.state.written_off(shard),
             },
         );
         node.next_delivery = Sequence(0);

@@ -2,21 +2,25 @@
 //!
 //! It holds only unfinished parts, so the cluster's cap on a shard's backlog bounds it.
 
+mod conflicts;
 mod inventory;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     sync::Arc,
+    time::Instant,
 };
 
 use gavel_sdk::{
     Vote,
     proto::{Deliveries, Delivery, delivery::Step, limits, shard_report::PartVote},
+    shard::HeldPart,
 };
 use rangemap::RangeSet;
 
 use super::{Error, Mode, call::Call, turns::Turns};
+pub use conflicts::Conflict;
 
 /// What a yes vote leaves in the database until its decision.
 #[derive(Clone, Debug)]
@@ -35,20 +39,11 @@ pub struct Voted {
     pub prepared_xid: Option<i64>,
 }
 
+/// If it `is_hurried`, it should hardly wait for a lock.
 #[derive(Debug)]
 pub enum Task {
-    Prepare {
-        part: u64,
-        transaction: String,
-        hold: Hold,
-    },
-    /// If `is_hurried`, it should hardly wait for a lock.
-    Settle {
-        part: u64,
-        hold: Hold,
-        commit: bool,
-        is_hurried: bool,
-    },
+    Prepare { part: u64, transaction: String, hold: Hold, is_hurried: bool },
+    Settle { part: u64, hold: Hold, commit: bool, is_hurried: bool },
 }
 
 /// What one checkpoint must save, and the answers that may be sent once it has.
@@ -68,11 +63,24 @@ struct Part {
     /// What it holds or, before its vote, asks for.
     hold: Option<Hold>,
     decision: Option<Decision>,
+    /// How often its prepare has met a conflict, and when it is to stop trying.
+    conflicts: u32,
+    give_up_at: Option<Instant>,
+    voted_at: Option<Instant>,
+}
+
+impl Part {
+    fn new(transaction: String, stage: Stage, hold: Option<Hold>) -> Self {
+        let voted_at = matches!(stage, Stage::Voted(_)).then(Instant::now);
+        Self { transaction, stage, hold, decision: None, conflicts: 0, give_up_at: None, voted_at }
+    }
 }
 
 enum Stage {
     Waiting,
     Preparing,
+    /// It keeps its turn, and has nothing in the database.
+    BackingOff(Conflict),
     Voted(Vote),
 }
 
@@ -86,6 +94,8 @@ struct Decision {
 pub struct Book {
     mode: Mode,
     accept_data_loss: bool,
+    /// An accepted loss may have taken deliveries up to this number. Unless the cluster says, it may have taken any.
+    written_off: u64,
     /// The numbers of the deliveries that need nothing more. It is every abort's tombstone.
     done: RangeSet<u64>,
     parts: BTreeMap<u64, Part>,
@@ -93,7 +103,7 @@ pub struct Book {
     to_prepare: BTreeSet<u64>,
     to_settle: BTreeSet<u64>,
     settles_newest_next: bool,
-    /// The decisions that have failed, and are due to be tried again.
+    /// The decisions that have failed, and prepares that have waited for a lock, that are due to be tried again.
     to_retry: VecDeque<u64>,
     /// The parts that have, or are making, a prepared transaction.
     prepared: BTreeSet<u64>,
@@ -107,6 +117,7 @@ impl Book {
         let mut book = Self {
             mode,
             accept_data_loss,
+            written_off: u64::MAX,
             done,
             parts,
             turns,
@@ -122,8 +133,7 @@ impl Book {
                 book.turns.join(part, &call.keys);
                 book.prepared.insert(part);
             }
-            let stage = Stage::Voted(vote);
-            book.parts.insert(part, Part { transaction, stage, hold, decision: None });
+            book.parts.insert(part, Part::new(transaction, Stage::Voted(vote), hold));
         }
         book
     }
@@ -141,6 +151,10 @@ impl Book {
         Ok(())
     }
 
+    pub fn set_written_off(&mut self, written_off: Option<u64>) {
+        self.written_off = written_off.unwrap_or(u64::MAX);
+    }
+
     fn position(&self) -> u64 {
         self.done.iter().map(|run| run.end - run.start).sum()
     }
@@ -156,10 +170,21 @@ impl Book {
     }
 
     pub fn receive(&mut self, Deliveries { floor, items, .. }: Deliveries) -> Result<(), Error> {
-        self.raise_floor(floor);
-        for Delivery { number, part, transaction_key, step, traceparent } in items {
+        self.raise_floor(floor)?;
+        for delivery in items {
+            if let Some(Part { transaction, hold, .. }) = self.parts.get(&delivery.part) {
+                let payload = hold.as_ref().map(|hold| hold.call.json.as_bytes());
+                HeldPart { transaction_key: transaction, payload }.check(&delivery)?;
+            }
+            let Delivery { number, part, transaction_key, step, traceparent, vote_within_ms, .. } = delivery;
             match step.ok_or_else(|| Error::Setup("a delivery is of an unknown kind; upgrade this shard".into()))? {
-                Step::Prepare(payload) => self.take_prepare(part, transaction_key, &payload),
+                Step::Prepare(payload) => {
+                    self.take_prepare(part, transaction_key, &payload);
+                    // A repeat may bring a later time, after an outage.
+                    if let Some(part) = self.parts.get_mut(&part) {
+                        part.give_up_at = conflicts::give_up_time(vote_within_ms, Instant::now());
+                    }
+                }
                 Step::Commit(_) if self.done.contains(&number) => self.unsaved.acknowledgements_owed.push(part),
                 Step::Commit(commit) => {
                     self.take_decision(part, transaction_key, Decision { delivery: Some(number), commit })?;
@@ -178,7 +203,14 @@ impl Book {
     }
 
     /// This changes nothing, unless data was lost: the cluster finishes only with what this shard has answered.
-    fn raise_floor(&mut self, floor: u64) {
+    fn raise_floor(&mut self, floor: u64) -> Result<(), Error> {
+        let trusted = self.written_off.saturating_add(1)..floor;
+        if !self.accept_data_loss
+            && !trusted.is_empty()
+            && let Some(hole) = self.done.gaps(&trusted).next()
+        {
+            return Err(Error::Hole(hole.start));
+        }
         if floor > 1 {
             self.done.insert(1..floor);
         }
@@ -188,6 +220,7 @@ impl Book {
             tracing::error!(payload, "releasing a part whose decision was lost; check its outcome");
             self.decide(number, Decision { delivery: None, commit: false });
         }
+        Ok(())
     }
 
     fn take_prepare(&mut self, number: u64, transaction: String, payload: &[u8]) {
@@ -206,7 +239,7 @@ impl Book {
             Ok(Arc::new(call))
         });
         let hold = call.clone().ok().map(|call| Hold { call, mode: self.mode });
-        self.parts.insert(number, Part { transaction, stage: Stage::Waiting, hold, decision: None });
+        self.parts.insert(number, Part::new(transaction, Stage::Waiting, hold));
         match call {
             Ok(call) => {
                 self.turns.join(number, &call.keys);
@@ -243,7 +276,7 @@ impl Book {
         match part.stage {
             Stage::Preparing => {}
             Stage::Voted(_) if part.hold.is_some() => _ = self.to_settle.insert(number),
-            Stage::Voted(_) | Stage::Waiting => self.finish(number),
+            Stage::Voted(_) | Stage::Waiting | Stage::BackingOff(_) => self.finish(number),
         }
     }
 
@@ -271,10 +304,6 @@ impl Book {
         Some(self.settlement(part, !self.to_retry.is_empty()))
     }
 
-    pub fn next_to_retry(&mut self) -> Option<Task> {
-        self.to_retry.pop_front().map(|part| self.settlement(part, false))
-    }
-
     fn settlement(&self, part: u64, is_hurried: bool) -> Task {
         let Part { hold: Some(hold), decision: Some(decision), .. } = &self.parts[&part] else {
             unreachable!("only a decided part that holds something is settled");
@@ -284,28 +313,31 @@ impl Book {
 
     /// `most_prepared` is how many prepared transactions the server can hold. Some are kept for the oldest parts:
     /// otherwise later transactions could hold them all, while they wait on another shard for the oldest to end.
-    pub fn next_to_prepare(&mut self, most_prepared: usize) -> Option<Task> {
-        let needs_slot = self.mode == Mode::Prepared;
+    fn has_slot(&self, number: u64, most_prepared: usize) -> bool {
         let kept = (most_prepared / 8).min(limits::PARTS);
-        let is_among_oldest = self.to_prepare.first()? - self.parts.first_key_value()?.0 < kept as u64;
-        if needs_slot && self.prepared.len() >= most_prepared - if is_among_oldest { 0 } else { kept } {
-            return None;
-        }
-        let number = self.to_prepare.pop_first()?;
-        self.prepared.extend(needs_slot.then_some(number));
+        let is_among_oldest = self.parts.keys().next().is_some_and(|oldest| number - oldest < kept as u64);
+        self.mode == Mode::Reserve || self.prepared.len() < most_prepared - if is_among_oldest { 0 } else { kept }
+    }
+
+    pub fn next_to_prepare(&mut self, most_prepared: usize) -> Option<Task> {
+        let number = *self.to_prepare.first().filter(|&&number| self.has_slot(number, most_prepared))?;
+        self.to_prepare.remove(&number);
+        Some(self.start(number, false))
+    }
+
+    fn start(&mut self, number: u64, is_hurried: bool) -> Task {
+        self.prepared.extend((self.mode == Mode::Prepared).then_some(number));
         let part = self.parts.get_mut(&number).expect("a finished part leaves the queue");
         part.stage = Stage::Preparing;
         let hold = part.hold.clone().expect("only a call is queued");
-        Some(Task::Prepare { part: number, transaction: part.transaction.clone(), hold })
+        Task::Prepare { part: number, transaction: part.transaction.clone(), hold, is_hurried }
     }
 
-    pub fn voted(&mut self, number: u64, mut vote: Vote, prepared_xid: Option<i64>) {
-        // A copy, so that the rest of a long one is freed.
-        if vote.detail.len() > limits::DETAIL_BYTES {
-            vote.detail = vote.detail[..limits::DETAIL_BYTES].to_vec().into();
-        }
+    pub fn voted(&mut self, number: u64, vote: Vote, prepared_xid: Option<i64>) {
+        let vote = vote.within_limit();
         let part = self.parts.get_mut(&number).expect("a part stays while it runs");
         part.stage = Stage::Voted(vote.clone());
+        part.voted_at = Some(Instant::now());
         let asked = part.hold.take();
         part.hold = asked.clone().filter(|_| vote.yes);
         let (hold, decision) = (part.hold.clone(), part.decision);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, de::IgnoredAny};
+use serde::{Deserialize, Deserializer, de::IgnoredAny};
 
 /// PostgreSQL would cut a longer name short, and find another function than the one named.
 const NAME_BYTES: usize = 63 - "_confirm".len();
@@ -13,14 +13,19 @@ const MOST_KEYS: usize = 1024;
 pub struct Call {
     pub function: String,
     /// Only the names. The database reads the values from `json`, so that no number is rounded on the way.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "null_as_empty")]
     pub args: BTreeMap<String, IgnoredAny>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "null_as_empty")]
     pub keys: BTreeSet<String>,
     #[serde(skip)]
     pub json: String,
     #[serde(skip)]
     pub traceparent: String,
+}
+
+/// Go writes an empty list or map as null.
+fn null_as_empty<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(input: D) -> Result<T, D::Error> {
+    Ok(Option::deserialize(input)?.unwrap_or_default())
 }
 
 impl Call {

@@ -1,27 +1,30 @@
 //! The shard's own records, and the connection that writes them.
 
-use std::{future::poll_fn, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use gavel_sdk::{Vote, participant::Fence};
+use gavel_sdk::{Vote, participant::Fence, proto::limits::DETAIL_BYTES, shard::Receipts};
 use postgres_protocol::escape::escape_literal;
 use rangemap::RangeSet;
 use tokio::task::JoinSet;
-use tokio_postgres::{AsyncMessage, Client, Row, types::Type};
+use tokio_postgres::{Row, types::Type};
 
 use super::{
     Error, Mode, Settings,
+    backend::Backend,
     book::{Checkpoint, Hold, Voted},
     call::Call,
     runner::Runner,
 };
 
-/// The first half of this shard's advisory locks: "gave" in ASCII. `schema.sql` has it too.
+/// The first half of this shard's advisory locks: "gave" in ASCII. `functions.sql` has it too.
 const LOCKS: i32 = 1_734_440_549;
-/// That of the tables in `schema.sql`.
-const FORMAT: i32 = 3;
+/// The last is that of the tables in `schema.sql`, to which the other is upgraded.
+const FORMATS: [i32; 2] = [3, 4];
 /// The first with multiranges.
 const OLDEST_VERSION: i32 = 14;
-const NETWORK_PATIENCE: Duration = Duration::from_secs(5);
+/// Whatever the role's settings, a checkpoint takes as long as it takes, and its warnings are seen.
+const SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0; SET client_min_messages = warning;
+    SET default_transaction_isolation = 'read committed'";
 /// Makes its transaction's commit wait for the disk, and for that of any synchronous standby. It is not done once for
 /// the session, since a reload changes the setting.
 const DURABLY: &str = "set_config('synchronous_commit',
@@ -32,11 +35,12 @@ pub struct Saved {
     pub fence: Fence,
     pub done: RangeSet<u64>,
     pub position: u64,
+    pub receipts: Receipts,
     pub votes: Vec<Voted>,
 }
 
 pub struct Database {
-    client: Client,
+    backend: Arc<Backend>,
     /// Starts the names of this shard's prepared transactions, which all of a server's databases share.
     gid_prefix: String,
     pub most_prepared: usize,
@@ -44,69 +48,73 @@ pub struct Database {
 
 impl Database {
     /// Checks the server, and installs the shard's tables if they are missing.
-    pub async fn connect(settings: &Settings) -> Result<Self, Error> {
-        let client = connect(settings).await?;
+    pub async fn open(backend: Arc<Backend>, settings: &Settings) -> Result<Self, Error> {
+        backend.check_for_pooler(settings).await?;
         let facts = "SELECT current_setting('server_version_num')::int / 10000,
                 current_setting('max_prepared_transactions')::int, current_setting('fsync')::bool,
                 EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
                 format('gavel:%s:', (SELECT oid FROM pg_database WHERE datname = current_database()))";
-        let facts = client.query_one(facts, &[&settings.schema]).await?;
+        let facts = &backend.query_unchecked(facts, &[(&settings.schema, Type::TEXT)]).await?[0];
         let (version, most_prepared): (i32, i32) = (facts.get(0), facts.get(1));
         check(settings, version, most_prepared, facts.get(3)).map_err(Error::Setup)?;
         if !facts.get::<_, bool>(2) {
             tracing::warn!("fsync is off in PostgreSQL, so a power cut can lose what this shard has voted for");
         }
 
-        // Whatever the role's settings, a checkpoint takes as long as it takes, and `connect` sees its warnings.
-        let session = "SET statement_timeout = 0; SET lock_timeout = 0; SET client_min_messages = warning;
-            SET default_transaction_isolation = 'read committed'";
-        client.batch_execute(session).await?;
-        // One statement, so that an adapter which pauses here holds no lock.
-        let install = format!(
-            "DO $install$ BEGIN
-                PERFORM pg_advisory_xact_lock({LOCKS}, 0);
-                IF NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'shard')) THEN
-                    EXECUTE {};
-                END IF;
-            END $install$",
-            escape_literal(include_str!("schema.sql"))
-        );
-        client.batch_execute(&install).await?;
-        if client.query_one("SELECT format FROM gavel.shard", &[]).await?.get::<_, i32>(0) != FORMAT {
+        backend.execute_unchecked(SESSION).await?;
+        let is_missing = "NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'shard'))";
+        backend.execute_unchecked(&install(is_missing, include_str!("schema.sql"))).await?;
+        let format = backend.query_unchecked("SELECT format FROM gavel.shard", &[]).await?;
+        if !format.first().is_some_and(|row| FORMATS.contains(&row.get(0))) {
             return Err(Error::Setup("the schema gavel was made by another version of this shard; run that".into()));
         }
-        Ok(Self { client, gid_prefix: facts.get(4), most_prepared: most_prepared as usize })
+        Ok(Self { gid_prefix: facts.get(4), most_prepared: most_prepared as usize, backend })
     }
 
-    /// After this, no earlier connection of any adapter can change anything.
+    /// After this, no earlier connection of any adapter can change anything. Old tables are then upgraded.
     pub async fn take_over(&self, name: &str, token: i64, from_another: bool) -> Result<(), Error> {
         let take_over = format!("SELECT {DURABLY}, gavel.take_over({}, {token}, {from_another})", escape_literal(name));
-        Ok(self.client.batch_execute(&take_over).await?)
+        self.backend.execute_unchecked(&take_over).await?;
+        let upgrade = install("(SELECT format = 3 FROM gavel.shard)", include_str!("from_format_3.sql"));
+        self.backend.execute_unchecked(&upgrade).await?;
+        Ok(())
     }
 
     /// Puts this connection behind the fence, and reads what no other can now change.
     pub async fn load(&self, token: i64) -> Result<Saved, Error> {
-        enter(&self.client, token).await?;
-        let head = self.client.query_one("SELECT cluster, epoch, position FROM gavel.shard", &[]).await?;
-        let done = self.client.query("SELECT lower(run), upper(run) FROM gavel.shard, unnest(done) run", &[]).await?;
-        let votes = "SELECT part, yes, detail, payload, reserved, prepared, key FROM gavel.votes";
-        let votes = self.client.query(votes, &[]).await?;
+        // Again, now that it can be checked which backend gets them.
+        self.backend.execute(SESSION).await?;
+        enter(&self.backend, token).await?;
+        let head = &self.backend.query("SELECT cluster, epoch, position, receipts FROM gavel.shard", &[]).await?[0];
+        let done = self.backend.query("SELECT lower(run), upper(run) FROM gavel.shard, unnest(done) run", &[]).await?;
+        let votes = "SELECT part, yes, detail, payload, reserved, prepared, key, retryable, truncated FROM gavel.votes";
+        let votes = self.backend.query(votes, &[]).await?;
+        let Ok(receipts) = <[i64; 4]>::try_from(head.get::<_, Vec<i64>>(3)) else {
+            return Err(Error::Setup("the row of gavel.shard has been changed; restore it".into()));
+        };
+        let [session, serial, delivery, issued_at] = receipts.map(i64::cast_unsigned);
         Ok(Saved {
-            fence: Fence::new(head.get(0), number(&head, 1)),
-            position: number(&head, 2),
+            fence: Fence::new(head.get(0), number(head, 1)),
+            position: number(head, 2),
+            receipts: Receipts { claim: (session, serial), delivery: (delivery, issued_at) },
             done: done.iter().map(|run| number(run, 0)..number(run, 1)).collect(),
             votes: votes.iter().map(read_vote).collect::<Result<_, _>>()?,
         })
     }
 
+    /// They must reach the very server that this connection has: a checkpoint makes only that one's work durable.
     pub async fn runners(&self, settings: &Settings, token: i64) -> Result<Vec<Runner>, Error> {
         let mut connecting = JoinSet::new();
         for _ in 0..settings.connections {
-            let (settings, gid_prefix) = (settings.clone(), self.gid_prefix.clone());
+            let (first, settings, gid_prefix) = (self.backend.clone(), settings.clone(), self.gid_prefix.clone());
             connecting.spawn(async move {
-                let client = connect(&settings).await?;
-                enter(&client, token).await?;
-                Runner::new(client, &settings, gid_prefix).await
+                let mut backend = Backend::connect(&first.address, &settings).await?;
+                if backend.instance != first.instance {
+                    return Err(Error::Scattered(first.address.to_string()));
+                }
+                backend.in_flight = first.in_flight.clone();
+                enter(&backend, token).await?;
+                Runner::new(backend, &settings, gid_prefix).await
             });
         }
         connecting.join_all().await.into_iter().collect()
@@ -117,8 +125,8 @@ impl Database {
         let unvoted = "SELECT gid FROM pg_prepared_xacts
             WHERE database = current_database() AND gid ~ ('^' || $1 || '[0-9]+$')
             EXCEPT SELECT $1 || part FROM gavel.votes";
-        for row in self.client.query(unvoted, &[&self.gid_prefix]).await? {
-            self.client.batch_execute(&format!("ROLLBACK PREPARED '{}'", row.get::<_, &str>(0))).await?;
+        for row in self.backend.query(unvoted, &[(&self.gid_prefix, Type::TEXT)]).await? {
+            self.backend.execute_unchecked(&format!("ROLLBACK PREPARED '{}'", row.get::<_, &str>(0))).await?;
         }
         Ok(())
     }
@@ -127,11 +135,11 @@ impl Database {
     pub async fn ended_parts(&self) -> Result<Vec<u64>, Error> {
         let ended = "SELECT part FROM gavel.settled UNION ALL SELECT part FROM gavel.votes
             WHERE CASE WHEN xmin = written THEN pg_xact_status(prepared::text::xid8) <> 'in progress' END";
-        Ok(self.client.query(ended, &[]).await?.iter().map(|row| number(row, 0)).collect())
+        Ok(self.backend.query(ended, &[]).await?.iter().map(|row| number(row, 0)).collect())
     }
 
     /// The write-ahead log is one sequence, so this also makes durable all that the runners have done until now.
-    pub async fn save(&self, fence: &Fence, checkpoint: &Checkpoint) -> Result<(), Error> {
+    pub async fn save(&self, fence: &Fence, receipts: Receipts, checkpoint: &Checkpoint) -> Result<(), Error> {
         let Checkpoint { done, position, new_votes, finished, .. } = checkpoint;
         let done = Vec::from_iter(done.iter().map(|run| format!("[{},{})", run.start, run.end))).join(",");
         let parts = Vec::from_iter(new_votes.iter().map(|new| new.part as i64));
@@ -141,9 +149,15 @@ impl Database {
         let keys = Vec::from_iter(new_votes.iter().map(|new| new.transaction.as_bytes()));
         let transactions = Vec::from_iter(new_votes.iter().map(|new| new.prepared_xid));
         let finished = Vec::from_iter(finished.iter().map(|&part| part as i64));
-        self.client
-            .query_typed(
-                &format!("SELECT {DURABLY}, gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)"),
+        let retryables = Vec::from_iter(new_votes.iter().map(|new| new.vote.retryable));
+        let truncations = Vec::from_iter(new_votes.iter().map(|new| new.vote.truncated));
+        let Receipts { claim: (session, serial), delivery: (delivery, issued_at) } = receipts;
+        let receipts = [session, serial, delivery, issued_at].map(u64::cast_signed).to_vec();
+        self.backend
+            .query(
+                &format!(
+                    "SELECT {DURABLY}, gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14)"
+                ),
                 &[
                     (&fence.cluster(), Type::TEXT),
                     (&(fence.epoch() as i64), Type::INT8),
@@ -156,6 +170,9 @@ impl Database {
                     (&keys, Type::BYTEA_ARRAY),
                     (&transactions, Type::INT8_ARRAY),
                     (&finished, Type::INT8_ARRAY),
+                    (&retryables, Type::BOOL_ARRAY),
+                    (&truncations, Type::BOOL_ARRAY),
+                    (&receipts, Type::INT8_ARRAY),
                 ],
             )
             .await?;
@@ -180,33 +197,21 @@ fn check(settings: &Settings, version: i32, most_prepared: i32, has_schema: bool
     })
 }
 
-/// A connection that never reconnects, and that fails within seconds if the server's machine vanishes.
-async fn connect(settings: &Settings) -> Result<Client, Error> {
-    let mut config = settings.server.config.clone();
-    config.application_name(format!("gavel {}", settings.name));
-    config.connect_timeout(*settings.server.config.get_connect_timeout().unwrap_or(&NETWORK_PATIENCE));
-    config.tcp_user_timeout(*settings.server.config.get_tcp_user_timeout().unwrap_or(&(2 * NETWORK_PATIENCE)));
-    config.keepalives_idle(NETWORK_PATIENCE).keepalives_interval(NETWORK_PATIENCE);
-    let (client, mut connection) = config.connect(settings.server.tls.clone()).await?;
-    tokio::spawn(async move {
-        while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await {
-            // A commit whose wait for the standby is cancelled is reported as a success, after this warning.
-            // Dropping the connection here makes it an error.
-            if let AsyncMessage::Notice(notice) = message
-                && notice.routine() == Some("SyncRepWaitForLSN")
-            {
-                tracing::warn!("a commit may not have reached the standby; starting over: {}", notice.message());
-                break;
-            }
-        }
-    });
-    Ok(client)
+/// One statement, so that an adapter which pauses here holds no lock.
+fn install(condition: &str, tables: &str) -> String {
+    let sql = escape_literal(&[tables, include_str!("functions.sql")].concat());
+    format!(
+        "DO $install$ BEGIN
+            PERFORM pg_advisory_xact_lock({LOCKS}, 0);
+            IF {condition} THEN EXECUTE {sql}; END IF;
+        END $install$"
+    )
 }
 
 /// Two transactions, so that the check sees whatever takeover the lock had to wait for.
-async fn enter(client: &Client, token: i64) -> Result<(), Error> {
-    client.batch_execute(&format!("SELECT pg_advisory_lock_shared({LOCKS}, 1)")).await?;
-    Ok(client.batch_execute(&format!("SELECT gavel.check_holder({token})")).await?)
+async fn enter(backend: &Backend, token: i64) -> Result<(), Error> {
+    backend.execute(&format!("SELECT pg_advisory_lock_shared({LOCKS}, 1)")).await?;
+    Ok(backend.execute(&format!("SELECT gavel.check_holder({token})")).await?)
 }
 
 fn number(row: &Row, column: usize) -> u64 {
@@ -217,7 +222,10 @@ fn read_vote(row: &Row) -> Result<Voted, Error> {
     let call = row.get::<_, Option<&[u8]>>(3).map(Call::parse).transpose();
     let call = call.map_err(|why| Error::Setup(format!("a row of gavel.votes has been changed; restore it: {why}")))?;
     let mode = if row.get(4) { Mode::Reserve } else { Mode::Prepared };
-    let vote = Vote { yes: row.get(1), detail: row.get::<_, Vec<u8>>(2).into() };
+    let detail: Vec<u8> = row.get(2);
+    // In a row that does not say, a detail that fills the limit was almost certainly longer.
+    let truncated = row.get::<_, Option<bool>>(8).unwrap_or(detail.len() == DETAIL_BYTES);
+    let vote = Vote { yes: row.get(1), detail: detail.into(), retryable: row.get(7), truncated };
     let hold = call.map(|call| Hold { call: Arc::new(call), mode });
     let transaction = String::from_utf8_lossy(row.get(6)).into_owned();
     Ok(Voted { part: number(row, 0), transaction, vote, hold, prepared_xid: row.get(5) })

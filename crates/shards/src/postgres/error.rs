@@ -5,6 +5,8 @@ use std::error::Error as _;
 use gavel_sdk::participant::Stopped;
 use tokio_postgres::error::Severity;
 
+use super::backend::OTHER_BACKEND;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -20,6 +22,22 @@ pub enum Error {
          --accept-data-loss"
     )]
     Lost(String),
+    #[error(
+        "quarantined: the database lacks delivery {0}, which the shard has answered, so it is not the copy that the \
+         cluster last heard from; point --url at the current one, or accept the loss with --accept-data-loss"
+    )]
+    Hole(u64),
+    #[error(
+        "--url leads to a connection pooler that shares server connections among its clients, as PgBouncer does in \
+         transaction mode. The shard's fence needs connections of its own; give it the database's direct address"
+    )]
+    Pooler,
+    #[error("PostgreSQL at {0} does not answer")]
+    Silent(String),
+    #[error("PostgreSQL at {old} finishes no commit, and a standby has been promoted at {new}")]
+    Superseded { old: String, new: String },
+    #[error("connections to {0} have reached different servers, or it has restarted")]
+    Scattered(String),
 }
 
 impl From<tokio::task::JoinError> for Error {
@@ -31,14 +49,23 @@ impl From<tokio::task::JoinError> for Error {
 impl Error {
     /// Whether connecting again might help.
     pub(super) fn may_pass(&self) -> bool {
-        let Self::Postgres(error) = self else { return false };
+        let Self::Postgres(error) = self else {
+            return matches!(self, Self::Silent(_) | Self::Superseded { .. } | Self::Scattered(_));
+        };
         let Some(refusal) = error.as_db_error() else {
             return error.is_closed() || error.source().is_some_and(|cause| cause.is::<std::io::Error>());
         };
         // By class: the connection, a read-only server, a deadlock, resources, a lock, a shutdown, the system.
         ["08", "25", "40", "53", "55", "57", "58"].iter().any(|class| refusal.code().code().starts_with(class))
             || refusal.parsed_severity() == Some(Severity::Panic)
+            || is_other_backend(error)
     }
+}
+
+/// Whether a statement reached a backend that is not its connection's, and so did nothing.
+pub fn is_other_backend(error: &tokio_postgres::Error) -> bool {
+    // The second is a prepared statement that is missing.
+    error.code().is_some_and(|code| [OTHER_BACKEND, "26000"].contains(&code.code()))
 }
 
 /// The server's own words and advice, or else what went wrong on the way to it.

@@ -2,14 +2,17 @@
 //!
 //! Parts run on many connections and finish in any order. Nothing is answered until a *checkpoint*, one synchronous
 //! write that follows the work, has recorded the set of deliveries that are done. The size of that set is the shard's
-//! position. So a copy of the database that lacks anything which was answered also has a lower position, and the
-//! cluster quarantines it.
+//! position. So a copy of the database that lacks anything which was answered has a lower position or, if it went its own
+//! way, an earlier claim in its receipts. The cluster quarantines it.
 //!
 //! `call` reads payloads. `book` decides what runs next and what is owed, with `turns` for declared keys; neither does
-//! I/O. `database` holds the shard's own tables and its fence, which `schema.sql` defines, and `runner` is a connection
+//! I/O. `database` holds the shard's own tables and its fence, which the SQL files define, and `runner` is a connection
 //! that runs the user's functions. `tenure` joins them for as long as no connection fails, `lanes` shares the
-//! connections out, and `suspects` keeps one part from ending every tenure.
+//! connections out, and `suspects` keeps one part from ending every tenure. Beneath them, `address` finds the server,
+//! `backend` is a connection that no pooler can move unnoticed, and `watchdog` leaves a server that has fallen silent.
 
+mod address;
+mod backend;
 mod book;
 mod call;
 mod database;
@@ -20,12 +23,15 @@ mod server;
 mod suspects;
 mod tenure;
 mod turns;
+mod watchdog;
 
-use std::{convert::Infallible, str::FromStr, time::Duration};
+use std::{convert::Infallible, str::FromStr, sync::Arc, time::Duration};
 
 use gavel_sdk::{Connection, shard::Feed};
 use tokio::time::{Instant, sleep};
 
+use address::Address;
+use backend::Backend;
 use database::Database;
 pub use error::Error;
 pub use server::Server;
@@ -66,6 +72,7 @@ pub struct Settings {
     pub mode: Mode,
     /// How many functions and decisions may run at once: at least 2.
     pub connections: usize,
+    /// As in PostgreSQL, a timeout of zero is no limit.
     pub lock_timeout: Duration,
     pub statement_timeout: Duration,
     /// Carry on without what the database has forgotten. Only a person should decide this.
@@ -81,6 +88,8 @@ pub async fn serve(connection: &Connection, settings: Settings) -> Error {
         is_holder: false,
         feed: None,
         position: 0,
+        claim: (0, 0),
+        left: None,
         suspects: Suspects::default(),
     };
     let mut quiet_until = Instant::now();
@@ -108,25 +117,61 @@ struct Adapter<'a> {
     feed: Option<Feed>,
     /// The latest that this process has seen in the database.
     position: u64,
+    claim: (u64, u64),
+    /// The address that last had to be left, which is tried last.
+    left: Option<Address>,
     suspects: Suspects,
 }
 
 impl Adapter<'_> {
-    async fn hold_database(&mut self) -> Result<Infallible, Error> {
-        let database = Database::connect(&self.settings).await?;
-        database.take_over(&self.settings.name, self.token, !self.is_holder).await?;
-        self.is_holder = true;
-        let saved = database.load(self.token).await?;
-        let runners = database.runners(&self.settings, self.token).await?;
+    /// The first address with a server that takes writes. As with `psql`, a server that refuses the login ends the search.
+    async fn connect(&self) -> Result<Backend, Error> {
+        let mut addresses = address::resolve(&self.settings).await;
+        if let Some(left) = addresses.iter().position(|address| Some(address) == self.left.as_ref()) {
+            addresses.rotate_left(left + 1);
+        }
+        let mut failure = Error::Setup("--url names no host; give one, or a socket's folder with ?host=".into());
+        for address in addresses {
+            match Backend::connect(&address, &self.settings).await {
+                Err(error) if error.may_pass() => failure = error,
+                ended => return ended,
+            }
+        }
+        Err(failure)
+    }
 
-        // The cluster checks the position only of a new session, so a database that has gone back must ask for one.
-        let feed = match self.feed.take().filter(|_| saved.position >= self.position) {
+    async fn hold_database(&mut self) -> Result<Infallible, Error> {
+        let backend = Arc::new(self.connect().await?);
+        let Err(error) = self.serve_from(&backend).await;
+        if matches!(error, Error::Silent(_) | Error::Superseded { .. }) {
+            self.left = Some(backend.address.clone());
+        }
+        Err(error)
+    }
+
+    async fn serve_from(&mut self, backend: &Arc<Backend>) -> Result<Infallible, Error> {
+        let take_over = async {
+            let database = Database::open(backend.clone(), &self.settings).await?;
+            database.take_over(&self.settings.name, self.token, !self.is_holder).await?;
+            self.is_holder = true;
+            let saved = database.load(self.token).await?;
+            let runners = database.runners(&self.settings, self.token).await?;
+            Ok((database, saved, runners))
+        };
+        let (database, saved, runners) = watchdog::guard(backend, &self.settings, take_over).await?;
+
+        // The cluster checks that nothing is missing only for a new session, so a database that has gone back, or is
+        // another copy, must ask for one.
+        let is_current = saved.position >= self.position && saved.receipts.claim >= self.claim;
+        let feed = match self.feed.take().filter(|_| is_current) {
             Some(feed) => feed.rewind(self.connection),
             None => Feed::new(self.connection, &self.settings.name, saved.fence.clone()),
         };
+        let feed = self.feed.insert(feed.with_receipts(saved.receipts));
         let mut tenure = Tenure::new(&self.settings, database, runners, saved, &mut self.suspects);
-        let ended = tenure.run(self.feed.insert(feed)).await;
+        let ended = watchdog::guard(backend, &self.settings, tenure.run(feed)).await;
         self.position = tenure.position;
+        self.claim = tenure.claim;
         self.settings.accept_data_loss &= !tenure.is_serving;
         ended
     }

@@ -3,25 +3,27 @@
 //! Each transaction is sent as one string. The server then skips the rest of it after an error, so that success means
 //! that its last statement succeeded; and an adapter that pauses can never leave a transaction half sent.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
 use gavel_sdk::{Vote, proto::limits::DETAIL_BYTES};
 use postgres_protocol::escape::escape_literal;
-use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
+use tokio_postgres::{SimpleQueryMessage, error::SqlState, types::Type};
 
 use super::{
     Error, Mode, Settings,
-    book::{Hold, Task},
+    backend::{Attempt, Backend},
+    book::{Conflict, Hold, Task},
     call::Call,
-    error::explain,
+    error::{explain, is_other_backend},
 };
 
 const MOST_STATEMENTS: usize = 256;
 const HURRIED_LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '20ms';";
+/// For a part that has waited for its lock before. Such parts share a few connections, so each takes a short turn.
+const RETRY_LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '100ms';";
 /// Left to the end of the transaction, they would run with no statement timeout.
 const RUN_DEFERRED_TRIGGERS: &str = "SET CONSTRAINTS ALL IMMEDIATE;";
 
-type Attempt<T> = Result<T, tokio_postgres::Error>;
 /// A function's result, and the id of its transaction if that is to be prepared.
 type Answer = (String, Option<i64>);
 
@@ -35,8 +37,17 @@ pub enum Outcome {
         part: u64,
         as_decided: bool,
     },
+    /// The prepare did nothing, and may succeed if it is run again.
+    Conflicted {
+        part: u64,
+        conflict: Conflict,
+        reason: String,
+    },
     /// The decision stands, and must be tried again.
-    Unsettled(u64),
+    Unsettled {
+        part: u64,
+        is_conflict: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -64,9 +75,10 @@ impl Action {
             Self::Prepare => format!("SELECT result, pg_current_xact_id() FROM ({call}) call"),
             Self::Try => format!(
                 "WITH call AS MATERIALIZED ({call}), record AS (
-                    INSERT INTO gavel.votes
-                    SELECT $1, true, substr(convert_to(coalesce(result, ''), 'UTF8'), 1, {DETAIL_BYTES}),
-                        convert_to($2, 'UTF8'), true, decode($3, 'hex') FROM call
+                    INSERT INTO gavel.votes (part, yes, detail, truncated, payload, reserved, key)
+                    SELECT $1, true, substr(detail, 1, {DETAIL_BYTES}), length(detail) > {DETAIL_BYTES},
+                        convert_to($2, 'UTF8'), true, decode($3, 'hex')
+                    FROM call, convert_to(coalesce(result, ''), 'UTF8') detail
                 ) SELECT result FROM call"
             ),
             Self::Confirm | Self::Cancel => format!(
@@ -98,7 +110,7 @@ struct Script<'a> {
 }
 
 pub struct Runner {
-    client: Client,
+    backend: Backend,
     schema: String,
     gid_prefix: String,
     /// This connection's, by function and the names of its arguments.
@@ -106,46 +118,70 @@ pub struct Runner {
 }
 
 impl Runner {
-    pub async fn new(client: Client, settings: &Settings, gid_prefix: String) -> Result<Self, Error> {
+    pub async fn new(backend: Backend, settings: &Settings, gid_prefix: String) -> Result<Self, Error> {
         // The checkpoint waits for the disk and the standbys, so a row need not stay locked for that.
-        let [lock, statement] = [settings.lock_timeout, settings.statement_timeout].map(|time| time.as_millis().max(1));
+        let [lock, statement] = [settings.lock_timeout, settings.statement_timeout].map(timeout_setting);
         let session =
             format!("SET synchronous_commit = off; SET lock_timeout = {lock}; SET statement_timeout = {statement}");
-        client.batch_execute(&session).await?;
-        Ok(Self { client, schema: settings.schema.clone(), gid_prefix, statements: HashMap::new() })
+        backend.execute(&session).await?;
+        Ok(Self { backend, schema: settings.schema.clone(), gid_prefix, statements: HashMap::new() })
     }
 
     /// An error means that the connection is lost, and with it the knowledge of what happened.
     pub async fn run(&mut self, task: Task) -> Result<Outcome, Error> {
         Ok(match task {
-            Task::Prepare { part, transaction, hold } => match self.prepare(part, &transaction, &hold).await {
-                Ok((result, prepared_xid)) => Outcome::Voted { part, vote: Vote::yes(result), prepared_xid },
-                Err(error) => {
-                    let was_cancelled = error.code() == Some(&SqlState::QUERY_CANCELED);
-                    let why = self.recover(error).await?;
-                    if was_cancelled && let Some(vote) = self.vote_if_done(part).await? {
-                        return Ok(Outcome::Voted { part, vote, prepared_xid: None });
-                    }
-                    Outcome::Voted { part, vote: Vote::no(why), prepared_xid: None }
+            Task::Prepare { part, transaction, hold, is_hurried } => {
+                match self.prepare(part, &transaction, &hold, is_hurried).await {
+                    Ok((result, prepared_xid)) => Outcome::Voted { part, vote: Vote::yes(result), prepared_xid },
+                    Err(error) => self.judge_failed_prepare(part, error).await?,
                 }
-            },
+            }
             Task::Settle { part, hold, commit, is_hurried } => match self.settle(part, &hold, commit, is_hurried).await
             {
                 Ok(as_decided) => Outcome::Settled { part, as_decided },
                 Err(error) => {
+                    let is_conflict = is_of_class(&error, &["40"]);
                     let (function, why) = (&hold.call.function, self.recover(error).await?);
-                    tracing::error!(part, function, commit, "a decision failed, and is tried until it works: {why}");
-                    Outcome::Unsettled(part)
+                    if !is_conflict {
+                        tracing::error!(
+                            part,
+                            function,
+                            commit,
+                            "a decision failed, and is tried until it works: {why}"
+                        );
+                    }
+                    Outcome::Unsettled { part, is_conflict }
                 }
             },
         })
     }
 
+    async fn judge_failed_prepare(&mut self, part: u64, error: tokio_postgres::Error) -> Result<Outcome, Error> {
+        let conflict = match error.code() {
+            Some(&SqlState::LOCK_NOT_AVAILABLE) => Some(Conflict::Lock),
+            _ => is_of_class(&error, &["40"]).then_some(Conflict::Rollback),
+        };
+        let was_cancelled = error.code() == Some(&SqlState::QUERY_CANCELED);
+        // By class: another server's connection, resources, a timeout or an operator, the system.
+        let may_pass = is_of_class(&error, &["08", "53", "57", "58"])
+            || matches!(error.code(), Some(&SqlState::OBJECT_IN_USE | &SqlState::READ_ONLY_SQL_TRANSACTION));
+        let reason = self.recover(error).await?;
+        if let Some(conflict) = conflict {
+            return Ok(Outcome::Conflicted { part, conflict, reason });
+        }
+        let done = if was_cancelled { self.vote_if_done(part).await? } else { None };
+        let vote = done.unwrap_or_else(|| if may_pass { Vote::not_now(reason) } else { Vote::no(reason) });
+        Ok(Outcome::Voted { part, vote, prepared_xid: None })
+    }
+
     /// Returns what to say of an error. If the connection still answers, the work was undone, unless it was cancelled.
     async fn recover(&mut self, error: tokio_postgres::Error) -> Result<String, Error> {
+        if is_other_backend(&error) {
+            return Err(error.into());
+        }
         // A failure of another class may mean that the function has changed since it was looked up.
         let is_routine = is_of_class(&error, &["P0", "23", "40", "55"]);
-        self.client.batch_execute("ROLLBACK").await?;
+        self.backend.execute_unchecked("ROLLBACK").await?;
         if !is_routine {
             self.forget_statements().await?;
         }
@@ -160,28 +196,30 @@ impl Runner {
     /// A cancellation can be noticed after the transaction has ended well. A reservation then stands, with the vote that
     /// it saved. A prepared transaction is rolled back, since its result is gone.
     async fn vote_if_done(&self, part: u64) -> Attempt<Option<Vote>> {
-        match self.client.batch_execute(&format!("ROLLBACK PREPARED '{}{part}'", self.gid_prefix)).await {
+        match self.backend.execute_unchecked(&format!("ROLLBACK PREPARED '{}{part}'", self.gid_prefix)).await {
             Err(error) if error.code() == Some(&SqlState::UNDEFINED_OBJECT) => {}
-            ended => ended?,
+            ended => _ = ended?,
         }
-        let saved = self.client.query_opt("SELECT detail FROM gavel.votes WHERE part = $1", &[&(part as i64)]).await?;
-        Ok(saved.map(|row| Vote::yes(row.get::<_, Vec<u8>>(0))))
+        let saved = "SELECT detail, truncated FROM gavel.votes WHERE part = $1";
+        let saved = self.backend.query(saved, &[(&(part as i64), Type::INT8)]).await?;
+        Ok(saved.first().map(|row| Vote { truncated: row.get(1), ..Vote::yes(row.get::<_, Vec<u8>>(0)) }))
     }
 
-    async fn prepare(&mut self, part: u64, key: &str, Hold { call, mode }: &Hold) -> Attempt<Answer> {
+    async fn prepare(&mut self, part: u64, key: &str, Hold { call, mode }: &Hold, is_hurried: bool) -> Attempt<Answer> {
+        let settings = if is_hurried { RETRY_LOCK_TIMEOUT } else { "" };
         match mode {
             Mode::Prepared => {
                 // Only the role that prepares a transaction may end it, and the function may have taken another.
                 let end =
                     format!("RESET ROLE; {RUN_DEFERRED_TRIGGERS} PREPARE TRANSACTION '{}{part}'", self.gid_prefix);
-                self.transact(Script { action: Action::Prepare, part, key: "", call, settings: "", end: &end }).await
+                self.transact(Script { action: Action::Prepare, part, key: "", call, settings, end: &end }).await
             }
             Mode::Reserve => {
                 // Nothing may be reserved that could not be settled.
                 self.statement(Action::Confirm, call).await?;
                 self.statement(Action::Cancel, call).await?;
                 let end = format!("{RUN_DEFERRED_TRIGGERS} COMMIT");
-                self.transact(Script { action: Action::Try, part, key, call, settings: "", end: &end }).await
+                self.transact(Script { action: Action::Try, part, key, call, settings, end: &end }).await
             }
         }
     }
@@ -195,13 +233,14 @@ impl Runner {
             return self.transact(Script { action, part, key: "", call, settings, end: &end }).await.map(|_| true);
         }
         let verb = if commit { "COMMIT" } else { "ROLLBACK" };
-        match self.client.batch_execute(&format!("{verb} PREPARED '{}{part}'", self.gid_prefix)).await {
+        match self.backend.execute_unchecked(&format!("{verb} PREPARED '{}{part}'", self.gid_prefix)).await {
             // It has ended already, and only the server's memory of its id tells which way.
             Err(error) if error.code() == Some(&SqlState::UNDEFINED_OBJECT) => {
-                let row = self.client.query_one("SELECT gavel.has_committed($1)", &[&(part as i64)]).await?;
-                Ok(row.get::<_, bool>(0) == commit)
+                let rows =
+                    self.backend.query("SELECT gavel.has_committed($1)", &[(&(part as i64), Type::INT8)]).await?;
+                Ok(rows[0].get::<_, bool>(0) == commit)
             }
-            ended => ended.map(|()| true),
+            ended => ended.map(|_| true),
         }
     }
 
@@ -213,8 +252,8 @@ impl Runner {
             Err(error) if is_of_class(&error, &["22", "42", "XX"]) => error,
             ended => return ended,
         };
-        self.client.batch_execute("ROLLBACK").await?;
-        if self.client.query_typed_one(&format!("SELECT ({is_current}) IS TRUE"), &[]).await?.get(0) {
+        self.backend.execute_unchecked("ROLLBACK").await?;
+        if self.backend.query(&format!("SELECT ({is_current}) IS TRUE"), &[]).await?[0].get(0) {
             return Err(error);
         }
         self.forget_statements().await?;
@@ -231,8 +270,9 @@ impl Runner {
         };
         // As hex, since the database's encoding may lack its characters.
         let key = String::from_iter(key.bytes().map(|byte| format!("{byte:02x}")));
-        let sql = format!("BEGIN;{settings}{trace} EXECUTE call_{statement}({part}, {payload}, '{key}'); {end}");
-        let answer = self.client.simple_query(&sql).await?;
+        let name = self.statement_name(statement);
+        let sql = format!("BEGIN;{settings}{trace} EXECUTE {name}({part}, {payload}, '{key}'); {end}");
+        let answer = self.backend.execute_unchecked(&sql).await?;
         let column = |index: usize| {
             answer.iter().find_map(|message| match message {
                 // A function can make the server send what is not UTF-8.
@@ -241,6 +281,11 @@ impl Runner {
             })
         };
         Ok((column(0).unwrap_or_default().into(), column(1).and_then(|id| id.parse().ok())))
+    }
+
+    /// No other backend has a statement of this name, and the statement checks its backend as well.
+    fn statement_name(&self, number: usize) -> String {
+        format!("call_{}_{number}", self.backend.mark)
     }
 
     async fn statement(&mut self, action: Action, call: &Call) -> Attempt<Statement> {
@@ -256,13 +301,16 @@ impl Runner {
         let look_up =
             "SELECT format('to_regproc(%L)::oid = %L', name, to_regproc(name)::oid), gavel.call_query($1, $2, $3)
             FROM format('%I.%I', $1::text, $2::text::name) name";
-        let found = self.client.query_one(look_up, &[&self.schema, function, args]).await?;
-        let (is_current, query): (String, &str) = (found.get(0), found.get(1));
+        let found = self
+            .backend
+            .query(look_up, &[(&self.schema, Type::TEXT), (function, Type::TEXT), (args, Type::TEXT_ARRAY)])
+            .await?;
+        let (is_current, query): (String, &str) = (found[0].get(0), found[0].get(1));
         // Or the server would cast the old types to the new, silently. Plain SQL can only raise an error by a bad cast.
         let check =
             format!("(CASE WHEN {is_current} THEN 'true' ELSE 'the function is replaced or overloaded' END)::bool");
-        let text = action.statement(&format!("{query} WHERE {check}"));
-        self.client.batch_execute(&format!("PREPARE call_{number}(bigint, text, text) AS {text}")).await?;
+        let text = action.statement(&format!("{query} WHERE {} AND {check}", self.backend.condition()));
+        self.backend.execute(&format!("PREPARE {}(bigint, text, text) AS {text}", self.statement_name(number))).await?;
         let statement = Statement { number, is_current };
         self.statements.insert(key, statement.clone());
         Ok(statement)
@@ -270,8 +318,13 @@ impl Runner {
 
     async fn forget_statements(&mut self) -> Attempt<()> {
         self.statements.clear();
-        self.client.batch_execute("DEALLOCATE ALL").await
+        self.backend.execute("DEALLOCATE ALL").await
     }
+}
+
+/// In milliseconds, rounded up, so that only zero becomes PostgreSQL's "no limit".
+fn timeout_setting(time: Duration) -> i32 {
+    i32::try_from(time.as_nanos().div_ceil(1_000_000)).unwrap_or(i32::MAX)
 }
 
 fn is_of_class(error: &tokio_postgres::Error, classes: &[&str]) -> bool {

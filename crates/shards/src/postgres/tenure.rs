@@ -2,12 +2,17 @@
 //!
 //! Nothing is repaired in place. The next tenure ends what is left of this one, and starts from the last checkpoint.
 
-use std::{convert::Infallible, mem, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use gavel_sdk::{
     Vote,
     proto::{ShardReport, inventory::Held},
-    shard::{Arrival, Feed},
+    shard::{Arrival, Feed, Receipts},
 };
 use tokio::{task::JoinSet, time::sleep};
 
@@ -21,17 +26,21 @@ use super::{
 };
 
 const SETTLE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// After a serialization failure or a deadlock, which needs nobody to mend it.
+const SETTLE_AGAIN_AFTER_CONFLICT: Duration = Duration::from_millis(10);
 
 enum Finished {
     Task(Runner, Lane, Outcome),
     Disconnected { part: u64, error: Error },
-    Checkpoint { saved: Checkpoint, inventory: Option<Vec<Held>>, then_claim: bool, was_open: bool },
+    Checkpoint { saved: Checkpoint, receipts: Receipts, inventory: Option<Vec<Held>>, then_claim: bool, was_open: bool },
     Backoff(u64),
+    PrepareBackoff(u64),
 }
 
 pub struct Tenure<'a> {
-    /// That of the last checkpoint.
+    /// Those of the last checkpoint.
     pub position: u64,
+    pub claim: (u64, u64),
     /// It has a session, and has saved what it learned from that.
     pub is_serving: bool,
     is_open: bool,
@@ -58,6 +67,7 @@ impl<'a> Tenure<'a> {
     ) -> Self {
         Self {
             position: saved.position,
+            claim: saved.receipts.claim,
             is_serving: false,
             is_open: false,
             accept_data_loss: settings.accept_data_loss,
@@ -95,6 +105,7 @@ impl<'a> Tenure<'a> {
             Arrival::MustClaim => self.must_claim = true,
             Arrival::Opened { position, wants_inventory } => {
                 self.book.open(position)?;
+                self.book.set_written_off(feed.written_off());
                 // Not sooner, so that a database which is quarantined stays as it was found.
                 if !mem::replace(&mut self.is_open, true) {
                     self.database.roll_back_unvoted().await?;
@@ -155,7 +166,7 @@ impl<'a> Tenure<'a> {
         self.lanes.start(|lane| match lane {
             Lane::Decision => self.book.next_to_settle(),
             Lane::Prepare => self.book.next_to_prepare(self.database.most_prepared),
-            Lane::Retry => self.book.next_to_retry(),
+            Lane::Retry => self.book.next_to_retry(self.database.most_prepared),
         })
     }
 
@@ -171,11 +182,11 @@ impl<'a> Tenure<'a> {
         }
         self.owes_inventory &= inventory.is_none();
         (self.is_saving, self.must_save) = (true, false);
-        let (database, fence) = (self.database.clone(), feed.fence().clone());
+        let (database, fence, receipts) = (self.database.clone(), feed.fence().clone(), feed.receipts());
         let (saved, then_claim, was_open) = (self.book.checkpoint(), mem::take(&mut self.must_claim), self.is_open);
         self.running.spawn(async move {
-            database.save(&fence, &saved).await?;
-            Ok(Finished::Checkpoint { saved, inventory, then_claim, was_open })
+            database.save(&fence, receipts, &saved).await?;
+            Ok(Finished::Checkpoint { saved, receipts, inventory, then_claim, was_open })
         });
     }
 
@@ -191,7 +202,10 @@ impl<'a> Tenure<'a> {
                 return Err(error);
             }
             Finished::Backoff(part) => self.book.settle_again(part),
-            Finished::Checkpoint { saved, inventory, then_claim, was_open } => {
+            Finished::PrepareBackoff(part) => self.book.try_again(part),
+            Finished::Checkpoint { saved, receipts, inventory, then_claim, was_open } => {
+                feed.note_saved(receipts);
+                self.claim = receipts.claim;
                 (self.is_saving, self.position) = (false, saved.position);
                 self.suspects.forget(&saved.acknowledgements_owed);
                 for report in ShardReport::in_messages(saved.position, saved.votes_owed, saved.acknowledgements_owed) {
@@ -216,7 +230,16 @@ impl<'a> Tenure<'a> {
         match outcome {
             Outcome::Voted { part, vote, prepared_xid } => self.book.voted(part, vote, prepared_xid),
             Outcome::Settled { part, as_decided } => self.book.settled(part, as_decided)?,
-            Outcome::Unsettled(part) => self.retry_after(part, SETTLE_AGAIN_AFTER),
+            Outcome::Conflicted { part, conflict, reason } => {
+                if let Some(backoff) = self.book.conflicted(part, conflict, reason, Instant::now()) {
+                    self.running.spawn(async move {
+                        sleep(backoff).await;
+                        Ok(Finished::PrepareBackoff(part))
+                    });
+                }
+            }
+            Outcome::Unsettled { part, is_conflict: true } => self.retry_after(part, SETTLE_AGAIN_AFTER_CONFLICT),
+            Outcome::Unsettled { part, is_conflict: false } => self.retry_after(part, SETTLE_AGAIN_AFTER),
         }
         Ok(())
     }

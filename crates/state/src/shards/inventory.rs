@@ -4,7 +4,9 @@ use gavel_types::{Code, Name, Refusal, Sequence, SessionId};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
-use crate::{Dismissal, Effect, Held, Inventory, ROW_BYTES, ShardId, State, Verdict, transactions::Finding};
+use crate::{
+    Dismissal, Effect, Held, Inventory, ROW_BYTES, SavedClaim, ShardId, State, Verdict, transactions::Finding,
+};
 
 /// Adopting a part adds to several large trees, which takes about as long as this many ordinary steps.
 const STEPS_PER_STRAY: usize = 4;
@@ -161,6 +163,7 @@ impl State {
         // Whatever the lost cluster numbered above this is fenced, and can never be acted on.
         shard.issued = highest;
         shard.position = highest;
+        shard.note_reported_under(SavedClaim { session, serial: 0 });
         shard.heard.issued_earlier = highest;
         self.head.recovering_shards.push_back(id);
         Verdict::Done

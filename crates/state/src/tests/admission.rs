@@ -81,9 +81,9 @@ fn the_longest_details_stay_within_the_backlog() {
     let alive = log.shard("alive");
     log.shard("dead");
     let count = fill(&mut log, |log, key| log.begin(key, across(&[&["alive"; 15][..], &["dead"]].concat())));
-    let vote = Vote { yes: true, detail: [0; Vote::DETAIL_BYTES].as_slice().into() };
+    let vote = Vote::new(true, [0; Vote::DETAIL_BYTES].as_slice().into());
     let votes = (1..=15 * count as u64).map(|part| (Sequence(part), vote.clone())).collect();
-    let report = ShardReport { position: Sequence(0), votes, applied: Few::new() };
+    let report = ShardReport { position: Sequence(0), votes, applied: Few::new(), ..Default::default() };
     let admitted = log.state.transaction_bytes();
     log.run(Command::ShardReport(shard_id(alive), alive.session, report));
     assert!(postcard::to_stdvec(&log.state.image()).unwrap().len() <= admitted && admitted <= BACKLOG);

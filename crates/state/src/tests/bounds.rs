@@ -27,8 +27,8 @@ fn begin_many(log: &mut Log, spec: impl Fn(usize) -> TransactionSpec) {
 }
 
 fn votes(shard: Grant, parts: impl Iterator<Item = u64>, detail: &[u8]) -> Command {
-    let votes = parts.map(|part| (Sequence(part), Vote { yes: true, detail: detail.into() })).collect();
-    let report = ShardReport { position: Sequence(MANY as u64), votes, applied: Few::new() };
+    let votes = parts.map(|part| (Sequence(part), Vote::new(true, detail.into()))).collect();
+    let report = ShardReport { position: Sequence(MANY as u64), votes, applied: Few::new(), ..Default::default() };
     Command::ShardReport(shard_id(shard), shard.session, report)
 }
 
@@ -150,7 +150,7 @@ fn a_shard_that_writes_off_a_backlog_is_sent_nothing_until_all_of_it_is_aborted(
     log.run(votes(old, 0..0, b""));
 
     let claim = claim("a", 2, 1, Intent::Replace(old.session));
-    let open = Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: true });
+    let open = Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: true, receipts: None });
     let issued = |log: &Log| log.state.next_delivery(shard_id(old)).0 as usize;
     expect_gradual(&mut log, issued, |log| {
         let new = granted(log.run(open));
@@ -302,9 +302,14 @@ fn a_no_vote_whose_decision_was_still_due_aborts_its_transaction_after_a_restore
     log.shard("b");
     log.shard("c");
     begin_many(&mut log, |_| across(&["a", "b", "c"]));
-    let no = |part| (Sequence(part), Vote { yes: false, detail: Default::default() });
+    let no = |part| (Sequence(part), Vote::new(false, Default::default()));
     let last = MANY as u64;
-    let refusals = ShardReport { position: Sequence(last), votes: (1..=last).map(no).collect(), applied: Few::new() };
+    let refusals = ShardReport {
+        position: Sequence(last),
+        votes: (1..=last).map(no).collect(),
+        applied: Few::new(),
+        ..Default::default()
+    };
     log.run(Command::ShardReport(shard_id(a), a.session, refusals));
     let key = format!("t-{}", last - 1);
     assert_eq!(log.transaction(&key).decision, None, "its turn has not come");
@@ -495,7 +500,7 @@ fn a_restore_in_the_middle_of_a_write_off_does_not_leave_the_shard_recovering() 
     begin_many(&mut log, |_| across(&["a"]));
     log.run(votes(old, 0..0, b""));
     let claim = claim("a", 2, 1, Intent::Replace(old.session));
-    log.run(Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: true }));
+    log.run(Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: true, receipts: None }));
     assert!(log.state.has_due_work());
 
     log.restore(plan(&log));

@@ -181,13 +181,18 @@ impl Log {
     }
 
     pub(super) fn vote(&mut self, shard: Grant, part: u64, yes: bool) {
-        let votes = smallvec![(Sequence(part), Vote { yes, detail: Default::default() })];
-        let report = ShardReport { position: Sequence(part), votes, applied: Few::new() };
+        let votes = smallvec![(Sequence(part), Vote::new(yes, Default::default()))];
+        let report = ShardReport { position: Sequence(part), votes, applied: Few::new(), ..Default::default() };
         self.run(Command::ShardReport(shard_id(shard), shard.session, report));
     }
 
     pub(super) fn acknowledge(&mut self, shard: Grant, part: u64) {
-        let report = ShardReport { position: Sequence(part), votes: Few::new(), applied: smallvec![Sequence(part)] };
+        let report = ShardReport {
+            position: Sequence(part),
+            votes: Few::new(),
+            applied: smallvec![Sequence(part)],
+            ..Default::default()
+        };
         self.run(Command::ShardReport(shard_id(shard), shard.session, report));
     }
 
@@ -268,7 +273,7 @@ pub(super) fn claim(name: &str, incarnation: u64, serial: u64, intent: Intent) -
 }
 
 pub(super) fn open_shard(claim: Claim, position: u64) -> Command {
-    Command::OpenShard(OpenShard { claim, position: Sequence(position), accept_data_loss: false })
+    Command::OpenShard(OpenShard { claim, position: Sequence(position), accept_data_loss: false, receipts: None })
 }
 
 pub(super) fn open_worker(claim: Claim, queues: &[&str], slots: u32) -> Command {

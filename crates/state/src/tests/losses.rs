@@ -13,12 +13,12 @@ fn half_voted() -> (Log, Grant, Grant) {
 
 fn return_empty(old: Grant, accept_data_loss: bool) -> Command {
     let claim = claim("a", 2, 1, Intent::Replace(old.session));
-    Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss })
+    Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss, receipts: None })
 }
 
 fn report(shard: Grant, position: u64, yes_to: u64) -> Command {
-    let votes = smallvec![(Sequence(yes_to), Vote { yes: true, detail: Default::default() })];
-    let report = ShardReport { position: Sequence(position), votes, applied: Few::new() };
+    let votes = smallvec![(Sequence(yes_to), Vote::new(true, Default::default()))];
+    let report = ShardReport { position: Sequence(position), votes, applied: Few::new(), ..Default::default() };
     Command::ShardReport(shard_id(shard), shard.session, report)
 }
 

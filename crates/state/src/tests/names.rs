@@ -92,8 +92,9 @@ fn full_of_used_shards() -> (Log, Vec<Grant>) {
     let check = log.check(&[]);
     let work = |(name, &grant): (&String, &Grant)| {
         let begin = Command::Begin(Keyed::new(Kind::Transaction, name.as_str().into(), across(&[name])), check);
-        let votes = smallvec![(Sequence(1), Vote { yes: true, detail: Default::default() })];
-        let report = ShardReport { position: Sequence(2), votes, applied: smallvec![Sequence(1)] };
+        let votes = smallvec![(Sequence(1), Vote::new(true, Default::default()))];
+        let report =
+            ShardReport { position: Sequence(2), votes, applied: smallvec![Sequence(1)], ..Default::default() };
         [begin, Command::ShardReport(shard_id(grant), grant.session, report)]
     };
     log.entry(Vec::new(), &Vec::from_iter(names.iter().zip(&grants).flat_map(work)));
@@ -150,8 +151,12 @@ fn a_forgotten_shard_carries_on_from_its_last_number_and_its_old_disks_are_still
     }
     let intact = granted(log.run(open_shard(claim("s-0", 2, 1, Intent::StartIfFree), 2)));
     let claim = claim("s-1", 2, 1, Intent::StartIfFree);
-    let emptied =
-        granted(log.run(Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: true })));
+    let emptied = granted(log.run(Command::OpenShard(OpenShard {
+        claim,
+        position: Sequence(0),
+        accept_data_loss: true,
+        receipts: None,
+    })));
     log.begin("again", across(&["s-0", "s-1"]));
     for shard in [intact, emptied] {
         assert_eq!(

@@ -154,9 +154,13 @@ fn command(log: &Log, step: Move) -> Option<Command> {
         Move::Answer { shard, part, yes, acknowledge } => {
             let shard = ShardId(shard);
             let Delivery { number, part, .. } = pick(unanswered(&log.state, shard), part)?;
-            let votes = smallvec![(part, Vote { yes, detail: "why".into() })];
-            let report =
-                ShardReport { position: number, votes, applied: acknowledge.then_some(part).into_iter().collect() };
+            let votes = smallvec![(part, Vote::new(yes, "why".into()))];
+            let report = ShardReport {
+                position: number,
+                votes,
+                applied: acknowledge.then_some(part).into_iter().collect(),
+                ..Default::default()
+            };
             Command::ShardReport(shard, log.state.shards.holder(shard).session, report)
         }
         Move::End(choice, ending) => {

@@ -174,7 +174,8 @@ impl Cluster {
         shard.serial += 1;
         shard.stream = None;
         let claim = claim(SHARDS[at], shard.incarnation, shard.serial, intent);
-        let open = OpenShard { claim, position: shard.disk.position, accept_data_loss: shard.has_lost_data };
+        let open =
+            OpenShard { claim, position: shard.disk.position, accept_data_loss: shard.has_lost_data, receipts: None };
         shard.grant = granted(self.log.run(Command::OpenShard(open)));
         self.after_entry();
 
@@ -225,7 +226,7 @@ impl Cluster {
                 if is_new {
                     disk.held.insert(part, (transaction.clone(), votes_yes(&transaction, at)));
                 }
-                let vote = disk.held.get(&part).map(|&(_, yes)| (part, Vote { yes, detail: "why".into() }));
+                let vote = disk.held.get(&part).map(|&(_, yes)| (part, Vote::new(yes, "why".into())));
                 report.votes.extend(vote);
             }
             Step::Commit | Step::Abort => {
@@ -244,7 +245,8 @@ impl Cluster {
     fn act(&mut self, at: usize, most: usize) -> ShardReport {
         let mut stream = self.attach(at);
         let id = shard_id(self.shards[at].grant);
-        let mut report = ShardReport { position: Sequence(0), votes: Few::new(), applied: Few::new() };
+        let mut report =
+            ShardReport { position: Sequence(0), votes: Few::new(), applied: Few::new(), ..Default::default() };
         let issued = Vec::from_iter(self.log.state.deliveries_from(id, stream.cursor).take(most));
         stream.is_woken = issued.len() == most;
         for (number, delivery) in issued {

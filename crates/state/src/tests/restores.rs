@@ -146,7 +146,12 @@ fn a_shard_that_has_lost_data_too_is_owed_nothing_among_what_it_writes_off() {
     }
     log.restore(plan(&log));
     let claim = claim("a", 2, 1, Intent::StartIfFree);
-    let a = granted(log.run(Command::OpenShard(OpenShard { claim, position: Sequence(1), accept_data_loss: true })));
+    let a = granted(log.run(Command::OpenShard(OpenShard {
+        claim,
+        position: Sequence(1),
+        accept_data_loss: true,
+        receipts: None,
+    })));
     list(&mut log, a, 3, &[(1, "first", true)], 1);
     assert_eq!(log.owed(a), [(4, 1, Step::Commit), (5, 3, Step::Commit)]);
 }
@@ -284,12 +289,12 @@ fn a_vote_in_the_backup_keeps_its_result() {
     let a = log.shard("a");
     log.shard("b");
     log.begin("t", across(&["a", "b"]));
-    let vote = Vote { yes: true, detail: b"result"[..].into() };
+    let vote = Vote::new(true, b"result"[..].into());
     let votes = smallvec![(Sequence(1), vote.clone())];
     log.run(Command::ShardReport(
         shard_id(a),
         a.session,
-        ShardReport { position: Sequence(1), votes, applied: Few::new() },
+        ShardReport { position: Sequence(1), votes, applied: Few::new(), ..Default::default() },
     ));
     log.restore(plan(&log));
     report(&mut log, "a", 1, &[(1, "t", true)]);

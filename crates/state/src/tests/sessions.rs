@@ -18,7 +18,7 @@ fn restart(log: &mut Log, incarnation: u64, position: u64, accept_data_loss: boo
     let verdict = log.run(open_shard(claim("a", incarnation, 1, Intent::StartIfFree), position));
     let Verdict::Dismissed(Dismissal::Held(holder)) = verdict else { return verdict };
     let claim = claim("a", incarnation, 2, Intent::Replace(holder));
-    log.run(Command::OpenShard(OpenShard { claim, position: Sequence(position), accept_data_loss }))
+    log.run(Command::OpenShard(OpenShard { claim, position: Sequence(position), accept_data_loss, receipts: None }))
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn what_a_shard_owes_when_it_accepts_a_loss_is_numbered_above_what_it_writes_off
     log.vote(shard, 3, true);
     assert_eq!(log.owed(shard), after, "a vote on a prepare that was written off counts for nothing");
     let applied = [1, 4, 3].map(Sequence).into_iter().collect();
-    let report = ShardReport { position: Sequence(7), votes: Few::new(), applied };
+    let report = ShardReport { position: Sequence(7), votes: Few::new(), applied, ..Default::default() };
     log.run(Command::ShardReport(shard_id(shard), shard.session, report));
     assert!(["decided", "waiting", "latest"].iter().all(|key| log.transaction(key).applied));
     assert!(is_quarantined(restart(&mut log, 6, 4, false)));

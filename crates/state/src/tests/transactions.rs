@@ -116,8 +116,8 @@ fn its_client_is_told_of_the_decision_before_any_shard_has_applied_it() {
 #[test]
 fn a_vote_decides_it_before_the_next_command_of_the_entry() {
     let (mut log, a, _) = begun();
-    let votes = smallvec![(Sequence(1), Vote { yes: false, detail: Default::default() })];
-    let report = ShardReport { position: Sequence(1), votes, applied: Few::new() };
+    let votes = smallvec![(Sequence(1), Vote::new(false, Default::default()))];
+    let report = ShardReport { position: Sequence(1), votes, applied: Few::new(), ..Default::default() };
     let reuse = Command::Enqueue(keyed("ship", job_in("q")), log.check(&[]));
     let verdicts = log.entry(Vec::new(), &[Command::ShardReport(shard_id(a), a.session, report), reuse]);
     assert_eq!(verdicts[1], Verdict::Accepted);

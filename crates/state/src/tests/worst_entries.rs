@@ -109,8 +109,9 @@ impl Stopwatch {
 }
 
 fn report(shard: Grant, votes: impl Iterator<Item = u64>, applied: impl Iterator<Item = u64>) -> Command {
-    let votes = votes.map(|part| (Sequence(part), Vote { yes: true, detail: "x".into() })).collect();
-    let report = ShardReport { position: Sequence(0), votes, applied: applied.map(Sequence).collect() };
+    let votes = votes.map(|part| (Sequence(part), Vote::new(true, "x".into()))).collect();
+    let report =
+        ShardReport { position: Sequence(0), votes, applied: applied.map(Sequence).collect(), ..Default::default() };
     Command::ShardReport(shard_id(shard), shard.session, report)
 }
 

@@ -143,7 +143,7 @@ impl Part {
 }
 
 fn vote(yes: bool) -> Option<Vote> {
-    Some(Vote { yes, detail: Detail::default() })
+    Some(Vote::new(yes, Detail::default()))
 }
 
 impl State {

@@ -65,7 +65,12 @@ pub fn parcel() -> Parcel {
         vote_timeout: Duration::from_secs(30),
     };
     let commands = [
-        Command::OpenShard(OpenShard { claim: claim("stock"), position: Sequence(0), accept_data_loss: false }),
+        Command::OpenShard(OpenShard {
+            claim: claim("stock"),
+            position: Sequence(0),
+            accept_data_loss: false,
+            receipts: None,
+        }),
         Command::OpenWorker(OpenWorker { claim: claim("packer"), queues: vec!["parcels".into()], slots: 2 }),
         Command::Begin(Keyed::new(Kind::Transaction, "order".into(), transaction), check),
         Command::Enqueue(job("ship"), check),

@@ -33,7 +33,7 @@ const (
 	SessionRefused_REASON_REPLACED SessionRefused_Reason = 2
 	// The worker's lease ran out. Abandon its jobs and start a new session.
 	SessionRefused_REASON_EXPIRED SessionRefused_Reason = 3
-	// The shard's disk does not match what it acknowledged. A person must look.
+	// The shard's disk lacks what it acknowledged, or the cluster lacks what it sent. A person must look.
 	SessionRefused_REASON_QUARANTINED SessionRefused_Reason = 4
 	// Another process has asked for the name and been refused. Claim your session again.
 	SessionRefused_REASON_CHALLENGED SessionRefused_Reason = 5
@@ -83,7 +83,7 @@ func (x SessionRefused_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionRefused_Reason.Descriptor instead.
 func (SessionRefused_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Requests struct {
@@ -1317,7 +1317,9 @@ type OpenShard struct {
 	// An operator's word that the shard should serve although it has forgotten what it acknowledged.
 	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	// The cluster that the shard's data came from, if it has any.
-	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// As saved. A shard that leaves them out is judged by its position alone, and the status says so.
+	Receipts      *Receipts `protobuf:"bytes,5,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1380,6 +1382,84 @@ func (x *OpenShard) GetCluster() string {
 	return ""
 }
 
+func (x *OpenShard) GetReceipts() *Receipts {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// What a shard saves with its position, so that the cluster can tell whether both have the same past. All start at 0.
+type Receipts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the SessionOpened with the highest session, and of those the highest serial.
+	Session uint64 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Serial  uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// From the Delivery with the highest number that it has taken. Both go back to 0 with an Inventory.
+	Delivery      uint64 `protobuf:"varint,3,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	IssuedAtMs    uint64 `protobuf:"varint,4,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipts) Reset() {
+	*x = Receipts{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipts) ProtoMessage() {}
+
+func (x *Receipts) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
+func (*Receipts) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Receipts) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Receipts) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Receipts) GetDelivery() uint64 {
+	if x != nil {
+		return x.Delivery
+	}
+	return 0
+}
+
+func (x *Receipts) GetIssuedAtMs() uint64 {
+	if x != nil {
+		return x.IssuedAtMs
+	}
+	return 0
+}
+
 type OpenWorker struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Claim  *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
@@ -1394,7 +1474,7 @@ type OpenWorker struct {
 
 func (x *OpenWorker) Reset() {
 	*x = OpenWorker{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1486,7 @@ func (x *OpenWorker) String() string {
 func (*OpenWorker) ProtoMessage() {}
 
 func (x *OpenWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1499,7 @@ func (x *OpenWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenWorker.ProtoReflect.Descriptor instead.
 func (*OpenWorker) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{14}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenWorker) GetClaim() *Claim {
@@ -1464,14 +1544,16 @@ type SessionOpened struct {
 	// For a shard: the cluster has been restored from a backup, and sends no work until it has had an Inventory.
 	WantsInventory bool `protobuf:"varint,7,opt,name=wants_inventory,json=wantsInventory,proto3" json:"wants_inventory,omitempty"`
 	// That of the claim that was granted.
-	Serial        uint64 `protobuf:"varint,8,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial uint64 `protobuf:"varint,8,opt,name=serial,proto3" json:"serial,omitempty"`
+	// For a shard: an accepted loss may have taken parts and deliveries up to this number. Any other must not be missing.
+	WrittenOff    *uint64 `protobuf:"varint,9,opt,name=written_off,json=writtenOff,proto3,oneof" json:"written_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionOpened) Reset() {
 	*x = SessionOpened{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1565,7 @@ func (x *SessionOpened) String() string {
 func (*SessionOpened) ProtoMessage() {}
 
 func (x *SessionOpened) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1578,7 @@ func (x *SessionOpened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOpened.ProtoReflect.Descriptor instead.
 func (*SessionOpened) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SessionOpened) GetCluster() string {
@@ -1555,6 +1637,13 @@ func (x *SessionOpened) GetSerial() uint64 {
 	return 0
 }
 
+func (x *SessionOpened) GetWrittenOff() uint64 {
+	if x != nil && x.WrittenOff != nil {
+		return *x.WrittenOff
+	}
+	return 0
+}
+
 // Answers an open, or ends a session that was open.
 type SessionRefused struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1568,7 +1657,7 @@ type SessionRefused struct {
 
 func (x *SessionRefused) Reset() {
 	*x = SessionRefused{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1669,7 @@ func (x *SessionRefused) String() string {
 func (*SessionRefused) ProtoMessage() {}
 
 func (x *SessionRefused) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1682,7 @@ func (x *SessionRefused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefused.ProtoReflect.Descriptor instead.
 func (*SessionRefused) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SessionRefused) GetReason() SessionRefused_Reason {
@@ -1631,7 +1720,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1732,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1745,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Deliveries) GetCluster() string {
@@ -1701,14 +1790,18 @@ type Delivery struct {
 	//	*Delivery_Skip_
 	Step isDelivery_Step `protobuf_oneof:"step"`
 	// The transaction's W3C traceparent. Either valid or empty.
-	Traceparent   string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Traceparent string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	// The same in every copy of this delivery, and different if a cluster that has gone back gives the number out again.
+	IssuedAtMs uint64 `protobuf:"varint,8,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
+	// For a prepare: about how long remains until the transaction's vote timeout.
+	VoteWithinMs  uint64 `protobuf:"varint,9,opt,name=vote_within_ms,json=voteWithinMs,proto3" json:"vote_within_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1813,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1826,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -1798,6 +1891,20 @@ func (x *Delivery) GetTraceparent() string {
 	return ""
 }
 
+func (x *Delivery) GetIssuedAtMs() uint64 {
+	if x != nil {
+		return x.IssuedAtMs
+	}
+	return 0
+}
+
+func (x *Delivery) GetVoteWithinMs() uint64 {
+	if x != nil {
+		return x.VoteWithinMs
+	}
+	return 0
+}
+
 type isDelivery_Step interface {
 	isDelivery_Step()
 }
@@ -1829,14 +1936,17 @@ type ShardReport struct {
 	Position uint64                  `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Votes    []*ShardReport_PartVote `protobuf:"bytes,2,rep,name=votes,proto3" json:"votes,omitempty"`
 	// The parts whose decisions it has applied.
-	Applied       []uint64 `protobuf:"varint,3,rep,packed,name=applied,proto3" json:"applied,omitempty"`
+	Applied []uint64 `protobuf:"varint,3,rep,packed,name=applied,proto3" json:"applied,omitempty"`
+	// As in the Receipts that were saved with this position.
+	Session       uint64 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
+	Serial        uint64 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1958,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1971,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardReport) GetPosition() uint64 {
@@ -1885,6 +1995,20 @@ func (x *ShardReport) GetApplied() []uint64 {
 	return nil
 }
 
+func (x *ShardReport) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ShardReport) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 // What a shard holds, once it has saved the new epoch and finished every decision that it was sent.
 // The answer is a SessionRefused that challenges it to claim its session again.
 type Inventory struct {
@@ -1901,7 +2025,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2037,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2050,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Inventory) GetHighest() uint64 {
@@ -1967,7 +2091,7 @@ type Assignments struct {
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2103,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2116,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Assignments) GetCluster() string {
@@ -2059,7 +2183,7 @@ type Dispatch struct {
 
 func (x *Dispatch) Reset() {
 	*x = Dispatch{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2195,7 @@ func (x *Dispatch) String() string {
 func (*Dispatch) ProtoMessage() {}
 
 func (x *Dispatch) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2208,7 @@ func (x *Dispatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispatch.ProtoReflect.Descriptor instead.
 func (*Dispatch) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{22}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Dispatch) GetNumber() uint64 {
@@ -2155,7 +2279,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2291,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2304,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{23}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WorkerReport) GetEndings() []*WorkerReport_Ending {
@@ -2205,7 +2329,7 @@ type Delivery_Skip struct {
 
 func (x *Delivery_Skip) Reset() {
 	*x = Delivery_Skip{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2341,7 @@ func (x *Delivery_Skip) String() string {
 func (*Delivery_Skip) ProtoMessage() {}
 
 func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2354,7 @@ func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery_Skip.ProtoReflect.Descriptor instead.
 func (*Delivery_Skip) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type ShardReport_PartVote struct {
@@ -2243,7 +2367,7 @@ type ShardReport_PartVote struct {
 
 func (x *ShardReport_PartVote) Reset() {
 	*x = ShardReport_PartVote{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2379,7 @@ func (x *ShardReport_PartVote) String() string {
 func (*ShardReport_PartVote) ProtoMessage() {}
 
 func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2392,7 @@ func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport_PartVote.ProtoReflect.Descriptor instead.
 func (*ShardReport_PartVote) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *ShardReport_PartVote) GetPart() uint64 {
@@ -2297,7 +2421,7 @@ type Inventory_Held struct {
 
 func (x *Inventory_Held) Reset() {
 	*x = Inventory_Held{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2433,7 @@ func (x *Inventory_Held) String() string {
 func (*Inventory_Held) ProtoMessage() {}
 
 func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2446,7 @@ func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory_Held.ProtoReflect.Descriptor instead.
 func (*Inventory_Held) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Inventory_Held) GetPart() uint64 {
@@ -2365,7 +2489,7 @@ type WorkerReport_Ending struct {
 
 func (x *WorkerReport_Ending) Reset() {
 	*x = WorkerReport_Ending{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2501,7 @@ func (x *WorkerReport_Ending) String() string {
 func (*WorkerReport_Ending) ProtoMessage() {}
 
 func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2514,7 @@ func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport_Ending.ProtoReflect.Descriptor instead.
 func (*WorkerReport_Ending) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{23, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *WorkerReport_Ending) GetDispatch() uint64 {
@@ -2615,18 +2739,25 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x06resume\x18\x03 \x01(\x04H\x00R\x06resume\x12\x1a\n" +
 	"\areplace\x18\x04 \x01(\x04H\x00R\areplace\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serialB\b\n" +
-	"\x06intent\"\x92\x01\n" +
+	"\x06intent\"\xc2\x01\n" +
 	"\tOpenShard\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.gavel.v1.ClaimR\x05claim\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"}\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\x12.\n" +
+	"\breceipts\x18\x05 \x01(\v2\x12.gavel.v1.ReceiptsR\breceipts\"z\n" +
+	"\bReceipts\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1a\n" +
+	"\bdelivery\x18\x03 \x01(\x04R\bdelivery\x12 \n" +
+	"\fissued_at_ms\x18\x04 \x01(\x04R\n" +
+	"issuedAtMs\"}\n" +
 	"\n" +
 	"OpenWorker\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.gavel.v1.ClaimR\x05claim\x12\x16\n" +
 	"\x06queues\x18\x02 \x03(\tR\x06queues\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x1a\n" +
-	"\breceived\x18\x04 \x01(\x04R\breceived\"\xeb\x01\n" +
+	"\breceived\x18\x04 \x01(\x04R\breceived\"\xa1\x02\n" +
 	"\rSessionOpened\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2635,7 +2766,10 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\arunning\x18\x05 \x03(\x04R\arunning\x12\x19\n" +
 	"\blease_ms\x18\x06 \x01(\x04R\aleaseMs\x12'\n" +
 	"\x0fwants_inventory\x18\a \x01(\bR\x0ewantsInventory\x12\x16\n" +
-	"\x06serial\x18\b \x01(\x04R\x06serial\"\x87\x02\n" +
+	"\x06serial\x18\b \x01(\x04R\x06serial\x12$\n" +
+	"\vwritten_off\x18\t \x01(\x04H\x00R\n" +
+	"writtenOff\x88\x01\x01B\x0e\n" +
+	"\f_written_off\"\x87\x02\n" +
 	"\x0eSessionRefused\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.gavel.v1.SessionRefused.ReasonR\x06reason\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -2652,7 +2786,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12(\n" +
-	"\x05items\x18\x04 \x03(\v2\x12.gavel.v1.DeliveryR\x05items\"\xf6\x01\n" +
+	"\x05items\x18\x04 \x03(\v2\x12.gavel.v1.DeliveryR\x05items\"\xbe\x02\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\x04R\x04part\x12'\n" +
@@ -2660,13 +2794,18 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\aprepare\x18\x04 \x01(\fH\x00R\aprepare\x12\x18\n" +
 	"\x06commit\x18\x05 \x01(\bH\x00R\x06commit\x12-\n" +
 	"\x04skip\x18\x06 \x01(\v2\x17.gavel.v1.Delivery.SkipH\x00R\x04skip\x12 \n" +
-	"\vtraceparent\x18\a \x01(\tR\vtraceparent\x1a\x06\n" +
+	"\vtraceparent\x18\a \x01(\tR\vtraceparent\x12 \n" +
+	"\fissued_at_ms\x18\b \x01(\x04R\n" +
+	"issuedAtMs\x12$\n" +
+	"\x0evote_within_ms\x18\t \x01(\x04R\fvoteWithinMs\x1a\x06\n" +
 	"\x04SkipB\x06\n" +
-	"\x04step\"\xbd\x01\n" +
+	"\x04step\"\xef\x01\n" +
 	"\vShardReport\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\x05votes\x18\x02 \x03(\v2\x1e.gavel.v1.ShardReport.PartVoteR\x05votes\x12\x18\n" +
-	"\aapplied\x18\x03 \x03(\x04R\aapplied\x1aB\n" +
+	"\aapplied\x18\x03 \x03(\x04R\aapplied\x12\x18\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\x12\x16\n" +
+	"\x06serial\x18\x05 \x01(\x04R\x06serial\x1aB\n" +
 	"\bPartVote\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\x04R\x04part\x12\"\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xcb\x01\n" +
@@ -2725,7 +2864,7 @@ func file_gavel_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_gavel_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_gavel_v1_exchange_proto_goTypes = []any{
 	(SessionRefused_Reason)(0),       // 0: gavel.v1.SessionRefused.Reason
 	(*Requests)(nil),                 // 1: gavel.v1.Requests
@@ -2742,74 +2881,76 @@ var file_gavel_v1_exchange_proto_goTypes = []any{
 	(*GoAway)(nil),                   // 12: gavel.v1.GoAway
 	(*Claim)(nil),                    // 13: gavel.v1.Claim
 	(*OpenShard)(nil),                // 14: gavel.v1.OpenShard
-	(*OpenWorker)(nil),               // 15: gavel.v1.OpenWorker
-	(*SessionOpened)(nil),            // 16: gavel.v1.SessionOpened
-	(*SessionRefused)(nil),           // 17: gavel.v1.SessionRefused
-	(*Deliveries)(nil),               // 18: gavel.v1.Deliveries
-	(*Delivery)(nil),                 // 19: gavel.v1.Delivery
-	(*ShardReport)(nil),              // 20: gavel.v1.ShardReport
-	(*Inventory)(nil),                // 21: gavel.v1.Inventory
-	(*Assignments)(nil),              // 22: gavel.v1.Assignments
-	(*Dispatch)(nil),                 // 23: gavel.v1.Dispatch
-	(*WorkerReport)(nil),             // 24: gavel.v1.WorkerReport
-	(*Delivery_Skip)(nil),            // 25: gavel.v1.Delivery.Skip
-	(*ShardReport_PartVote)(nil),     // 26: gavel.v1.ShardReport.PartVote
-	(*Inventory_Held)(nil),           // 27: gavel.v1.Inventory.Held
-	(*WorkerReport_Ending)(nil),      // 28: gavel.v1.WorkerReport.Ending
-	(*SubmitTransactionRequest)(nil), // 29: gavel.v1.SubmitTransactionRequest
-	(*GetTransactionRequest)(nil),    // 30: gavel.v1.GetTransactionRequest
-	(*SubmitJobRequest)(nil),         // 31: gavel.v1.SubmitJobRequest
-	(*GetJobRequest)(nil),            // 32: gavel.v1.GetJobRequest
-	(*CancelJobRequest)(nil),         // 33: gavel.v1.CancelJobRequest
-	(*Problem)(nil),                  // 34: gavel.v1.Problem
-	(*Transaction)(nil),              // 35: gavel.v1.Transaction
-	(*Job)(nil),                      // 36: gavel.v1.Job
-	(*Vote)(nil),                     // 37: gavel.v1.Vote
+	(*Receipts)(nil),                 // 15: gavel.v1.Receipts
+	(*OpenWorker)(nil),               // 16: gavel.v1.OpenWorker
+	(*SessionOpened)(nil),            // 17: gavel.v1.SessionOpened
+	(*SessionRefused)(nil),           // 18: gavel.v1.SessionRefused
+	(*Deliveries)(nil),               // 19: gavel.v1.Deliveries
+	(*Delivery)(nil),                 // 20: gavel.v1.Delivery
+	(*ShardReport)(nil),              // 21: gavel.v1.ShardReport
+	(*Inventory)(nil),                // 22: gavel.v1.Inventory
+	(*Assignments)(nil),              // 23: gavel.v1.Assignments
+	(*Dispatch)(nil),                 // 24: gavel.v1.Dispatch
+	(*WorkerReport)(nil),             // 25: gavel.v1.WorkerReport
+	(*Delivery_Skip)(nil),            // 26: gavel.v1.Delivery.Skip
+	(*ShardReport_PartVote)(nil),     // 27: gavel.v1.ShardReport.PartVote
+	(*Inventory_Held)(nil),           // 28: gavel.v1.Inventory.Held
+	(*WorkerReport_Ending)(nil),      // 29: gavel.v1.WorkerReport.Ending
+	(*SubmitTransactionRequest)(nil), // 30: gavel.v1.SubmitTransactionRequest
+	(*GetTransactionRequest)(nil),    // 31: gavel.v1.GetTransactionRequest
+	(*SubmitJobRequest)(nil),         // 32: gavel.v1.SubmitJobRequest
+	(*GetJobRequest)(nil),            // 33: gavel.v1.GetJobRequest
+	(*CancelJobRequest)(nil),         // 34: gavel.v1.CancelJobRequest
+	(*Problem)(nil),                  // 35: gavel.v1.Problem
+	(*Transaction)(nil),              // 36: gavel.v1.Transaction
+	(*Job)(nil),                      // 37: gavel.v1.Job
+	(*Vote)(nil),                     // 38: gavel.v1.Vote
 }
 var file_gavel_v1_exchange_proto_depIdxs = []int32{
 	3,  // 0: gavel.v1.Requests.items:type_name -> gavel.v1.Request
 	4,  // 1: gavel.v1.Replies.items:type_name -> gavel.v1.Reply
 	5,  // 2: gavel.v1.Request.hello:type_name -> gavel.v1.Hello
-	29, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
-	30, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
-	31, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
-	32, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
-	33, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
+	30, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
+	31, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
+	32, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
+	33, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
+	34, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
 	14, // 8: gavel.v1.Request.open_shard:type_name -> gavel.v1.OpenShard
-	20, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
-	15, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
-	24, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
-	21, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
+	21, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
+	16, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
+	25, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
+	22, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
 	11, // 13: gavel.v1.Request.moved:type_name -> gavel.v1.Moved
 	10, // 14: gavel.v1.Request.reached:type_name -> gavel.v1.Reached
 	6,  // 15: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
-	34, // 16: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
-	35, // 17: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
-	36, // 18: gavel.v1.Reply.job:type_name -> gavel.v1.Job
-	16, // 19: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
-	17, // 20: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
-	18, // 21: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
-	22, // 22: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
+	35, // 16: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
+	36, // 17: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
+	37, // 18: gavel.v1.Reply.job:type_name -> gavel.v1.Job
+	17, // 19: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
+	18, // 20: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
+	19, // 21: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
+	23, // 22: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
 	8,  // 23: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
 	12, // 24: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
 	7,  // 25: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
-	34, // 26: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
+	35, // 26: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
 	9,  // 27: gavel.v1.Unavailable.watched:type_name -> gavel.v1.Watched
 	13, // 28: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
-	13, // 29: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
-	0,  // 30: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
-	19, // 31: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
-	25, // 32: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
-	26, // 33: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
-	27, // 34: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
-	23, // 35: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
-	28, // 36: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
-	37, // 37: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	15, // 29: gavel.v1.OpenShard.receipts:type_name -> gavel.v1.Receipts
+	13, // 30: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
+	0,  // 31: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
+	20, // 32: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
+	26, // 33: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
+	27, // 34: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
+	28, // 35: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
+	24, // 36: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
+	29, // 37: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
+	38, // 38: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_gavel_v1_exchange_proto_init() }
@@ -2850,12 +2991,13 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Claim_Resume)(nil),
 		(*Claim_Replace)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[18].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[16].OneofWrappers = []any{}
+	file_gavel_v1_exchange_proto_msgTypes[19].OneofWrappers = []any{
 		(*Delivery_Prepare)(nil),
 		(*Delivery_Commit)(nil),
 		(*Delivery_Skip_)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[27].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[28].OneofWrappers = []any{
 		(*WorkerReport_Ending_Result)(nil),
 		(*WorkerReport_Ending_Error)(nil),
 		(*WorkerReport_Ending_PermanentError)(nil),
@@ -2870,7 +3012,7 @@ func file_gavel_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gavel_v1_exchange_proto_rawDesc), len(file_gavel_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

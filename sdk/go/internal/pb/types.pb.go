@@ -794,7 +794,11 @@ type Vote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Yes   bool                   `protobuf:"varint,1,opt,name=yes,proto3" json:"yes,omitempty"`
 	// The shard's result if yes, and its reason, in UTF-8, if no.
-	Detail        []byte `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail []byte `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// With a no: the cause will pass, as a lock that is held does, so the same work may succeed under a new key.
+	Retryable bool `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	// The detail was longer than 4 KiB, and this is only its start.
+	Truncated     bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +845,20 @@ func (x *Vote) GetDetail() []byte {
 		return x.Detail
 	}
 	return nil
+}
+
+func (x *Vote) GetRetryable() bool {
+	if x != nil {
+		return x.Retryable
+	}
+	return false
+}
+
+func (x *Vote) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
 }
 
 type PartStatus struct {
@@ -912,7 +930,9 @@ type Transaction struct {
 	Jobs []string `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// Set with `duplicate` when a gateway sent the request again, because the replica that had it failed or was slow.
 	// The original may then have been this very request.
-	Resent        bool `protobuf:"varint,9,opt,name=resent,proto3" json:"resent,omitempty"`
+	Resent bool `protobuf:"varint,9,opt,name=resent,proto3" json:"resent,omitempty"`
+	// It is aborted, and the same work may succeed under a new key. This key stays aborted.
+	Retryable     bool `protobuf:"varint,10,opt,name=retryable,proto3" json:"retryable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1026,13 @@ func (x *Transaction) GetJobs() []string {
 func (x *Transaction) GetResent() bool {
 	if x != nil {
 		return x.Resent
+	}
+	return false
+}
+
+func (x *Transaction) GetRetryable() bool {
+	if x != nil {
+		return x.Retryable
 	}
 	return false
 }
@@ -1462,14 +1489,16 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	" \x01(\tR\vtraceparentB\r\n" +
 	"\v_timeout_msB\x0f\n" +
 	"\r_max_attemptsB\r\n" +
-	"\v_backoff_ms\"0\n" +
+	"\v_backoff_ms\"l\n" +
 	"\x04Vote\x12\x10\n" +
 	"\x03yes\x18\x01 \x01(\bR\x03yes\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\fR\x06detail\"F\n" +
+	"\x06detail\x18\x02 \x01(\fR\x06detail\x12\x1c\n" +
+	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x1c\n" +
+	"\ttruncated\x18\x04 \x01(\bR\ttruncated\"F\n" +
 	"\n" +
 	"PartStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\"\n" +
-	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xae\x02\n" +
+	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xcc\x02\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.gavel.v1.TransactionStateR\x05state\x12\x14\n" +
@@ -1480,7 +1509,9 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"abortCause\x12*\n" +
 	"\x05parts\x18\a \x03(\v2\x14.gavel.v1.PartStatusR\x05parts\x12\x12\n" +
 	"\x04jobs\x18\b \x03(\tR\x04jobs\x12\x16\n" +
-	"\x06resent\x18\t \x01(\bR\x06resent\"\x99\x02\n" +
+	"\x06resent\x18\t \x01(\bR\x06resent\x12\x1c\n" +
+	"\tretryable\x18\n" +
+	" \x01(\bR\tretryable\"\x99\x02\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gavel.v1.JobStateR\x05state\x12\x14\n" +

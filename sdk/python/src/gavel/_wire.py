@@ -115,8 +115,12 @@ def transaction(message: pb.Transaction) -> Transaction:
         duplicate=message.duplicate,
         applied=message.applied,
         abort_cause=_name(pb.AbortCause, message.abort_cause, "ABORT_CAUSE_"),
-        votes=tuple(Vote(p.shard, p.vote.yes if p.HasField("vote") else None, p.vote.detail) for p in message.parts),
+        votes=tuple(
+            Vote(p.shard, p.vote.yes if p.HasField("vote") else None, p.vote.detail, p.vote.truncated)
+            for p in message.parts
+        ),
         jobs=tuple(message.jobs),
+        retryable=message.retryable,
     )
 
 

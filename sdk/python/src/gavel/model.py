@@ -72,8 +72,12 @@ class Vote:
     """None if the shard has not voted, or had not by the decision."""
     detail: bytes
     """The shard's result after a yes, and its reason after a no."""
+    truncated: bool = False
+    """The detail was longer than 4 KiB, and this is only its start."""
 
     def json(self) -> Any:
+        if self.truncated:
+            raise ValueError(f"the result from {self.shard} was cut at 4 KiB; `detail` has its start")
         return json.loads(self.detail)
 
 
@@ -94,6 +98,8 @@ class Transaction:
     """In the order of the parts."""
     jobs: tuple[str, ...]
     """The keys of the jobs that it enqueues if it commits."""
+    retryable: bool = False
+    """It is aborted, and the same work may succeed under a new key. This key stays aborted."""
 
     @property
     def committed(self) -> bool:

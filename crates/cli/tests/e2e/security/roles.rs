@@ -180,7 +180,7 @@ async fn a_shard_cannot_vote_for_another() {
     cluster.client().submit_transaction(movement("theft", &[(0, -5)]), TransactionWait::Saved).await.unwrap();
 
     let yes = shard_report::PartVote { part: 1, vote: Some(Vote { yes: true, ..Default::default() }) };
-    let vote = Body::ShardReport(ShardReport { position: 1, votes: vec![yes], applied: vec![] });
+    let vote = Body::ShardReport(ShardReport { position: 1, votes: vec![yes], ..Default::default() });
     let token = cluster.token(Shard, "shard-1");
     assert!(is_forbidden(&first_answer(&cluster, &token, vec![open_shard("shard-0"), vote]).await));
     assert_eq!(cluster.client().get_transaction("theft").await.unwrap().state(), TransactionState::Pending);

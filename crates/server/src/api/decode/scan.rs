@@ -211,7 +211,12 @@ mod tests {
 
     #[test]
     fn a_list_is_counted_across_the_pieces_of_a_message_whether_packed_or_not() {
-        let report = ShardReport { position: 1, votes: vec![Default::default(); 3], applied: vec![0, 300, u64::MAX] };
+        let report = ShardReport {
+            position: 1,
+            votes: vec![Default::default(); 3],
+            applied: vec![0, 300, u64::MAX],
+            ..Default::default()
+        };
         let once =
             Request { id: 1, lineage: 0, is_key_new: false, body: Some(Body::ShardReport(report)) }.encode_to_vec();
         let bytes = [&once[..], &once, b"\x4a\x02\x18\x07"].concat();

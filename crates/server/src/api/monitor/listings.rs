@@ -111,6 +111,8 @@ impl Monitor {
             name: shard.summary.name.to_string(),
             backlog: shard.summary.parts as u64,
             quarantined: shard.summary.quarantined,
+            ahead_of_cluster: shard.summary.is_ahead,
+            outdated: shard.summary.is_outdated,
             replica: attachments.get(&shard.session.0).map(Name::to_string),
             fence: shard.reported.map(|_| shard.fence.0),
             owed_for_ms: owed_for_ms(shard, surveyed.as_of),

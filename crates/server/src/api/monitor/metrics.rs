@@ -185,7 +185,11 @@ impl Scrape {
         page.gauge("gavel_shards", "Shards that have ever joined.", reviews.len() as u64)?;
         page.gauge("gavel_shards_detached", "Shards attached to no replica in touch.", self.detached_shards as u64)?;
         let quarantined = reviews.iter().filter(|shard| shard.summary.quarantined).count();
-        page.gauge("gavel_shards_quarantined", "Shards that have lost what they acknowledged.", quarantined as u64)?;
+        page.gauge("gavel_shards_quarantined", "Shards whose data does not match the cluster's.", quarantined as u64)?;
+        let ahead = reviews.iter().filter(|shard| shard.summary.is_ahead).count();
+        page.gauge("gavel_shards_ahead", "Quarantined shards that hold work which the cluster has lost.", ahead as u64)?;
+        let outdated = reviews.iter().filter(|shard| shard.summary.is_outdated).count();
+        page.gauge("gavel_shards_outdated", "Shards whose library is too old for every safety check.", outdated as u64)?;
         let largest = reviews.iter().map(|shard| shard.summary.parts).max().unwrap_or(0);
         page.gauge("gavel_shard_largest_backlog_parts", "The most parts that wait for any one shard.", largest as u64)?;
         let mut stalled: Vec<_> = reviews.iter().filter(|shard| is_stalled(shard, *as_of)).collect();

@@ -92,6 +92,8 @@ pub(super) fn replica_warnings(replicas: &[ReplicaView]) -> impl Iterator<Item =
 #[derive(Default)]
 pub(super) struct ShardWarnings {
     quarantined: BTreeSet<Name>,
+    ahead: BTreeSet<Name>,
+    outdated: BTreeSet<Name>,
     stalled: BTreeSet<Name>,
     /// How many were stalled when that was last logged.
     logged: usize,
@@ -108,7 +110,17 @@ pub(super) fn is_stalled(shard: &ShardReview, as_of: UnixMillis) -> bool {
 impl ShardWarnings {
     pub(super) fn update(&mut self, shards: &[ShardReview], as_of: UnixMillis) {
         let name = |shard: &ShardReview| shard.summary.name.clone();
-        let quarantined: BTreeSet<_> = shards.iter().filter(|shard| shard.summary.quarantined).map(name).collect();
+        let ahead: BTreeSet<_> = shards.iter().filter(|shard| shard.summary.is_ahead).map(name).collect();
+        if !ahead.is_subset(&self.ahead) {
+            tracing::error!(
+                shards = list(ahead.difference(&self.ahead)),
+                "the cluster has lost saved work, which these shards hold; they are quarantined"
+            );
+        }
+        self.ahead = ahead;
+        self.outdated = shards.iter().filter(|shard| shard.summary.is_outdated).map(name).collect();
+        let is_behind = |shard: &&ShardReview| shard.summary.quarantined && !shard.summary.is_ahead;
+        let quarantined: BTreeSet<_> = shards.iter().filter(is_behind).map(name).collect();
         if !quarantined.is_subset(&self.quarantined) {
             tracing::warn!(
                 shards = list(quarantined.difference(&self.quarantined)),
@@ -137,7 +149,20 @@ impl ShardWarnings {
         });
         let stalled = (!self.stalled.is_empty())
             .then(|| format!("Transactions are stuck, waiting for {}. Check what runs there.", list(&self.stalled)));
-        quarantined.into_iter().chain(stalled)
+        let ahead = (!self.ahead.is_empty()).then(|| {
+            format!(
+                "The cluster has lost saved work: it has no record of deliveries that {} received. Writes there are refused. \
+                 See \"A shard that is ahead of the cluster\" in the operations guide.",
+                list(&self.ahead)
+            )
+        });
+        let outdated = (!self.outdated.is_empty()).then(|| {
+            format!(
+                "Upgrade the SDK of {}: it is too old to notice every way in which a shard or the cluster can go back in time.",
+                list(&self.outdated)
+            )
+        });
+        [ahead, quarantined, stalled, outdated].into_iter().flatten()
     }
 }
 

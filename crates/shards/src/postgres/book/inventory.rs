@@ -1,5 +1,7 @@
 //! Brings the book to rest for a restored cluster, which sends nothing again that the lost one numbered.
 
+use std::time::Instant;
+
 use gavel_sdk::{Vote, proto::inventory::Held};
 
 use super::{Book, Decision, Stage};
@@ -7,12 +9,15 @@ use super::{Book, Decision, Stage};
 impl Book {
     /// Starts no more prepares. `ended` are the parts whose decisions are in the database, checkpointed or not.
     pub fn wind_down(&mut self, ended: &[u64]) {
-        let waiting = self.parts.iter().filter(|(_, part)| matches!(part.stage, Stage::Waiting));
+        let waiting = self.parts.iter().filter(|(_, part)| matches!(part.stage, Stage::Waiting | Stage::BackingOff(_)));
         // They may be waiting for parts that only a person can now settle.
         for number in Vec::from_iter(waiting.map(|(&number, _)| number)) {
-            self.voted(number, Vote::no("the cluster was lost before this ran"), None);
+            self.voted(number, Vote::not_now("the cluster was lost before this ran"), None);
         }
         self.to_prepare.clear();
+        for part in self.parts.values_mut() {
+            part.give_up_at = Some(Instant::now());
+        }
         for &number in ended {
             if let Some(part) = self.parts.get_mut(&number).filter(|part| part.decision.is_none()) {
                 // Nothing is run for it, so it does not matter which way it went.

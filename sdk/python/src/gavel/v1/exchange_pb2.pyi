@@ -176,16 +176,30 @@ class Claim(_message.Message):
     def __init__(self, name: _Optional[str] = ..., incarnation: _Optional[int] = ..., resume: _Optional[int] = ..., replace: _Optional[int] = ..., serial: _Optional[int] = ...) -> None: ...
 
 class OpenShard(_message.Message):
-    __slots__ = ("claim", "position", "accept_data_loss", "cluster")
+    __slots__ = ("claim", "position", "accept_data_loss", "cluster", "receipts")
     CLAIM_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     ACCEPT_DATA_LOSS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     claim: Claim
     position: int
     accept_data_loss: bool
     cluster: str
-    def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., position: _Optional[int] = ..., accept_data_loss: bool = ..., cluster: _Optional[str] = ...) -> None: ...
+    receipts: Receipts
+    def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., position: _Optional[int] = ..., accept_data_loss: bool = ..., cluster: _Optional[str] = ..., receipts: _Optional[_Union[Receipts, _Mapping]] = ...) -> None: ...
+
+class Receipts(_message.Message):
+    __slots__ = ("session", "serial", "delivery", "issued_at_ms")
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    SERIAL_FIELD_NUMBER: _ClassVar[int]
+    DELIVERY_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    session: int
+    serial: int
+    delivery: int
+    issued_at_ms: int
+    def __init__(self, session: _Optional[int] = ..., serial: _Optional[int] = ..., delivery: _Optional[int] = ..., issued_at_ms: _Optional[int] = ...) -> None: ...
 
 class OpenWorker(_message.Message):
     __slots__ = ("claim", "queues", "slots", "received")
@@ -200,7 +214,7 @@ class OpenWorker(_message.Message):
     def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., queues: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ..., received: _Optional[int] = ...) -> None: ...
 
 class SessionOpened(_message.Message):
-    __slots__ = ("cluster", "epoch", "session", "position", "running", "lease_ms", "wants_inventory", "serial")
+    __slots__ = ("cluster", "epoch", "session", "position", "running", "lease_ms", "wants_inventory", "serial", "written_off")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
@@ -209,6 +223,7 @@ class SessionOpened(_message.Message):
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     WANTS_INVENTORY_FIELD_NUMBER: _ClassVar[int]
     SERIAL_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_OFF_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     epoch: int
     session: int
@@ -217,7 +232,8 @@ class SessionOpened(_message.Message):
     lease_ms: int
     wants_inventory: bool
     serial: int
-    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ..., wants_inventory: bool = ..., serial: _Optional[int] = ...) -> None: ...
+    written_off: int
+    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ..., wants_inventory: bool = ..., serial: _Optional[int] = ..., written_off: _Optional[int] = ...) -> None: ...
 
 class SessionRefused(_message.Message):
     __slots__ = ("reason", "session", "detail")
@@ -256,7 +272,7 @@ class Deliveries(_message.Message):
     def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., floor: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Delivery, _Mapping]]] = ...) -> None: ...
 
 class Delivery(_message.Message):
-    __slots__ = ("number", "part", "transaction_key", "prepare", "commit", "skip", "traceparent")
+    __slots__ = ("number", "part", "transaction_key", "prepare", "commit", "skip", "traceparent", "issued_at_ms", "vote_within_ms")
     class Skip(_message.Message):
         __slots__ = ()
         def __init__(self) -> None: ...
@@ -267,6 +283,8 @@ class Delivery(_message.Message):
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     SKIP_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    VOTE_WITHIN_MS_FIELD_NUMBER: _ClassVar[int]
     number: int
     part: int
     transaction_key: str
@@ -274,10 +292,12 @@ class Delivery(_message.Message):
     commit: bool
     skip: Delivery.Skip
     traceparent: str
-    def __init__(self, number: _Optional[int] = ..., part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., prepare: _Optional[bytes] = ..., commit: bool = ..., skip: _Optional[_Union[Delivery.Skip, _Mapping]] = ..., traceparent: _Optional[str] = ...) -> None: ...
+    issued_at_ms: int
+    vote_within_ms: int
+    def __init__(self, number: _Optional[int] = ..., part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., prepare: _Optional[bytes] = ..., commit: bool = ..., skip: _Optional[_Union[Delivery.Skip, _Mapping]] = ..., traceparent: _Optional[str] = ..., issued_at_ms: _Optional[int] = ..., vote_within_ms: _Optional[int] = ...) -> None: ...
 
 class ShardReport(_message.Message):
-    __slots__ = ("position", "votes", "applied")
+    __slots__ = ("position", "votes", "applied", "session", "serial")
     class PartVote(_message.Message):
         __slots__ = ("part", "vote")
         PART_FIELD_NUMBER: _ClassVar[int]
@@ -288,10 +308,14 @@ class ShardReport(_message.Message):
     POSITION_FIELD_NUMBER: _ClassVar[int]
     VOTES_FIELD_NUMBER: _ClassVar[int]
     APPLIED_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    SERIAL_FIELD_NUMBER: _ClassVar[int]
     position: int
     votes: _containers.RepeatedCompositeFieldContainer[ShardReport.PartVote]
     applied: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, position: _Optional[int] = ..., votes: _Optional[_Iterable[_Union[ShardReport.PartVote, _Mapping]]] = ..., applied: _Optional[_Iterable[int]] = ...) -> None: ...
+    session: int
+    serial: int
+    def __init__(self, position: _Optional[int] = ..., votes: _Optional[_Iterable[_Union[ShardReport.PartVote, _Mapping]]] = ..., applied: _Optional[_Iterable[int]] = ..., session: _Optional[int] = ..., serial: _Optional[int] = ...) -> None: ...
 
 class Inventory(_message.Message):
     __slots__ = ("highest", "held", "total")

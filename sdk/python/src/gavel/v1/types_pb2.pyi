@@ -171,12 +171,16 @@ class JobSpec(_message.Message):
     def __init__(self, key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., priority: _Optional[int] = ..., delay_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., max_attempts: _Optional[int] = ..., backoff_ms: _Optional[int] = ..., at_most_once: bool = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class Vote(_message.Message):
-    __slots__ = ("yes", "detail")
+    __slots__ = ("yes", "detail", "retryable", "truncated")
     YES_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]
+    RETRYABLE_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATED_FIELD_NUMBER: _ClassVar[int]
     yes: bool
     detail: bytes
-    def __init__(self, yes: bool = ..., detail: _Optional[bytes] = ...) -> None: ...
+    retryable: bool
+    truncated: bool
+    def __init__(self, yes: bool = ..., detail: _Optional[bytes] = ..., retryable: bool = ..., truncated: bool = ...) -> None: ...
 
 class PartStatus(_message.Message):
     __slots__ = ("shard", "vote")
@@ -187,7 +191,7 @@ class PartStatus(_message.Message):
     def __init__(self, shard: _Optional[str] = ..., vote: _Optional[_Union[Vote, _Mapping]] = ...) -> None: ...
 
 class Transaction(_message.Message):
-    __slots__ = ("key", "state", "epoch", "duplicate", "applied", "abort_cause", "parts", "jobs", "resent")
+    __slots__ = ("key", "state", "epoch", "duplicate", "applied", "abort_cause", "parts", "jobs", "resent", "retryable")
     KEY_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -197,6 +201,7 @@ class Transaction(_message.Message):
     PARTS_FIELD_NUMBER: _ClassVar[int]
     JOBS_FIELD_NUMBER: _ClassVar[int]
     RESENT_FIELD_NUMBER: _ClassVar[int]
+    RETRYABLE_FIELD_NUMBER: _ClassVar[int]
     key: str
     state: TransactionState
     epoch: int
@@ -206,7 +211,8 @@ class Transaction(_message.Message):
     parts: _containers.RepeatedCompositeFieldContainer[PartStatus]
     jobs: _containers.RepeatedScalarFieldContainer[str]
     resent: bool
-    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[TransactionState, str]] = ..., epoch: _Optional[int] = ..., duplicate: bool = ..., applied: bool = ..., abort_cause: _Optional[_Union[AbortCause, str]] = ..., parts: _Optional[_Iterable[_Union[PartStatus, _Mapping]]] = ..., jobs: _Optional[_Iterable[str]] = ..., resent: bool = ...) -> None: ...
+    retryable: bool
+    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[TransactionState, str]] = ..., epoch: _Optional[int] = ..., duplicate: bool = ..., applied: bool = ..., abort_cause: _Optional[_Union[AbortCause, str]] = ..., parts: _Optional[_Iterable[_Union[PartStatus, _Mapping]]] = ..., jobs: _Optional[_Iterable[str]] = ..., resent: bool = ..., retryable: bool = ...) -> None: ...
 
 class Job(_message.Message):
     __slots__ = ("key", "state", "queue", "attempts", "duplicate", "result", "error", "retry_of", "spec", "resent")
