@@ -42,10 +42,7 @@ pub struct Server {
 impl Server {
     /// Creates and starts one. `settings` are lines of `postgresql.conf`.
     pub async fn create(port: u16, settings: &str) -> Result<Self> {
-        let mut server = Self { port, process: None, home: TempDir::with_prefix("gavel-postgres-")? };
-        if Uid::effective().is_root() {
-            chown(server.home.path(), Some(NOBODY), Some(NOBODY))?;
-        }
+        let mut server = Self::without_data(port)?;
         let options = "-D data -U postgres -A trust -E UTF8 --no-locale --no-sync".split(' ');
         let status = server.command("initdb")?.args(options).status().context("cannot run setpriv, from util-linux")?;
         ensure!(status.success(), "initdb failed: {}", server.log());
@@ -55,13 +52,59 @@ impl Server {
         Ok(server)
     }
 
+    fn without_data(port: u16) -> Result<Self> {
+        let home = TempDir::with_prefix("gavel-postgres-")?;
+        if Uid::effective().is_root() {
+            chown(home.path(), Some(NOBODY), Some(NOBODY))?;
+        }
+        Ok(Self { port, process: None, home })
+    }
+
+    /// Starts a copy that follows this server.
+    pub async fn standby(&self, port: u16) -> Result<Self> {
+        let mut standby = Self::without_data(port)?;
+        let options = "-D data -R -c fast --no-sync -d".split(' ');
+        let status = standby.command("pg_basebackup")?.args(options).arg(self.url("postgres")).status()?;
+        ensure!(status.success(), "pg_basebackup failed: {}", standby.log());
+        let settings = standby.home.path().join("data/postgresql.conf");
+        fs::write(&settings, format!("{}port = {port}\n", fs::read_to_string(&settings)?))?;
+        standby.start().await?;
+        Ok(standby)
+    }
+
+    /// The command for a PgBouncer in front of this server. `settings` are lines of its own section.
+    pub fn pooler(&self, port: u16, settings: &str) -> Result<Command> {
+        let file = self.home.path().join(format!("pooler-{port}.ini"));
+        let databases = format!("[databases]\npostgres = host=127.0.0.1 port={} user=postgres", self.port);
+        let place = format!("listen_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\nauth_type = any");
+        fs::write(&file, format!("{databases}\n[pgbouncer]\n{place}\n{settings}\n"))?;
+        let debian = PathBuf::from("/usr/sbin/pgbouncer");
+        let mut command = self.unprivileged(if debian.exists() { debian } else { "pgbouncer".into() })?;
+        command.arg(file);
+        Ok(command)
+    }
+
+    /// Sends a signal to the server and to every process that it has started.
+    pub fn signal_all(&self, signal: Signal) {
+        let Some(pid) = self.process.as_ref().map(Child::id) else { return };
+        let _ = kill(Pid::from_raw(pid.cast_signed()), signal);
+        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
+        for child in children.split_whitespace().filter_map(|child| child.parse().ok()) {
+            let _ = kill(Pid::from_raw(child), signal);
+        }
+    }
+
     fn command(&self, program: &str) -> Result<Command> {
+        self.unprivileged(programs()?.join(program))
+    }
+
+    fn unprivileged(&self, program: PathBuf) -> Result<Command> {
         let mut command = Command::new("setpriv");
         if Uid::effective().is_root() {
             command.args([format!("--reuid={NOBODY}"), format!("--regid={NOBODY}"), "--clear-groups".into()]);
         }
         let log = File::options().create(true).append(true).open(self.home.path().join("log"))?;
-        command.arg("--pdeathsig=QUIT").arg(programs()?.join(program));
+        command.arg("--pdeathsig=QUIT").arg(program);
         command.current_dir(self.home.path()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
     }

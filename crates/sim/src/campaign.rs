@@ -15,6 +15,7 @@ use std::{
 
 use crate::{
     clock::ms,
+    divergence,
     fault::{Fault, Kind},
     group::{self, Change},
     machine::Machine,
@@ -30,6 +31,8 @@ pub const REGROUPING_SEEDS: u64 = 1_000_000_000;
 pub const GATEWAY_SEEDS: u64 = 2_000_000_000;
 /// From this seed on, the whole cluster is instead lost, and restored from a backup.
 pub const RESTORING_SEEDS: u64 = 3_000_000_000;
+/// From this seed on, the cluster goes back under running shards, or shards move between copies of their disks.
+pub const DIVERGING_SEEDS: u64 = 9_000_000_000;
 
 const FAULTS_FOR: Duration = ms(8000);
 const BURSTS: u32 = 2;
@@ -69,6 +72,9 @@ impl Tally {
 
 pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
     let mut random = fastrand::Rng::with_seed(seed);
+    if seed >= DIVERGING_SEEDS {
+        return catch_failure(seed, || divergence::run(random));
+    }
     let mut profile = Profile::draw(&mut random);
     if seed >= RESTORING_SEEDS {
         profile.add_restores(&mut random);
@@ -83,7 +89,11 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
         profile.add_gateways(random.usize(1..=3), &mut random);
     }
     tracing::info!(?profile);
-    catch_unwind(AssertUnwindSafe(|| World::new(random, profile).campaign())).map_err(|panic| {
+    catch_failure(seed, || World::new(random, profile).campaign())
+}
+
+fn catch_failure(seed: u64, run: impl FnOnce() -> Tally) -> Result<Tally, Failure> {
+    catch_unwind(AssertUnwindSafe(run)).map_err(|panic| {
         let message =
             panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref::<&str>().copied());
         Failure { seed, message: message.unwrap_or("a panic").into() }

@@ -9,12 +9,14 @@
 //! Each module uses only those before it: `clock`, `disk`, `group`, `work` and `fault` (the vocabulary), `profile` (a
 //! seed's settings), `referee`, `env` (the agenda) and `network`, `gateway`, `machine` and `party` (the actors), `world`
 //! (the loop), `scripting` (for scenarios), `saboteur` (which faults come), `burst` (load that comes all at once),
-//! `operator` and `restore` (going back to a backup) and `campaign` (one seed's run).
+//! `operator` and `restore` (going back to a backup) and `campaign` (one seed's run). `divergence` is a smaller world
+//! of its own, for a cluster and a shard whose pasts differ.
 
 mod burst;
 mod campaign;
 mod clock;
 mod disk;
+mod divergence;
 mod env;
 mod fault;
 mod gateway;
@@ -31,7 +33,9 @@ mod scripting;
 mod work;
 mod world;
 
-pub use campaign::{Failure, GATEWAY_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed, run_seeds};
+pub use campaign::{
+    DIVERGING_SEEDS, Failure, GATEWAY_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed, run_seeds,
+};
 pub use clock::ms;
 pub use fault::{Fault, Loss, Move, Slowness};
 pub use group::Change;

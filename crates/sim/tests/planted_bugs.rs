@@ -27,6 +27,7 @@ struct Tests {
 }
 
 const SEEDS: Tests = Tests { target: "--test=seeds", filter: "random_faults", verdict: "Failure { seed" };
+const DIVERGENCE: Tests = Tests { filter: "its_past_is_the_clusters", verdict: "must not serve", ..SEEDS };
 const SCENARIOS: Tests = Tests { target: "--test=scenarios", filter: "", verdict: "must" };
 /// The exact schedules among consensus's unit tests.
 const SCHEDULES: Tests = Tests { target: "--lib", filter: "tests::rejoin", verdict: "must" };
@@ -36,6 +37,7 @@ const LOST_COMMIT: Tests = Tests { verdict: "an index must have one committed en
 const CALL: &str = "gateway/src/call.rs";
 const RELAY: &str = "gateway/src/relay.rs";
 const LEDGER: &str = "sdk/src/shard/ledger.rs";
+const QUARANTINE: &str = "state/src/shards/quarantine.rs";
 const CONSENSUS: &str = "consensus/src/lib.rs";
 const READY: &str = "consensus/src/ready.rs";
 const REJOIN: &str = "consensus/src/rejoin.rs";
@@ -64,6 +66,27 @@ const BUGS: &[Bug] = &[
         sound: "if is_new {\n                    self.prepare(",
         broken: "if is_new || (PLANTED && !self.voted.contains_key(&part)) { self.prepare(",
         caught_by: SEEDS,
+    },
+    Bug {
+        name: "trusting a running shard after the cluster has gone back",
+        file: QUARANTINE,
+        sound: "if self.is_ahead(known, open) {",
+        broken: "if self.is_ahead(known, open) && !(PLANTED && is_resuming) {",
+        caught_by: DIVERGENCE,
+    },
+    Bug {
+        name: "trusting a shard whose numbers have been issued again",
+        file: QUARANTINE,
+        sound: "self.transactions.issued_at(part, kind) != issued_at",
+        broken: "!PLANTED && self.transactions.issued_at(part, kind) != issued_at",
+        caught_by: DIVERGENCE,
+    },
+    Bug {
+        name: "trusting a copy that a shard has left",
+        file: QUARANTINE,
+        sound: "|| is_left_copy)",
+        broken: "|| (is_left_copy && !PLANTED))",
+        caught_by: Tests { verdict: "Failure { seed", ..DIVERGENCE },
     },
     Bug {
         name: "acknowledging before the sync",

@@ -18,7 +18,7 @@ pub use client::Answer;
 pub(crate) use client::Client;
 pub(crate) use ideas::new_origin;
 pub(crate) use parties::Parties;
-pub(crate) use shard::ShardHost;
+pub(crate) use shard::{Platter, ShardHost};
 pub(crate) use worker::WorkerHost;
 
 use crate::{

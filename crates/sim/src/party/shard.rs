@@ -22,7 +22,7 @@ use crate::{
 
 /// Storage that outlives the process, and can fail just before or just after a batch is durable.
 #[derive(Clone, Default)]
-struct Platter {
+pub(crate) struct Platter {
     data: Rc<RefCell<Memory>>,
     next_crash: Rc<Cell<Option<Crash>>>,
 }
@@ -31,6 +31,13 @@ struct Platter {
 enum Crash {
     BeforeSaving,
     AfterSaving,
+}
+
+impl Platter {
+    /// Another disk with the same contents. A clone is the same disk.
+    pub(crate) fn copy(&self) -> Self {
+        Self { data: Rc::new(self.data.as_ref().clone()), next_crash: Rc::default() }
+    }
 }
 
 impl Backend for Platter {

@@ -4,6 +4,7 @@ mod admission;
 mod bounds;
 mod clocks;
 mod deadlines;
+mod divergence;
 mod entries;
 mod harness;
 mod jobs;

@@ -28,6 +28,7 @@ async fn a_bad_call_is_refused_with_the_reason_and_no_payload_is_sql() {
     for (n, (payload, reason)) in refusals.iter().enumerate() {
         let outcome = apply(&cluster, alone(&format!("bad-{n}"), payload)).await;
         assert_mentions(&outcome.reason().unwrap(), &[reason]);
+        assert!(!outcome.retryable, "{outcome:?}");
     }
     let twice = apply(&cluster, alone("twice", add(0, 1)).part("bank", add(0, 2).to_string())).await;
     assert_mentions(&twice.reason().unwrap(), &["the same key"]);
@@ -41,7 +42,10 @@ async fn a_bad_call_is_refused_with_the_reason_and_no_payload_is_sql() {
 
     bank.execute("CREATE FUNCTION api.essay() RETURNS text LANGUAGE sql AS $$SELECT repeat('é', 9999)$$").await;
     let essay = apply(&cluster, alone("essay", json!({"function": "essay"}))).await;
-    assert!(essay.parts[0].vote.as_ref().is_some_and(|vote| vote.yes && vote.detail.len() == 4096), "{essay:?}");
+    assert!(
+        essay.parts[0].vote.as_ref().is_some_and(|vote| vote.yes && vote.truncated && vote.detail.len() == 4096),
+        "{essay:?}"
+    );
     bank.assert_holds_nothing().await;
 }
 
@@ -77,7 +81,8 @@ async fn declared_conflicts_wait_even_across_a_restart_and_undeclared_ones_are_r
     cluster.client().submit_transaction(second.clone(), TransactionWait::Saved).await.unwrap();
     cluster.commit(alone("unrelated", add(1, 1))).await;
     let undeclared = json!({"function": "add", "args": {"account": 0, "amount": 1}});
-    let refusal = apply(&cluster, alone("undeclared", undeclared)).await;
+    let refusal = apply(&cluster, alone("undeclared", undeclared).vote_timeout(Duration::from_secs(3))).await;
+    assert!(refusal.retryable);
     assert_mentions(&refusal.reason().unwrap(), &["lock timeout", "\"keys\""]);
     let impatient = apply(&cluster, alone("impatient", add(0, 1)).vote_timeout(Duration::from_millis(200))).await;
     assert_mentions(&impatient.reason().unwrap(), &["did not vote in time"]);
@@ -226,4 +231,39 @@ async fn other_parts_carry_on_beside_many_stuck_confirms_even_after_a_restart() 
     }
     assert_eq!(bank.balance(0).await, 100 + STUCK);
     bank.assert_holds_nothing().await;
+}
+
+#[tokio::test]
+async fn null_is_none_and_a_timeout_of_zero_is_no_limit() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, &format!("{SETTINGS}\nstatement_timeout = '1h'")).await;
+    bank.execute(
+        "CREATE FUNCTION api.limits() RETURNS text RETURN current_setting('lock_timeout') || current_setting('statement_timeout')",
+    )
+    .await;
+    let _adapter = bank.adapter(&cluster, "--connections 2 --lock-timeout 0 --statement-timeout 0").await;
+    let outcome = apply(&cluster, alone("bare", json!({"function": "limits", "args": null, "keys": null}))).await;
+    assert_eq!(outcome.parts[0].vote.as_ref().unwrap().detail, r#""00""#, "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_result_that_is_cut_says_so_and_one_that_just_fits_does_not() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    for name in ["digits", "digits_try", "digits_confirm", "digits_cancel"] {
+        bank.execute(&format!("CREATE FUNCTION api.{name}(n int) RETURNS numeric RETURN repeat('7', n)::numeric"))
+            .await;
+    }
+    for mode in ["--mode prepared", "--mode reserve"] {
+        let _adapter = bank.adapter(&cluster, mode).await;
+        for (digits, is_cut) in [(4096, false), (4097, true)] {
+            let key = format!("{}-{digits}", &mode[7..]);
+            let payload = json!({"function": "digits", "args": {"n": digits}});
+            assert_eq!(apply(&cluster, alone(&key, payload)).await.parts[0].vote.as_ref().unwrap().truncated, is_cut);
+            let shown = cluster.cli(&format!("txn get {key}")).await.exits(0).stdout;
+            assert_eq!(shown.contains("cut at 4 KiB"), is_cut);
+            let json = cluster.cli(&format!("txn get {key} --json")).await.exits(0).stdout;
+            assert!(json.contains(&format!(r#""truncated":{is_cut}"#)));
+        }
+    }
 }

@@ -57,7 +57,7 @@ async fn a_long_result_is_cut_before_it_is_saved() {
         let _adapter = bank.adapter(&cluster, mode).await;
         begin_undecided(&cluster, mode, json!({"function": "essay"})).await;
         bank.until_voted(votes).await;
-        assert_eq!(bank.count("gavel.votes WHERE length(detail) = 4096").await, votes);
+        assert_eq!(bank.count("gavel.votes WHERE length(detail) = 4096 AND truncated").await, votes);
     }
 }
 

@@ -1,6 +1,8 @@
 //! The PostgreSQL shard, on real servers.
 
 mod calls;
+mod conflicts;
+mod connections;
 mod durability;
 mod example;
 mod faults;
@@ -39,7 +41,11 @@ impl Bank {
     }
 
     fn command(&self, cluster: &Cluster, options: &str) -> Command {
-        let line = format!("shard postgres --name {} --url {} {options}", self.name, self.server.url("postgres"));
+        self.command_at(cluster, &self.server.url("postgres"), options)
+    }
+
+    fn command_at(&self, cluster: &Cluster, url: &str, options: &str) -> Command {
+        let line = format!("shard postgres --name {} --url {url} {options}", self.name);
         let mut command = cluster.command(line.split_whitespace());
         if !options.contains("--schema") {
             command.args(["--schema", "api"]);
@@ -49,8 +55,12 @@ impl Bank {
 
     /// Starts an adapter, and waits until it has a session.
     async fn adapter(&self, cluster: &Cluster, options: &str) -> Process {
+        self.serve(cluster, self.command(cluster, options)).await
+    }
+
+    async fn serve(&self, cluster: &Cluster, command: Command) -> Process {
         let log = cluster.site.path(&format!("{}-{}.log", self.name, gavel_sdk::new_key()));
-        let mut adapter = Process::start(self.command(cluster, options), log);
+        let mut adapter = Process::start(command, log);
         until("the adapter serves", async || {
             assert!(!adapter.has_exited(), "{}", adapter.output());
             adapter.output().contains("serving from")

@@ -169,3 +169,78 @@ fn nothing_is_saved_or_answered_after_a_step_has_failed() {
     assert!(ledger.receive(Deliveries { cluster: "c".into(), epoch: 1, floor: 0, items }).is_err());
     assert!(ledger.save().is_err());
 }
+
+fn stop_at(ledger: &mut TestLedger, floor: u64, items: Vec<Delivery>) -> String {
+    let error = ledger.receive(Deliveries { cluster: "c".into(), epoch: 1, floor, items }).unwrap_err();
+    assert!(ledger.save().is_err());
+    let Stopped::Quarantined(why) = error.into() else { panic!("it is no quarantine") };
+    why
+}
+
+#[test]
+fn a_held_part_is_never_taken_for_other_work_with_its_number() {
+    let renamed = |delivery| Delivery { transaction_key: "other".into(), ..delivery };
+    for other in
+        [renamed(prepare(1, "a")), prepare(1, "b"), renamed(decision(2, 1, true)), renamed(decision(2, 1, false))]
+    {
+        let mut ledger = started();
+        deliver(&mut ledger, 1, vec![prepare(1, "a")]).unwrap();
+        assert!(stop_at(&mut ledger, 0, vec![other]).contains("the cluster has lost saved work"));
+        assert_eq!(diary(&ledger), "prepare1 ");
+    }
+}
+
+#[test]
+fn what_is_missing_stops_the_shard_unless_it_was_written_off() {
+    for (payload, floor, items) in [("no", 0, vec![decision(2, 1, true)]), ("a", 2, vec![])] {
+        let holding = |written_off| {
+            let mut ledger = started();
+            deliver(&mut ledger, 1, vec![prepare(1, payload)]).unwrap();
+            ledger.open_session(&SessionOpened { written_off: Some(written_off), ..opened(1, 1) }).unwrap();
+            ledger
+        };
+        assert!(stop_at(&mut holding(0), floor, items.clone()).contains("not the copy"));
+        holding(1).receive(Deliveries { cluster: "c".into(), epoch: 1, floor, items }).unwrap().unwrap();
+    }
+}
+
+#[test]
+fn receipts_and_a_cut_are_saved_with_the_vote() {
+    struct Wordy;
+    impl Shard for Wordy {
+        fn prepare(&mut self, _: &mut Store, part: &Part) -> io::Result<Vote> {
+            Ok(Vote::not_now("x".repeat(4095 + part.number as usize)))
+        }
+        fn commit(&mut self, _: &mut Store, _: &Part) -> io::Result<()> {
+            unreachable!()
+        }
+        fn abort(&mut self, _: &mut Store, _: &Part) -> io::Result<()> {
+            unreachable!()
+        }
+    }
+    let mut ledger = Ledger::open("s", Wordy, Memory::default()).unwrap();
+    ledger.open_session(&SessionOpened { session: 7, serial: 3, ..opened(1, 0) }).unwrap();
+    for _ in 0..2 {
+        let items = vec![prepare(1, ""), Delivery { issued_at_ms: 99, ..prepare(2, "") }];
+        ledger.receive(Deliveries { cluster: "c".into(), epoch: 1, floor: 0, items }).unwrap().unwrap();
+        let report = ledger.save().unwrap().remove(0);
+        let votes = report.votes.iter().flat_map(|it| &it.vote).map(|it| (it.detail.len(), it.truncated, it.retryable));
+        assert_eq!(Vec::from_iter(votes), [(4096, false, true), (4096, true, true)]);
+        assert_eq!((report.session, report.serial), (7, 3));
+        ledger = Ledger::open("s", Wordy, ledger.backend).unwrap();
+        let expected = gavel_proto::Receipts { session: 7, serial: 3, delivery: 2, issued_at_ms: 99 };
+        assert_eq!(ledger.open_request(Claim::default()).receipts, Some(expected));
+    }
+}
+
+#[test]
+fn records_in_format_1_are_read() {
+    let mut backend = Memory::default();
+    let head = Bytes::from_static(b"\x01\x01s\x01\x01c\x01\x01");
+    let voted = Bytes::from_static(b"\x01\x01\x01k\x01\x02ok\x01a");
+    backend.write(Writes::from([(b"h".to_vec(), Some(head)), (voted_key(1), Some(voted))])).unwrap();
+    let mut ledger = Ledger::open("s", Diary, backend).unwrap();
+    assert_eq!(deliver(&mut ledger, 1, vec![prepare(1, "a")]).unwrap()[0].votes[0].vote, Some(Vote::yes("ok")));
+    deliver(&mut ledger, 1, vec![decision(2, 1, true)]).unwrap();
+    assert_eq!(diary(&restarted(ledger)), "commit1 ");
+}

@@ -168,3 +168,48 @@ fn an_inventory_waits_for_what_is_running_and_leaves_no_gap() {
     book.settled(1, true).unwrap();
     assert!(deliver(&mut book, []).is_empty(), "part 6 never runs");
 }
+
+#[test]
+fn a_held_part_is_never_taken_for_other_work_with_its_number() {
+    let renamed = |delivery| Delivery { transaction_key: "other".into(), ..delivery };
+    for other in [renamed(prepare(1, &[])), prepare(1, &["b"]), renamed(decision(2, 1, true))] {
+        let mut book = book(Mode::Prepared);
+        deliver(&mut book, [prepare(1, &[])]);
+        book.voted(1, Vote::yes(""), None);
+        let error = book.receive(Deliveries { items: vec![other], ..Deliveries::default() }).unwrap_err();
+        assert!(error.to_string().contains("the cluster has lost saved work") && book.next_to_settle().is_none());
+    }
+}
+
+#[test]
+fn a_hole_below_the_floor_stops_the_shard_unless_it_was_written_off() {
+    let raise = |written_off| {
+        let mut book = Book::new(Mode::Prepared, false, RangeSet::from_iter([1..3, 4..6]), Vec::new());
+        book.set_written_off(Some(written_off));
+        book.receive(Deliveries { floor: 6, ..Deliveries::default() })
+    };
+    assert!(matches!(raise(2), Err(Error::Hole(3))));
+    raise(3).unwrap();
+}
+
+#[test]
+fn a_conflict_keeps_its_turn_and_is_tried_again_until_its_time_is_up_or_it_is_aborted() {
+    let mut book = book(Mode::Prepared);
+    let first = Delivery { vote_within_ms: 60_000, ..prepare(1, &["a"]) };
+    assert_eq!(deliver(&mut book, [first, prepare(2, &["a"])]), [1]);
+    book.conflicted(1, Conflict::Rollback, String::new(), Instant::now()).unwrap();
+    assert!(deliver(&mut book, []).is_empty());
+    book.try_again(1);
+    assert_eq!(deliver(&mut book, []), [1]);
+
+    let late = Instant::now() + std::time::Duration::from_secs(60);
+    assert_eq!(book.conflicted(1, Conflict::Lock, "locked".into(), late), None);
+    assert_eq!(book.checkpoint().votes_owed[0].vote, Some(Vote::not_now("locked")));
+
+    assert_eq!(deliver(&mut book, []), [2]);
+    book.conflicted(2, Conflict::Lock, String::new(), late).unwrap();
+    book.try_again(2);
+    deliver(&mut book, [decision(3, 2, false)]);
+    assert!(book.next_to_retry(usize::MAX).is_none());
+    assert_eq!(book.checkpoint().acknowledgements_owed, [2]);
+}

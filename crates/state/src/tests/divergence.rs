@@ -1,0 +1,104 @@
+//! A shard and a cluster whose pasts differ.
+
+use super::*;
+
+fn open(claim: Claim, position: u64, receipts: Receipts) -> OpenShard {
+    OpenShard { claim, position: Sequence(position), accept_data_loss: false, receipts: Some(receipts) }
+}
+
+#[track_caller]
+fn assert_quarantined(verdict: Verdict, words: &str) {
+    let is_right = matches!(&verdict, Verdict::Dismissed(Dismissal::Quarantined(why)) if why.contains(words));
+    assert!(is_right, "{verdict:?}");
+}
+
+#[test]
+fn an_old_shard_that_resumes_beyond_the_last_number_stays_quarantined_once_the_cluster_has_caught_up() {
+    let mut log = Log::new();
+    let a = log.shard("a");
+    log.begin("new", across(&["a"]));
+    assert_quarantined(log.run(open_shard(claim("a", 1, 2, Intent::Resume(a.session)), 2)), "the cluster has lost");
+    let summary = log.state.shard("a").unwrap();
+    assert!(summary.is_ahead && summary.is_outdated);
+    assert_eq!(refused(log.begin("later", across(&["a"]))), Code::ShardUnavailable);
+
+    log.wait(VOTE_TIMEOUT + seconds(1));
+    assert_eq!(log.owed(a).last(), Some(&(2, 1, Step::Abort)));
+    let mut restarted =
+        OpenShard { receipts: None, ..open(claim("a", 2, 1, Intent::Replace(a.session)), 2, Receipts::default()) };
+    restarted.accept_data_loss = true;
+    assert_quarantined(log.run(Command::OpenShard(restarted)), "the cluster has lost");
+
+    granted(log.run(open_shard(claim("a", 3, 1, Intent::Replace(a.session)), 1)));
+    assert!(!log.state.shard("a").unwrap().is_ahead);
+}
+
+#[test]
+fn a_prepare_or_a_decision_that_was_issued_at_another_time_is_from_another_past() {
+    for is_decision in [false, true] {
+        let mut log = Log::new();
+        let a = log.shard("a");
+        log.begin("new", across(&["a"]));
+        if is_decision {
+            log.wait(seconds(1));
+            log.vote(a, 1, true);
+        }
+        let Delivery { number, issued_at, .. } = unanswered(&log.state, shard_id(a)).pop().unwrap();
+        log.wait(seconds(1));
+        let resume = |serial, issued_at| {
+            let receipts = Receipts { delivery: number, issued_at, ..Receipts::default() };
+            Command::OpenShard(open(claim("a", 1, serial, Intent::Resume(a.session)), number.0, receipts))
+        };
+        assert_quarantined(log.run(resume(2, UnixMillis(issued_at.0 - 1))), "the cluster has lost");
+        granted(log.run(resume(3, issued_at)));
+    }
+}
+
+#[test]
+fn a_copy_that_was_left_is_refused_once_another_has_reported_and_accepting_it_is_a_loss() {
+    let mut log = Log::new();
+    let first =
+        granted(log.run(Command::OpenShard(open(claim("a", 1, 1, Intent::StartIfFree), 0, Receipts::default()))));
+    assert!(!log.state.shard("a").unwrap().is_outdated);
+    log.shard("b");
+    log.begin("move", across(&["a", "b"]));
+    // The same process moves to another copy, and keeps its session.
+    let left = Receipts { claim: SavedClaim { session: first.session, serial: 1 }, ..Receipts::default() };
+    granted(log.run(Command::OpenShard(open(claim("a", 1, 2, Intent::Resume(first.session)), 0, left))));
+    let votes = smallvec![(Sequence(1), Vote::new(true, Default::default()))];
+    let report = ShardReport {
+        position: Sequence(1),
+        votes,
+        applied: Few::new(),
+        claim: SavedClaim { serial: 2, ..left.claim },
+    };
+    log.run(Command::ShardReport(shard_id(first), first.session, report));
+
+    let back = open(claim("a", 2, 1, Intent::Replace(first.session)), 1, left);
+    assert_quarantined(log.run(Command::OpenShard(back.clone())), "another copy");
+    assert_eq!(log.state.written_off(shard_id(first)), Some(Sequence(0)));
+    granted(log.run(Command::OpenShard(OpenShard { accept_data_loss: true, ..back })));
+    assert_eq!(log.state.written_off(shard_id(first)), Some(Sequence(1)));
+    assert_eq!(log.transaction("move").decision, Some(Decision::Abort(AbortCause::Refused)));
+    assert!(log.transaction("move").is_retryable());
+}
+
+#[test]
+fn an_abort_is_retryable_unless_something_rules_the_work_out() {
+    let no = |retryable| Some(Vote { retryable, ..Vote::new(false, Default::default()) });
+    let yes = Some(Vote::new(true, Default::default()));
+    for (decision, votes, expected) in [
+        (Decision::Abort(AbortCause::Refused), [yes.clone(), no(true)], true),
+        (Decision::Abort(AbortCause::Refused), [None, no(false)], false),
+        (Decision::Abort(AbortCause::Refused), [no(true), no(false)], false),
+        (Decision::Abort(AbortCause::TimedOut), [yes.clone(), None], true),
+        (Decision::Abort(AbortCause::Restored), [yes.clone(), no(false)], true),
+        (Decision::Abort(AbortCause::StaleAttempt), [None, None], false),
+        (Decision::Commit, [yes.clone(), yes.clone()], false),
+    ] {
+        let parts = votes.into_iter().map(|vote| ("a".into(), vote)).collect();
+        let status =
+            TransactionStatus { decision: Some(decision), epoch: Epoch(1), applied: true, parts, jobs: Vec::new() };
+        assert_eq!(status.is_retryable(), expected, "{status:?}");
+    }
+}

@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"gavel"
+	"gavel/internal/pb"
+)
+
+func prepareOf(number uint64, key, payload string) *pb.Delivery {
+	return &pb.Delivery{Number: number, Part: number, TransactionKey: key, Step: &pb.Delivery_Prepare{Prepare: []byte(payload)}}
+}
+
+func commitOfFirst(key string) *pb.Delivery {
+	return &pb.Delivery{Number: 2, Part: 1, TransactionKey: key, Step: &pb.Delivery_Commit{Commit: true}}
+}
+
+func opened(t *testing.T, shard Shard, writtenOff uint64) *ledger {
+	disk, err := OpenDisk(filepath.Join(t.TempDir(), "disk"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { disk.Close() })
+	l := open(t, shard, disk)
+	if err := l.openSession(&pb.SessionOpened{Cluster: "c", Session: 7, Serial: 3, WrittenOff: &writtenOff}, false); err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+func give(l *ledger, floor uint64, items ...*pb.Delivery) error {
+	_, err := l.receive(&pb.Deliveries{Cluster: "c", Floor: floor, Items: items})
+	return err
+}
+
+func TestAHeldPartIsNeverTakenForOtherWorkWithItsNumber(t *testing.T) {
+	for _, other := range []*pb.Delivery{prepareOf(1, "other", "yes"), prepareOf(1, "k", "else"), commitOfFirst("other")} {
+		if err := give(opened(t, diary{}, 0), 0, prepareOf(1, "k", "yes"), other); !errors.Is(err, gavel.ErrQuarantined) {
+			t.Errorf("%v gave %v", other, err)
+		}
+	}
+}
+
+func TestWhatIsMissingStopsTheShardUnlessItWasWrittenOff(t *testing.T) {
+	for writtenOff, want := range []error{gavel.ErrQuarantined, nil} {
+		lacksYes := give(opened(t, diary{}, uint64(writtenOff)), 0, prepareOf(1, "k", "no"), commitOfFirst("k"))
+		lacksDecision := give(opened(t, diary{}, uint64(writtenOff)), 2, prepareOf(1, "k", "yes"))
+		if !errors.Is(lacksYes, want) || !errors.Is(lacksDecision, want) {
+			t.Errorf("with %d written off: %v, and %v", writtenOff, lacksYes, lacksDecision)
+		}
+	}
+}
+
+type wordy struct{ diary }
+
+func (wordy) Prepare(_ *Store, part Part) (Vote, error) {
+	return NotNow(strings.Repeat("x", 4095+int(part.Number))), nil
+}
+
+func TestReceiptsAndACutAreSavedWithTheVote(t *testing.T) {
+	l, second := opened(t, wordy{}, 0), prepareOf(2, "b", "")
+	second.IssuedAtMs = 99
+	for range 2 {
+		received := give(l, 0, prepareOf(1, "a", ""), second)
+		reports, err := l.save()
+		if err := errors.Join(received, err); err != nil {
+			t.Fatal(err)
+		}
+		whole, cut := reports[0].Votes[0].Vote, reports[0].Votes[1].Vote
+		if whole.Truncated || !cut.Truncated || len(cut.Detail) != 4096 || !cut.Retryable || reports[0].Session != 7 {
+			t.Fatalf("it reported %.200v", reports[0].String())
+		}
+		if l = open(t, wordy{}, l.backend); l.head.Receipts != (receipts{7, 3, 2, 99}) {
+			t.Fatalf("it saved %v", l.head.Receipts)
+		}
+	}
+}
