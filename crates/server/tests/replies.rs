@@ -8,7 +8,7 @@ use gavel_proto::{
     reply::Body, request, worker_report::ending::Outcome,
 };
 use gavel_sdk::{
-    participant::Event,
+    participant::{Event, Stopped},
     shard::{Clerk, Ledger, Memory, Part, Shard, Store},
     worker::Desk,
 };
@@ -107,6 +107,19 @@ fn passes(fence: &mut u64, event: &Event) -> bool {
     is_current && is_work
 }
 
+/// Gives each number one payload, as a cluster does unless it has gone back. A shard stops at any other.
+fn keep_first_payloads(events: &mut [Event]) {
+    let mut payloads = std::collections::HashMap::new();
+    for event in events {
+        let Event::Message(Body::Deliveries(deliveries)) = event else { continue };
+        for delivery in &mut deliveries.items {
+            if let Some(Step::Prepare(payload)) = &mut delivery.step {
+                *payload = payloads.entry(delivery.number).or_insert(payload.clone()).clone();
+            }
+        }
+    }
+}
+
 fn assert_accepted(messages: Vec<request::Body>) {
     for message in messages {
         wire::request(Some(message), CLUSTER).unwrap();
@@ -115,14 +128,21 @@ fn assert_accepted(messages: Vec<request::Body>) {
 
 proptest! {
     #[test]
-    fn a_shard_prepares_and_decides_each_part_at_most_once(events in events(deliveries())) {
+    fn a_shard_prepares_and_decides_each_part_at_most_once(mut events in events(deliveries()), is_one_past: bool) {
+        if is_one_past {
+            keep_first_payloads(&mut events);
+        }
         let mut ledger = Ledger::open("shard", Diary::default(), Memory::default()).unwrap();
         let (mut clerk, mut fence) = (Clerk::new("shard", 1), 0);
         for event in events {
             let (calls, may_act) = (ledger.shard().0.len(), passes(&mut fence, &event));
-            assert_accepted(clerk.process(vec![event], &mut ledger).unwrap());
+            let answers = clerk.process(vec![event], &mut ledger);
             prop_assert!(may_act || ledger.shard().0.len() == calls);
             prop_assert_eq!(ledger.status().epoch, fence);
+            match answers {
+                Err(Stopped::Quarantined(_)) if may_act && !is_one_past => break,
+                answers => assert_accepted(answers.unwrap()),
+            }
         }
         let mut made = HashSet::new();
         for (call, part) in &ledger.shard().0 {
