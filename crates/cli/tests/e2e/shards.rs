@@ -24,7 +24,8 @@ async fn a_dead_shard_delays_only_its_own_transactions_up_to_a_cap() {
     let shards = cluster.cli("cluster shards --json").await.exits(0).json();
     let owed_for_ms = shards["shards"][2]["owed_for_ms"].as_u64().expect("it owes votes");
     let dead = json!({
-        "name": "shard-2", "backlog": 10, "quarantined": false, "owed_for_ms": owed_for_ms,
+        "name": "shard-2", "backlog": 10, "quarantined": false, "ahead_of_cluster": false, "outdated": false,
+        "owed_for_ms": owed_for_ms,
         "replica": null, "fence": null, "reported_ago_ms": null,
     });
     assert_eq!(shards["shards"][2], dead);
