@@ -110,7 +110,7 @@ struct Script<'a> {
 }
 
 pub struct Runner {
-    backend: Backend,
+    backend: Box<Backend>,
     schema: String,
     gid_prefix: String,
     /// This connection's, by function and the names of its arguments.
@@ -124,7 +124,7 @@ impl Runner {
         let session =
             format!("SET synchronous_commit = off; SET lock_timeout = {lock}; SET statement_timeout = {statement}");
         backend.execute(&session).await?;
-        Ok(Self { backend, schema: settings.schema.clone(), gid_prefix, statements: HashMap::new() })
+        Ok(Self { backend: Box::new(backend), schema: settings.schema.clone(), gid_prefix, statements: HashMap::new() })
     }
 
     /// An error means that the connection is lost, and with it the knowledge of what happened.
