@@ -202,6 +202,12 @@ def a_commit_loses_its_job(h):
     )
 
 
+@forges(effects.no_job_starts_before_a_shard_hears_of_its_commit)
+def a_job_outruns_its_commit(h):
+    prompt = ((start, commit) for start, commit in effects.starts_and_their_commits(h) if start["at"] > commit["at"])
+    return ([(start, {"at": commit["at"] - 2 * SKEW_S})] for start, commit in prompt)
+
+
 @forges(effects.participants_see_only_committed_work)
 def an_orphan_job_runs(h):
     return ([(call, {"code": "not_found"}) for call in job.finals] for job in _firm(h.jobs, "succeeded"))

@@ -69,6 +69,21 @@ def jobs_are_enqueued_only_by_a_commit(history, expect):
                 expect(not job.answers and not job.starts, "a job without a commit", job.name, parent.outcome)
 
 
+def starts_and_their_commits(history):
+    """Each start of a transaction's job, with the first that a probe shard heard of the commit. The old release did not wait."""
+    commits = grouped((each for each in history.events["delivery"] if each["step"] == "commit"), "key", "shard")
+    upgraded_at = max((event["at"] for event in history.events["upgraded"]), default=0)
+    for job in history.jobs:
+        if (parent := history.keys.get(job.work.get("parent"))) and parent.work["at"] > upgraded_at:
+            for heard in filter(None, (commits[parent.name, shard] for shard in parent.work["shards"])):
+                yield from ((start, heard[0]) for start in job.starts)
+
+
+def no_job_starts_before_a_shard_hears_of_its_commit(history, expect):
+    for start, commit in starts_and_their_commits(history):
+        expect(start["at"] + SKEW_S > commit["at"], "early", start, commit)
+
+
 def participants_see_only_committed_work(history, expect):
     for event in history.events["delivery"] + history.events["dispatch"] + history.events["start"]:
         if event["key"] and not event["key"].startswith("signal-") and event.get("step") != "skip":
@@ -208,6 +223,7 @@ CHECKS = [
     applied_means_applied,
     aborts_have_a_cause,
     jobs_are_enqueued_only_by_a_commit,
+    no_job_starts_before_a_shard_hears_of_its_commit,
     participants_see_only_committed_work,
     every_leader_tells_the_same_story,
     a_gateway_relays_in_order,
