@@ -56,9 +56,12 @@ async def closed_until_reopened(cluster, load):
     await cluster.found(3)
     await load.start()
     worker = await load.worker("go", "later")
+    failer = await load.worker("rust", "failing")
+    await load.call("submit", failed := load.job("failing", declared=False, payload={"do": "give_up"}), "finished")
     async with load.at_rest():
         kept = load.saved[-10:]
         await cluster.back_up()
+        await cluster.insist("job", "retry", failed.key)
         timed = [timed_key(time.time() + ahead_s, rng) for ahead_s in (-600, 0, 5)]
         keys = ["order-1", *timed, *hashed_keys("lost", 2), timed_key(time.time() + DAY_S, rng)]
         works = [load.transaction(key=key, declared=False) for key in keys]
@@ -84,6 +87,12 @@ async def closed_until_reopened(cluster, load):
             await _ask_everywhere(cluster, load, works)
             for work in kept:
                 site.trial("restores", "a key of the backup's", (await load.call("submit", work))["code"], "ok")
+        for query in "", "?new_key=another":
+            await load.ask("POST", f"/v1/jobs/{failed.key}/retry{query}")
+        await cluster.admin("job", "retry", failed.key)
+        await asyncio.sleep(1)
+        starts = sum(map(len, failer.started.values()))
+        site.trial("restores", "starts of a job that was retried after the backup, and again now", starts, 2)
         await expect_one_effect("before it is reopened", works)
         await need("a reopening", cluster.reopen)
         await cluster.fail_over()

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+import uuid
 from dataclasses import replace
 
 from ..record import releases
@@ -56,6 +57,32 @@ async def _expect_finished_work(cluster, load, works, failed, lost, twins):
             site.trial("upgrades", f"{name} lists the {state} job", job.key in await load.listed(state, name), True)
 
 
+async def _retry_before(cluster, load):
+    """Gives two failed jobs. One's retry has succeeded, and the other's waits for a worker."""
+    gate, worker = cluster.site.data / "mended", await load.worker("go", "retried")
+    options = {"payload": {"gate": str(gate)}, "max_attempts": 1, "timeout_ms": 1500}
+    done, open_ = jobs = [load.job("retried", declared=False, **options) for _ in range(2)]
+    await asyncio.gather(*(load.call("submit", job, "finished") for job in jobs))
+    gate.touch()
+    await cluster.insist("job", "retry", done.key)
+    await load.await_end(replace(done, key=f"{done.key}.retry"))
+    worker.may_exit = True
+    worker.process.terminate()
+    await worker.process.wait()
+    await cluster.insist("job", "retry", open_.key)
+    return jobs
+
+
+async def _retry_again(cluster, load, jobs):
+    for job in jobs:
+        answer = await load.ask("POST", f"/v1/jobs/{job.key}/retry")
+        found = [answer.get("key"), answer.get("duplicate")]
+        cluster.site.trial("upgrades", "a retry by hand that is repeated", found, [f"{job.key}.retry", True])
+    worker = await load.worker("go", "retried")
+    await asyncio.sleep(2)
+    cluster.site.trial("upgrades", "starts of retries", sum(map(len, worker.started.values())), 1)
+
+
 async def _upgrade(cluster, load, count, reboots):
     site = cluster.site
     releases.begin_on_the_old(site)
@@ -63,12 +90,14 @@ async def _upgrade(cluster, load, count, reboots):
     await load.start()
     await follow_ups.start_shards(cluster, load)
     finished = await _store_finished_work(load)
+    retried = await _retry_before(cluster, load)
     # The replicas are left with different snapshots, and the leader with entries that nobody else has.
     await load.fill(60, 30_000)
     await cluster.kill(laggard)
     await load.fill(90, 30_000)
     waiting = [load.job("unserved", delay_ms=delay_ms, at_most_once=True) for delay_ms in (0, 0, 8000, 20_000)]
-    await asyncio.gather(*(load.call("submit", job) for job in waiting))
+    shouted = [load.job("unserved", key.upper()) for key in (timed_key(time.time(), load.rng), str(uuid.uuid4()))]
+    await asyncio.gather(*(load.call("submit", job) for job in waiting + shouted))
     unapplied = [load.transaction([follow_ups.LATE, follow_ups.LAST_VOTER]) for _ in range(5)]
     async with follow_ups.unapplied(cluster, load, unapplied, follow_ups.cut_off(cluster)):
         undecided, their_jobs = follow_ups.batch_of(load, 5, vote_timeout_ms=120_000)
@@ -91,7 +120,11 @@ async def _upgrade(cluster, load, count, reboots):
             await cluster.start(*names)
         await need("the upgraded cluster", lambda: cluster.are_ready(*names, *site.gateways))
         await cluster.start(follow_ups.LATE)
+    for job in shouted:
+        answer = await load.call("submit", replace(job, spelt=job.key.lower()))
+        site.trial("upgrades", "an open job's key, in the other case", answer.get("duplicate"), True)
     await load.worker("python", "unserved")
+    await _retry_again(cluster, load, retried)
     await asyncio.gather(*map(load.await_end, unapplied + undecided))
     await asyncio.gather(*(load.await_end(job, deadline_s=40) for job in waiting + their_jobs))
     for work in undecided:
