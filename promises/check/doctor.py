@@ -202,6 +202,15 @@ def a_commit_loses_its_job(h):
     )
 
 
+@forges(effects.attempts_start_once_with_rising_tokens)
+def a_job_gets_an_attempt_too_many(h):
+    for job in h.jobs:
+        if len(job.starts) == 2 and not job.work.get("at_most_once") and job.work.get("max_attempts") != 1:
+            starts = sorted(job.starts, key=lambda start: start["attempt"])
+            if not effects.may_have_lost_its_worker(h, *starts):
+                yield [(job.work, {"max_attempts": 1})]
+
+
 @forges(effects.no_job_starts_before_a_shard_hears_of_its_commit)
 def a_job_outruns_its_commit(h):
     prompt = ((start, commit) for start, commit in effects.starts_and_their_commits(h) if start["at"] > commit["at"])

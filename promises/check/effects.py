@@ -2,8 +2,10 @@
 
 from itertools import pairwise
 
+from .. import plan
 from ..plan import POSTGRES_SHARDS
 from .history import REFUSALS, SKEW_S, grouped
+from .timing import LEASE_S, faults_on_workers
 
 
 def transactions_apply_once_everywhere_or_nowhere(history, expect):
@@ -143,10 +145,24 @@ def fences_never_fall(history, expect):
         expect(session["epoch"] >= session["seen_before"], "a session opened in an old epoch", session)
 
 
+def may_have_lost_its_worker(history, start, following):
+    """Such an attempt need not count against `max_attempts`. A lease can also run out with no fault on its worker."""
+    begin, end = start["at"] - LEASE_S, following["at"] + SKEW_S
+    ends = (e for e in history.events["exit"] + history.events["session_ended"] if e["node"] == start["worker"])
+    faults = (f for f in faults_on_workers(history) if f["machine"] == plan.number(start["worker"]))
+    return (
+        following["at"] - start["at"] > LEASE_S
+        or any(start["at"] < event["at"] < end + LEASE_S for event in ends)
+        or any(fault["asked"] < end and begin < fault["at"] for fault in faults)
+    )
+
+
 def attempts_start_once_with_rising_tokens(history, expect):
     for job in history.jobs:
         starts = sorted(job.starts, key=lambda start: start["attempt"])
         most = 1 if job.work.get("at_most_once") else job.work.get("max_attempts", 10)
+        if len(starts) > most and not job.work.get("at_most_once"):
+            most += sum(may_have_lost_its_worker(history, *pair) for pair in pairwise(starts))
         expect(len(starts) <= most, "started too often", job.work, *starts)
         for earlier, later in pairwise(starts):
             expect(
@@ -164,7 +180,9 @@ def a_job_ends_as_its_last_attempt_did(history, expect):
             ran = any(start["attempt"] == attempts > int(failures) for start in job.starts)
             justified = {
                 "succeeded": ran and (shard != "-" or job.last["result"] == result),
-                "failed": attempts == (1 if job.work.get("at_most_once") else job.work.get("max_attempts", 10)),
+                "failed": attempts == 1
+                if job.work.get("at_most_once")
+                else attempts >= job.work.get("max_attempts", 10),
                 "lost": job.work.get("at_most_once") or job.shaken,
                 "cancelled": any(
                     call["verb"] == "cancel" and call["code"] not in REFUSALS | {"not_found"} for call in job.calls

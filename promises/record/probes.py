@@ -199,6 +199,7 @@ class ProbeWorker(Probe):
         self.stream.tell({"worker_report": {}})
 
     def end_session(self):
+        self.site.note("session_ended", node=self.name)
         self.held, self.announced, self.position = {}, set(), 0
 
     def opened(self, opened):
