@@ -12,9 +12,9 @@ from .rig.sdks import SDKS
 MONTH_S = 30 * DAY_S
 
 
-async def _found_under(cluster, clock_s):
+async def _found_under(cluster, clock_s, **settings):
     """Founds the cluster anew until the replica with the wrong clock leads first, and then puts that clock right."""
-    names = cluster.plan(3)
+    names = cluster.plan(3, **settings)
     for wrong in names * 12:
         for name in names:
             await cluster[name].wipe()
@@ -39,11 +39,12 @@ async def fast_first_leader(cluster, load):
 
 async def slow_first_leader(cluster, load):
     """A cluster that takes a key from before its retention period will keep every key for too long."""
-    await _found_under(cluster, -12 * MONTH_S)
+    await _found_under(cluster, -12 * MONTH_S, key_retention_s=5)
     await load.start()
-    await asyncio.sleep(2)
-    answer = await load.call("submit", load.job(key=timed_key(time.time() - 2 * DAY_S, load.rng)))
-    cluster.site.trial("retention", "a new key from two days ago", answer["code"], "key_expired")
+    await load.call("submit", load.job(key=timed_key(began := time.time(), load.rng)))
+    await asyncio.sleep(10)
+    answer = await load.call("submit", load.job(key=timed_key(began, load.rng)))
+    cluster.site.trial("retention", "a new key from two retention periods ago", answer["code"], "key_expired")
 
 
 async def later_leaders_with_wrong_clocks(cluster, load):

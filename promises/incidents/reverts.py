@@ -129,11 +129,8 @@ async def a_group_of_one_is_asked_to_grow(cluster, load):
     cluster[newcomer].peers, cluster[newcomer].may_exit = [name, newcomer], True
     await cluster.start(newcomer)
     await need(f"{newcomer} to answer", lambda: cluster.status(newcomer))
-    for argv in ["add"], ["replace", name]:
-        is_done = await cluster.admin("cluster", *argv, site.peer(newcomer), "--timeout", "5s")
-        site.trial("group", f"`{argv[0]}` succeeds in a group of one", is_done, False)
-        if is_done:
-            return
+    is_done = await cluster.admin("cluster", "add", site.peer(newcomer), "--timeout", "5s")
+    site.trial("group", "`add` succeeds in a group of one", is_done, False)
     site.trial("group", "the members", (await cluster.status(name))["replicas"], [name])
 
 

@@ -46,8 +46,8 @@ class Machine:
                     group.create_task(each)
                     for each in watchers + ([self.probe_shard.run()] if site.probe_shards else [])
                 ]
-                await self._load_and_break(await asyncio.wait_for(self._agree_on_start(), SET_UP_S))
-                await asyncio.wait_for(self._finish(), FINISH_S)
+                await self._load_and_break(start := await asyncio.wait_for(self._agree_on_start(), SET_UP_S))
+                await asyncio.wait_for(self._finish(start), FINISH_S)
                 for watcher in watchers:
                     watcher.cancel()
         finally:
@@ -103,10 +103,11 @@ class Machine:
             await self.load.run(until, bursts)
         self.site.note("load_ended", until=until)
 
-    async def _finish(self):
+    async def _finish(self, start):
         site, client = self.site, self.client
         self.load.endpoints = site.gateways or self.members
         self.signals.replicas = self.members
+        await Refusals(site, client, self.load).send_an_old_key(start)
         await ending.repeat_keys(self.load)
         await host.flush_requests(site)
         await self.signals.meet("quiet", QUIET_S)

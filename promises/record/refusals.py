@@ -25,12 +25,16 @@ class Refusals:
         await self._submit("errors", "a shard that has never joined", "invalid", parts=[part("nobody-0", "x", 1)])
         await self._submit("errors", "65 parts", "invalid too_large", parts=[part("shard-0", "x", 1)] * 65)
         await self._submit("errors", "over 1 MiB", "too_large", jobs=[{"queue": "probes", "payload": "x" * 1_100_000}])
-        old = timed_key(time.time() - 10 * KEY_RETENTION_S, self.load.rng)
-        await self._submit("errors", "a key that is too old", "key_expired", key=old)
         await self._list_too_much()
         await self._lose_lease()
         if self.site.credentials:
             await self._security()
+
+    async def send_an_old_key(self, start):
+        """One that the cluster would have taken when the load began. A still older one may be kept like a hash."""
+        self.endpoint = self.load.rng.choice(self.load.endpoints)
+        old = timed_key(start - KEY_RETENTION_S / 3, self.load.rng)
+        await self._submit("errors", "a key that is too old", "key_expired", key=old)
 
     async def _list_too_much(self):
         stream, key = await self._stream("client"), self.load.new_key()
