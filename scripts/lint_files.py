@@ -5,6 +5,7 @@ A file that is added is checked by default. Only those in lint-exempt.txt are no
 
 import subprocess
 import sys
+from itertools import groupby
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
@@ -15,8 +16,9 @@ WITHOUT_A_LINTER = {".js", ".mjs", ".cjs", ".jsx", ".ts", ".tsx", ".java", ".kt"
 # sdk/lint checks the Python in these, types and all.
 CHECKED_BY_SDK_LINT = ("sdk/python/src/", "sdk/conformance/", "examples/")
 TEST_FOLDERS = {"tests", "cases", "incidents"}
-# Older modules have no annotations, and new ones may call them.
+# It is run for each top folder, since two may have modules of one name. New modules may call older, untyped ones.
 MYPY = ["mypy", "--strict", "--allow-untyped-calls", "--no-warn-return-any", "--follow-imports=silent"]
+MYPY += ["--scripts-are-modules", "--cache-dir=target/mypy"]
 
 
 def language(path: Path) -> str | None:
@@ -43,7 +45,7 @@ def commands(files: list[Path]) -> list[list[str]]:
     tools = [
         (["ruff", "check", "--config=scripts/ruff.toml"], to_ruff),
         (["ruff", "format", "--check", "--config=scripts/ruff.toml"], to_ruff),
-        ([*MYPY, "--explicit-package-bases", "--scripts-are-modules", "--cache-dir=target/mypy"], source),
+        *((MYPY, list(names)) for _, names in groupby(source, key=lambda name: Path(name).parts[0])),
         (["shellcheck", "--external-sources"], written_in("shell")),
         (["cc", "-fsyntax-only", "-Wall", "-Wextra", "-Werror"], written_in("c")),
         (["gofmt", "-d"], written_in("go")),

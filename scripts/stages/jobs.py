@@ -93,6 +93,7 @@ STAGES = {
     "simulator": Stage("the simulator's seeds and scenarios", simulator),
     "lint": Stage("formatting, lints and types, in every language", single("lint", "scripts/lint")),
     "deny": Stage("dependencies' licences, bans and sources", single("deny", "scripts/deny")),
+    "fixtures": Stage("what released versions stored, and their SDKs", single("fixtures", "fixtures/run")),
     "unit": Stage("unit tests", unit),
     "integration": Stage("every other Rust test, such as storage's", integration),
     "sdk": Stage("the SDKs' tests and the conformance suite", single("sdk", "sdk/test")),
@@ -118,7 +119,7 @@ def preparations(stages: list[str]) -> list[Job]:
         # A folder of its own, since cargo locks one for as long as it builds there.
         clippy = ["cargo", "clippy", "--workspace", "--all-targets", "--locked", f"--target-dir={TARGET / 'clippy'}"]
         jobs.append(Job("clippy", [*clippy, "--", "-D", "warnings"]))
-    if {"lint", "sdk", "regressions"} & set(stages):
+    if {"lint", "fixtures", "sdk", "regressions"} & set(stages):
         jobs.append(Job("install-sdk-tools", ["bash", "-euo", "pipefail", "sdk/tools.sh"]))
     if "deny" in stages:
         jobs.append(Job("install-deny", ["scripts/deny", "--install"]))

@@ -7,7 +7,9 @@ from .lanes import Result
 # The closing lines of cargo, pytest, unittest and regressions/run, and any notice of a test that could not run.
 SUMMARY = re.compile(r"^test result: (?!ok\. 0 passed)|^=+ .*\d+ (passed|failed)|^Ran \d+ tests|^\d+ cases in|NOT RUN")
 # The lines in which those, the lints and the outside check name what failed.
-FAILURE = re.compile(r"^test .* FAILED$|^(FAILED|FAIL:|ERROR:?) |did not end as it should$|^BROKEN|^error(\[\w+\])?: ")
+FAILURE = re.compile(
+    r"^test .* FAILED$|^(FAILED|FAIL:|ERROR:?|error(\[\w+\])?:|checks that failed:) |did not end as it should$"
+)
 PASSED_TEST = re.compile(r"^test .* \.\.\. ok$")
 # A build server may keep nothing but what is printed, so this is generous.
 MOST_LINES_SHOWN = 1500
