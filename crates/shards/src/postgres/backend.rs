@@ -26,13 +26,6 @@ pub const OTHER_BACKEND: &str = "GV001";
 
 pub type Attempt<T> = Result<T, tokio_postgres::Error>;
 
-/// Which run of which server. A standby is promoted to a later timeline than its primary's.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Instance {
-    started: String,
-    pub timeline: String,
-}
-
 /// How many requests of the connections that share it await their answers.
 #[derive(Clone, Default)]
 pub struct InFlight(Arc<AtomicUsize>);
@@ -55,7 +48,8 @@ pub struct Backend {
     client: Client,
     _connection: AbortOnDropHandle<()>,
     pub address: Address,
-    pub instance: Instance,
+    /// Tells one run of one server from another.
+    pub server_started: String,
     pub pid: i32,
     /// Hex digits.
     pub mark: String,
@@ -69,17 +63,23 @@ impl Backend {
         // In this order, so that the earlier mark is read before it is replaced.
         let introduce = format!(
             "SELECT coalesce(current_setting('gavel.backend', true), ''), pg_backend_pid(),
-                extract(epoch FROM pg_postmaster_start_time())::text, left(pg_walfile_name(pg_current_wal_lsn()), 8),
-                set_config('gavel.backend', '{mark}', false)"
+                extract(epoch FROM pg_postmaster_start_time())::text, set_config('gavel.backend', '{mark}', false)"
         );
         let answer = timeout(silence_timeout(settings), client.query_typed_one(&introduce, &[])).await;
         let row = answer.map_err(|_| Error::Silent(address.to_string()))??;
         if !row.get::<_, &str>(0).is_empty() {
             return Err(Error::Pooler);
         }
-        let instance = Instance { started: row.get(2), timeline: row.get(3) };
         let (address, in_flight) = (address.clone(), InFlight::default());
-        Ok(Self { client, _connection: connection, address, instance, pid: row.get(1), mark, in_flight })
+        Ok(Self {
+            client,
+            _connection: connection,
+            address,
+            server_started: row.get(2),
+            pid: row.get(1),
+            mark,
+            in_flight,
+        })
     }
 
     /// Fails on a pooler that lends backends by the transaction. One that lends the most recently used gives the

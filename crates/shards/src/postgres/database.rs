@@ -109,7 +109,7 @@ impl Database {
             let (first, settings, gid_prefix) = (self.backend.clone(), settings.clone(), self.gid_prefix.clone());
             connecting.spawn(async move {
                 let mut backend = Backend::connect(&first.address, &settings).await?;
-                if backend.instance != first.instance {
+                if backend.server_started != first.server_started {
                     return Err(Error::Scattered(first.address.to_string()));
                 }
                 backend.in_flight = first.in_flight.clone();

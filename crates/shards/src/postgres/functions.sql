@@ -47,11 +47,18 @@ CREATE OR REPLACE FUNCTION gavel.checkpoint(
     parts bigint[], yeses boolean[], details bytea[], payloads bytea[], keys bytea[], transactions bigint[],
     finished bigint[], retryables boolean[], truncations boolean[], new_receipts bigint[]
 ) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    -- Where this connection's last checkpoint left the row. Only the first, or one after VACUUM FULL, must search.
+    place tid := nullif(current_setting('gavel.row', true), '')::tid;
 BEGIN
+    IF NOT EXISTS (SELECT FROM gavel.shard WHERE ctid = place) THEN
+        SELECT ctid INTO STRICT place FROM gavel.shard;
+    END IF;
     UPDATE gavel.shard
     SET cluster = new_cluster, epoch = greatest(epoch, new_epoch), done = new_done::int8multirange, position = new_position,
         receipts = new_receipts
-    WHERE single;
+    WHERE ctid = place RETURNING ctid INTO STRICT place;
+    PERFORM set_config('gavel.row', place::text, false);
     INSERT INTO gavel.votes (part, yes, detail, payload, key, prepared, retryable, truncated, reserved, written)
     SELECT *, false, xid(pg_current_xact_id())
     FROM unnest(parts, yeses, details, payloads, keys, transactions, retryables, truncations);

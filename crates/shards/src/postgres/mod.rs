@@ -23,6 +23,7 @@ mod server;
 mod suspects;
 mod tenure;
 mod turns;
+mod verifier;
 mod watchdog;
 
 use std::{convert::Infallible, str::FromStr, sync::Arc, time::Duration};

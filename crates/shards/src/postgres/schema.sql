@@ -1,8 +1,8 @@
 -- The shard's own tables. Installed once, in one transaction with functions.sql.
 CREATE SCHEMA IF NOT EXISTS gavel;
 
+-- One row, and no index: while an old snapshot is open, an index would lead through every earlier version of it.
 CREATE TABLE gavel.shard (
-    single   boolean PRIMARY KEY DEFAULT true CHECK (single),
     format   integer NOT NULL DEFAULT 4,
     name     text,
     -- The one adapter process that may act.
@@ -16,6 +16,7 @@ CREATE TABLE gavel.shard (
     -- The session and serial of the latest claim, and the number and time of the highest delivery.
     receipts bigint[] NOT NULL DEFAULT '{0,0,0,0}'
 );
+ALTER TABLE gavel.shard REPLICA IDENTITY FULL;
 INSERT INTO gavel.shard DEFAULT VALUES;
 
 -- Parts that await their decision. Bytes, because clients choose them, and text cannot hold every character.

@@ -3,18 +3,11 @@
 use std::{fmt, str::FromStr, sync::Arc};
 
 use percent_encoding::percent_decode_str;
-use rustls::{
-    ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
-    client::{
-        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
-        verify_server_cert_signed_by_trust_anchor, verify_server_name,
-    },
-    crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls12_signature, verify_tls13_signature},
-    pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
-    server::ParsedCertificate,
-};
+use rustls::{ClientConfig, crypto::aws_lc_rs};
 use tokio_postgres::{Config, config::SslMode};
 use tokio_postgres_rustls::MakeRustlsConnect;
+
+use super::verifier::{Roots, Verifier};
 
 /// Parsed from a connection URL, in which `sslmode` and `sslrootcert` mean what they do to `psql`.
 #[derive(Clone)]
@@ -41,12 +34,19 @@ impl FromStr for Server {
             match parameter.split_once('=') {
                 Some(("sslmode", value)) => mode = Some(value),
                 Some(("sslrootcert", value)) => root_file = Some(percent_decode_str(value).decode_utf8_lossy()),
-                _ => others.push(parameter),
+                // The adapter always looks for a server that takes writes, speaks UTF-8, and uses no GSSAPI.
+                Some(
+                    ("target_session_attrs", "primary") | ("client_encoding", _) | ("gssencmode", "disable" | "prefer"),
+                ) => {}
+                Some(("target_session_attrs", "read-only" | "standby")) => {
+                    return Err("target_session_attrs must allow a server that takes writes".into());
+                }
+                Some(("keepalives_count", count)) => others.push(format!("keepalives_retries={count}")),
+                _ => others.push(parameter.into()),
             }
         }
         let rest = if others.is_empty() { place.into() } else { format!("{place}?{}", others.join("&")) };
-        let mut config: Config =
-            rest.parse().map_err(|_| "it must look like postgres://user:password@host/database")?;
+        let mut config: Config = rest.parse().map_err(|_| complaint(&others))?;
         config.ssl_mode(match mode {
             // Unlike `psql`, which would let anybody in between avoid the check by offering no TLS.
             None if root_file.is_some() => SslMode::Require,
@@ -62,7 +62,7 @@ impl FromStr for Server {
 
         let provider = aws_lc_rs::default_provider();
         let verifier = Verifier {
-            roots: root_file.map(|file| roots(&file)).transpose()?,
+            roots: root_file.map(|file| Roots::read(&file)).transpose()?,
             checks_name: mode == Some("verify-full"),
             algorithms: provider.signature_verification_algorithms,
         };
@@ -74,61 +74,29 @@ impl FromStr for Server {
     }
 }
 
-fn roots(file: &str) -> Result<RootCertStore, String> {
-    let mut roots = RootCertStore::empty();
-    let certificates = CertificateDer::pem_file_iter(file).map_err(|error| format!("cannot read {file}: {error}"))?;
-    roots.add_parsable_certificates(certificates.flatten());
-    if roots.is_empty() { Err(format!("{file} holds no certificate; check sslrootcert")) } else { Ok(roots) }
+/// Names the setting that the driver does not take, if that is what is wrong.
+fn complaint(parameters: &[String]) -> String {
+    let refused = parameters.iter().find(|parameter| format!("postgres://?{parameter}").parse::<Config>().is_err());
+    let name = refused.and_then(|parameter| parameter.split_once('=')).map(|(name, _)| name);
+    // Anything else may be the tail of a password.
+    match name.filter(|name| name.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'_')) {
+        Some(name) => format!("the setting {name} is not supported, or not with that value; take it out"),
+        None => "it must look like postgres://user:password@host/database".into(),
+    }
 }
 
-#[derive(Debug)]
-struct Verifier {
-    /// Without them, the connection is private but the server may be anybody.
-    roots: Option<RootCertStore>,
-    checks_name: bool,
-    algorithms: WebPkiSupportedAlgorithms,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-type Checked<T> = Result<T, rustls::Error>;
-
-impl ServerCertVerifier for Verifier {
-    fn verify_server_cert(
-        &self,
-        certificate: &CertificateDer,
-        intermediates: &[CertificateDer],
-        name: &ServerName,
-        _ocsp: &[u8],
-        now: UnixTime,
-    ) -> Checked<ServerCertVerified> {
-        if let Some(roots) = &self.roots {
-            let certificate = ParsedCertificate::try_from(certificate)?;
-            verify_server_cert_signed_by_trust_anchor(&certificate, roots, intermediates, now, self.algorithms.all)?;
-            if self.checks_name {
-                verify_server_name(&certificate, name)?;
-            }
+    #[test]
+    fn a_setting_of_psqls_is_taken_or_named_and_no_value_is_shown() {
+        let parse = |query: &str| format!("postgres://me:secret@host/shop?{query}").parse::<Server>();
+        let server = parse("target_session_attrs=primary&gssencmode=disable&client_encoding=UTF8&keepalives_count=3");
+        assert_eq!(server.unwrap().config.get_keepalives_retries(), Some(3));
+        for refused in ["gssencmode=require", "target_session_attrs=read-only", "sslpassword=secret", "port=secret"] {
+            let why = parse(&format!("connect_timeout=1&{refused}")).unwrap_err();
+            assert!(why.contains(refused.split('=').next().unwrap()) && !why.contains("secret"), "{why}");
         }
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Checked<HandshakeSignatureValid> {
-        verify_tls12_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Checked<HandshakeSignatureValid> {
-        verify_tls13_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.algorithms.supported_schemes()
     }
 }

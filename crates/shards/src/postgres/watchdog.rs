@@ -11,7 +11,7 @@ use tokio_postgres::types::Type;
 
 use super::{
     Error, Settings,
-    address::{self, silence_timeout},
+    address::{self, Address, silence_timeout},
     backend::Backend,
 };
 
@@ -58,8 +58,8 @@ async fn investigate(backend: &Backend, settings: &Settings) -> Error {
             Ok(Err(refusal)) => tracing::warn!("waiting for PostgreSQL at {}, which says: {refusal}", backend.address),
         }
         for address in address::resolve(settings).await.into_iter().filter(|address| *address != backend.address) {
-            if let Ok(other) = Backend::connect(&address, settings).await
-                && other.instance.timeline > backend.instance.timeline
+            if let Some(theirs) = timeline(&address, settings).await
+                && timeline(&backend.address, settings).await.is_some_and(|ours| theirs > ours)
             {
                 return Error::Superseded { old: backend.address.to_string(), new: address.to_string() };
             }
@@ -67,10 +67,17 @@ async fn investigate(backend: &Backend, settings: &Settings) -> Error {
     }
 }
 
+/// In hex, if the server takes writes and will say. A standby is promoted to a later timeline than its primary's.
+async fn timeline(address: &Address, settings: &Settings) -> Option<String> {
+    let backend = Backend::connect(address, settings).await.ok()?;
+    let query = backend.query_unchecked("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)", &[]);
+    timeout(silence_timeout(settings), query).await.ok()?.ok()?.first()?.get(0)
+}
+
 /// What the backend is waiting for, as a new connection sees it. `None` if it is not working on any request of ours.
 async fn activity(backend: &Backend, settings: &Settings) -> Result<Option<String>, Error> {
     let witness = Backend::connect(&backend.address, settings).await?;
-    if witness.instance != backend.instance {
+    if witness.server_started != backend.server_started {
         return Ok(None);
     }
     let query = "SELECT coalesce(wait_event_type || ' ' || wait_event, 'it is busy') FROM pg_stat_activity

@@ -44,7 +44,7 @@ async fn a_pooler_that_shares_backends_is_refused_before_it_disturbs_anything() 
         };
         tokio::join!(busy(), busy(), busy(), busy(), busy());
         run(bank.command_at(&cluster, &url, "")).await.complains(1, &["pooler", "direct"]);
-        cluster.commit(alone(settings.len().to_string().as_str(), add(0, 1))).await;
+        cluster.commit(alone(&format!("beside-{nth}"), add(0, 1))).await;
     }
     assert_eq!(bank.balance(0).await, 103);
 }

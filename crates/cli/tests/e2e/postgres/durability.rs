@@ -4,7 +4,7 @@ use super::*;
 
 impl Bank {
     /// Changes a setting of the running server.
-    async fn reload(&self, setting: &str, value: &str) {
+    pub(super) async fn reload(&self, setting: &str, value: &str) {
         self.execute(&format!("ALTER SYSTEM SET {setting} = '{value}'")).await;
         self.execute("SELECT pg_reload_conf()").await;
         let current = format!("SHOW {setting}");
@@ -73,4 +73,25 @@ async fn an_answer_waits_for_the_standby_though_synchronous_commit_is_local() {
         bank.count("pg_stat_activity WHERE wait_event = 'SyncRep'").await > 0
     })
     .await;
+}
+
+#[tokio::test]
+async fn checkpoints_do_not_search_the_versions_that_an_old_snapshot_keeps_and_survive_a_rewrite() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let adapter = bank.adapter(&cluster, "--connections 2").await;
+    let dump = bank.server.connect("postgres").await.unwrap();
+    dump.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM accounts").await.unwrap();
+    for n in 0..50 {
+        cluster.commit(alone(&format!("deposit-{n}"), add(0, 1))).await;
+    }
+    dump.batch_execute("COMMIT").await.unwrap();
+    bank.execute("VACUUM FULL gavel.shard").await;
+    cluster.commit(alone("after", add(0, 1))).await;
+    drop(adapter);
+
+    let table = "pg_stat_user_tables WHERE relid = 'gavel.shard'::regclass";
+    until("they are counted", async || bank.count(&format!("{table} AND n_tup_upd > 100")).await == 1).await;
+    assert_eq!(bank.count(&format!("{table} AND seq_scan + coalesce(idx_scan, 0) < 50")).await, 1);
+    assert_eq!(bank.count("gavel.shard WHERE position = 102").await, 1);
 }

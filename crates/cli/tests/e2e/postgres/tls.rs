@@ -51,3 +51,43 @@ async fn sslmode_says_how_far_the_server_is_checked() {
     let adapters = "pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE application_name = 'gavel bank'";
     assert!(bank.count(adapters).await > 0 && bank.count(&format!("{adapters} AND NOT ssl")).await == 0);
 }
+
+#[tokio::test]
+async fn certificates_that_psql_takes_are_taken_and_still_checked() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let script =
+        "set -e; key='-newkey rsa:2048 -nodes'; sign='x509 -req -in server.csr -CA ca.crt -CAkey ca.key -set_serial 1'
+        openssl req -x509 $key -subj /CN=root -keyout ca.key -out ca.crt
+        openssl req -new $key -subj /CN=localhost -keyout server.key -out server.csr
+        openssl req -x509 -key server.key -subj /CN=localhost -out self.crt
+        openssl $sign -out old.crt
+        openssl $sign -extfile <(echo basicConstraints=CA:FALSE) -out common.crt
+        openssl $sign -extfile <(echo subjectAltName=DNS:elsewhere) -out renamed.crt";
+    let mut make = Command::new("bash");
+    make.args(["-c", script]).current_dir(cluster.site.path(""));
+    run(make).await.exits(0);
+
+    for (certificate, version, host, root, expected) in [
+        ("old", "TLSv1.2", "localhost", None, "serving from"),
+        ("old", "TLSv1.3", "localhost", None, "serving from"),
+        ("common", "TLSv1.2", "localhost", Some("ca"), "serving from"),
+        ("common", "TLSv1.3", "127.0.0.1", Some("ca"), "not valid for name"),
+        ("renamed", "TLSv1.3", "localhost", Some("ca"), "not valid for name"),
+        ("self", "TLSv1.3", "localhost", Some("self"), "serving from"),
+        ("self", "TLSv1.3", "localhost", Some("ca"), "invalid peer certificate"),
+    ] {
+        let read = |name: &str| std::fs::read_to_string(cluster.site.path(name)).unwrap();
+        let pem = read("server.key") + &read(&format!("{certificate}.crt"));
+        let install = "TO PROGRAM 'umask 077; tee server.key >server.crt'";
+        bank.execute(&format!("COPY (SELECT string_to_table('{pem}', E'\\n')) {install}")).await;
+        bank.reload("ssl", "on").await;
+        bank.reload("ssl_max_protocol_version", version).await;
+
+        let verify = |root| format!("verify-full&sslrootcert={}", cluster.site.arg(&format!("{root}.crt")));
+        let mode = root.map_or("require".into(), verify);
+        let url = format!("postgres://postgres@{host}:{}/postgres?sslmode={mode}", bank.server.port);
+        let adapter = Process::start(bank.command_at(&cluster, &url, ""), cluster.site.path(&gavel_sdk::new_key()));
+        until(&format!("{certificate}: {expected}"), async || adapter.output().contains(expected)).await;
+    }
+}
