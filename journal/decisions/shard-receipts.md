@@ -41,4 +41,7 @@ As a second line, a shard stops when the floor passes a delivery that it has not
 The simulator's whole world cannot go back, since that breaks every promise that its referee checks. Seeds from 9,000,000,000 on run the real state and ledgers alone. Three planted bugs stand for the code before: no check of a resumed session,
 no check of the time, and no check of the claim.
 
+**Fresh seeds then found a hole** (9000784429). A slow shard sent a claim, and only then took deliveries that the lost history had left in its queue, so the claim vouched for less than the disk held. A shard now takes no work while its latest claim
+is unanswered. The grant brings that work again, so it costs no round trip, as claiming once more would have.
+
 *Left.* A cluster that goes back while a shard also moves to a copy from the abandoned history, with exactly the reported position, is not noticed by receipts.

@@ -39,6 +39,16 @@ def test_a_transaction_commits_once_or_aborts_with_a_reason(sdk: Sdk, cluster: C
     assert made.version == 7 and abs((made.int >> 80) / 1000 - time.time()) < 60
 
 
+def test_an_abort_says_whether_a_new_key_may_succeed(sdk: Sdk, name: str) -> None:
+    client = sdk.client()
+    sdk.shard()
+    empty = [{"shard": name, "payload": {}}]
+    until("the shard serves", lambda: client.call("transact", parts=empty, wait="applied").get("applied"))
+    for reason, retryable in (("never", False), ("not now", True)):
+        aborted = client.call("transact", parts=[{"shard": name, "payload": {"refuse": reason}}], wait="applied")
+        assert (aborted["state"], aborted["retryable"]) == ("aborted", retryable)
+
+
 def test_a_restarted_client_may_send_other_traces_relative_times_and_formatting(
     sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str
 ) -> None:

@@ -50,6 +50,9 @@ def test_only_a_commit_leaves_a_trace(shard: Agent, counter: Counter, name: str)
     committed, refused = counter.add(1), counter.add(10, refuse="closed" + "!" * 5000)
     aborted = counter.add(100, gavel.Part(name, {"refuse": "the second part"}))
     assert committed.committed and not aborted.committed and refused.votes[0].detail.startswith(b"closed!")
+    assert refused.votes[0].truncated and not committed.votes[0].truncated
+    with pytest.raises(ValueError, match="cut at 4 KiB"):
+        refused.votes[0].json()
     assert (shard.said("commit"), shard.said("abort")) == ([committed.key], [aborted.key])
     assert counter.read() == [1, 0]
 

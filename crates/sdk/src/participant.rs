@@ -118,12 +118,14 @@ pub(crate) fn unique_number() -> u64 {
 #[derive(Clone, Debug)]
 pub(crate) struct Claimant {
     claim: Claim,
+    /// The highest serial of a claim that has been granted.
+    granted: u64,
 }
 
 impl Claimant {
     /// `incarnation` must be drawn at random by each process.
     pub fn new(name: &str, incarnation: u64) -> Self {
-        Self { claim: Claim { name: name.into(), incarnation, intent: None, serial: 0 } }
+        Self { claim: Claim { name: name.into(), incarnation, intent: None, serial: 0 }, granted: 0 }
     }
 
     /// The claim to send now.
@@ -137,7 +139,14 @@ impl Claimant {
         opened.serial == self.claim.serial
     }
 
+    /// Whether the latest claim has yet to be granted. A shard takes no work meanwhile: the cluster judges its past by
+    /// that claim, so work from an earlier stream would escape the check. The grant brings all that still stands.
+    pub fn awaits_grant(&self) -> bool {
+        self.granted < self.claim.serial
+    }
+
     pub fn opened(&mut self, opened: &SessionOpened) {
+        self.granted = self.granted.max(opened.serial);
         self.claim.intent = Some(Intent::Resume(opened.session));
     }
 

@@ -55,7 +55,7 @@ fn opened(session: u64, epoch: u64, position: u64, running: Vec<u64>) -> Event {
         lease_ms: 4000,
         wants_inventory: false,
         written_off: None,
-        serial: 0,
+        serial: u64::MAX,
     };
     Event::Message(Body::SessionOpened(opened))
 }

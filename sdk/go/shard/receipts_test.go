@@ -8,6 +8,7 @@ import (
 
 	"gavel"
 	"gavel/internal/pb"
+	"gavel/internal/session"
 )
 
 func prepareOf(number uint64, key, payload string) *pb.Delivery {
@@ -75,6 +76,20 @@ func TestReceiptsAndACutAreSavedWithTheVote(t *testing.T) {
 		}
 		if l = open(t, wordy{}, l.backend); l.head.Receipts != (receipts{7, 3, 2, 99}) {
 			t.Fatalf("it saved %v", l.head.Receipts)
+		}
+	}
+}
+
+func TestNoWorkIsTakenWhileAClaimAwaitsItsGrant(t *testing.T) {
+	c := &clerk{ledger: opened(t, diary{}, 0), claimant: session.NewClaimant("s"), awaitsGrant: true}
+	c.claimant.Claim()
+	c.claimant.Claim()
+	work := &pb.Deliveries{Cluster: "c", Items: []*pb.Delivery{prepareOf(1, "k", "yes")}}
+	for position, serial := range []uint64{1, 2} {
+		granted := c.take(&pb.Reply{Body: &pb.Reply_SessionOpened{SessionOpened: &pb.SessionOpened{Cluster: "c", Serial: serial}}})
+		err := errors.Join(granted, c.take(&pb.Reply{Body: &pb.Reply_Deliveries{Deliveries: work}}))
+		if err != nil || c.ledger.head.Position != uint64(position) {
+			t.Fatalf("after the grant of claim %d it is at %d: %v", serial, c.ledger.head.Position, err)
 		}
 	}
 }

@@ -138,6 +138,9 @@ type clerk struct {
 	hasOpened      bool
 	mustClaim      bool
 	owesInventory  bool
+	// The cluster judges the shard's past by its latest claim, so work from an earlier stream would escape the check.
+	// None is taken until that claim is granted, which brings all that still stands.
+	awaitsGrant bool
 }
 
 // process acts on an event and on those that wait behind it, saves the result in one write, and only then answers.
@@ -163,7 +166,7 @@ func (c *clerk) process(first *pb.Reply) error {
 		}
 	}
 	if c.mustClaim {
-		c.mustClaim = false
+		c.mustClaim, c.awaitsGrant = false, true
 		c.link.Send(&pb.Request{Body: &pb.Request_OpenShard{OpenShard: &pb.OpenShard{
 			Claim:          c.claimant.Claim(),
 			Position:       c.ledger.head.Position,
@@ -185,12 +188,17 @@ func (c *clerk) take(event *pb.Reply) (err error) {
 	case *pb.Reply_SessionOpened:
 		c.claimant.Opened(body.SessionOpened)
 		c.hasOpened = true
+		c.awaitsGrant = c.awaitsGrant && !c.claimant.IsLatest(body.SessionOpened)
 		c.owesInventory = body.SessionOpened.WantsInventory
 		err = c.ledger.openSession(body.SessionOpened, c.acceptDataLoss)
 	case *pb.Reply_SessionRefused:
 		mustClaim, err = c.claimant.Refused(body.SessionRefused)
 	case *pb.Reply_Deliveries:
-		mustClaim, err = c.ledger.receive(body.Deliveries)
+		deliveries := body.Deliveries
+		if c.awaitsGrant {
+			deliveries = &pb.Deliveries{Cluster: deliveries.Cluster, Epoch: deliveries.Epoch}
+		}
+		mustClaim, err = c.ledger.receive(deliveries)
 	}
 	c.mustClaim = c.mustClaim || mustClaim
 	return err

@@ -105,7 +105,7 @@ impl Feed {
                 }
                 Event::Message(reply::Body::Deliveries(deliveries)) => {
                     match self.fence.admit(&deliveries.cluster, deliveries.epoch) {
-                        Ok(()) if self.is_open => {
+                        Ok(()) if self.is_open && !self.claimant.awaits_grant() => {
                             deliveries.items.iter().for_each(|delivery| self.receipts.note_delivery(delivery));
                             return Ok(Arrival::Deliveries(deliveries));
                         }
@@ -121,7 +121,8 @@ impl Feed {
     /// Asks for a session. A new one is refused if `position` is behind one reported, or above the deliveries made.
     pub fn claim(&mut self, position: u64, accept_data_loss: bool) {
         let (claim, cluster) = (Some(self.claimant.claim()), self.fence.cluster().unwrap_or_default().into());
-        let receipts = self.saved_receipts.map(Receipts::message);
+        // A delivery that has arrived since the last save may be acted on, so the cluster must judge that too.
+        let receipts = self.saved_receipts.map(|saved| Receipts { claim: saved.claim, ..self.receipts }.message());
         self.line.send(request::Body::OpenShard(OpenShard { claim, position, accept_data_loss, cluster, receipts }));
     }
 

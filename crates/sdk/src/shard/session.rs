@@ -101,10 +101,11 @@ impl Clerk {
                     tracing::debug!(shard = ledger.name(), epoch = opened.epoch, "session open");
                 }
                 Event::Message(reply::Body::SessionRefused(refused)) => *must_claim |= claimant.refused(refused)?,
-                Event::Message(reply::Body::Deliveries(deliveries)) => {
+                Event::Message(reply::Body::Deliveries(deliveries)) if !claimant.awaits_grant() => {
                     *must_claim |= ledger.receive(deliveries)? == Err(Rejection::Gap);
                 }
-                Event::Epoch { cluster, epoch } => {
+                Event::Message(reply::Body::Deliveries(Deliveries { cluster, epoch, .. }))
+                | Event::Epoch { cluster, epoch } => {
                     _ = ledger.receive(Deliveries { cluster, epoch, ..Deliveries::default() })?
                 }
                 Event::Message(_) => {}

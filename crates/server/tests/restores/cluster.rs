@@ -123,7 +123,7 @@ impl Cluster {
             Reply::Opened {
                 epoch,
                 session,
-                serial: 0,
+                serial: grant.serial,
                 position,
                 running: vec![],
                 lease: Duration::ZERO,

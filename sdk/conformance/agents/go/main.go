@@ -158,6 +158,7 @@ func transaction(t *gavel.Transaction, err error) object {
 	}
 	return object{
 		"key": t.Key, "state": t.State, "duplicate": t.Duplicate, "applied": t.Applied, "jobs": t.Jobs, "reason": t.Reason(),
+"retryable": t.Retryable,
 	}
 }
 
@@ -238,6 +239,9 @@ func add(store *shard.Store, method string, part shard.Part, toTotal, toHeld int
 
 func (counter) Prepare(store *shard.Store, part shard.Part) (shard.Vote, error) {
 	c, before, err := add(store, "prepare", part, 0, 1)
+	if c.Refuse == "not now" {
+		return shard.NotNow(c.Refuse), err
+	}
 	if c.Refuse != "" {
 		return shard.No(c.Refuse), err
 	}

@@ -113,7 +113,7 @@ async fn make_call(client: Client, call: &Value) -> Result<Value, Error> {
     let job_wait = JobWait::from_str_name(&format!("JOB_WAIT_{wait}")).unwrap_or_default();
     let transaction = |t: Transaction| {
         json!({"key": t.key, "state": t.state().name(), "duplicate": t.duplicate, "applied": t.applied,
-               "jobs": t.jobs, "reason": t.reason().unwrap_or_default()})
+               "jobs": t.jobs, "retryable": t.retryable, "reason": t.reason().unwrap_or_default()})
     };
     let job = |j: Job| {
         json!({"key": j.key, "state": j.state().name(), "duplicate": j.duplicate, "attempts": j.attempts,
@@ -195,7 +195,8 @@ impl Counter {
 impl Shard for Counter {
     fn prepare(&mut self, store: &mut Store, part: &Part) -> io::Result<Vote> {
         let (payload, before) = Self::add(store, "prepare", part, 0, 1)?;
-        Ok(payload["refuse"].as_str().map_or(Vote::yes(before), Vote::no))
+        let refuse = |reason| if reason == "not now" { Vote::not_now(reason) } else { Vote::no(reason) };
+        Ok(payload["refuse"].as_str().map_or(Vote::yes(before), refuse))
     }
 
     fn commit(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {
