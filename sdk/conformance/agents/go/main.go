@@ -158,7 +158,7 @@ func transaction(t *gavel.Transaction, err error) object {
 	}
 	return object{
 		"key": t.Key, "state": t.State, "duplicate": t.Duplicate, "applied": t.Applied, "jobs": t.Jobs, "reason": t.Reason(),
-"retryable": t.Retryable,
+		"retryable": t.Retryable,
 	}
 }
 
