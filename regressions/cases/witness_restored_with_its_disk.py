@@ -1,4 +1,5 @@
-"""A replica goes back to a copy of both its disk and its witness. A job that it had acknowledged must survive.
+"""A replica goes back to a copy of both its disk and its witness, and the only survivor has not heard from it since.
+That is beyond the fault model: a job that it had acknowledged is lost.
 
 The control goes back to the disk alone, and the two replicas that are up then refuse to serve.
 """

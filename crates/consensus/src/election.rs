@@ -150,6 +150,7 @@ impl Consensus {
         self.timers.has_election_begun = self.leader().is_none();
         if self.leader().is_some() {
             self.timers.campaigns = 0;
+            self.past.has_had_leader = true;
         }
         self.timers.wait_for_election(self.now);
         self.timers.pulse_now();

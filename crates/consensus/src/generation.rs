@@ -11,7 +11,7 @@
 
 use gavel_types::{Generation, Generations, ReplicaId};
 
-use super::{Action, Consensus, Header, Standing};
+use super::{Action, Consensus, GenerationsVersion, Header, SavedGenerations, Standing};
 
 /// What one run knows of generations.
 pub(super) struct Knowledge {
@@ -60,7 +60,7 @@ impl Consensus {
             }
         }
         if self.is_superseded(self.id, self.generation) {
-            self.give_way();
+            self.give_way("this replica has run on another data directory since this one");
         }
     }
 
@@ -74,10 +74,10 @@ impl Consensus {
         }
     }
 
-    /// The replica has run on another directory, so this one must be admitted again.
-    fn give_way(&mut self) {
+    /// The replica has done what this directory does not hold, so it must be admitted again.
+    pub(super) fn give_way(&mut self, why: &str) {
         if self.standing == Standing::Confirmed {
-            tracing::warn!("this replica has run on another data directory since this one; taking this one for stale");
+            tracing::warn!("{why}; taking its disk for stale");
             (self.standing, self.has_given_way) = (Standing::Stale, true);
         }
         self.minimum = None;
@@ -98,7 +98,9 @@ impl Consensus {
         if self.knowledge.written_revision < self.knowledge.revision {
             let mut newest = std::mem::take(&mut self.knowledge.newest);
             newest.0.retain(|&id, _| !self.is_removed(id));
-            self.actions.push(Action::SaveGenerations(newest.clone()));
+            let version = GenerationsVersion { run: self.written_hard.least_claim, revision: self.knowledge.revision };
+            self.written_hard.generations = version;
+            self.actions.push(Action::SaveGenerations(SavedGenerations { newest: newest.clone(), version }));
             (self.knowledge.newest, self.knowledge.written_revision) = (newest, self.knowledge.revision);
         }
     }

@@ -5,6 +5,8 @@
 //! - `election` keeps all the time. The library is never ticked, so its own random timeouts never fire;
 //! - `rejoin` keeps a replica whose disk may be old out of every quorum;
 //! - `generation` does the same for a disk that the replica has left for another;
+//! - `rollback` does so for one that has gone back with its witness;
+//! - `trust` says when an operator's word may stand in for a witness;
 //! - `membership` changes the group, by rosters in the log;
 //! - `peers` knows who is alive, and which run of each process it is talking to;
 //! - `disks` knows whose disk is slow or has hung;
@@ -25,10 +27,12 @@ mod message;
 mod peers;
 mod ready;
 mod rejoin;
+mod rollback;
 mod slow_leader;
 #[cfg(test)]
 mod tests;
 mod thin_leader;
+mod trust;
 pub mod tuning;
 
 use std::{
@@ -41,16 +45,19 @@ use gavel_types::{BootId, Epoch, Index, Position, ReplicaId, Settings, WriteNumb
 use raft::{RaftState, RawNode, StateRole, eraftpb};
 
 pub use disks::DiskReport;
-pub use durable::{HardState, RecoveredLog, Standing, Write};
+pub use durable::{GenerationsVersion, HardState, Place, RecoveredLog, SavedGenerations, Standing, Write};
 pub use gavel_types::{Entry, Generation, Generations, Member, Outline, Roster};
 pub use message::{Ballot, Header, Pulse, RaftBody, RaftMessage};
 pub use peers::OVERSIZED_BYTES;
+pub use rollback::Stored;
+pub use trust::{Assurance, Caveats, Objection};
 
 use generation::Knowledge;
 use log::Log;
 use membership::Rosters;
 use peers::Peer;
 use ready::Unwritten;
+use rollback::Past;
 
 /// Together these limit what a laggard's catching up can put in the network's queues, ahead of everybody else.
 const APPEND_BYTES: u64 = 128 << 10;
@@ -66,18 +73,19 @@ const HELD_REPLIES: usize = 1024;
 pub struct Identity {
     pub id: ReplicaId,
     pub boot: BootId,
-    /// The group, until the log says what it is. After that, any that the log has not heard of suggest that it is old.
+    /// The group, until the log says what it is. After that it matters only to a disk from format 4.
     pub founders: Roster,
     /// As last saved.
     pub generations: Generations,
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "writes are common, and a box would cost each an allocation")]
 pub enum Action {
     Send(ReplicaId, Header, RaftMessage),
     Write(WriteNumber, Write),
     /// They must be durable before the next write is.
-    SaveGenerations(Generations),
+    SaveGenerations(SavedGenerations),
     /// Read back entries of one epoch, from the first to at most the second.
     ReadLog(Position, Index),
     FetchSnapshot(ReplicaId),
@@ -94,6 +102,9 @@ pub struct Consensus {
     boot: BootId,
     generation: Generation,
     knowledge: Knowledge,
+    /// Its line for this replica is not kept up to date: see [`Consensus::stored`].
+    stored: Stored,
+    past: Past,
     rosters: Rosters,
     roster_is_news: bool,
     /// The other members, and any replica that has spoken lately: its roster may be newer than ours.
@@ -174,6 +185,8 @@ impl Consensus {
             boot: identity.boot,
             generation: Generation::default(),
             knowledge: Knowledge::new(identity.generations.clone()),
+            stored: hard.stored,
+            past: Past { own: hard.stored.of(identity.id), ..Past::default() },
             rosters: Rosters::new(identity.founders.clone(), rosters),
             roster_is_news: false,
             peers: BTreeMap::new(),
@@ -207,6 +220,9 @@ impl Consensus {
         consensus.adopt_roster();
         consensus.rejoin(hard.generation);
         consensus.learn_generations(outline.admitted);
+        if consensus.standing == Standing::Confirmed && consensus.has_lost_entries() {
+            consensus.give_way("this disk was taken on trust, but lacks entries that the replica once stored");
+        }
         consensus
     }
 

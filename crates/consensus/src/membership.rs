@@ -8,6 +8,12 @@
 //!    roster that it is counted under, and a log has at most one roster that it does not know to be committed.
 //! 3. A replica is a member before it is a voter, so that a roll call under the earlier roster asks it too.
 //!
+//! Two more keep a minority of old disks from passing for an earlier, smaller group. The steward and the state enforce them:
+//!
+//! 4. A group grows by a voter only once every voter has stored the roster that names the newcomer. So any disk of
+//!    the earlier group that has not gone back names the newcomer, and passing for a group of n takes all n disks.
+//! 5. A group grows to at most 2n - 1 voters, where n is the fewest that it has had. So n disks are a majority.
+//!
 //! A leader never removes itself, and never sends a replica its own removal. So none has to campaign outside its roster.
 
 use std::time::Duration;
@@ -72,10 +78,12 @@ impl Consensus {
         roll
     }
 
-    /// Those that this replica was started with, and that its log has never heard of.
+    /// Those that this replica was started with, and that its log has never heard of, if the disk is from format 4.
+    /// That had no rules for growth, so they may be the only sign of a larger group.
     pub(super) fn unknown_to_log(&self) -> impl Iterator<Item = &Member> {
+        let listed = if self.written_hard.caveats.is_from_format_4 { &self.rosters.founders.members[..] } else { &[] };
         let is_known = |id| self.roster().member(id).is_some() || self.roster().removed.contains(&id);
-        self.rosters.founders.members.iter().filter(move |member| !is_known(member.id))
+        listed.iter().filter(move |member| !is_known(member.id))
     }
 
     /// Those whose removal is known to be committed, oldest first.
@@ -185,6 +193,12 @@ impl Consensus {
     pub fn has_heard_newcomer_since(&self, roster: &Roster, moment: Duration) -> bool {
         let mut newcomers = roster.voters().filter(|&id| !self.roster().has_voter(id));
         newcomers.all(|id| self.last_heard(id) >= Some(moment))
+    }
+
+    /// On the leader: whether every voter has stored the latest roster.
+    pub fn has_every_voter_stored_roster(&self) -> bool {
+        let latest = self.rosters.logged.last();
+        latest.is_some_and(|(at, roster)| roster.voters().all(|id| self.matched(id) >= at.index))
     }
 
     /// On the leader: whether a majority of `roster` has stored the latest entry. A roster binds once it is appended,

@@ -10,7 +10,7 @@ use gavel_types::{BootId, Epoch, Index, Position, ReplicaId};
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::{DiskReport, Generation, Generations, Member};
+use super::{DiskReport, Generation, Generations, Member, Stored};
 
 /// Who a message is from and for, down to the run of each process.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +26,10 @@ pub struct Header {
     pub revision: u64,
     /// By the sender's clock. It only shows which of two messages is the later.
     pub written_at: Duration,
+    /// The last committed entry that the receiver is known to have stored.
+    pub you_stored: Position,
+    /// The `written_at` of the newest message that the sender has from `to_boot`.
+    pub you_wrote_at: Option<Duration>,
 }
 
 /// Sent by every replica to every other, many times a second. It is also the answer to a roll call.
@@ -47,6 +51,9 @@ pub struct Pulse {
     pub votes: bool,
     pub generations: Generations,
     pub has_saved_generations: bool,
+    pub stored: Stored,
+    /// Every append that this run sends from now on has committed at least this far.
+    pub applied: Index,
     pub hears_you: bool,
     /// When the receiver wrote the newest message that the sender has, plus how long the sender has had it.
     pub echo: Option<Duration>,

@@ -22,6 +22,8 @@ pub(super) struct Peer {
     pub(super) counts: bool,
     pub(super) generation: Generation,
     pub(super) revision: u64,
+    /// The highest in any of its pulses.
+    pub(super) applied: Index,
     heard_at: Option<Duration>,
     /// When part of a long message last arrived. Its heartbeats wait behind that.
     bytes_heard_at: Option<Duration>,
@@ -64,6 +66,8 @@ impl Consensus {
             generation: self.generation,
             revision: self.knowledge.revision,
             written_at: self.now,
+            you_stored: self.stored.of(to),
+            you_wrote_at: self.peers.get(&to).and_then(|peer| peer.newest),
         }
     }
 
@@ -82,7 +86,11 @@ impl Consensus {
             }
             (peer.newest, peer.has_hung_up, peer.arriving_bytes) = (Some(header.written_at), false, 0);
         }
-        header.to_boot == Some(self.boot) && !self.has_forked
+        if header.to_boot != Some(self.boot) || self.has_forked || self.past.must_stop {
+            return false;
+        }
+        self.compare_with_past(header);
+        !self.past.must_stop
     }
 
     pub fn hear_bytes(&mut self, id: ReplicaId, message_bytes: usize) {
@@ -157,7 +165,9 @@ impl Consensus {
             return;
         }
         self.learn_generations(&pulse.generations);
+        self.learn_stored(&pulse.stored);
         let peer = self.peers.get_mut(&from).expect("it has been heard");
+        peer.applied = peer.applied.max(pulse.applied);
         if (written_at, revision) < (peer.pulse_written_at, peer.revision) {
             return;
         }
@@ -189,6 +199,8 @@ impl Consensus {
             votes: self.logged_roster().is_some_and(|roster| roster.has_voter(self.id)),
             generations: self.knowledge.newest.clone(),
             has_saved_generations: self.knowledge.saved_revision == self.knowledge.revision,
+            stored: self.stored(),
+            applied: Index(self.node.raft.raft_log.applied),
             hears_you: self.hears(to),
             echo: self.peers.get(&to).and_then(|peer| Some(peer.newest? + (self.now - peer.heard_at?))),
             write_delay: self.write_delay.0,

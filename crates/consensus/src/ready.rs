@@ -11,7 +11,7 @@ use raft::{
     },
 };
 
-use super::{Action, Consensus, Entry, HardState, RaftBody, RaftMessage, Standing, Write};
+use super::{Action, Caveats, Consensus, Entry, HardState, RaftBody, RaftMessage, Standing, Write};
 
 /// A write in progress, and what waits for it.
 pub(super) struct Unwritten {
@@ -52,6 +52,7 @@ impl Consensus {
         self.applied_at = self.now;
         let entry = self.committed.pop_front()?;
         self.committed_bytes -= entry.bytes();
+        self.past.own = self.past.own.max(entry.position);
         Some(entry)
     }
 
@@ -74,7 +75,7 @@ impl Consensus {
     }
 
     /// Besides what the library asks for.
-    fn has_more_to_save(&self) -> bool {
+    pub(super) fn has_more_to_save(&self) -> bool {
         self.standing != self.written_hard.standing || self.knowledge.written_revision < self.knowledge.revision
     }
 
@@ -139,6 +140,10 @@ impl Consensus {
         let (term, commit, generation) = (self.term(), self.commit(), Some(self.generation));
         let (standing, has_given_way) = (self.standing, self.has_given_way);
         self.written_hard = HardState { term, vote, commit, standing, has_given_way, generation, ..self.written_hard };
+        self.written_hard.stored = self.stored();
+        if standing == Standing::Confirmed {
+            self.written_hard.caveats = Caveats::NONE;
+        }
         self.save_generations();
         self.last_write = self.last_write.next();
         let bytes = entries.iter().map(Entry::bytes).sum();

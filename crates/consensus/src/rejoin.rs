@@ -8,8 +8,8 @@
 //!    stored it without their help.
 //! 3. Its disk is merely unvouched, and *every* other replica answers this run. Between them they know each term it
 //!    can have voted in and each entry it can have acknowledged. It then counts, within those limits, but is not
-//!    confirmed until the second way admits it. Its own roster may be as old as its disk, so "every" is by the best log,
-//!    and takes in any replica that it was started with and its own log has never heard of.
+//!    confirmed until the second way admits it. Its own roster may be as old as its disk, so "every" is by the best log.
+//!    The rules for growth, in `membership`, see to it that a minority of old disks is never all of an earlier group.
 //!
 //! A disk that has given way to a newer generation is stale, but takes the third way too if no other has a better log,
 //! and a majority counts without it.
@@ -74,6 +74,8 @@ impl Consensus {
         match &mut message.body {
             RaftBody::AskVote { last, .. } => self.counts() && self.minimum.is_none_or(|minimum| *last >= minimum),
             _ if !self.knows_as_much_as(header) => false,
+            // It was overtaken, or else its leader has been set back, and is giving old positions to new entries.
+            RaftBody::Append { commit, .. } => *commit >= self.peers[&header.from].applied,
             RaftBody::Vote { granted: true, .. } => counts,
             RaftBody::TakeOver => self.may_campaign(),
             RaftBody::Appended { through } if !counts => {
@@ -139,7 +141,7 @@ impl Consensus {
         true
     }
 
-    fn start_counting(&mut self, spent: Epoch) {
+    pub(super) fn start_counting(&mut self, spent: Epoch) {
         let raft = &mut self.node.raft;
         // What was said before must not go out under a header that says it counts.
         raft.msgs.clear();

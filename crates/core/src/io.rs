@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CallerId, Epoch, Index, KeyId, LogTime, Name, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis,
     WriteNumber,
-    consensus::{Entry, Generations, Header, Member, Pulse, RaftMessage, Roster, Write},
+    consensus::{Assurance, Entry, Header, Member, Pulse, RaftMessage, Roster, SavedGenerations, Write},
     handler::{Frame, Request},
     state::{Parcel, Snapshot},
 };
@@ -50,7 +50,7 @@ pub enum Input {
     /// To be passed to every peer's host. See [`Replica::bulletins`](crate::Replica::bulletins).
     Announce(Bytes),
     /// An operator's word that the disk is current.
-    TrustDisk,
+    TrustDisk(Assurance),
     /// Hand over and finish, until [`Replica::has_stopped`](crate::Replica::has_stopped).
     Stop,
 }
@@ -58,6 +58,7 @@ pub enum Input {
 /// Writes are performed in order. So are the outputs about keys and snapshots: a look-up sees every record stored
 /// before it, and a snapshot is saved only once those records are durable.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "writes are common, and a box would cost each an allocation")]
 pub enum Output {
     /// Best sent in one packet. Each may be lost, delayed or repeated.
     Send(ReplicaId, Vec<Envelope>),
@@ -68,7 +69,7 @@ pub enum Output {
     Reply(StreamId, Frame),
     Write(WriteNumber, Write),
     /// They must be durable before the next write is.
-    SaveGenerations(Generations),
+    SaveGenerations(SavedGenerations),
     /// Read back a run of committed entries of one epoch. Any number from one up will do.
     ReadLog {
         from: Position,

@@ -20,8 +20,10 @@ pub(crate) fn next_roster(consensus: &Consensus, state: &State) -> Option<Roster
     let step = |(&id, wish): (&ReplicaId, &Wish)| match wish {
         // Even if it has gone since it answered: on a disk that goes back to this moment, it is the only trace of the larger group.
         Wish::Join { newcomer, .. } if roster.member(id).is_none() => Some(roster.with(newcomer.clone())),
-        Wish::Join { newcomer, .. } => {
-            consensus.is_ready(id).then(|| roster.with(Member { votes: true, ..newcomer.clone() }))
+        Wish::Join { newcomer, replaces } => {
+            // A voter that had not heard of the newcomer could complete the smaller group beside old disks.
+            let is_known = !state.is_growth(*replaces) || consensus.has_every_voter_stored_roster();
+            (is_known && consensus.is_ready(id)).then(|| roster.with(Member { votes: true, ..newcomer.clone() }))
         }
         Wish::Leave { since } => {
             let has_had_notice = !consensus.is_in_touch(id) || state.time().since(*since) > NOTICE;

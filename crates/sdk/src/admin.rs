@@ -154,6 +154,16 @@ impl Admin {
     /// Declares that the replica's disk is current. If it is not, acknowledged work can be lost.
     /// A disk that is known to be empty, damaged or behind is refused, unless `accept_data_loss`.
     pub async fn trust_disk(&self, accept_data_loss: bool) -> Result<Status, Problem> {
-        Ok(self.0.clone().trust_disk(TrustDiskRequest { accept_data_loss }).await?.into_inner())
+        Ok(self.0.clone().trust_disk(TrustDiskRequest { accept_data_loss, ..Default::default() }).await?.into_inner())
+    }
+
+    /// As [`Admin::trust_disk`], for a copy of a data directory whose original will never be started again.
+    pub async fn trust_copied_disk(&self) -> Result<Status, Problem> {
+        Ok(self
+            .0
+            .clone()
+            .trust_disk(TrustDiskRequest { original_is_gone: true, ..Default::default() })
+            .await?
+            .into_inner())
     }
 }

@@ -66,8 +66,8 @@ pub struct Config {
     #[arg(long, env = "GAVEL_LASTING_WITNESS", requires = "witness")]
     pub lasting_witness: bool,
 
-    /// Take the disk as current after a reboot, without waiting for the other replicas to confirm it. If it has been
-    /// restored from a copy, acknowledged work can be lost
+    /// Take the disk as current after a reboot, without waiting for the other replicas to confirm it. A copy of the
+    /// directory is not trusted. If the disk has been set back in place, acknowledged work can be lost
     #[arg(long, env = "GAVEL_TRUST_DISK")]
     pub trust_disk: bool,
 

@@ -32,8 +32,8 @@ pub(crate) fn member(name: &str, address: &str) -> Member {
 /// The group that these replicas would found.
 pub(crate) fn founders(mut members: Vec<Member>) -> Roster {
     members.sort_by(|a, b| a.name.cmp(&b.name));
-    let names: Vec<_> = members.iter().map(|member| member.name.as_str()).collect();
-    Roster { lineage: Lineage(digest(&names.join(","))), members, removed: Vec::new() }
+    let lineage = Lineage::of_founders(members.iter().map(|member| member.name.as_str()));
+    Roster { lineage, members, removed: Vec::new() }
 }
 
 pub(crate) struct Group {

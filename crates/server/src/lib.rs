@@ -100,6 +100,12 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     if may_lack_last_write && config.trust_disk {
         tracing::warn!("--trust-disk is not followed: {}", api::MAY_LACK_LAST_WRITE);
     }
+    let hard = opened.recovered.contents.hard;
+    if let Some(objection) =
+        hard.caveats.objection().filter(|_| config.trust_disk && hard.standing == Standing::Unvouched)
+    {
+        tracing::warn!("--trust-disk is not followed: {}", api::explain_objection(objection));
+    }
     let settings = config.settings(&group);
     let address = settings.address.to_string();
     let (replica, mut ended) =
@@ -117,8 +123,10 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
         failed = &mut serve => return failed,
         () = stop => unreachable!("it never completes"),
     };
-    if let Err(Error::Damaged(what)) = &outcome {
-        directory.note_damage(what)?;
+    match &outcome {
+        Err(Error::Damaged(what)) => directory.note_damage(what)?,
+        Err(Error::SetBack) => return outcome.context("the replica has stopped"),
+        _ => {}
     }
     outcome.context("the replica has stopped, because its disk cannot be relied on; mend that, and start it again")?;
     // The last answers are still on their way out.

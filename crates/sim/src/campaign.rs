@@ -16,7 +16,7 @@ use std::{
 use crate::{
     clock::ms,
     divergence,
-    fault::{Fault, Kind},
+    fault::{Fault, Kind, Loss},
     group::{self, Change},
     machine::Machine,
     party::Role,
@@ -85,6 +85,7 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
     } else if random.f64() < 0.2 {
         profile.add_growth(&mut random);
     }
+    profile.lists_stranger = profile.format_4_founders.is_none() && random.f64() < 0.2;
     if profile.gateways == 0 && random.bool() {
         profile.add_gateways(random.usize(1..=3), &mut random);
     }
@@ -156,24 +157,44 @@ impl World {
         Tally { seeds: 1, trace: self.trace.finish(), counts, slowest_resumption }
     }
 
-    /// Adds the replicas that are not founders, and then has every replica list them.
+    /// Adds the replicas that are not founders, while one founder is away for as long as that can succeed. Then as many
+    /// of the others as may lose their disks go back to the smaller group, beside that one.
     fn grow(&mut self) {
-        let Profile { founders, replicas, .. } = self.env.profile;
+        let Profile { founders, replicas, format_4_founders, .. } = self.env.profile;
+        if format_4_founders.is_some() {
+            self.env.referee.count("groups grown under format 4");
+        }
         if founders == replicas {
             return;
         }
         self.machines[..founders].iter_mut().for_each(Machine::keep_first_disk);
-        let deadline = self.env.now + FINISH_WITHIN;
+        let away = self.env.random.usize(1..founders);
+        self.inject(Fault::Partition(vec![away]));
+        let (back_at, deadline) = (self.env.now + ms(1000), self.env.now + FINISH_WITHIN);
         while self.voters().len() < replicas {
             assert!(self.env.now < deadline, "the group must grow: {}", self.describe());
+            if self.env.now >= back_at {
+                self.inject(Fault::Heal);
+            }
             for newcomer in founders..replicas {
                 self.inject(Fault::Start(newcomer));
                 self.inject(Fault::Order(0, Change::Add(newcomer)));
             }
             self.run(ms(200));
         }
-        self.env.profile.founders = replicas;
         self.env.referee.count("groups grown");
+
+        self.inject(Fault::Partition((0..founders).collect()));
+        for machine in (0..founders).filter(|&machine| machine != away) {
+            for fault in
+                [Fault::Crash(machine, Loss::Power), Fault::Crash(machine, Loss::SinceBirth), Fault::Start(machine)]
+            {
+                self.inject(fault);
+            }
+        }
+        let a_while = self.env.up_to(ms(1000));
+        self.run(a_while);
+        self.inject(Fault::Heal);
     }
 
     fn heal(&mut self) {

@@ -8,7 +8,7 @@ use std::{
     rc::Rc,
 };
 
-use gavel_storage::{Disk, DiskFile, Witness, frame, log::Mark};
+use gavel_storage::{Disk, DiskFile, Seal, Witness, frame, log::Mark};
 
 /// Far smaller than a real sector, so that even short writes tear.
 const SECTOR: usize = 32;
@@ -78,6 +78,7 @@ impl From<Blow> for io::Error {
 #[derive(Clone)]
 pub(crate) struct SimDisk {
     directory: Rc<RefCell<Directory>>,
+    seal: Seal,
     fuse: Fuse,
 }
 
@@ -87,8 +88,8 @@ pub(crate) struct SimFile {
 }
 
 impl SimDisk {
-    pub(crate) fn new(fuse: &Fuse) -> Self {
-        Self { directory: Rc::default(), fuse: fuse.clone() }
+    pub(crate) fn new(seal: &Seal, fuse: &Fuse) -> Self {
+        Self { directory: Rc::default(), seal: seal.clone(), fuse: fuse.clone() }
     }
 
     /// Each unsynced sector, length and name independently does or does not survive.
@@ -116,14 +117,21 @@ impl SimDisk {
             (name.clone(), Rc::new(RefCell::new(Inode { cached: bytes.clone(), durable: bytes, dirty: Vec::new() })))
         };
         let names: Names = self.directory.borrow().cached.iter().map(copy_file).collect();
-        Self {
-            directory: Rc::new(RefCell::new(Directory { cached: names.clone(), durable: names })),
-            fuse: self.fuse.clone(),
-        }
+        Self { directory: Rc::new(RefCell::new(Directory { cached: names.clone(), durable: names })), ..self.clone() }
     }
 
     pub(crate) fn copy_without_fuse(&self) -> Self {
         Self { fuse: Fuse::default(), ..self.copy() }
+    }
+
+    /// Gives a file the contents that it has in `source`, or removes it if it has none.
+    pub(crate) fn substitute(&self, name: &str, source: Option<&Self>) {
+        let inode = source.and_then(|source| source.copy().inode(name).ok());
+        let Directory { cached, durable } = &mut *self.directory.borrow_mut();
+        for names in [cached, durable] {
+            names.remove(name);
+            names.extend(inode.clone().map(|inode| (name.to_owned(), inode)));
+        }
     }
 
     pub(crate) fn flip_bit(&self, random: &mut fastrand::Rng) {
@@ -146,6 +154,10 @@ impl SimDisk {
 
 impl Disk for SimDisk {
     type File = SimFile;
+
+    fn seal(&self) -> Seal {
+        self.seal.clone()
+    }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let directory = self.directory.borrow();
@@ -219,6 +231,10 @@ pub(crate) struct SimWitness {
 impl SimWitness {
     pub(crate) fn new(fuse: &Fuse) -> Self {
         Self { mark: Rc::default(), fuse: fuse.clone() }
+    }
+
+    pub(crate) fn copy(&self) -> Self {
+        Self { mark: Rc::new(Cell::new(self.mark.get())), fuse: self.fuse.clone() }
     }
 
     pub(crate) fn forget(&self) {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use gavel_core::consensus::Assurance;
+
 use crate::group::Change;
 
 /// What a crash takes with it.
@@ -16,8 +18,33 @@ pub enum Loss {
     SinceBirth,
     /// It goes back to the directory and the witness that it left in a move.
     SinceMove,
+    /// It goes back to its backup, and so does its witness.
+    WithWitness,
+    /// The same, and its process goes back too, so it starts again under the same boot id.
+    WithMemory,
     /// One bit of one file.
     Bit,
+    /// One file is replaced, and the rest stay as they are.
+    File(File, Substitute),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum File {
+    Generations,
+    Snapshot,
+    /// Any one, with its persist record.
+    Segment,
+    Witness,
+}
+
+/// What takes a file's place.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Substitute {
+    Nothing,
+    /// The one in the machine's backup.
+    Older,
+    /// The one that this machine has.
+    Another(usize),
 }
 
 /// What a replica finds on the machine that it is moved to.
@@ -27,6 +54,8 @@ pub enum Move {
     ByCopy,
     /// It is started there with `--trust-disk`.
     ByTrustedCopy,
+    /// It is trusted there, on an operator's word that the original is gone.
+    ByVouchedCopy,
 }
 
 /// How a node is slow.
@@ -62,7 +91,9 @@ pub enum Fault {
     StallLog(usize, Duration),
     StallKeys(usize, Duration),
     SetClockError(usize, i64),
-    TrustDisk(usize),
+    TrustDisk(usize, Assurance),
+    /// From its next start, every replica is also told of one that never joins.
+    ListStranger,
     /// An operator asks this replica for a change, once.
     Order(usize, Change),
     /// These replicas cannot exchange messages with the others. It replaces every earlier cut.
@@ -107,4 +138,5 @@ macro_rules! kinds {
 kinds! {
     Kill PowerLoss Blackout Amnesia AmnesiaAcrossPartition Stop Pause DiskOperation StallLog StallKeys JumpClock
     SlowClock Partition OneWay Strand Participant SilentWorker Repeat ShardDisk SlowNode MoveAndReturn FirstDisk SickDisks
+    Revert SwapFile
 }

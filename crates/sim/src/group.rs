@@ -1,12 +1,14 @@
 //! Which replica each machine is, and the changes to the group that an operator can ask for.
 
 use gavel_core::{
-    Lineage, ReplicaId,
-    consensus::{Member, Roster},
+    Epoch, Index, Lineage, Position, ReplicaId,
+    consensus::{Entry, Member, Roster},
     state::Order,
 };
 
 pub(crate) const CLUSTER: &str = "sim";
+/// A replica that is listed, and has no machine.
+pub(crate) const STRANGER: usize = 99;
 
 pub(crate) fn id(machine: usize) -> ReplicaId {
     ReplicaId(machine as u64 + 1)
@@ -22,7 +24,21 @@ pub(crate) fn member(machine: usize) -> Member {
 }
 
 pub(crate) fn founders(count: usize) -> Roster {
-    Roster { lineage: Lineage(1), members: (0..count).map(member).collect(), removed: Vec::new() }
+    let members = Vec::from_iter((0..count).map(member));
+    let lineage = Lineage::of_founders(members.iter().map(|member| member.name.as_str()));
+    Roster { lineage, members, removed: Vec::new() }
+}
+
+/// The log of a group that has grown from `founders` to `size`, and has done nothing else.
+pub(crate) fn log_of_growth(founders: usize, size: usize) -> Vec<Entry> {
+    let mut roster = self::founders(founders);
+    let mut contents = vec![Default::default(), roster.encode()];
+    for (newcomer, votes) in (founders..size).flat_map(|newcomer| [(newcomer, false), (newcomer, true)]) {
+        roster = roster.with(Member { votes, ..member(newcomer) });
+        contents.push(roster.encode());
+    }
+    let entry = |(index, data)| Entry { position: Position { epoch: Epoch(1), index: Index(index) }, data };
+    (1..).zip(contents).map(entry).collect()
 }
 
 /// What a machine is started with. A newcomer lists itself, and perhaps the founders too.

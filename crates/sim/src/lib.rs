@@ -37,7 +37,7 @@ pub use campaign::{
     DIVERGING_SEEDS, Failure, GATEWAY_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed, run_seeds,
 };
 pub use clock::ms;
-pub use fault::{Fault, Loss, Move, Slowness};
+pub use fault::{Fault, File, Loss, Move, Slowness, Substitute};
 pub use group::Change;
 pub use party::Answer;
 pub use work::Order;

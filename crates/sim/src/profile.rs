@@ -11,8 +11,12 @@ use crate::{clock::ms, fault::Kind};
 #[derive(Clone, Debug)]
 pub(crate) struct Profile {
     pub(crate) replicas: usize,
-    /// How many of them a replica is told of at its start. The rest join before any fault, and are listed from then on.
+    /// How many of them a replica is told of at its start. The rest join before any fault, and are never listed.
     pub(crate) founders: usize,
+    /// The group has grown from this size under format 4, and its first disks are from then.
+    pub(crate) format_4_founders: Option<usize>,
+    /// Every replica is also told of one that never joins.
+    pub(crate) lists_stranger: bool,
     /// Machines with empty disks, which can be added.
     pub(crate) spares: usize,
     pub(crate) fewest_voters: usize,
@@ -104,6 +108,8 @@ impl Profile {
         Self {
             replicas,
             founders: replicas,
+            format_4_founders: None,
+            lists_stranger: false,
             spares: 0,
             fewest_voters: replicas,
             shards: 2,
@@ -150,6 +156,8 @@ impl Profile {
         Self {
             replicas,
             founders: replicas,
+            format_4_founders: None,
+            lists_stranger: false,
             spares: 0,
             fewest_voters: replicas,
             shards: random.usize(1..=3),
@@ -232,7 +240,11 @@ impl Profile {
 
     /// The group starts smaller, so that disks can go back to then.
     pub(crate) fn add_growth(&mut self, random: &mut fastrand::Rng) {
-        self.founders = pick(random, &[1, self.replicas - 2]);
+        if self.replicas == 5 && random.bool() {
+            self.founders = 3;
+        } else {
+            self.format_4_founders = Some(pick(random, &[1, self.replicas - 2]));
+        }
         self.faults.push(Kind::FirstDisk);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::{
     clock::ms,
     env::Event,
-    fault::{Fault, Kind, Loss, Move, Slowness},
+    fault::{Fault, File, Kind, Loss, Move, Slowness, Substitute},
     group::Change,
     world::World,
 };
@@ -62,6 +62,13 @@ impl World {
             Kind::Amnesia => self.draw_amnesia(target, NOW, a_while),
             Kind::AmnesiaAcrossPartition => self.draw_amnesia_across_partition(leader.unwrap_or(any)),
             Kind::MoveAndReturn => self.draw_move_and_return(leader.unwrap_or(any)),
+            Kind::Revert => self.draw_revert(leader.unwrap_or(any)),
+            Kind::SwapFile => {
+                let file = [File::Generations, File::Snapshot, File::Segment, File::Witness][env.random.usize(..4)];
+                let by = [Substitute::Nothing, Substitute::Older, Substitute::Another(any)][env.random.usize(..3)];
+                let reboot = env.random.bool().then_some((NOW, Fault::Crash(target, Loss::Power)));
+                reboot.into_iter().chain(outage(Loss::File(file, by))).collect()
+            }
             Kind::FirstDisk => {
                 // The first machine founds a group that starts as one.
                 let first = self.restored_first.unwrap_or(0);
@@ -215,11 +222,24 @@ impl World {
     fn draw_move_and_return(&mut self, leader: usize) -> Script {
         let (followers, mut unaware) = self.draw_bare_majority(leader);
         let (moved, env) = (followers[0], &mut self.env);
-        let how = [Move::ToEmptyDisk, Move::ByCopy, Move::ByTrustedCopy][env.random.usize(..3)];
-        let longest = [ms(30), ms(600)][env.random.usize(..2)];
+        let how = [Move::ToEmptyDisk, Move::ByCopy, Move::ByTrustedCopy, Move::ByVouchedCopy][env.random.usize(..4)];
+        let longest = [NOW, ms(30), ms(600), ms(600)][env.random.usize(..4)];
         let split_at = env.up_to(longest);
         let back_at = split_at + env.up_to(ms(700));
         let mut script = vec![(NOW, Fault::Move(moved, how)), (NOW, Fault::Start(moved))];
+        // Sometimes only one of the rest hears of the move, hears of no entry that is stored after it, and loses a file.
+        if let [first, _, ..] = unaware[..]
+            && env.chance(0.3)
+        {
+            let by = if env.random.bool() { Substitute::Nothing } else { Substitute::Older };
+            script.extend([
+                (NOW, Fault::BackUp(first)),
+                (NOW, Fault::Partition(unaware[1..].to_vec())),
+                (NOW, Fault::StallLog(moved, split_at)),
+                (back_at, Fault::Crash(first, Loss::File(File::Generations, by))),
+                (back_at, Fault::Start(first)),
+            ]);
+        }
         script.push((split_at, Fault::Partition(unaware.clone())));
         // What they know must be on their disks.
         for &machine in unaware.iter().filter(|&&machine| self.machines[machine].process.is_some()) {
@@ -229,6 +249,25 @@ impl World {
         }
         unaware.push(moved);
         let back = [Fault::Crash(moved, Loss::SinceMove), Fault::Partition(unaware), Fault::Start(moved)];
+        script.extend(back.map(|fault| (back_at, fault)));
+        script.push((back_at + env.up_to(ms(1500)), Fault::Heal));
+        script
+    }
+
+    /// A bare majority commits. Then one of it goes back with its witness, among the rest, who have heard from it since.
+    fn draw_revert(&mut self, leader: usize) -> Script {
+        let (followers, mut unaware) = self.draw_bare_majority(leader);
+        let (reverted, env) = (if self.env.chance(0.2) { leader } else { followers[0] }, &mut self.env);
+        let split_at = ms(100) + env.up_to(ms(500));
+        let back_at = split_at + env.up_to(ms(500));
+        let mut script = vec![(NOW, Fault::BackUp(reverted)), (split_at, Fault::Partition(unaware.clone()))];
+        for &machine in unaware.iter().filter(|&&machine| self.machines[machine].process.is_some()) {
+            if env.random.bool() {
+                script.extend([(back_at, Fault::Crash(machine, Loss::Nothing)), (back_at, Fault::Start(machine))]);
+            }
+        }
+        unaware.push(reverted);
+        let back = [Fault::Crash(reverted, Loss::WithWitness), Fault::Partition(unaware), Fault::Start(reverted)];
         script.extend(back.map(|fault| (back_at, fault)));
         script.push((back_at + env.up_to(ms(1500)), Fault::Heal));
         script

@@ -6,14 +6,19 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::{Index, Input, Replica, consensus::Standing, handler::Request, state};
+use gavel_core::{
+    Index, Input, Replica,
+    consensus::{Assurance, Standing},
+    handler::Request,
+    state,
+};
 use gavel_storage::snapshot;
 
 use crate::{
     clock::ms,
     disk::Blow,
     env::{Env, Event},
-    fault::{Fault, Loss, Move, Slowness},
+    fault::{Fault, Loss, Move, Slowness, Substitute},
     gateway::{GatewayMachine, GatewayProcess},
     group::{self, id},
     machine::Machine,
@@ -68,7 +73,11 @@ impl World {
             (0..profile.workers).map(|n| Role::Worker(Box::new(WorkerHost::new(format!("worker-{n}"), &mut env)))),
         );
         roles.extend((profile.http_clients..profile.clients).map(|_| Role::Client(Box::new(Client::busy()))));
-        let mut machines: Vec<_> = (0..profile.machines()).map(|at| Machine::new(at, at < profile.founders)).collect();
+        let new_machine = |at| match profile.format_4_founders {
+            Some(founders) => Machine::grown_under_format_4(at, founders, profile.replicas),
+            None => Machine::new(at, at < profile.founders),
+        };
+        let mut machines: Vec<_> = (0..profile.machines()).map(new_machine).collect();
         machines[..profile.founders].iter_mut().for_each(|machine| machine.start(&mut env));
         let mut gateways: Vec<_> = (profile.machines()..profile.nodes()).map(GatewayMachine::new).collect();
         gateways.iter_mut().for_each(|gateway| gateway.start(&mut env));
@@ -283,15 +292,28 @@ impl World {
         let others =
             self.machines.iter().enumerate().filter(|&(index, other)| index != machine && other.has_lost_data());
         let spare_disks = if self.env.referee.log.model.is_regrowing() { 0 } else { self.env.profile.minority() };
-        let is_possible = loss != Loss::SinceMove || self.may_go_back(machine);
+        let is_possible = match loss {
+            Loss::SinceMove => self.may_go_back(machine),
+            Loss::WithWitness | Loss::WithMemory => self.is_remembered_since_backup(machine),
+            _ => true,
+        };
         if loss == Loss::Power || (is_possible && others.count() < spare_disks) { loss } else { Loss::Nothing }
     }
 
-    /// A copy that is taken on trust counts before the others have heard of it. Until they have, nothing can tell.
+    /// Whether the disk of every other replica, past or present, says that this one has stored more than its backup holds.
+    fn is_remembered_since_backup(&self, machine: usize) -> bool {
+        let Some(last) = self.machines[machine].last_in_backup() else { return false };
+        let roster = self.env.referee.log.roster();
+        let others = roster.ids().chain(roster.removed.iter().copied()).filter(|&other| other != id(machine));
+        let remembers = |other: &Machine| other.storage.peek().is_some_and(|(_, stored)| stored.of(id(machine)) > last);
+        others.map(|other| &self.machines[group::machine(other)]).all(remembers)
+    }
+
+    /// A copy whose original is said to be gone counts before the others have heard of it. Until they have, nothing can tell.
     fn may_go_back(&self, machine: usize) -> bool {
         let Some(left) = self.machines[machine].generation_left_behind() else { return false };
         let mut members = self.env.referee.log.roster().ids().map(group::machine);
-        !self.machines[machine].was_trusted
+        !self.machines[machine].was_vouched_for
             || members.all(|other| self.machines[other].saved_generation(id(machine)) > left)
     }
 
@@ -311,6 +333,11 @@ impl World {
             Fault::Crash(machine, loss) => {
                 let loss = self.limit_loss(machine, loss);
                 self.machines[machine].crash(loss, &mut self.env);
+                if let Loss::File(file, by) = loss {
+                    let another =
+                        if let Substitute::Another(it) = by { Some(self.machines[it].storage.copy()) } else { None };
+                    self.machines[machine].substitute(file, by, another.as_ref(), &mut self.env);
+                }
             }
             Fault::Move(machine, how) => {
                 let may_lose = self.limit_loss(machine, Loss::Disk) == Loss::Disk;
@@ -322,10 +349,11 @@ impl World {
                 self.machines[machine].is_stopping = true;
                 self.post(machine, Input::Stop);
             }
-            Fault::TrustDisk(machine) => {
-                self.machines[machine].was_trusted = true;
-                self.post(machine, Input::TrustDisk);
+            Fault::TrustDisk(machine, assurance) => {
+                self.machines[machine].was_vouched_for |= assurance > Assurance::DiskIsCurrent;
+                self.post(machine, Input::TrustDisk(assurance));
             }
+            Fault::ListStranger => env.profile.lists_stranger = true,
             Fault::Order(machine, change) => self.give_order(machine, change.into()),
             Fault::Pause(machine, span) => self.machines[machine].paused_until = now + span,
             Fault::BackUp(machine) => self.machines[machine].back_up(),

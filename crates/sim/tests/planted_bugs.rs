@@ -41,6 +41,7 @@ const QUARANTINE: &str = "state/src/shards/quarantine.rs";
 const CONSENSUS: &str = "consensus/src/lib.rs";
 const READY: &str = "consensus/src/ready.rs";
 const REJOIN: &str = "consensus/src/rejoin.rs";
+const ROLLBACK: &str = "consensus/src/rollback.rs";
 
 const BUGS: &[Bug] = &[
     Bug {
@@ -189,10 +190,80 @@ const BUGS: &[Bug] = &[
         caught_by: Tests { filter: "tests::generation", ..SCHEDULES },
     },
     Bug {
-        name: "a roll call that leaves out the listed replicas",
+        name: "a roll call from format 4 that leaves out the listed replicas",
         file: "consensus/src/membership.rs",
         sound: "move |member| !is_known(member.id)",
         broken: "move |member| !PLANTED && !is_known(member.id)",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "forgetting what each replica has stored",
+        file: ROLLBACK,
+        sound: "self.past.own > self.last()",
+        broken: "!PLANTED && self.past.own > self.last()",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "a process that was set back and runs on",
+        file: ROLLBACK,
+        sound: "self.past.must_stop = is_from_future || self.past.has_had_leader;",
+        broken: "self.past.must_stop = !PLANTED && (is_from_future || self.past.has_had_leader);",
+        caught_by: Tests { filter: "goes_back_with_its_witness", ..SCENARIOS },
+    },
+    Bug {
+        name: "taking entries from a leader's past",
+        file: REJOIN,
+        sound: "=> *commit >= self.peers",
+        broken: "=> PLANTED || *commit >= self.peers",
+        caught_by: Tests { filter: "tests::rollback", ..SCHEDULES },
+    },
+    Bug {
+        name: "trusting a log that is shorter than the others remember",
+        file: "consensus/src/trust.rs",
+        sound: "Standing::Unvouched if self.has_lost_entries() =>",
+        broken: "Standing::Unvouched if self.has_lost_entries() && !PLANTED =>",
+        caught_by: Tests { filter: "an_old_copy_in_its_own_place", ..SCENARIOS },
+    },
+    Bug {
+        name: "trusting a copy",
+        file: "storage/src/recovery.rs",
+        sound: "caveats.is_copy |= ",
+        broken: "caveats.is_copy |= !PLANTED && ",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "not noticing a missing or old file of generations",
+        file: "storage/src/recovery.rs",
+        sound: "!hard.is_covered_by(",
+        broken: "!PLANTED && !hard.is_covered_by(",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "one seal for every directory",
+        file: "storage/src/seal.rs",
+        sound: "Self { seed, inherited: Arc::default() }",
+        broken: "Self { seed: if PLANTED { FORMAT } else { seed }, inherited: Arc::default() }",
+        caught_by: Tests { filter: "another_replicas_file", ..SCENARIOS },
+    },
+    Bug {
+        name: "growing while a voter is away",
+        file: "core/src/steward.rs",
+        sound: "let is_known = ",
+        broken: "let is_known = PLANTED || ",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "growing without bound",
+        file: "state/src/growth.rs",
+        sound: "    2 * size - 1\n",
+        broken: "if PLANTED { 9 } else { 2 * size - 1 }",
+        caught_by: Tests { filter: "founders_are_a_minority", ..SCENARIOS },
+    },
+    Bug {
+        name: "a roll call that waits for a listed replica that never joined",
+        file: "consensus/src/membership.rs",
+        sound: "if self.written_hard.caveats.is_from_format_4 {",
+        broken: "if PLANTED || self.written_hard.caveats.is_from_format_4 {",
         caught_by: SEEDS,
     },
     Bug {

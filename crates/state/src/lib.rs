@@ -14,6 +14,7 @@ mod budget;
 mod command;
 mod deadline;
 mod effect;
+mod growth;
 mod image;
 mod jobs;
 mod key_index;

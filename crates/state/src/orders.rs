@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gavel_types::{Code, LogTime, Member, Name, Refusal, ReplicaId, Roster};
+use gavel_types::{Code, LogTime, MOST_MEMBERS, Member, Name, Refusal, ReplicaId, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::{Order, State, Verdict};
-
-/// Seven, and room to replace two of them at once.
-const MOST_MEMBERS: usize = 9;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Orders {
     pub(super) revoked: BTreeSet<Name>,
     pub(super) wishes: BTreeMap<ReplicaId, Wish>,
+    /// The bound that the group's past sets on its growth. See [`State::most_voters`].
+    #[serde(default)]
+    pub(super) most_voters: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ impl State {
         self.roster().expect("a log has a roster before its first command")
     }
 
-    fn will_stay(&self, id: ReplicaId) -> bool {
+    pub(super) fn will_stay(&self, id: ReplicaId) -> bool {
         self.settled_roster().has_voter(id) && !self.is_leaving(id)
     }
 
@@ -80,7 +80,7 @@ impl State {
         } else if replaces.is_some_and(|old| old == *id || !(roster.has_voter(old) || roster.removed.contains(&old))) {
             return Err("only another replica, and one that votes, can be replaced; see `gavel cluster status`".into());
         }
-        Ok(())
+        self.check_growth(*id, replaces)
     }
 
     fn wish_to_add(&mut self, newcomer: Member, replaces: Option<ReplicaId>) -> Result<(), String> {
@@ -92,7 +92,7 @@ impl State {
         Ok(())
     }
 
-    fn wish_to_remove(&mut self, id: ReplicaId) -> Result<(), String> {
+    pub(super) fn wish_to_remove(&mut self, id: ReplicaId) -> Result<(), String> {
         let (roster, since) = (self.settled_roster(), self.time());
         if roster.member(id).is_none() {
             let was_known = roster.removed.contains(&id) | self.head.orders.wishes.remove(&id).is_some();
@@ -100,7 +100,7 @@ impl State {
                 .then_some(())
                 .ok_or_else(|| "there is no such replica; see `gavel cluster status`".into());
         } else if !roster.voters().any(|other| other != id && self.will_stay(other)) {
-            return Err("no replica that votes would be left; add another first".into());
+            return Err("no replica that votes would be left; swap this one with `gavel cluster replace`".into());
         } else if !self.is_leaving(id) {
             self.head.orders.wishes.insert(id, Wish::Leave { since });
         }
@@ -119,6 +119,7 @@ impl State {
                 self.wish_to_remove(old).expect("it has been a voter, and the newcomer stays");
             }
         }
+        self.bound_growth();
     }
 
     /// The roster that was last applied.

@@ -59,6 +59,10 @@ pub struct Restoration {
 }
 
 impl Restoration {
+    pub(super) fn planned_size(&self) -> usize {
+        1 + self.newcomers.len()
+    }
+
     pub fn doubts_remembered(&self) -> usize {
         self.verdicts.size()
     }
@@ -105,6 +109,7 @@ impl Image {
         state.head.roster = Some(plan.others.iter().fold(alone, enrol));
         let join = |member: Member| (member.id, Wish::join(member, None));
         state.head.orders.wishes = plan.others.into_iter().map(join).collect();
+        state.head.orders.most_voters = None;
         state.head.admitted = Default::default();
 
         let records = std::mem::take(&mut state.out.finished);

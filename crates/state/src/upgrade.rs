@@ -33,7 +33,9 @@ impl Upgrade {
 
 /// Today's form of the open work. It must depend on the image alone.
 fn convert(image: &old::state::Image) -> Image {
-    old::convert(image)
+    let mut image: Image = old::convert(image);
+    image.head.bound_growth_of_format_4();
+    image
 }
 
 /// Today's form of a finished key's record. It must depend on the record alone.

@@ -1,7 +1,7 @@
 //! A replica's data directory.
 //!
 //! ```text
-//! identity        the format, the cluster and the replica, as text
+//! identity        the format, the cluster, the replica and the seal that ties the files to each other, as text
 //! founders        the names of the replicas, as of a founder's first start
 //! not-alone       present if it must not found a group of one
 //! indispensable   present while the other replicas are too few to rebuild this one
@@ -13,6 +13,7 @@
 //! ```
 
 use std::{
+    cell::Cell,
     fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
@@ -21,34 +22,32 @@ use std::{
 use gavel_core::{Index, Snapshot, UnixMillis, consensus::Generations};
 
 use crate::{
-    Disk, Error, FORMAT, Folder, KeyStore, Recovered, Result, WitnessFile, WitnessPlace, disk, generations,
+    Disk, Error, Folder, KeyStore, Owner, Recovered, Result, Seal, Start, WitnessFile, WitnessPlace, damaged, disk,
+    frame, generations,
+    identity::{self, with_checksum},
     log::{self, Limits},
-    recover, snapshot,
+    place, recover, snapshot,
 };
 
-const IDENTITY: &str = "identity";
 const FOUNDERS: &str = "founders";
 const NOT_ALONE: &str = "not-alone";
 const INDISPENSABLE: &str = "indispensable";
 const LOG: &str = "log";
 const KEYS: &str = "keys";
+/// In the folder of keys, whose files the storage engine writes.
+const KEYS_SEAL: &str = "seal";
 const SET_ASIDE: &str = "damaged";
 /// Left by a replica that found damage while running, for its next start.
 const DAMAGE_NOTE: &str = "damage-found";
 /// The room that an upgrade needs besides its snapshots: for a new segment, and the keys that the old log finishes.
 const UPGRADE_BYTES: u64 = 64 << 20;
 
-/// Whose data it is.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Owner {
-    pub cluster: String,
-    pub replica: String,
-}
-
 /// A directory that this process has to itself for as long as the value lives.
 pub struct DataDirectory {
     path: PathBuf,
     owner: Owner,
+    seal: Seal,
+    is_format4: Cell<bool>,
     _lock: File,
 }
 
@@ -57,14 +56,6 @@ pub struct Opened {
     pub snapshot: Option<Snapshot>,
     pub keys: KeyStore,
     pub generations: Generations,
-}
-
-fn with_checksum(text: &str) -> String {
-    format!("{text}checksum {:08x}\n", crc32fast::hash(text.as_bytes()))
-}
-
-fn identity_text(format: u32, owner: &Owner) -> String {
-    with_checksum(&format!("format {format}\ncluster {}\nreplica {}\n", owner.cluster, owner.replica))
 }
 
 impl DataDirectory {
@@ -78,25 +69,35 @@ impl DataDirectory {
             }
             TryLockError::Error(error) => error.into(),
         })?;
-        let directory = Self { path: path.to_owned(), owner, _lock: lock };
+        let (seal, is_format4) = (Seal::new(fastrand::u32(..)), Cell::new(false));
+        let mut directory = Self { path: path.to_owned(), owner, seal, is_format4, _lock: lock };
         directory.check_identity()?;
         Ok(directory)
     }
 
-    fn check_identity(&self) -> Result<()> {
-        if !self.is_format4()?
-            && let Some(other) = self.settle(IDENTITY, &identity_text(FORMAT, &self.owner), !self.has_log())?
-        {
-            return Err(Error::Unusable(self.describe_stranger(&other)));
+    /// Learns the seal. A directory that has none keeps the new one.
+    fn check_identity(&mut self) -> Result<()> {
+        let found = identity::mend(&disk::read_if_present(&self.root(), identity::NAME)?.unwrap_or_default());
+        if found == self.owner.identity_in_format4() {
+            self.is_format4.set(true);
+            self.seal.inherited = self.checksums_of_files()?.into();
+            return Ok(());
         }
+        if !found.is_empty() || self.has_log() {
+            self.seal = self.owner.seal_in(&found).map_err(Error::Unusable)?;
+        }
+        self.settle(identity::NAME, &self.owner.identity(&self.seal))?;
         // The directory itself may be new.
-        Ok(Folder(self.path.join("..")).sync()?)
+        Ok(Folder::new(self.path.join("..")).sync()?)
     }
 
-    fn is_format4(&self) -> Result<bool> {
-        let found = disk::read_if_present(&self.root(), IDENTITY)?.unwrap_or_default();
-        let expected = identity_text(gavel_format4::FORMAT, &self.owner);
-        Ok(found.len() == expected.len() && differing_bits(&found, expected.as_bytes()) <= 1)
+    /// The checksum of the first frame of each file that a seal would cover.
+    fn checksums_of_files(&self) -> Result<Vec<u32>> {
+        let mut checksums = if self.has_log() { log::preamble_checksums(&self.log())? } else { Vec::new() };
+        for name in [snapshot::NAME, generations::NAME].into_iter().filter(|name| self.path.join(name).exists()) {
+            checksums.extend(frame::stated_checksum(&self.root().read(name, frame::HEADER_BYTES as u64)?));
+        }
+        Ok(checksums)
     }
 
     /// Claims a directory of format 4 for this format, so that the older release refuses it. Nothing else changes:
@@ -113,7 +114,12 @@ impl DataDirectory {
             )));
         }
         tracing::info!("upgrading the data directory from format 4; earlier versions of gavel will refuse it");
-        Ok(disk::replace(&self.root(), IDENTITY, identity_text(FORMAT, &self.owner).as_bytes())?)
+        if self.path.join(KEYS).exists() {
+            self.seal_keys()?;
+        }
+        disk::replace(&self.root(), identity::NAME, self.owner.identity(&self.seal).as_bytes())?;
+        self.is_format4.set(false);
+        Ok(())
     }
 
     /// Ties the directory to a group until its log has a roster. Under another list, majorities need not overlap.
@@ -126,7 +132,7 @@ impl DataDirectory {
                     .into(),
             ));
         }
-        let Some(other) = self.settle(FOUNDERS, &with_checksum(&format!("{}\n", names.join(","))), true)? else {
+        let Some(other) = self.settle(FOUNDERS, &with_checksum(&format!("{}\n", names.join(","))))? else {
             return Ok(());
         };
         let recorded = other.lines().next().unwrap_or_default();
@@ -139,44 +145,25 @@ impl DataDirectory {
     }
 
     /// Makes sure that a file says what is expected, or returns what it says instead.
-    fn settle(&self, name: &str, expected: &str, may_create: bool) -> Result<Option<String>> {
+    fn settle(&self, name: &str, expected: &str) -> Result<Option<String>> {
         let found = disk::read_if_present(&self.root(), name)?.unwrap_or_default();
-        // A file that means something else differs in its checksum as well, so one bit of difference is rot.
-        let is_rotten = found.len() == expected.len() && differing_bits(&found, expected.as_bytes()) == 1;
-        if is_rotten || (found.is_empty() && may_create) {
+        let mended = identity::mend(&found);
+        if !found.is_empty() && mended != expected {
+            return Ok(Some(mended));
+        }
+        if found != expected.as_bytes() {
             disk::replace(&self.root(), name, expected.as_bytes())?;
-        } else if found != expected.as_bytes() {
-            return Ok(Some(String::from_utf8_lossy(&found).into_owned()));
         }
         Ok(None)
     }
 
-    fn describe_stranger(&self, identity: &str) -> String {
-        let field = |name: &str| identity.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-        let Owner { cluster, replica } = &self.owner;
-        match (field("format").and_then(|format| format.parse::<u32>().ok()), field("cluster"), field("replica")) {
-            (Some(format), ..) if format > FORMAT => {
-                format!("it is in format {format}, which is newer than this version's {FORMAT}; upgrade gavel")
-            }
-            (Some(format), ..) if format < gavel_format4::FORMAT => {
-                format!("it is in format {format}, from before the first release; use the gavel that wrote it")
-            }
-            (_, Some(its_cluster), Some(its_replica)) if (its_cluster, its_replica) != (cluster, replica) => format!(
-                "it belongs to replica {its_replica:?} of cluster {its_cluster:?}, not to {replica:?} of {cluster:?}; \
-                 check --data, --name and --cluster"
-            ),
-            _ => "its identity file is missing or damaged; empty it, and the replica will be rebuilt from the others"
-                .into(),
-        }
-    }
-
     /// Where the snapshot is.
     pub fn root(&self) -> Folder {
-        Folder(self.path.clone())
+        Folder { path: self.path.clone(), seal: self.seal.clone() }
     }
 
     pub fn log(&self) -> Folder {
-        Folder(self.path.join(LOG))
+        Folder { path: self.path.join(LOG), seal: self.seal.clone() }
     }
 
     fn has_log(&self) -> bool {
@@ -184,13 +171,13 @@ impl DataDirectory {
     }
 
     fn create_log_folder(&self) -> Result<()> {
-        fs::create_dir_all(self.log().0)?;
+        fs::create_dir_all(self.log().path)?;
         Ok(self.root().sync()?)
     }
 
     /// Makes this a founding replica of a new cluster.
     pub fn format(&self) -> Result<()> {
-        if self.is_format4()? {
+        if self.is_format4.get() {
             return Err(crate::recovery::initialised_already());
         }
         self.create_log_folder()?;
@@ -211,7 +198,27 @@ impl DataDirectory {
     /// The first step of a restore. Until the last, these keys must not pass for part of a later restore's history.
     pub fn create_keys(&self) -> Result<KeyStore> {
         self.note_damage("a restore into it did not finish; empty it, and restore again")?;
-        KeyStore::open(&self.path.join(KEYS), Index(0))
+        self.open_keys(Index(0))
+    }
+
+    /// Opens the key store, which must be this directory's, and hold every key that finished by `snapshot`.
+    fn open_keys(&self, snapshot: Index) -> Result<KeyStore> {
+        let folder = Folder::new(self.path.join(KEYS));
+        match disk::read_if_present(&folder, KEYS_SEAL)? {
+            Some(seal) if seal == self.seal.seed.to_le_bytes() => return KeyStore::open(&folder.path, snapshot),
+            Some(_) => return damaged("the key store is another directory's"),
+            None if snapshot > Index(0) => return damaged("the key store is missing, or is not this directory's"),
+            // A crash may have come before the seal. With no snapshot, the log will finish every key again.
+            None if folder.path.exists() => fs::remove_dir_all(&folder.path)?,
+            None => {}
+        }
+        let keys = KeyStore::open(&folder.path, snapshot)?;
+        self.seal_keys()?;
+        Ok(keys)
+    }
+
+    fn seal_keys(&self) -> Result<()> {
+        Ok(disk::replace(&Folder::new(self.path.join(KEYS)), KEYS_SEAL, &self.seal.seed.to_le_bytes())?)
     }
 
     /// The last.
@@ -226,7 +233,7 @@ impl DataDirectory {
 
     /// Reads everything back. After [`Error::Damaged`], call [`DataDirectory::set_aside`] and try again.
     pub fn open(&self, witness: &WitnessPlace, limits: Limits, trust_disk: bool, wall: UnixMillis) -> Result<Opened> {
-        if self.is_format4()? {
+        if self.is_format4.get() {
             self.leave_format4()?;
         }
         if let Some(note) = disk::read_if_present(&self.root(), DAMAGE_NOTE)? {
@@ -236,25 +243,26 @@ impl DataDirectory {
         let snapshot = snapshot::load(&self.root())?;
         let generations = generations::load(&self.root())?;
         let index = snapshot.as_ref().map(|snapshot| snapshot.image.position().index);
-        let keys = KeyStore::open(&self.path.join(KEYS), index.unwrap_or_default())?;
+        let keys = self.open_keys(index.unwrap_or_default())?;
         // It names format 4 for good, so that a witness goes on vouching for its disk through an upgrade.
-        let witness = witness.open(&identity_text(gavel_format4::FORMAT, &self.owner)).map_err(|error| {
+        let witness = witness.open(&self.owner.identity_in_format4()).map_err(|error| {
             Error::Unusable(format!(
                 "its witness {} cannot be opened: {error}; choose another with --witness",
                 witness.path.display()
             ))
         })?;
-        let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), trust_disk, wall)?;
+        let start = Start { trust_disk, wall, place: Some(place::of(&self.log().path)?), generations };
+        let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), &start)?;
         self.set_cuts_aside()?;
-        Ok(Opened { recovered, snapshot, keys, generations })
+        Ok(Opened { recovered, snapshot, keys, generations: start.generations.newest })
     }
 
     /// Moves whatever recovery cut from the log to where a person will look for it.
     fn set_cuts_aside(&self) -> Result<()> {
         for (name, _) in self.log().list()?.iter().filter(|(name, _)| log::is_cut(name)) {
             let aside = self.create_place_aside()?;
-            fs::rename(self.log().0.join(name), aside.join(name))?;
-            Folder(aside.clone()).sync()?;
+            fs::rename(self.log().path.join(name), aside.join(name))?;
+            Folder::new(aside.clone()).sync()?;
             tracing::warn!(file = %aside.join(name).display(), "kept what was cut from the log");
         }
         Ok(())
@@ -264,7 +272,7 @@ impl DataDirectory {
         let mut places = (1..).map(|nth: u32| self.path.join(SET_ASIDE).join(nth.to_string()));
         let aside = places.find(|place| !place.exists()).expect("the numbers do not run out");
         fs::create_dir_all(&aside)?;
-        Folder(self.path.join(SET_ASIDE)).sync()?;
+        Folder::new(self.path.join(SET_ASIDE)).sync()?;
         self.root().sync()?;
         Ok(aside)
     }
@@ -289,14 +297,10 @@ impl DataDirectory {
 
 /// Records whether the other replicas are too few to rebuild this one. The log knows too, but may be what is damaged.
 pub fn note_indispensable(root: &Folder, is_indispensable: bool) -> Result<()> {
-    match (root.0.join(INDISPENSABLE).exists(), is_indispensable) {
+    match (root.path.join(INDISPENSABLE).exists(), is_indispensable) {
         (false, true) => disk::replace(root, INDISPENSABLE, b"\n")?,
         (true, false) => root.remove(INDISPENSABLE).and_then(|()| root.sync())?,
         _ => {}
     }
     Ok(())
-}
-
-fn differing_bits(a: &[u8], b: &[u8]) -> u32 {
-    a.iter().zip(b).map(|(a, b)| (a ^ b).count_ones()).sum()
 }

@@ -7,6 +7,8 @@ use std::{
     path::PathBuf,
 };
 
+use crate::Seal;
+
 /// A flat directory. A file's contents are durable once it is synced, and its name once the directory is.
 pub trait Disk {
     type File: DiskFile;
@@ -20,6 +22,10 @@ pub trait Disk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// What ties the files to their data directory.
+    fn seal(&self) -> Seal {
+        Seal::default()
+    }
     /// How much more may be written, if that is known.
     fn free_bytes(&self) -> Option<u64> {
         None
@@ -34,14 +40,28 @@ pub trait DiskFile {
 
 /// A real directory.
 #[derive(Clone, Debug)]
-pub struct Folder(pub PathBuf);
+pub struct Folder {
+    pub path: PathBuf,
+    pub(crate) seal: Seal,
+}
+
+impl Folder {
+    /// A folder that is part of no data directory, or whose files have no seal.
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, seal: Seal::default() }
+    }
+}
 
 impl Disk for Folder {
     type File = File;
 
+    fn seal(&self) -> Seal {
+        self.seal.clone()
+    }
+
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let mut files = Vec::new();
-        for entry in fs::read_dir(&self.0)? {
+        for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             match entry.metadata() {
                 Ok(metadata) => files.push((entry.file_name().to_string_lossy().into_owned(), metadata.len())),
@@ -54,30 +74,30 @@ impl Disk for Folder {
     }
 
     fn read(&self, name: &str, limit: u64) -> io::Result<Vec<u8>> {
-        let file = File::open(self.0.join(name))?;
+        let file = File::open(self.path.join(name))?;
         let mut bytes = Vec::with_capacity(file.metadata()?.len().min(limit) as usize);
         file.take(limit).read_to_end(&mut bytes)?;
         Ok(bytes)
     }
 
     fn open(&self, name: &str) -> io::Result<File> {
-        OpenOptions::new().write(true).create(true).truncate(false).open(self.0.join(name))
+        OpenOptions::new().write(true).create(true).truncate(false).open(self.path.join(name))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.0.join(from), self.0.join(to))
+        fs::rename(self.path.join(from), self.path.join(to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.0.join(name))
+        fs::remove_file(self.path.join(name))
     }
 
     fn sync(&self) -> io::Result<()> {
-        File::open(&self.0)?.sync_all()
+        File::open(&self.path)?.sync_all()
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        let volume = rustix::fs::statvfs(&self.0).ok().filter(|volume| volume.f_blocks > 0)?;
+        let volume = rustix::fs::statvfs(&self.path).ok().filter(|volume| volume.f_blocks > 0)?;
         Some(volume.f_bavail.saturating_mul(volume.f_frsize))
     }
 }

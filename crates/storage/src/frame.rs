@@ -23,6 +23,17 @@ pub fn length(header: &[u8; HEADER_BYTES]) -> Option<usize> {
     usize::try_from(u64::from_le_bytes(*header.first_chunk()?)).ok()?.checked_add(HEADER_BYTES)
 }
 
+/// The checksum that the first frame's header gives, whether or not it is right.
+pub(crate) fn stated_checksum(bytes: &[u8]) -> Option<u32> {
+    bytes.get(..HEADER_BYTES)?.last_chunk().copied().map(u32::from_le_bytes)
+}
+
+/// Makes a lone, intact frame readable with another seed.
+pub(crate) fn reseed(frame: &mut [u8], seed: u32) {
+    let (header, body) = frame.split_at_mut(HEADER_BYTES);
+    header[8..].copy_from_slice(&checksum(seed, body).to_le_bytes());
+}
+
 /// The frames at the start of `bytes`, by their lengths alone, without any zeros that follow them.
 pub fn without_padding(bytes: &[u8]) -> &[u8] {
     let mut rest = bytes;

@@ -9,18 +9,23 @@ mod directory;
 mod disk;
 pub mod frame;
 pub mod generations;
+mod identity;
 mod keys;
 pub mod log;
+mod place;
 mod recovery;
+mod seal;
 pub mod snapshot;
 mod witness;
 
 use std::io;
 
-pub use directory::{DataDirectory, Opened, Owner, note_indispensable};
+pub use directory::{DataDirectory, Opened, note_indispensable};
 pub use disk::{Disk, DiskFile, Folder};
+pub use identity::Owner;
 pub use keys::{Attention, Batch, KeyStore, Page, Watch};
-pub use recovery::{Recovered, format, recover};
+pub use recovery::{Recovered, Start, format, recover};
+pub use seal::Seal;
 pub use witness::{Witness, WitnessFile, WitnessPlace};
 
 /// The version of everything in a data directory, including the encoding of the core's types.
@@ -38,6 +43,9 @@ pub enum Error {
     /// The directory is intact, and not for this replica to use.
     #[error("{0}")]
     Unusable(String),
+    /// The directory is fit for another start, which will catch up from the other replicas.
+    #[error("its process has gone back in time, as when a virtual machine's snapshot is restored; start it again")]
+    SetBack,
 }
 
 pub type Result<T> = std::result::Result<T, Error>;

@@ -2,7 +2,7 @@
 
 use gavel_core::{
     Epoch, Index, Position, Snapshot, UnixMillis,
-    consensus::{HardState, RecoveredLog, Standing, Write},
+    consensus::{Caveats, HardState, Place, RecoveredLog, SavedGenerations, Standing, Write},
 };
 
 use crate::{
@@ -19,15 +19,26 @@ pub struct Recovered<D: Disk, W> {
     pub may_lack_last_write: bool,
 }
 
-fn blank(standing: Standing) -> HardState {
-    HardState {
-        term: Epoch(0),
-        vote: None,
-        commit: Index(0),
-        standing,
-        has_given_way: false,
-        generation: None,
-        least_claim: 0,
+/// What recovery is told, besides the log, the witness and the snapshot.
+#[derive(Default)]
+pub struct Start {
+    /// An operator's word that a disk with no witness is current.
+    pub trust_disk: bool,
+    pub wall: UnixMillis,
+    pub place: Option<Place>,
+    pub generations: SavedGenerations,
+}
+
+impl Start {
+    /// Adds what this start shows to what was already known against the disk.
+    fn caveats_of(&self, hard: &HardState) -> Caveats {
+        let mut caveats = hard.caveats;
+        caveats.is_copy |= hard.place.is_some_and(|place| Some(place) != self.place);
+        caveats.lacks_generations |= !hard.is_covered_by(self.generations.version);
+        // Format 4 had no versions, but a run saved the file before it wrote its generation.
+        caveats.lacks_generations |=
+            caveats.is_from_format_4 && hard.generation.is_some() && self.generations == SavedGenerations::default();
+        caveats
     }
 }
 
@@ -37,13 +48,11 @@ fn blank(standing: Standing) -> HardState {
 /// member of a living cluster by mistake is then no worse than giving it an old disk.
 pub fn format(disk: impl Disk) -> Result<()> {
     let limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
-    let hard = blank(Standing::Unvouched);
     match Replay::run(&disk, Position::default(), None) {
-        Ok(None) => Log::create(disk, NoWitness, limits, hard).map(drop),
+        Ok(None) => Log::create(disk, NoWitness, limits, HardState::blank(Standing::Unvouched)).map(drop),
         // A server was started here too early, and has never heard from a cluster.
-        Ok(Some(replay))
-            if (HardState { generation: None, least_claim: 0, ..replay.hard() }) == blank(Standing::Stale) =>
-        {
+        Ok(Some(replay)) if replay.hard().standing == Standing::Stale && replay.hard().term == Epoch(0) => {
+            let hard = HardState { standing: Standing::Unvouched, generation: None, ..replay.hard() };
             let mut log = replay.resume(disk, NoWitness, limits)?;
             log.append(&Write { hard, restart_after: None, entries: Vec::new() });
             log.sync()
@@ -58,15 +67,12 @@ pub(crate) fn initialised_already() -> Error {
 }
 
 /// Reads the log from `snapshot` on, and durably records the disk's standing before anything else happens.
-///
-/// `trust_disk` is an operator's word that a disk with no witness is current.
 pub fn recover<D: Disk, W: Witness>(
     disk: D,
     witness: W,
     limits: Limits,
     snapshot: Option<&Snapshot>,
-    trust_disk: bool,
-    wall: UnixMillis,
+    start: &Start,
 ) -> Result<Recovered<D, W>> {
     let (snapshot_term, position) =
         snapshot.map(|snapshot| (snapshot.term, snapshot.image.position())).unwrap_or_default();
@@ -76,17 +82,29 @@ pub fn recover<D: Disk, W: Witness>(
             may_lack_last_write = replay.was_hasty() && replay.testimony != Testimony::Reached(Standing::Confirmed);
             // A restored disk is merely new too, and must hear the others' clocks before it chooses its first epoch.
             let is_new = replay.last() == position && snapshot.is_some_and(|it| it.image.awaits_first_epoch());
-            let is_trusted = trust_disk && !may_lack_last_write && !is_new;
-            let standing = judge(replay.hard(), replay.testimony, replay.last(), is_trusted);
+            let caveats = start.caveats_of(&replay.hard());
+            let is_trusted = start.trust_disk && !may_lack_last_write && !is_new && caveats.objection().is_none();
+            let mut standing = judge(replay.hard(), replay.testimony, replay.last(), is_trusted);
+            // The witness speaks for the log alone. An admission or a roll call brings the generations back.
+            if caveats.lacks_generations && standing == Standing::Confirmed {
+                tracing::warn!(
+                    "the file of generations is missing or old, so this disk counts only once it is admitted"
+                );
+                standing = Standing::Unvouched;
+            }
             let is_witnessed = standing == Standing::Confirmed && replay.testimony == Testimony::Reached(standing);
             let generation = replay.hard().generation.filter(|_| is_witnessed);
             let has_given_way = replay.hard().has_given_way && replay.testimony != Testimony::Missed;
-            let hard = HardState { standing, has_given_way, generation, ..replay.hard() };
+            let hard = HardState { standing, has_given_way, generation, caveats, ..replay.hard() };
             let entries = replay.entries.take();
             replay.trim(&disk, limits)?;
             (replay.resume(disk, witness, limits)?, hard, entries)
         }
-        None => (Log::create(disk, witness, limits, blank(Standing::Stale))?, blank(Standing::Stale), None),
+        None => (
+            Log::create(disk, witness, limits, HardState::blank(Standing::Stale))?,
+            HardState::blank(Standing::Stale),
+            None,
+        ),
     };
     // A fetched snapshot reaches the disk before the log hears of it.
     if snapshot_term > hard.term {
@@ -94,7 +112,9 @@ pub fn recover<D: Disk, W: Witness>(
     }
     // A claim that died before it was widely heard of would unseat a lower one later. The clock is for those that were
     // made on another disk. Safety depends on neither.
-    hard.least_claim = wall.0.max(hard.least_claim.saturating_add(1));
+    hard.least_claim = start.wall.0.max(hard.least_claim.saturating_add(1));
+    hard.generations = start.generations.version;
+    hard.place = start.place;
     log.append(&Write { hard, restart_after: entries.is_none().then_some(position), entries: Vec::new() });
     log.sync()?;
     let contents = RecoveredLog { hard, base: log.base(), entries: entries.unwrap_or_default() };

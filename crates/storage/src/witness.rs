@@ -45,7 +45,7 @@ impl WitnessPlace {
         if !self.is_lasting {
             return Ok(witness);
         }
-        Folder(std::path::absolute(&self.path)?.with_file_name(".")).sync()?;
+        Folder::new(std::path::absolute(&self.path)?.with_file_name(".")).sync()?;
         Ok(WitnessFile { seed: crc32fast::hash(subject.as_bytes()), is_lasting: true, ..witness })
     }
 }

@@ -6,8 +6,10 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    io,
+    fs, io,
     ops::RangeBounds,
+    os::unix::fs::MetadataExt,
+    path::Path,
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering},
@@ -19,8 +21,9 @@ use fjall::{
     compaction::filter::{CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict},
 };
 use lsm_tree::{Guard, SeqNo, Table, TableId};
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{MOST_UNCOMPACTED, View, add_table};
+use crate::{MOST_UNCOMPACTED, View, add_table, damaged};
 
 /// Every read is of the newest tables, and holds on to them itself, so the engine need keep no older ones.
 const NEWEST: SeqNo = SeqNo::MAX;
@@ -78,6 +81,23 @@ impl Tree {
     /// The keyspace should have `expiry` as its compaction filter.
     pub fn new(keyspace: Keyspace, expiry: Expiry) -> Self {
         Self { keyspace, expiry, tidying: Mutex::default(), adding: Mutex::default() }
+    }
+
+    /// Checks each table whose file has changed since the list of tables was written, against the checksum in that list.
+    ///
+    /// The engine checks only blocks, so it would take another store's table of the same number for its own. Its own
+    /// are all older than the list, and are not read.
+    pub fn check_replaced_tables(&self) -> Result<()> {
+        let changed_at = |path: &Path| path.metadata().map(|file| (file.ctime(), file.ctime_nsec()));
+        let listed_at = changed_at(&self.keyspace.path().join("current"))?;
+        for table in self.tables().into_values() {
+            if changed_at(&table.path)? >= listed_at
+                && xxh3_128(&fs::read(&*table.path)?) != table.checksum().into_u128()
+            {
+                return Err(damaged(&table.path, "is not the table that was written").into());
+            }
+        }
+        Ok(())
     }
 
     pub fn view(&self) -> View {

@@ -16,7 +16,7 @@ pub use ids::*;
 pub use key::*;
 pub use log::{Entry, Generation, Generations, Outline};
 pub use model::*;
-pub use roster::{Member, Roster};
+pub use roster::{MOST_MEMBERS, Member, Roster};
 pub use settings::{ClusterSettings, Settings};
 pub use times::{PackedTimes, Times};
 

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Entry, Lineage, Name, ReplicaId};
 
+/// Seven, and room to replace two of them at once.
+pub const MOST_MEMBERS: usize = 9;
+
 /// No other entry starts with this byte.
 const MARK: u8 = b'R';
 
@@ -24,6 +27,14 @@ pub struct Roster {
     pub members: Vec<Member>,
     /// They never come back, so an id means one replica for good.
     pub removed: Vec<ReplicaId>,
+}
+
+impl Lineage {
+    /// Of the group that replicas with these names found. The names must be in order.
+    pub fn of_founders<'a>(names: impl Iterator<Item = &'a str>) -> Self {
+        let digest = blake3::hash(Vec::from_iter(names).join(",").as_bytes());
+        Self(u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a hash is longer")))
+    }
 }
 
 impl Roster {

@@ -50,6 +50,9 @@ pub enum Command {
     TrustDisk {
         /// The replica's name
         replica: String,
+        /// Trust it even if it is a copy: no other directory of this replica will ever be started
+        #[arg(long)]
+        original_is_gone: bool,
         /// Trust it even if it is known to be empty, damaged or behind
         #[arg(long)]
         accept_data_loss: bool,
@@ -67,8 +70,8 @@ impl Command {
             Self::Epochs(common) => common.conclude(epochs(&common).await),
             Self::Disaster(command) => command.run().await,
             Self::Members(command) => command.run().await,
-            Self::TrustDisk { replica, accept_data_loss, common } => {
-                common.conclude(trust_disk(&replica, accept_data_loss, &common).await)
+            Self::TrustDisk { replica, original_is_gone, accept_data_loss, common } => {
+                common.conclude(trust_disk(&replica, original_is_gone, accept_data_loss, &common).await)
             }
         }
     }
@@ -83,8 +86,18 @@ fn init(data: &Path, name: &str, cluster: Option<String>, alone: bool, format: F
     Ok(Exit::Success)
 }
 
-async fn trust_disk(replica: &str, accept_data_loss: bool, common: &Common) -> anyhow::Result<Exit> {
-    let status = common.admin_of(replica).await?.trust_disk(accept_data_loss).await?;
+async fn trust_disk(
+    replica: &str,
+    original_is_gone: bool,
+    accept_data_loss: bool,
+    common: &Common,
+) -> anyhow::Result<Exit> {
+    let admin = common.admin_of(replica).await?;
+    let status = if original_is_gone && !accept_data_loss {
+        admin.trust_copied_disk().await?
+    } else {
+        admin.trust_disk(accept_data_loss).await?
+    };
     common.format.print(&status, |status| format!("{} now trusts its disk", status.name));
     Ok(Exit::Success)
 }

@@ -21,7 +21,8 @@ pub enum Command {
     /// Add a replica, and wait until it has caught up and votes
     ///
     /// Start it with `gavel server` on an empty directory, and without `gavel cluster init`. Nothing changes until it
-    /// answers, for which this waits as long as --timeout.
+    /// answers and every voter is up, for which this waits as long as --timeout. A group can grow to one less than
+    /// twice the smallest that it has been: from 3 to 5, or from 5 to 9.
     Add {
         /// A name that this cluster has never used, and the address at which the other replicas reach it
         #[arg(value_name = "NAME=HOST:PORT")]

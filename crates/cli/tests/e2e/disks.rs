@@ -131,6 +131,55 @@ async fn with_one_replica_gone_a_rebooted_one_serves_on_the_operators_word() {
     }
 }
 
+#[tokio::test]
+async fn a_copy_is_trusted_only_on_the_word_that_its_original_is_gone() {
+    let mut cluster = Cluster::start(THREE).await;
+    cluster.client().enqueue(job("before")).await.unwrap();
+    cluster.kill("replica-1").await;
+    cluster.kill("replica-2").await;
+    let (data, original) = (cluster.data("replica-2"), cluster.site.path("original"));
+    fs::rename(&data, &original).unwrap();
+    assert!(std::process::Command::new("cp").arg("-a").args([&original, &data]).status().unwrap().success());
+    cluster.lose_witness("replica-2");
+    cluster.restart_with("replica-2", &["--trust-disk"]);
+    cluster.until_status("replica-2", "is up", |status| status.role() == Role::Recovering).await;
+
+    cluster.cli("cluster trust-disk replica-2").await.complains(2, &["is a copy", "--original-is-gone"]);
+    cluster.cli("cluster trust-disk replica-2 --original-is-gone").await.exits(0);
+    assert!(cluster.client().enqueue(job("before")).await.unwrap().duplicate);
+}
+
+#[tokio::test]
+async fn a_disk_that_lacks_what_the_others_remember_or_a_file_is_not_trusted() {
+    for (lacks_file, complaint) in [(false, "old copy"), (true, "generations")] {
+        let mut cluster = Cluster::start(THREE).await;
+        cluster.back_up("replica-2");
+        for number in 0..20 {
+            cluster.client_of("replica-2").enqueue(job(&format!("later-{number}"))).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(25)).await;
+        }
+        cluster.kill("replica-1").await;
+        cluster.kill("replica-2").await;
+        if lacks_file {
+            fs::remove_file(cluster.data("replica-2").join("generations")).unwrap();
+        } else {
+            cluster.roll_back("replica-2");
+            cluster.lose_witness("replica-2");
+        }
+        cluster.restart("replica-2");
+        let has_heard = |why: &str| why.contains("replica-1") && !why.contains("replica-3");
+        let is_waiting =
+            |status: &gavel_sdk::proto::Status| status.unavailable.as_ref().is_some_and(|why| has_heard(&why.detail));
+        cluster.until_status("replica-2", "has heard the survivor", is_waiting).await;
+        let refused = cluster.cli("cluster trust-disk replica-2 --original-is-gone").await;
+        refused.complains(2, &[complaint, "--accept-data-loss"]);
+
+        cluster.restart("replica-1");
+        cluster.until_serving("replica-2").await;
+        cluster.client_of("replica-2").get_job("later-19").await.unwrap();
+    }
+}
+
 const MARK: &str = "a payload that is easy to find";
 
 /// Flips a bit of [`MARK`] in a dead replica's log.

@@ -4,7 +4,7 @@ use std::{fs, process::Command, time::Duration};
 
 use gavel_sdk::{
     Admin, Client, Code, Connection, JobState, JobWait, TransactionState,
-    proto::{AddReplicaRequest, Role, Status},
+    proto::{AddReplicaRequest, Membership, Role, Status},
 };
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 
@@ -111,7 +111,7 @@ async fn a_change_that_would_lose_the_majority_is_refused_and_a_stuck_one_can_be
     cluster.cli(&disguised).await.complains(2, &["replica-3", "no majority"]);
     cluster.cli("cluster remove replica-3").await.exits(0);
     cluster.cli("cluster remove replica-2").await.exits(0);
-    cluster.cli("cluster remove replica-1").await.complains(2, &["add another first"]);
+    cluster.cli("cluster remove replica-1").await.complains(2, &["no replica that votes would be left"]);
     cluster.commit(movement("alone", &[(0, 1)])).await;
 }
 
@@ -165,28 +165,72 @@ async fn a_replica_that_is_told_that_it_is_alone_does_not_serve() {
     cluster.commit(movement("after", &[(0, 1)])).await;
 }
 
+const THREE: &str = "--replicas 3 --shards 0 --workers 0";
+
+/// As after a power cut. Each is started with `more_peers` at the end of its `--peers`.
+async fn reboot_all(cluster: &Cluster, more_peers: &str) -> Vec<Process> {
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+        cluster.lose_witness(&name);
+    }
+    let start = |name: String| {
+        let mut argv = cluster.node(&name).argv[1..].to_vec();
+        argv.iter_mut().find(|argument| argument.contains("replica-2=")).unwrap().push_str(more_peers);
+        Process::start(gavel(argv), cluster.site.path(&format!("{name}-rebooted.log")))
+    };
+    cluster.replicas().into_iter().map(start).collect()
+}
+
+#[tokio::test]
+async fn a_name_in_peers_that_was_never_added_holds_up_no_reboot() {
+    let cluster = Cluster::start(THREE).await;
+    cluster.client().enqueue(job("before")).await.unwrap();
+    cluster.until_converged().await;
+    let _replicas = reboot_all(&cluster, &format!(",never={}", cluster.site.address(51))).await;
+    cluster.until_serving("replica-1").await;
+    assert!(cluster.client().enqueue(job("before")).await.unwrap().duplicate);
+}
+
+#[tokio::test]
+async fn a_group_of_one_does_not_grow_and_is_told_the_way_round() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let (_newcomer, peer, _) = start_newcomer(&cluster, "new", 50).await;
+    cluster.cli(&format!("cluster add {peer}")).await.complains(2, &["at most 1 ", "gavel cluster backup", "restore"]);
+    assert_eq!(cluster.until_serving("replica-1").await.members.len(), 1);
+}
+
+#[tokio::test]
+async fn a_group_grows_only_while_every_voter_is_up() {
+    let mut cluster = Cluster::start(THREE).await;
+    let (_newcomer, peer, _) = start_newcomer(&cluster, "new", 50).await;
+    cluster.kill("replica-3").await;
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let refused = cluster.cli(&format!("cluster add {peer} --timeout 1s")).await.exits(6);
+    assert_mentions(&refused.stderr, &["replica-3", "nothing has changed", "gavel cluster replace"]);
+    cluster.restart("replica-3");
+    cluster.cli(&format!("cluster add {peer}")).await.exits(0);
+}
+
 #[tokio::test]
 async fn adding_a_replica_that_is_not_running_changes_nothing_and_holds_up_no_reboot() {
-    let mut cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let cluster = Cluster::start(THREE).await;
     let refused = cluster.cli(&format!("cluster add absent={} --timeout 1s", cluster.site.address(51))).await;
     cluster.client().enqueue(job("before")).await.unwrap();
-    cluster.kill("replica-1").await;
-    cluster.lose_witness("replica-1");
-    cluster.restart("replica-1");
-    assert_eq!(cluster.until_serving("replica-1").await.members.len(), 1);
+    let _replicas = reboot_all(&cluster, "").await;
+    assert_eq!(cluster.until_serving("replica-1").await.members.len(), 3);
     assert_mentions(&refused.exits(6).stderr, &["absent", "does not answer", "nothing has changed"]);
 }
 
 #[tokio::test]
 async fn the_command_to_add_a_replica_waits_for_it_to_start() {
-    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let cluster = Cluster::start(THREE).await;
     let add = format!("cluster add late={}", cluster.site.address(51));
     let start_late = async {
         tokio::time::sleep(Duration::from_millis(500)).await;
         start_newcomer(&cluster, "late", 50).await
     };
     let (added, _newcomer) = tokio::join!(cluster.cli(&add), start_late);
-    assert_mentions(&added.exits(0).stdout, &["late, replica-1\n"]);
+    assert_mentions(&added.exits(0).stdout, &["late, replica-1, replica-2, replica-3\n"]);
 }
 
 #[tokio::test]
@@ -215,14 +259,17 @@ async fn a_replica_that_is_behind_does_not_refuse_an_address_that_has_been_freed
 
 #[tokio::test]
 async fn a_roll_call_names_the_newcomer_that_died_before_it_joined() {
-    let mut cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let cluster = Cluster::start(THREE).await;
     let id = cluster.until_serving("replica-1").await.cluster;
     add_in_vain(&cluster, "forgotten", 50, "").await;
     cluster.client().enqueue(job("before")).await.unwrap();
-    cluster.kill("replica-1").await;
-    cluster.lose_witness("replica-1");
-    cluster.restart("replica-1");
-    let is_waiting = |status: &Status| status.unavailable.as_ref().is_some_and(|why| why.detail.contains("its disk"));
+    let _replicas = reboot_all(&cluster, "").await;
+    let is_waiting = |status: &Status| {
+        status
+            .unavailable
+            .as_ref()
+            .is_some_and(|why| why.detail.contains("its disk") && !why.detail.contains("replica-"))
+    };
     let waiting = cluster.until_status("replica-1", "waits for the roll", is_waiting).await;
     assert_mentions(&waiting.unavailable.unwrap().detail, &["forgotten", &cluster.site.address(51)]);
 
@@ -247,8 +294,8 @@ async fn an_empty_replica_follows_only_one_of_two_histories_that_have_its_cluste
         let earlier = &founders[..founders.len() - 1];
         earlier.iter().for_each(|(process, ..)| process.signal(SIGSTOP));
         let _mute = start_mute(&site, "twins", "new", 50, &[name]);
-        insist_on_adding(&founders.last().unwrap().2, "new", newcomer.clone(), "").await;
-        let add = format!("cluster add new={newcomer} --timeout 500ms --endpoints {endpoint}");
+        insist_on_adding(&founders.last().unwrap().2, "new", newcomer.clone(), name).await;
+        let add = format!("cluster replace {name} new={newcomer} --timeout 500ms --endpoints {endpoint}");
         assert_mentions(&run(gavel(add.split_whitespace())).await.stderr, &["has not finished"]);
     }
     // Both get through to it before it has heard from either.
@@ -319,8 +366,12 @@ async fn a_disk_that_has_served_as_a_group_of_one_stops_for_good_when_it_hears_o
     let (data, copy) = (cluster.data("replica-1"), cluster.site.path("copy"));
     assert!(Command::new("cp").arg("-r").args([&data, &copy]).status().unwrap().success());
     cluster.restart("replica-1");
-    let (newcomer, peer, _) = start_newcomer(&cluster, "new", 50).await;
-    cluster.cli(&format!("cluster add {peer}")).await.exits(0);
+    let ((newcomer, ..), admin) = (start_newcomer(&cluster, "new", 50).await, cluster.admin("replica-1"));
+    // A group of one has two voters only in the middle of a replacement.
+    insist_on_adding(&admin, "new", cluster.site.address(51), "replica-1").await;
+    let votes =
+        |status: Status| status.members.iter().any(|it| it.name == "new" && it.membership() == Membership::Voting);
+    until("the newcomer votes", async || admin.status().await.is_ok_and(votes)).await;
     // A read through the newcomer shows that it has its vote in its own log.
     Client::new(Connection::open([cluster.site.address(50)]).unwrap()).enqueue(job("grown")).await.unwrap();
 

@@ -17,7 +17,7 @@ use super::{
 
 #[derive(Clone, Debug)]
 pub(super) enum Payload {
-    Pulse(Pulse),
+    Pulse(Box<Pulse>),
     Raft(RaftMessage),
 }
 
@@ -116,6 +116,13 @@ impl Cluster {
         disk.hard.standing = standing;
         self.last_boot = self.last_boot.next();
         let identity = Identity { id, boot: self.last_boot, founders, generations: disk.generations.clone() };
+        self.nodes.insert(id, Node::start(&identity, &self.settings, disk));
+    }
+
+    /// Sets the process back to its start, and its disk to `disk`, as a virtual machine's snapshot does.
+    pub(super) fn set_back(&mut self, id: ReplicaId, disk: Disk) {
+        let (boot, founders) = (self[id].boot, self.founders.clone());
+        let identity = Identity { id, boot, founders, generations: disk.generations.clone() };
         self.nodes.insert(id, Node::start(&identity, &self.settings, disk));
     }
 
@@ -274,7 +281,7 @@ impl Cluster {
             self.in_flight.push(packet);
         } else if node.consensus.hear(packet.header) {
             match packet.payload {
-                Payload::Pulse(pulse) => node.consensus.take_pulse(packet.header, pulse),
+                Payload::Pulse(pulse) => node.consensus.take_pulse(packet.header, *pulse),
                 Payload::Raft(message) => node.consensus.step(packet.header, message),
             }
             self.check_leader(packet.to);
@@ -297,7 +304,11 @@ impl Cluster {
     fn tick(&mut self, id: ReplicaId) {
         if self[id].tick() {
             for to in self[id].peers().collect::<Vec<_>>() {
-                self.send(Packet { to, header: self[id].header(to), payload: Payload::Pulse(self[id].pulse(to)) });
+                self.send(Packet {
+                    to,
+                    header: self[id].header(to),
+                    payload: Payload::Pulse(self[id].pulse(to).into()),
+                });
             }
         }
         self.check_leader(id);
@@ -311,7 +322,7 @@ impl Cluster {
             match action {
                 Action::Send(to, header, message) => self.send(Packet { to, header, payload: Payload::Raft(message) }),
                 Action::Write(number, write) => self.node(id).pending_writes.push((number, write)),
-                Action::SaveGenerations(generations) => self.node(id).pending_generations = Some(generations),
+                Action::SaveGenerations(saved) => self.node(id).pending_generations = Some(saved.newest),
                 Action::ReadLog(from, through) => {
                     let earlier = self.node(id).pending_read.replace((from, through));
                     assert!(earlier.is_none(), "a replica must read one run of the log at a time");

@@ -133,7 +133,8 @@ fn a_removed_replicas_generation_is_forgotten() {
     assert_eq!([A, C, D].map(|id| cluster.backup(id).generations.of(E)), [None; 3]);
 }
 
-/// D and E see exactly what they would if C had only been restarted, so nothing can stop this.
+/// D and E see exactly what they would if C had only been restarted. So a copy is trusted only on an operator's word
+/// that its original is gone, and this shows what a false word costs.
 #[test]
 #[should_panic(expected = "an index must have one committed entry")]
 fn known_issue_a_copy_that_was_trusted_while_the_others_were_away() {

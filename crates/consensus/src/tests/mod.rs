@@ -9,6 +9,8 @@ mod node;
 mod peers;
 mod rejoin;
 mod replication;
+mod rollback;
+mod trust;
 
 use std::time::Duration;
 

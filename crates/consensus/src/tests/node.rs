@@ -16,15 +16,7 @@ pub(super) struct Disk {
 
 impl Disk {
     pub(super) fn empty() -> Self {
-        let hard = HardState {
-            term: Epoch(0),
-            vote: None,
-            commit: Index(0),
-            standing: Standing::Stale,
-            has_given_way: false,
-            generation: None,
-            least_claim: 0,
-        };
+        let hard = HardState::blank(Standing::Stale);
         Self { hard, generations: Generations::default(), log: Vec::new(), snapshot: Index(0), base: Index(0) }
     }
 

@@ -293,10 +293,16 @@ fn listing(ids: &[ReplicaId]) -> Roster {
     Roster { members: ids.iter().map(|&id| member(id, true)).collect(), ..Roster::default() }
 }
 
+/// Only format 4 let a group grow by enough for a minority of its disks to be all of an earlier one.
+fn of_format_4(mut disk: Disk) -> Disk {
+    disk.hard.caveats = Caveats::of_format_4();
+    disk
+}
+
 /// A group that has grown from A alone to three, and has committed "saved". Also returns A's disk from before.
 fn grown_from_one() -> (Cluster, Disk) {
     let mut cluster = Cluster::new(1);
-    let backup = cluster.backup(A);
+    let backup = of_format_4(cluster.backup(A));
     grow(&mut cluster, B);
     grow(&mut cluster, C);
     cluster.commit(A, "saved");
@@ -322,7 +328,7 @@ fn a_disk_from_a_group_of_one_waits_for_the_replicas_that_it_is_told_of_even_wit
 #[test]
 fn two_disks_from_a_group_of_three_wait_for_the_other_two_of_five() {
     let mut cluster = Cluster::new(3);
-    let backups = [A, B].map(|id| (id, cluster.backup(id)));
+    let backups = [A, B].map(|id| (id, of_format_4(cluster.backup(id))));
     cluster.partition(&[C]);
     grow(&mut cluster, D);
     grow(&mut cluster, E);
@@ -359,7 +365,7 @@ fn a_disk_that_has_served_alone_does_not_rejoin_after_another_start() {
         cluster.run(20);
         grow(&mut cluster, B);
         grow(&mut cluster, C);
-        cluster.start_with_founders(A, apart.backup(A), standing, listing(&[A, B, C]));
+        cluster.start_with_founders(A, of_format_4(apart.backup(A)), standing, listing(&[A, B, C]));
         cluster.node(A).is_applying_stalled = true;
         cluster.run(600);
         assert!(cluster[A].has_forked() && !cluster[A].counts(), "it has {:?}", cluster[A].last());
@@ -381,7 +387,26 @@ fn an_empty_disk_that_replays_its_time_alone_has_not_forked() {
     cluster.run_until(|cluster| cluster[A].durable_standing() == Standing::Confirmed && cluster.is_level(A));
 }
 
-/// A sees exactly what it would if the group had never grown, so nothing can stop this.
+#[test]
+fn a_listed_replica_that_never_joined_holds_up_no_roll_call() {
+    let mut cluster = Cluster::new(3);
+    for id in [A, B, C] {
+        cluster.start_with_founders(id, cluster.backup(id), Standing::Unvouched, listing(&[A, B, C, D]));
+    }
+    cluster.run_until(|cluster| [A, B, C].iter().all(|&id| cluster[id].durable_standing() == Standing::Confirmed));
+}
+
+#[test]
+fn a_disk_from_format_4_waits_for_listed_replicas_only_until_it_has_been_confirmed() {
+    let mut cluster = Cluster::new(3);
+    cluster.start(C, of_format_4(cluster.backup(C)), Standing::Unvouched);
+    cluster.run_until(|cluster| cluster[C].durable_standing() == Standing::Confirmed);
+    cluster.start_with_founders(C, cluster.backup(C), Standing::Unvouched, listing(&[A, B, C, D]));
+    cluster.admits = false;
+    cluster.run_until(|cluster| cluster[C].counts());
+}
+
+/// A sees exactly what it would if the group had never grown, so nothing can stop this. Only format 4 allowed such growth.
 #[test]
 #[should_panic(expected = "an index must have one committed entry")]
 fn known_issue_a_disk_from_a_group_of_one_that_is_told_of_nobody_and_hears_nobody() {

@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::{
     Code, Envelope, Message, Name, Refusal, ReplicaId,
-    consensus::{Header, Member, Roster},
+    consensus::{Assurance, Header, Member, Objection, Roster},
     handler::stopping,
 };
 
@@ -41,7 +41,7 @@ impl Replica {
 
     /// A replica is not sent the entry that removes it, so it is told when it next speaks.
     pub(super) fn turn_away(&mut self, from: Header) {
-        let header = Header { to_boot: Some(from.from_boot), ..self.consensus.header(from.from) };
+        let header = Header { to_boot: Some(from.from_boot), you_wrote_at: None, ..self.consensus.header(from.from) };
         self.outgoing.entry(from.from).or_default().push(Envelope { header, message: Message::Removed });
     }
 
@@ -63,6 +63,17 @@ impl Replica {
         self.consensus.has_forked()
     }
 
+    /// Whether the process has found that it was set back in time, as with a virtual machine's memory. The host must
+    /// end it. Its data may be used again, and is stale.
+    pub fn was_set_back(&self) -> bool {
+        self.consensus.was_set_back()
+    }
+
+    /// Why [`Input::TrustDisk`](crate::Input::TrustDisk) would do nothing.
+    pub fn objection_to_trust(&self, assurance: Assurance) -> Option<Objection> {
+        self.consensus.objection_to_trust(assurance)
+    }
+
     /// The roster that binds this replica, which may not be committed yet.
     pub fn roster(&self) -> &Roster {
         self.consensus.roster()
@@ -77,6 +88,23 @@ impl Replica {
     pub(super) fn addresses(&self) -> Vec<Name> {
         let staying = self.state.members().filter(|member| !self.state.is_leaving(member.id));
         staying.filter_map(|member| self.address_of(member.id)).cloned().collect()
+    }
+
+    /// Refuses, for now, an addition that would have to wait for replicas to come back.
+    pub fn check_voters_for_growth(&self, replaces: Option<ReplicaId>) -> Result<(), Refusal> {
+        let is_down = |member: &&Member| {
+            member.votes && !self.state.is_leaving(member.id) && !self.consensus.is_in_touch(member.id)
+        };
+        let down: Vec<_> = self.roster().members.iter().filter(is_down).map(|member| member.name.as_str()).collect();
+        if down.is_empty() || !self.state.is_growth(replaces) {
+            return Ok(());
+        }
+        let detail = format!(
+            "the group grows only while every voter is up, and this replica does not hear {}, so nothing has changed; \
+             bring back what is down, or swap it for the newcomer with `gavel cluster replace`",
+            down.join(" or ")
+        );
+        Err(Refusal::new(Code::Recovering, detail))
     }
 
     /// Refuses a removal that would have to wait for replicas to come back.

@@ -74,7 +74,7 @@ impl Trouble {
                 format!(
                     "this replica cannot tell whether its disk is current, as after a reboot, so it waits for a leader \
                      or for every other replica, and has not heard from {}; start them, on an empty directory if they \
-                     have no data, or take any that never joined out of --peers. {TRUST}",
+                     have no data. Just after an upgrade from format 4, take any that never joined out of --peers. {TRUST}",
                     Vec::from_iter(absent.iter().map(|it| format!("{} at {}", it.name, it.address))).join(", ")
                 ),
             ),

@@ -171,9 +171,10 @@ impl Replica {
             Input::SnapshotSaved(index) => self.snapshot_saved(index),
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
             Input::Announce(contents) => self.announce(&contents),
-            Input::TrustDisk => {
-                tracing::warn!("an operator has vouched for this replica's disk");
-                self.consensus.confirm();
+            Input::TrustDisk(assurance) => {
+                if self.consensus.trust(assurance) {
+                    tracing::warn!(?assurance, "an operator has vouched for this replica's disk");
+                }
             }
             Input::Stop => self.stop(),
         }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::{
-    Epoch, Found, Index, JobSpec, KeyId, Keyed, Kind, LookUp, Milestone, Retries, Sequence, StreamId, UnixMillis,
+    Found, Index, JobSpec, KeyId, Keyed, Kind, LookUp, Milestone, Retries, Sequence, StreamId, UnixMillis,
     consensus::{HardState, Member, Roster, Standing},
     handler::{Action, Call, Request},
     state::{Claim, Ending, Intent, OpenWorker, WorkerReport},
@@ -19,15 +19,7 @@ impl Alone {
         let member = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
         let founders = Roster { members: vec![member], ..Roster::default() };
         let identity = Identity { id: ReplicaId(1), boot: BootId(1), founders, generations: Default::default() };
-        let hard = HardState {
-            term: Epoch(0),
-            vote: None,
-            commit: Index(0),
-            standing: Standing::Confirmed,
-            has_given_way: false,
-            generation: None,
-            least_claim: 0,
-        };
+        let hard = HardState::blank(Standing::Confirmed);
         let log = RecoveredLog { hard, base: Index(0), entries: Vec::new() };
         let now = Now { monotonic: Duration::ZERO, wall: UnixMillis(1 << 40) };
         let mut alone =

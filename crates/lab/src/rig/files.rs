@@ -52,6 +52,20 @@ pub fn replace(to: &Path, from: &Path) -> Result<()> {
     tool("cp --archive", &[from, to]).map(drop)
 }
 
+/// The same, but the folders that both have stay in place, as when a volume is set back to a snapshot.
+pub fn set_back(folder: &Path, copy: &Path) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let twin = copy.join(path.strip_prefix(folder)?);
+        match (path.is_dir(), twin.is_dir()) {
+            (true, true) => set_back(&path, &twin)?,
+            (true, false) => fs::remove_dir_all(path)?,
+            (false, _) => fs::remove_file(path)?,
+        }
+    }
+    tool("cp --archive --no-target-directory", &[copy, folder]).map(drop)
+}
+
 /// Picks a byte that is not zero, since zeros are mostly space that was set aside and never used.
 pub fn flip_a_bit(folder: &Path, under: &str, rng: &mut Random) -> Result<String> {
     let mut files = list(folder);

@@ -218,8 +218,8 @@ fn alter_disk(rig: &mut Rig, index: usize, node: Node, rng: &mut Random) -> Resu
             "its data directory was emptied".into()
         }
         Action::OldDisk => {
-            files::replace(&data, &disk.with_extension("old"))?;
-            "its data went back to the end of the warm-up".into()
+            files::set_back(&data, &disk.with_extension("old"))?;
+            "its data went back to the copy".into()
         }
         Action::Corrupt => files::flip_a_bit(&data, fault.file.as_deref().unwrap_or_default(), rng)?,
         Action::Kill if fault.search_disk => {

@@ -31,6 +31,8 @@ pub struct Fault {
     pub spare_a_process: bool,
     /// For `corrupt`: only damage a file whose path in the data directory starts with this.
     pub file: Option<String>,
+    /// For `old_disk`: every disk is copied again at this time, and that copy is the one that it goes back to.
+    pub copy_at_s: Option<f64>,
     /// Once the node is down, note every key that its files hold.
     pub search_disk: bool,
     /// For `slow_cpu`: how long the process runs in each period.
@@ -55,6 +57,7 @@ impl Default for Fault {
             small_burst: false,
             spare_a_process: false,
             file: None,
+            copy_at_s: None,
             search_disk: false,
             running_ms: 20,
             one_every_s: None,

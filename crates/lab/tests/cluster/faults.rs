@@ -58,11 +58,13 @@ fn orphan_suffix_that_fills_the_default_window() {
     passes("orphan-suffix", &Vec::from_iter(settings.into_iter().flat_map(|setting| ["--set", setting])));
 }
 
-/// The same run on replicas that are told to trust their disks, which loses acknowledged work. The lab has to notice.
+/// The same run on replicas that are told to trust their disks, with a copy that is newer than all that the
+/// others have heard of. That loses acknowledged work, and the lab has to notice.
 #[test]
 fn trusting_an_old_disk_is_caught() {
     let lab = Lab::new();
-    let flags = ["--set", "cluster.server_flags=['--trust-disk']", "--set", "drain_s=1"];
+    let flags =
+        ["--set", "cluster.server_flags=['--trust-disk']", "--set", "drain_s=1", "--set", "fault.2.copy_at_s=1.5"];
     let output = lab.run(&workload("faults/bare-majority-old-disk-rebooted"), &flags).output().unwrap();
     if !lacked_privileges(&text(&output)) {
         assert_eq!(output.status.code(), Some(1), "{}", text(&output));

@@ -169,15 +169,7 @@ mod tests {
         let own = group::member("a", "a:1");
         let (id, founders) = (own.id, group::founders(vec![own]));
         let identity = Identity { id, boot: BootId(1), founders, generations: Default::default() };
-        let hard = HardState {
-            term: Epoch(0),
-            vote: None,
-            commit: Index(0),
-            standing: Standing::Confirmed,
-            has_given_way: false,
-            generation: None,
-            least_claim: 0,
-        };
+        let hard = HardState::blank(Standing::Confirmed);
         let log = RecoveredLog { hard, base: Index(0), entries: Vec::new() };
         Replica::new(&identity, Default::default(), log, None, Now { monotonic: Duration::ZERO, wall: UnixMillis(0) })
     }

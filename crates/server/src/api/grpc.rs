@@ -178,6 +178,6 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn trust_disk(&self, request: Request<TrustDiskRequest>) -> Answer<Status> {
-        answer(self.replica()?.service.trust_disk(request.get_ref().accept_data_loss).await)
+        answer(self.replica()?.service.trust_disk(request.into_inner()).await)
     }
 }

@@ -44,6 +44,7 @@ impl Service {
         if verdict.map_err(|why| Problem::new(Code::Invalid, why))? {
             return Ok(());
         }
+        self.inspect(move |replica| replica.check_voters_for_growth(replaces)).await?.map_err(wire::problem)?;
         let (group, turn) = (self.group.clone(), self.probes.clone().acquire_owned().await);
         let probe = move || {
             let (_turn, Member { name, address, .. }) = (turn, &newcomer);

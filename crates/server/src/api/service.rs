@@ -3,8 +3,7 @@
 use std::{future::poll_fn, sync::Arc};
 
 use gavel_core::{
-    CallerId, Input, JobState, Replica, Role, Status,
-    consensus::Standing,
+    CallerId, JobState, Replica, Role, Status,
     handler::{Reply, Request},
     state::{Order, Wish},
 };
@@ -22,10 +21,6 @@ const DISK_READS_AT_ONCE: usize = 4;
 /// Of retries, of histories, and of searches for failed jobs. Each holds a payload that its caller did not have to send.
 const HOLDERS_AT_ONCE: usize = 64;
 
-pub(crate) const MAY_LACK_LAST_WRITE: &str = "this replica's disk was slow when its machine stopped, so it cannot show \
-    that it has the last write that it acknowledged; bring back the others, or run `gavel cluster trust-disk` with \
-    --accept-data-loss";
-
 pub(super) type Result<T> = std::result::Result<T, Problem>;
 
 pub(super) struct Service {
@@ -33,7 +28,7 @@ pub(super) struct Service {
     pub(super) sender: wire::Sender,
     pub(super) keys: KeyStore,
     /// As of the start.
-    may_lack_last_write: bool,
+    pub(super) may_lack_last_write: bool,
     pub(super) backups: Arc<Semaphore>,
     pub(super) probes: Arc<Semaphore>,
     disk_reads: Arc<Semaphore>,
@@ -193,22 +188,6 @@ impl Service {
             Ok(proto::AuditResponse { state_digest, keys_digest: hasher.finalize().to_string(), keys })
         })
         .await
-    }
-
-    pub(super) async fn trust_disk(&self, accept_data_loss: bool) -> Result<proto::Status> {
-        let objection = match self.inspect(|replica| replica.status().standing).await? {
-            Standing::Stale => Some(
-                "this replica's disk is known to be empty, damaged or behind; bring back a majority of the others, or \
-                 trust it all the same with --accept-data-loss",
-            ),
-            Standing::Unvouched if self.may_lack_last_write => Some(MAY_LACK_LAST_WRITE),
-            _ => None,
-        };
-        if let Some(detail) = objection.filter(|_| !accept_data_loss) {
-            return Err(Problem::new(Code::Invalid, detail));
-        }
-        self.core.send(Input::TrustDisk);
-        self.status().await
     }
 }
 

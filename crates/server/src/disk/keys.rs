@@ -171,7 +171,7 @@ mod tests {
         let (large, record) = finished_job(1, 1 << 20);
         store.store(&[(large, record)]).unwrap();
         let keeper =
-            KeyKeeper { tasks: crossbeam_channel::unbounded().0, store, folder: Folder(directory.path().into()) };
+            KeyKeeper { tasks: crossbeam_channel::unbounded().0, store, folder: Folder::new(directory.path().into()) };
         let look_up = |n| {
             let key = if n < 40 { large } else { finished_job(2, 0).0 };
             LookUp { ticket: Ticket(n), caller: CallerId::default(), is_for_read: n < 40, key, job_keys: Vec::new() }

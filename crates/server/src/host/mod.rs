@@ -112,6 +112,9 @@ impl Host {
                 return Err(Error::Damaged(what.into()));
             }
             self.replica.drain(&mut |output| self.outputs.perform(output));
+            if self.replica.was_set_back() {
+                return Err(Error::SetBack);
+            }
             // First, so that nobody is told of a revocation, or welcomed after one, while the token still works.
             self.publish_revocations();
             self.outputs.replies.flush();

@@ -233,7 +233,7 @@ mod tests {
     fn listen() -> (impl Sized, impl Fn(&str) -> Link) {
         let (directory, (core, events)) = (tempfile::tempdir().unwrap(), Handle::new());
         let store = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
-        let keys = KeyKeeper::start(store, Folder(directory.path().into()), None, &core);
+        let keys = KeyKeeper::start(store, Folder::new(directory.path().into()), None, &core);
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let listening = member("a", &address.to_string());

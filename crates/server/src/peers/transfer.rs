@@ -163,7 +163,7 @@ mod tests {
     fn set_up() -> (TempDir, KeyKeeper, Handle, [Link; 2]) {
         let (directory, (core, _)) = (tempfile::tempdir().unwrap(), Handle::new());
         let store = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
-        let keys = KeyKeeper::start(store, Folder(directory.path().into()), None, &core);
+        let keys = KeyKeeper::start(store, Folder::new(directory.path().into()), None, &core);
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let links = [TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0];
         let link = |socket| {

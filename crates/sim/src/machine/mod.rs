@@ -7,10 +7,10 @@ mod storage;
 use std::time::Duration;
 
 use gavel_core::{
-    BootId, KeyId, Now, Record, Replica, ReplicaId, Settings, Snapshot, UnixMillis,
-    consensus::{Generation, Identity, Roster, Standing},
+    BootId, Input, KeyId, Now, Position, Record, Replica, ReplicaId, Settings, Snapshot, UnixMillis,
+    consensus::{Assurance, Generation, Identity, Place, Roster, Standing},
 };
-use gavel_storage::{Error, Result, generations, recover, snapshot};
+use gavel_storage::{Error, Result, Start, generations, recover, snapshot};
 
 pub(crate) use process::Process;
 pub(crate) use storage::Storage;
@@ -19,7 +19,7 @@ use crate::{
     clock::{ms, true_wall},
     disk::{Fuse, SimWitness},
     env::{Env, Event},
-    fault::{Fault, Loss, Move},
+    fault::{Fault, File, Loss, Move, Substitute},
     group,
     network::address,
 };
@@ -34,15 +34,22 @@ struct LeftBehind {
 pub(crate) struct Machine {
     index: usize,
     pub(crate) storage: Storage,
+    /// The number of its newest directory.
+    directories: u32,
     backup: Storage,
     backup_has_rot: bool,
+    backup_witness: SimWitness,
     first_disk: Storage,
     left_behind: Option<LeftBehind>,
     /// It has gone back to that, and has not yet been told so.
     is_deluded: bool,
-    /// Since the last move, its disk has been taken on trust, or is about to be.
-    pub(crate) was_trusted: bool,
-    is_to_be_trusted: bool,
+    /// Since the last move, an operator has said, or is about to, that the directory that it left is gone.
+    pub(crate) was_vouched_for: bool,
+    /// How it was moved, until its first start there.
+    moved: Option<Move>,
+    /// Of its latest run, and whether the next has it too.
+    boot: BootId,
+    keeps_boot: bool,
     pub(crate) lists_only_itself: bool,
     pub(crate) fuse: Fuse,
     witness: SimWitness,
@@ -60,20 +67,24 @@ pub(crate) struct Machine {
 
 impl Machine {
     pub(crate) fn new(index: usize, is_founder: bool) -> Self {
-        let fuse = Fuse::default();
-        let storage = Storage::empty(&fuse);
+        let (fuse, directories) = (Fuse::default(), (index as u32 + 1) << 16);
+        let storage = Storage::empty(directories, &fuse);
         if is_founder {
             gavel_storage::format(storage.log.clone()).expect("no fuse is set");
         }
         Self {
             index,
+            directories,
             backup: storage.copy(),
             backup_has_rot: false,
             first_disk: storage.copy(),
             left_behind: None,
             is_deluded: false,
-            was_trusted: false,
-            is_to_be_trusted: false,
+            backup_witness: SimWitness::new(&fuse),
+            was_vouched_for: false,
+            moved: None,
+            boot: BootId(0),
+            keeps_boot: false,
             lists_only_itself: false,
             storage,
             witness: SimWitness::new(&fuse),
@@ -97,6 +108,19 @@ impl Machine {
         machine
     }
 
+    /// A replica of a group that grew from `founders` under format 4, which had no rules for growth.
+    pub(crate) fn grown_under_format_4(index: usize, founders: usize, size: usize) -> Self {
+        let mut machine = Self::new(index, true);
+        if index < founders {
+            machine.first_disk.write_format_4(group::log_of_growth(founders, founders));
+        } else {
+            machine.first_disk = Storage::empty(machine.number_directory(), &machine.fuse);
+        }
+        machine.storage.write_format_4(group::log_of_growth(founders, size));
+        machine.back_up();
+        machine
+    }
+
     /// Its replica, if that is running and has stored the record of every key that it has finished.
     pub(crate) fn replica_with_keys_stored(&self) -> Option<&Replica> {
         self.process.as_ref().filter(|process| !process.has_unstored_keys()).map(|process| &process.replica)
@@ -114,8 +138,19 @@ impl Machine {
         !self.has_rot && !self.is_stopping && !self.is_deluded
     }
 
+    fn number_directory(&mut self) -> u32 {
+        self.directories += 1;
+        self.directories
+    }
+
     pub(crate) fn back_up(&mut self) {
         (self.backup, self.backup_has_rot) = (self.storage.copy(), self.has_rot);
+        self.backup_witness = self.witness.copy();
+    }
+
+    /// The last entry in its backup, unless that is unreadable.
+    pub(crate) fn last_in_backup(&self) -> Option<Position> {
+        self.backup.peek().map(|(last, _)| last)
     }
 
     /// No copy of its disk is older than this.
@@ -132,8 +167,9 @@ impl Machine {
         if how == Move::ToEmptyDisk {
             self.crash(Loss::Disk, env);
         }
-        self.is_to_be_trusted = how == Move::ByTrustedCopy && !self.has_lost_data();
-        self.was_trusted |= self.is_to_be_trusted;
+        self.storage.place = Place(self.number_directory());
+        self.moved = Some(how);
+        self.was_vouched_for |= how == Move::ByVouchedCopy;
         env.referee.count("replicas moved");
     }
 
@@ -164,6 +200,10 @@ impl Machine {
             self.is_deluded = false;
             env.referee.count("directories that were left found out");
         }
+        if process.replica.was_set_back() {
+            env.referee.count("processes that were set back stopped");
+            return self.come_back_soon(Loss::Nothing, env);
+        }
         if self.has_amnesia && !self.is_deluded && process.replica.status().standing == Standing::Confirmed {
             self.has_amnesia = false;
             env.referee.count("stale disks repaired");
@@ -186,15 +226,12 @@ impl Machine {
     fn try_start(&mut self, env: &mut Env) -> Result<()> {
         let snapshot = snapshot::load(&self.storage.root)?;
         let generations = generations::load(&self.storage.root)?;
-        let trust_disk = std::mem::take(&mut self.is_to_be_trusted) && !self.has_lost_data();
-        let recovered = recover(
-            self.storage.log.clone(),
-            self.witness.clone(),
-            env.profile.log,
-            snapshot.as_ref(),
-            trust_disk,
-            self.now(env).wall,
-        )?;
+        // An operator who says that a disk is current is right.
+        let moved = self.moved.take().filter(|_| !self.has_lost_data());
+        let trust_disk = moved == Some(Move::ByTrustedCopy);
+        let start = Start { trust_disk, wall: self.now(env).wall, place: Some(self.storage.place), generations };
+        let recovered =
+            recover(self.storage.log.clone(), self.witness.clone(), env.profile.log, snapshot.as_ref(), &start)?;
         let standing = recovered.contents.hard.standing;
         tracing::info!(replica = self.index, ?standing, "starting");
         assert!(standing != Standing::Stale || self.may_be_damaged, "a sound disk was taken for stale");
@@ -203,8 +240,16 @@ impl Machine {
         if self.lists_only_itself {
             founders = Roster { members: vec![group::member(self.index)], ..founders };
         }
-        let identity = Identity { id: group::id(self.index), boot: BootId(env.random.u64(..)), founders, generations };
         let entries = recovered.contents.entries.clone();
+        // The founders of a log that has no roster are fixed by a file, which the simulator does not have.
+        if env.profile.lists_stranger && (snapshot.is_some() || entries.iter().any(|entry| entry.roster().is_some())) {
+            founders.members.push(group::member(group::STRANGER));
+        }
+        if !std::mem::take(&mut self.keeps_boot) {
+            self.boot = BootId(env.random.u64(..));
+        }
+        let generations = start.generations.newest;
+        let identity = Identity { id: group::id(self.index), boot: self.boot, founders, generations };
         // Recovery syncs whatever it finds.
         entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));
         let address = address(self.index).into();
@@ -213,7 +258,10 @@ impl Machine {
         env.referee.note_settings(self.index, &settings);
         let replica = Replica::new(&identity, settings, recovered.contents, snapshot, self.now(env));
         env.referee.log.inspect(self.index, &replica, true);
-        self.process = Some(Process::new(self.index, replica, recovered.log, entries, env));
+        let process = self.process.insert(Process::new(self.index, replica, recovered.log, entries, env));
+        if moved == Some(Move::ByVouchedCopy) {
+            process.post(Input::TrustDisk(Assurance::OriginalIsGone), env);
+        }
         (self.paused_until, self.is_stopping) = (Duration::ZERO, false);
         env.runs[self.index] += 1;
         Ok(())
@@ -251,14 +299,22 @@ impl Machine {
                 self.storage.root.lose_power(&mut env.random);
                 return self.witness.forget();
             }
-            Loss::Disk => self.storage = Storage::empty(&self.fuse),
+            Loss::Disk => self.storage = Storage::empty(self.number_directory(), &self.fuse),
             Loss::SinceBackup => (self.storage, has_rot) = (self.backup.copy(), self.backup_has_rot),
             Loss::SinceBirth => self.storage = self.first_disk.copy(),
             Loss::SinceMove => {
                 let left = self.left_behind.take().expect("it has been moved");
                 (self.storage, self.witness, has_rot) = (left.storage, left.witness, left.has_rot);
-                (self.is_deluded, self.was_trusted) = (true, false);
+                (self.is_deluded, self.was_vouched_for) = (true, false);
             }
+            Loss::WithWitness | Loss::WithMemory => {
+                (self.storage, has_rot) = (self.backup.copy(), self.backup_has_rot);
+                self.witness = self.backup_witness.copy();
+                (self.is_deluded, self.keeps_boot) = (true, loss == Loss::WithMemory);
+                env.referee.count("disks set back with their witnesses");
+            }
+            // The file is replaced by `substitute`. A segment or a snapshot may do harm only when it is next read.
+            Loss::File(file, _) => has_rot = self.has_rot || matches!(file, File::Segment | File::Snapshot),
             Loss::Bit if env.chance(0.25) => self.storage.root.flip_bit(&mut env.random),
             Loss::Bit => self.storage.log.flip_bit(&mut env.random),
         }
@@ -266,6 +322,18 @@ impl Machine {
         // A copy may hold rot too.
         self.has_rot = loss == Loss::Bit || has_rot;
         self.may_be_damaged = true;
+    }
+
+    /// Replaces one file of a machine that has crashed. `another` is the other machine's disk, if it is one of those.
+    pub(crate) fn substitute(&mut self, file: File, by: Substitute, another: Option<&Storage>, env: &mut Env) {
+        env.referee.count("single files replaced");
+        match (file, by) {
+            (File::Witness, Substitute::Older) => self.witness = self.backup_witness.copy(),
+            // Another replica's fails its checksum.
+            (File::Witness, _) => self.witness.forget(),
+            (_, Substitute::Older) => self.storage.substitute(file, Some(&self.backup), &mut env.random),
+            _ => self.storage.substitute(file, another, &mut env.random),
+        }
     }
 
     /// It lasts until the process ends.

@@ -8,7 +8,7 @@ use std::{
 use gavel_core::{
     Envelope, Index, Input, KeyId, LookUp, Message, Need, Now, Output, Record, Relay, Replica, ReplicaId, Snapshot,
     WriteNumber,
-    consensus::{Entry, Generations, Write},
+    consensus::{Entry, SavedGenerations, Write},
     handler::Request,
     state::State,
 };
@@ -101,7 +101,7 @@ pub(crate) struct Process {
     outputs: VecDeque<(Duration, Output)>,
     inbox: Queue<Input>,
     pub(super) writes: Queue<(WriteNumber, Write)>,
-    unsaved_generations: Option<Generations>,
+    unsaved_generations: Option<SavedGenerations>,
     pub(super) chores: Queue<Output>,
     pub(super) keys: Queue<KeyTask>,
     pub(super) saves: Queue<Save>,
@@ -361,6 +361,7 @@ impl Process {
     fn perform(&mut self, output: Output, env: &mut Env) {
         let disk = env.profile.disk + self.disk_delay;
         match output {
+            Output::Send(to, _) if to == group::id(group::STRANGER) => {}
             Output::Send(to, envelopes) => env.send_to_peer(self.machine, group::machine(to), envelopes),
             Output::Adopt(_) | Output::Introduce(_) => {}
             Output::Reply(stream, frame) => self.links.send(stream, frame, env),

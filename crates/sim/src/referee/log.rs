@@ -41,7 +41,7 @@ pub(super) struct AppliedBatch {
 
 impl LogReferee {
     pub(super) fn new(replicas: usize) -> Self {
-        Self { founders: group::founders(replicas), ..Self::default() }
+        Self { founders: group::founders(replicas), model: State::restore(Image::of_empty_log()), ..Self::default() }
     }
 
     pub(crate) fn roster(&self) -> &Roster {

@@ -2,8 +2,9 @@
 
 use std::cell::Cell;
 
+use gavel_core::consensus::Assurance::*;
 use gavel_proto::Code;
-use gavel_sim::{Fault::*, Loss, Move as How, Order, World, ms};
+use gavel_sim::{Fault::*, File, Loss, Move as How, Order, Substitute, World, ms};
 
 use crate::{Script, code, story};
 
@@ -104,7 +105,7 @@ fn with_two_down_a_restarted_process_serves_and_a_rebooted_machine_waits_for_an_
 
         world.all([Crash(c, Loss::Power), Start(c)]);
         world.expect_no_service(&[c, d, e]);
-        world.inject(TrustDisk(c));
+        world.inject(TrustDisk(c, DiskIsCurrent));
         world.await_service(c);
     });
 }
@@ -153,7 +154,7 @@ fn a_directory_that_was_left_in_a_move_cannot_elect_those_who_never_knew() {
     for (how, is_trusted_later) in moves {
         story(|world, [a, b, c, d, e]| {
             world.all([Move(c, how), Start(c)]);
-            world.all(is_trusted_later.then_some(TrustDisk(c)));
+            world.all(is_trusted_later.then_some(TrustDisk(c, OriginalIsGone)));
             world.await_service(c);
             world.run(ms(100));
             world.all([Crash(d, Loss::Nothing), Crash(e, Loss::Nothing)]);
@@ -164,6 +165,102 @@ fn a_directory_that_was_left_in_a_move_cannot_elect_those_who_never_knew() {
             world.inject(Partition(vec![b, c, d, e]));
             world.await_service(c);
             assert!(world.job(c, "x").is_ok());
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_goes_back_with_its_witness_cannot_elect_those_who_heard_from_it_since() {
+    for loss in [Loss::WithWitness, Loss::WithMemory] {
+        story(|world, [a, b, c, d, e]| {
+            world.inject(BackUp(c));
+            world.run(ms(1000));
+            world.inject(Partition(vec![d, e]));
+            world.save(a, "x");
+            world.all([Crash(c, loss), Partition(vec![c, d, e]), Start(c)]);
+            assert_eq!(world.count("disks set back with their witnesses"), 1, "it is not staged");
+            // A process that stops answers nothing.
+            world.expect_no_service(&[d, e]);
+            world.expect_no_service(&[c]);
+            let stops = world.count("processes that were set back stopped");
+            assert_eq!(stops, u64::from(loss == Loss::WithMemory), "only a process that was set back must stop");
+
+            world.inject(Partition(vec![b, c, d, e]));
+            world.await_service(c);
+            assert!(world.job(c, "x").is_ok());
+        });
+    }
+}
+
+#[test]
+fn an_old_copy_in_its_own_place_is_not_trusted_once_the_others_have_told_it_what_it_stored() {
+    story(|world, [a, _, c, d, e]| {
+        world.inject(BackUp(c));
+        world.run(ms(1000));
+        world.inject(Partition(vec![d, e]));
+        world.save(a, "x");
+        world.all([Crash(c, Loss::Power), Crash(c, Loss::SinceBackup), Partition(vec![c, d, e]), Start(c)]);
+        world.run(ms(200));
+        world.inject(TrustDisk(c, DiskIsCurrent));
+        world.expect_no_service(&[c, d, e]);
+    });
+}
+
+/// If it counted, its original could complete a majority with D and E, which know nothing of it.
+#[test]
+fn a_copy_is_trusted_only_on_the_word_that_its_original_is_gone() {
+    for how in [How::ByCopy, How::ByTrustedCopy] {
+        story(|world, [a, b, c, d, e]| {
+            world.all([Partition(vec![d, e]), Move(c, how), Start(c), TrustDisk(c, DiskIsCurrent)]);
+            world.run(ms(2000));
+            world.expect_no_service(&[a, b, c]);
+            world.inject(TrustDisk(c, OriginalIsGone));
+            world.await_service(c);
+        });
+    }
+}
+
+/// D is the only one of C, D and E to have heard of the move, and its log holds no sign of it.
+#[test]
+fn a_replica_whose_generations_are_missing_or_old_does_not_help_a_directory_that_was_left() {
+    for by in [Substitute::Nothing, Substitute::Older] {
+        story(|world, [a, b, c, d, e]| {
+            world.all([BackUp(d), Partition(vec![e]), Move(c, How::ToEmptyDisk), Start(c), StallLog(c, ms(500))]);
+            world.run(ms(500));
+            world.inject(Partition(vec![d, e]));
+            world.await_service(c);
+            world.save(a, "x");
+            world.all([Crash(c, Loss::SinceMove), Crash(d, Loss::File(File::Generations, by))]);
+            world.all([Partition(vec![c, d, e]), Start(c), Start(d), TrustDisk(d, OriginalIsGone)]);
+            world.expect_no_service(&[c, d, e]);
+
+            world.inject(Heal);
+            world.await_service(b);
+            assert!(world.job(b, "x").is_ok());
+        });
+    }
+}
+
+#[test]
+fn a_listed_replica_that_never_joined_does_not_hold_up_the_start_after_a_blackout() {
+    story(|world, replicas @ [a, ..]| {
+        world.inject(ListStranger);
+        world.all(replicas.map(|replica| Crash(replica, Loss::Power)));
+        world.all(replicas.map(Start));
+        world.run(ms(100));
+        world.await_service(a);
+    });
+}
+
+#[test]
+fn another_replicas_file_is_taken_for_damage_and_the_disk_is_rebuilt() {
+    for file in [File::Generations, File::Snapshot] {
+        story(|world, [a, b, c, ..]| {
+            (0..200).for_each(|n| world.save(a, &format!("key-{n}")));
+            world.all([Crash(c, Loss::File(file, Substitute::Another(b))), Start(c)]);
+            assert_eq!(world.count("damage found"), 1, "it must be noticed at the start");
+            world.await_service(c);
+            assert!(world.job(c, "key-0").is_ok());
         });
     }
 }

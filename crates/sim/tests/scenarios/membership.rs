@@ -1,5 +1,6 @@
 //! Changes to the group, across partitions and beside old disks. Machines 5 to 7 are spare.
 
+use gavel_core::consensus::Assurance::*;
 use gavel_sim::{Change::*, Fault::*, Loss, Slowness, World, ms};
 
 use crate::Script;
@@ -161,7 +162,7 @@ fn a_newcomer_whose_empty_disk_is_trusted_founds_no_cluster_of_its_own() {
         world.run(ms(1000));
         world.inject(Start(5));
         world.run(ms(500));
-        world.inject(TrustDisk(5));
+        world.inject(TrustDisk(5, AcceptDataLoss));
         world.await_service(5);
         assert!(world.job(5, "x").is_ok(), "it must help the survivor to lead");
     });
@@ -215,7 +216,7 @@ fn blackout_after_a_vain_add(world: &mut World, founders: &[usize]) {
     world.run(ms(100));
 }
 
-/// H15. `disks_from_before_a_newcomer_came...` shows what serving here would cost.
+/// H15. A roll call asks every member, since a newcomer may have been given its vote after the disks were copied.
 #[test]
 #[should_panic(expected = "service must resume within 5 s")]
 fn known_issue_a_newcomer_that_died_before_it_joined_holds_up_the_start_after_a_blackout() {
@@ -241,7 +242,7 @@ fn trusting_a_majoritys_disks_lets_a_newcomer_that_never_came_be_removed() {
     story(3, |world, founders| {
         blackout_after_a_vain_add(world, founders);
         world.expect_no_service(founders);
-        world.all([TrustDisk(founders[0]), TrustDisk(founders[1])]);
+        world.all([TrustDisk(founders[0], DiskIsCurrent), TrustDisk(founders[1], DiskIsCurrent)]);
         founders.iter().for_each(|&machine| world.await_service(machine));
         world.inject(Order(founders[0], Remove(5)));
         world.run(ms(1000));
@@ -250,16 +251,17 @@ fn trusting_a_majoritys_disks_lets_a_newcomer_that_never_came_be_removed() {
     });
 }
 
-/// Three become five while one is cut off. The other two go back to when the first newcomer had not yet come.
+/// Three become five, and one is then cut off. The other two go back to when the first newcomer had not yet come.
 #[test]
 fn disks_from_before_a_newcomer_came_do_not_pass_for_the_smaller_group() {
     story(3, |world, founders| {
         let &[a, b, c] = founders else { unreachable!() };
         world.inject(Order(a, Add(5)));
         world.run(ms(1000));
-        world.all([BackUp(a), BackUp(b), Partition(vec![c])]);
+        world.all([BackUp(a), BackUp(b)]);
         world.all([Start(5), Start(6), Order(a, Add(6))]);
         assert!(world.run_until(ms(3000), |world| world.voters().len() == 5));
+        world.inject(Partition(vec![c]));
         world.save(a, "x");
         world.keep_size();
 
@@ -312,5 +314,46 @@ fn writes_do_not_wait_for_a_round_trip_to_a_newcomer() {
             world.run(ms(200));
         }
         assert_eq!(world.voters().len(), 4);
+    });
+}
+
+/// Orders the additions, and waits for as many as are allowed.
+fn try_to_add(world: &mut World, asked: usize, newcomers: std::ops::Range<usize>) {
+    world.all(newcomers.flat_map(|newcomer| [Start(newcomer), Order(asked, Add(newcomer))]));
+    world.run(ms(2000));
+}
+
+/// Saves "x", and sets back as many of `victims` as may lose their disks. Only the founders are then in touch.
+fn go_back_to_the_founders(world: &mut World, founders: &[usize], victims: &[usize]) {
+    world.save(founders[0], "x");
+    world.keep_size();
+    world.inject(Partition(founders.to_vec()));
+    world.all(victims.iter().flat_map(|&it| [Crash(it, Loss::Power), Crash(it, Loss::SinceBackup), Start(it)]));
+    world.expect_no_service(founders);
+    world.inject(Heal);
+    world.await_service(founders[0]);
+    assert!(world.job(founders[0], "x").is_ok(), "what was saved must survive");
+}
+
+#[test]
+fn a_group_grows_only_once_every_voter_knows_so_two_old_disks_of_five_do_not_pass_for_three() {
+    story(3, |world, founders| {
+        let &[a, b, c] = founders else { unreachable!() };
+        world.all([BackUp(a), BackUp(b), Partition(vec![c])]);
+        try_to_add(world, a, 3..5);
+        assert_eq!(world.voters().len(), 3, "it must wait for the voter that is away");
+        world.inject(Heal);
+        assert!(world.run_until(ms(3000), |world| world.voters().len() == 5), "it must then finish");
+        go_back_to_the_founders(world, founders, &[a, b]);
+    });
+}
+
+#[test]
+fn a_group_never_grows_until_its_founders_are_a_minority() {
+    story(3, |world, founders| {
+        world.all(founders.iter().map(|&founder| BackUp(founder)));
+        try_to_add(world, founders[0], 3..7);
+        go_back_to_the_founders(world, founders, founders);
+        assert_eq!(world.voters().len(), 5, "it must have grown as far as it may");
     });
 }

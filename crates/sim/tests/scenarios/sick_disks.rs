@@ -193,7 +193,7 @@ fn a_trusted_disk_counts_after_a_short_run_under_a_later_clock() {
             world.all([Crash(d, Loss::Nothing), Crash(e, Loss::Nothing)]);
             world.all([Crash(b, Loss::Power), Start(b), StallLog(b, FOR_GOOD)]);
             world.run(ms(500));
-            world.all([SetClockError(b, clock_error), Move(b, gavel_sim::Move::ByTrustedCopy), Start(b)]);
+            world.all([SetClockError(b, clock_error), Move(b, gavel_sim::Move::ByVouchedCopy), Start(b)]);
             world.await_service(a);
         })
     }

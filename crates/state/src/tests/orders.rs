@@ -177,3 +177,95 @@ fn a_restored_cluster_regrows_until_its_planned_replicas_vote() {
     add(&mut log, voter(7), None);
     assert!(!log.state.is_regrowing());
 }
+
+/// Adds a voter by every step, if the order is taken.
+fn try_to_grow(log: &mut Log, id: u64, replaces: Option<u64>) -> bool {
+    let is_taken = add(log, voter(id), replaces) == Verdict::Done;
+    if is_taken {
+        put_in_roster(log, learner(id));
+        put_in_roster(log, voter(id));
+        replaces.into_iter().for_each(|old| take_from_roster(log, old));
+    }
+    is_taken
+}
+
+fn grow_fully(log: &mut Log) -> usize {
+    (100..120).for_each(|id| _ = try_to_grow(log, id, None));
+    log.state.roster().unwrap().voters().count()
+}
+
+#[test]
+fn a_group_grows_to_one_less_than_twice_its_size_and_can_then_still_replace() {
+    for (size, most) in [(1, 1), (2, 3), (3, 5), (4, 7)] {
+        let mut log = with_voters(size);
+        assert_eq!(grow_fully(&mut log), most);
+        assert!(try_to_grow(&mut log, 50, Some(1)));
+    }
+    assert_eq!(grow_fully(&mut with_voters(5)), 9);
+}
+
+#[test]
+fn the_bound_follows_the_smallest_that_the_group_has_been() {
+    let mut log = with_voters(5);
+    [5, 4].into_iter().for_each(|id| take_from_roster(&mut log, id));
+    assert_eq!(grow_fully(&mut log), 5);
+}
+
+#[test]
+fn newcomers_count_towards_the_bound_and_the_refusal_names_the_way_round() {
+    let mut log = with_voters(3);
+    for id in [4, 5, 5] {
+        assert_eq!(add(&mut log, voter(id), None), Verdict::Done);
+    }
+    let Verdict::Refused(refusal) = add(&mut log, voter(6), None) else { panic!("a sixth must be refused") };
+    assert!(refusal.detail.contains("at most 5") && refusal.detail.contains("gavel cluster restore"), "{refusal:?}");
+}
+
+#[test]
+fn a_replacement_is_no_way_to_grow() {
+    let mut log = with_voters(1);
+    assert_eq!(add(&mut log, voter(2), Some(1)), Verdict::Done);
+    for (newcomer, replaces) in [(3, Some(1)), (2, None)] {
+        assert_eq!(refused(add(&mut log, voter(newcomer), replaces)), Code::Invalid);
+    }
+    put_in_roster(&mut log, learner(2));
+    put_in_roster(&mut log, voter(2));
+    assert_eq!(refused(add(&mut log, voter(3), Some(1))), Code::Invalid, "it is leaving");
+    take_from_roster(&mut log, 1);
+    assert_eq!(refused(add(&mut log, voter(3), Some(1))), Code::Invalid, "it has gone");
+}
+
+#[test]
+fn a_removal_calls_off_the_additions_that_it_puts_beyond_the_bound() {
+    let mut log = with_voters(3);
+    for id in [4, 5] {
+        add(&mut log, voter(id), None);
+    }
+    put_in_roster(&mut log, learner(5));
+    take_from_roster(&mut log, 3);
+    assert!(matches!(wishes(&log)[..], [(4, Wish::Join { .. }), (5, Wish::Leave { .. })]), "{:?}", wishes(&log));
+}
+
+#[test]
+fn a_restore_starts_the_bound_afresh_from_its_planned_size() {
+    let mut log = with_voters(1);
+    log.restore(RestorePlan { first: voter(4), others: vec![voter(5), voter(6)], ..plan(&log) });
+    [5, 6].into_iter().for_each(|id| put_in_roster(&mut log, voter(id)));
+    assert_eq!(grow_fully(&mut log), 5);
+}
+
+#[test]
+fn a_group_from_format_4_grows_only_if_its_smallest_size_can_be_worked_out() {
+    // The founders, the voters at the upgrade, whether any replica was ever removed, and the most voters.
+    for (founders, size, has_removed, most) in
+        [(3, 3, false, 5), (3, 4, false, 5), (3, 5, false, 5), (1, 3, false, 3), (3, 3, true, 3), (5, 5, false, 9)]
+    {
+        let members = Vec::from_iter((1..=size).map(voter));
+        let lineage = Lineage::of_founders(members[..founders].iter().map(|member| member.name.as_str()));
+        let mut log = Log::new();
+        log.state.head.roster =
+            Some(Roster { lineage, members, removed: Vec::from_iter(has_removed.then_some(ReplicaId(77))) });
+        log.state.head.bound_growth_of_format_4();
+        assert_eq!(grow_fully(&mut log), most, "founded by {founders}, and upgraded at {size}");
+    }
+}

@@ -115,6 +115,7 @@ impl KeyStore {
         gavel_tables::prepare(path, |aside| Self::start(table_bytes, aside, snapshot).map(drop))?;
         let store = Self::start(table_bytes, path, snapshot)?;
         for tree in [&store.records, &store.attention] {
+            tree.check_replaced_tables()?;
             let mark = tree.view().get(&COMPLETE_THROUGH)?;
             if mark.and_then(|mark| mark.first_chunk().copied()).map_or(0, u64::from_be_bytes) < snapshot.0 {
                 return damaged("the key store is older than the snapshot");

@@ -4,11 +4,11 @@ use gavel_core::{
     Index, Position,
     consensus::{Entry, Write},
 };
-use gavel_format4::{FORMAT, consensus as old, convert};
+use gavel_format4::{consensus as old, convert};
 use serde::{Deserialize, Serialize};
 
 use super::{Mark, segment::Preamble};
-use crate::frame;
+use crate::{Seal, frame};
 
 #[derive(Serialize, Deserialize)]
 struct OldPreamble {
@@ -24,8 +24,8 @@ struct OldSummary {
     restarted_after: Index,
 }
 
-pub(super) fn take_preamble(bytes: &mut &[u8]) -> Option<Preamble> {
-    frame::take::<OldPreamble>(bytes, FORMAT).map(|(preamble, _)| convert(&preamble))
+pub(super) fn take_preamble(seal: &Seal, bytes: &mut &[u8]) -> Option<Preamble> {
+    seal.take_inherited::<OldPreamble>(bytes).map(|preamble| convert(&preamble))
 }
 
 /// The entries' data stays as it is: the state knows what to do with it.

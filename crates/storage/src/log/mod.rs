@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use persisted::{Beyond, Persisted};
 pub(crate) use replay::{Replay, Testimony, is_cut};
 pub use segment::Segment;
+pub(crate) use segment::preamble_checksums;
 use segment::{Preamble, Summary};
 
 use crate::{Disk, DiskFile, Result, Witness, damaged, frame};
@@ -217,7 +218,7 @@ pub fn read(disk: &impl Disk, segments: &[Segment], from: Position, through: Ind
         };
         let before = run.len();
         // An index and an epoch together name one entry, whatever else was written at that index before or after.
-        for entry in segment::frames(&bytes).flat_map(|(write, ..)| write.entries) {
+        for entry in segment::frames(&disk.seal(), &bytes).flat_map(|(write, ..)| write.entries) {
             let wanted = Position { index: Index(from.index.0 + run.len() as u64), ..from };
             if entry.position == wanted && wanted.index <= through {
                 run.push(entry);

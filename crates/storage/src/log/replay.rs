@@ -91,7 +91,7 @@ impl Replay {
             }
             let mut bytes = disk.read(&segment::name(preamble.number), u64::MAX)?;
             let mut intact = segment::preamble_length(&bytes);
-            for (write, checksum, end) in segment::frames(&bytes) {
+            for (write, checksum, end) in segment::frames(&disk.seal(), &bytes) {
                 replay.summary.take(&write, checksum);
                 replay.compare_with(witnessed);
                 replay.take_entries(write);
@@ -223,8 +223,8 @@ fn find_chain(disk: &impl Disk) -> Result<(Chain, Vec<u64>)> {
         match segment::read_preamble(disk, number)?.filter(|_| is_next) {
             Some(preamble) => chain.push((preamble, size)),
             // Writes follow a preamble only once it has been synced, so this one was not torn.
-            None if is_newest && size > segment::PREAMBLE_BYTES => {
-                return damaged("the newest segment's preamble is garbled");
+            None if is_newest && segment::has_writes(disk, number, size)? => {
+                return damaged("the newest segment's preamble is garbled, or is another directory's");
             }
             None if is_newest => strays.push(number),
             None => strays.extend(files.drain(..).map(|(older, _)| older).chain([number])),

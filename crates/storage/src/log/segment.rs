@@ -10,10 +10,11 @@ use super::{
     Mark, format4,
     persisted::{Beyond, Persisted, RECORD_BYTES},
 };
-use crate::{Disk, DiskFile, FORMAT, Result, frame};
+use crate::{Disk, DiskFile, Result, Seal, frame};
 
 const EXTENSION: &str = ".log";
-pub(super) const PREAMBLE_BYTES: u64 = 256;
+/// The most that a persist record and a preamble take together.
+pub(super) const PREAMBLE_BYTES: u64 = 512;
 
 /// What the log amounts to at one frame, apart from its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,7 +66,7 @@ pub(super) fn number(name: &str) -> Option<u64> {
 impl Segment {
     pub(super) fn create<D: Disk>(disk: &D, preamble: Preamble, beyond: Beyond) -> Result<(Self, D::File)> {
         let mut bytes = Persisted { bytes: 0, beyond }.encode(preamble.number);
-        frame::append(&mut bytes, FORMAT, &preamble);
+        frame::append(&mut bytes, disk.seal().seed, &preamble);
         let mut file = disk.open(&name(preamble.number))?;
         file.truncate(0)?;
         file.write(0, &bytes)?;
@@ -96,25 +97,41 @@ impl Segment {
 /// A segment's preamble, if it is intact.
 pub(super) fn read_preamble(disk: &impl Disk, number: u64) -> Result<Option<Preamble>> {
     let bytes = disk.read(&name(number), PREAMBLE_BYTES)?;
-    let preamble = take_preamble(&mut after_record(&bytes));
+    let preamble = take_preamble(&disk.seal(), &mut after_record(&bytes));
     Ok(preamble.map(|(preamble, _)| preamble).filter(|preamble| preamble.number == number))
+}
+
+/// Whether anything but a preamble has been written to a segment of this size. Only then was the preamble surely synced.
+pub(super) fn has_writes(disk: &impl Disk, number: u64, size: u64) -> Result<bool> {
+    let record = Persisted::read(number, &disk.read(&name(number), RECORD_BYTES as u64)?);
+    Ok(size > PREAMBLE_BYTES || record.is_some_and(|record| record.bytes > 0))
+}
+
+/// The checksum of each segment's preamble, which stands for the segment and all that came before it.
+pub(crate) fn preamble_checksums(disk: &impl Disk) -> Result<Vec<u32>> {
+    let mut checksums = Vec::new();
+    for (name, _) in disk.list()?.iter().filter(|(name, _)| number(name).is_some()) {
+        checksums.extend(frame::stated_checksum(after_record(&disk.read(name, PREAMBLE_BYTES)?)));
+    }
+    Ok(checksums)
 }
 
 /// Takes one write off a segment's bytes, given the checksum of the one before.
 type TakeWrite = fn(&mut &[u8], u32) -> Option<(Write, u32)>;
 
 /// The preamble's checksum shows the segment's format, and so how its writes are read.
-fn take_preamble(bytes: &mut &[u8]) -> Option<(Preamble, TakeWrite)> {
-    match frame::take(bytes, FORMAT) {
+fn take_preamble(seal: &Seal, bytes: &mut &[u8]) -> Option<(Preamble, TakeWrite)> {
+    match frame::take(bytes, seal.seed) {
         Some((preamble, _)) => Some((preamble, frame::take)),
-        None => Some((format4::take_preamble(bytes)?, format4::take_write)),
+        None => Some((format4::take_preamble(seal, bytes)?, format4::take_write)),
     }
 }
 
 /// Each write up to the first that is torn or damaged, with its checksum and the offset at which it ends.
-pub(super) fn frames(segment: &[u8]) -> impl Iterator<Item = (Write, u32, usize)> {
+pub(super) fn frames<'a>(seal: &Seal, segment: &'a [u8]) -> impl Iterator<Item = (Write, u32, usize)> + use<'a> {
     let mut rest = after_record(segment);
-    let mut reader = take_preamble(&mut rest).map(|(preamble, take_write)| (preamble.before.mark.checksum, take_write));
+    let mut reader =
+        take_preamble(seal, &mut rest).map(|(preamble, take_write)| (preamble.before.mark.checksum, take_write));
     std::iter::from_fn(move || {
         let (seed, take_write) = reader.as_mut()?;
         let (write, checksum) = take_write(&mut rest, *seed)?;

@@ -9,15 +9,7 @@ use crate::{Error, Folder, witness::NoWitness};
 const ONE_SEGMENT: Limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
 /// Starts a segment after every sync, and keeps none that it need not.
 const TINY: Limits = Limits { segment_bytes: 1, budget_bytes: 0 };
-const HARD: HardState = HardState {
-    term: Epoch(9),
-    vote: None,
-    commit: Index(0),
-    standing: Standing::Confirmed,
-    has_given_way: false,
-    generation: None,
-    least_claim: 0,
-};
+const HARD: HardState = HardState { term: Epoch(9), ..HardState::blank(Standing::Confirmed) };
 const NO_SNAPSHOT: Position = at(0, 0);
 
 const fn at(epoch: u64, index: u64) -> Position {
@@ -38,7 +30,7 @@ impl Fixture {
     /// A log with one synced write for each epoch and range of indexes.
     fn new(limits: Limits, writes: &[(u64, RangeInclusive<u64>)]) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let disk = Folder(directory.path().into());
+        let disk = Folder::new(directory.path().into());
         let log = Log::create(disk.clone(), NoWitness, limits, HARD).unwrap();
         let mut fixture = Self { log, disk, _directory: directory };
         writes.iter().for_each(|(epoch, indexes)| fixture.write(None, entries(*epoch, indexes.clone())));
@@ -64,7 +56,7 @@ impl Fixture {
     }
 
     fn path(&self, segment: u64) -> PathBuf {
-        self.disk.0.join(segment::name(segment))
+        self.disk.path.join(segment::name(segment))
     }
 
     fn bytes(&self, segment: u64) -> Vec<u8> {

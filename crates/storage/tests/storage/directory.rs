@@ -225,7 +225,7 @@ fn damage_found_while_running_is_acted_on_at_the_next_start() {
 fn what_an_interrupted_restore_leaves_is_never_used() {
     let machine = Machine::formatted();
     let directory = machine.lock().unwrap();
-    fs::remove_dir_all(directory.log().0).unwrap();
+    fs::remove_dir_all(directory.log().path).unwrap();
     drop(directory.create_keys().unwrap());
     let limits = gavel_storage::log::Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
     let witness = WitnessPlace { path: machine.data().with_extension("witness"), is_lasting: false };

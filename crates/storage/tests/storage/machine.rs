@@ -103,8 +103,8 @@ impl Machine {
         let paths = fs::read_dir(&log).unwrap().map(|file| file.unwrap().path());
         let files: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
         move || {
-            fs::remove_dir_all(&log).unwrap();
-            fs::create_dir(&log).unwrap();
+            // The folder stays, so that the copy is in the original's place.
+            fs::read_dir(&log).unwrap().for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
             files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         }
     }

@@ -1,5 +1,6 @@
 //! The storage crate from outside: whole data directories on a real file system, and its decoders under fuzzing.
 
+mod copies;
 mod directory;
 mod fuzz;
 mod machine;

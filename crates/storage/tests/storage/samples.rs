@@ -28,13 +28,10 @@ pub fn entries(indexes: RangeInclusive<u64>) -> Vec<Entry> {
 /// A confirmed replica's write.
 pub fn write(indexes: RangeInclusive<u64>) -> Write {
     let hard = HardState {
-        least_claim: 0,
-        has_given_way: false,
         term: EPOCH,
         vote: Some(ReplicaId(2)),
-        commit: Index(0),
-        standing: Standing::Confirmed,
         generation: Some(Default::default()),
+        ..HardState::blank(Standing::Confirmed)
     };
     Write { hard, restart_after: None, entries: entries(indexes) }
 }
@@ -110,6 +107,8 @@ pub fn envelopes() -> Vec<Envelope> {
         generation: Default::default(),
         revision: 1,
         written_at: Default::default(),
+        you_stored: position(1),
+        you_wrote_at: None,
     };
     let entries = entries(2..=3).into_iter().map(|entry| (EPOCH, entry.data)).collect();
     let append = RaftBody::Append { after: position(1), entries, commit: Index(1) };

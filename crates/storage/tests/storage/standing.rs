@@ -29,7 +29,8 @@ fn restored_from_before(indexes: RangeInclusive<u64>) -> Machine {
 fn a_restart_keeps_the_entries_the_vote_and_the_standing() {
     let machine = Machine::used();
     for least_claim in 1..=2 {
-        let (log, hard) = (machine.start(), HardState { least_claim, ..samples::write(1..=3).hard });
+        let log = machine.start();
+        let hard = HardState { least_claim, place: log.hard.place, ..samples::write(1..=3).hard };
         assert_eq!((log.hard, log.entries), (hard, entries(1..=3)));
     }
 }
@@ -78,7 +79,7 @@ fn a_start_on_an_empty_disk_does_not_vouch_for_a_copy_that_is_restored_next() {
         machine.acknowledge(1..=3);
         let restore = machine.back_up_log();
         machine.acknowledge(4..=5);
-        fs::remove_dir_all(machine.data()).unwrap();
+        machine.lock().unwrap().set_aside().unwrap();
         assert_eq!(machine.standing(), Stale);
         restore();
         assert_eq!([machine.standing(), machine.standing()], [Stale, Stale]);
@@ -92,7 +93,7 @@ fn a_copy_from_before_a_rebuild_is_stale_although_its_log_is_the_longer() {
         machine.trust_disk = trust_disk;
         (4..=9).for_each(|index| machine.acknowledge(index..=index));
         let restore = machine.back_up_log();
-        fs::remove_dir_all(machine.data()).unwrap();
+        machine.lock().unwrap().set_aside().unwrap();
         machine.acknowledge(1..=12);
         machine.save_snapshot(8);
         restore();

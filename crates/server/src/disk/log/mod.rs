@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{
     Index, Input, Position, WriteNumber,
-    consensus::{Generations, Write},
+    consensus::{SavedGenerations, Write},
 };
 use gavel_storage::{
     DataDirectory, Disk, Error, Folder, Result, WitnessFile, generations,
@@ -23,9 +23,10 @@ use crate::{
 const SLOW_SYNC: Duration = Duration::from_millis(250);
 const SLOW_SYNCS_BEFORE_HASTE: u64 = 2;
 
+#[expect(clippy::large_enum_variant, reason = "writes are common, and a box would cost each an allocation")]
 pub(crate) enum Task {
     Write(WriteNumber, Write),
-    SaveGenerations(Generations),
+    SaveGenerations(SavedGenerations),
     NoteIndispensable(bool),
     Read {
         from: Position,

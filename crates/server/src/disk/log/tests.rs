@@ -9,10 +9,10 @@ use std::{
 };
 
 use gavel_core::{
-    Epoch, UnixMillis,
+    Epoch,
     consensus::{Entry, HardState, Standing},
 };
-use gavel_storage::{DiskFile, frame, log::Limits, recover};
+use gavel_storage::{DiskFile, Start, frame, log::Limits, recover};
 
 use super::*;
 use crate::handle::Event;
@@ -70,15 +70,7 @@ impl DiskFile for WatchedFile {
 }
 
 fn nth_write(index: u64) -> Task {
-    let hard = HardState {
-        term: Epoch(1),
-        vote: None,
-        commit: Index(0),
-        standing: Standing::Confirmed,
-        has_given_way: false,
-        generation: None,
-        least_claim: 0,
-    };
+    let hard = HardState { term: Epoch(1), ..HardState::blank(Standing::Confirmed) };
     let entry = Entry { position: Position { epoch: Epoch(1), index: Index(index) }, data: "x".into() };
     Task::Write(WriteNumber(index), Write { hard, restart_after: None, entries: vec![entry] })
 }
@@ -89,10 +81,10 @@ type History = Vec<(Vec<u8>, u64)>;
 /// Makes five writes, each of which arrives during the sync of the one before.
 fn run(sync_takes: Duration, is_believed_alone: bool) -> History {
     let directory = tempfile::tempdir().unwrap();
-    let folder = Folder(directory.path().into());
+    let folder = Folder::new(directory.path().into());
     let disk = Watched(folder.clone(), Rc::new(RefCell::new(Box::new(|| ()))));
-    let witness = WitnessFile::open(&folder.0.join("witness"), "").unwrap();
-    let log = recover(disk.clone(), witness, LIMITS, None, false, UnixMillis(0)).unwrap().log;
+    let witness = WitnessFile::open(&folder.path.join("witness"), "").unwrap();
+    let log = recover(disk.clone(), witness, LIMITS, None, &Start::default()).unwrap().log;
 
     let ((core, events), (tasks, queued)) = (Handle::new(), crossbeam_channel::unbounded());
     let history = Rc::new(RefCell::new(History::new()));
@@ -109,7 +101,7 @@ fn run(sync_takes: Duration, is_believed_alone: bool) -> History {
     let mut later = Vec::from_iter((2..=5).map(|index| (tasks.clone(), nth_write(index)))).into_iter();
     drop(tasks);
     *disk.1.borrow_mut() = Box::new({
-        let (history, path, note) = (history.clone(), folder.0.join(SEGMENT), note_acknowledgements.clone());
+        let (history, path, note) = (history.clone(), folder.path.join(SEGMENT), note_acknowledgements.clone());
         move || {
             note();
             history.borrow_mut().push((fs::read(&path).unwrap(), 0));
@@ -128,11 +120,12 @@ fn assert_nothing_acknowledged_is_lost_silently(history: &History) {
         let segment = frame::without_padding(segment);
         for at in 0..segment.len() {
             let directory = tempfile::tempdir().unwrap();
-            let folder = Folder(directory.path().into());
-            fs::write(folder.0.join(SEGMENT), &segment[..at]).unwrap();
-            let witness = WitnessFile::open(&folder.0.join("witness"), "").unwrap();
+            let folder = Folder::new(directory.path().into());
+            fs::write(folder.path.join(SEGMENT), &segment[..at]).unwrap();
+            let witness = WitnessFile::open(&folder.path.join("witness"), "").unwrap();
             let disk = Watched(folder, Rc::new(RefCell::new(Box::new(|| ()))));
-            let log = recover(disk, witness, LIMITS, None, true, UnixMillis(0)).unwrap().contents;
+            let log =
+                recover(disk, witness, LIMITS, None, &Start { trust_disk: true, ..Start::default() }).unwrap().contents;
             let is_whole = log.entries.len() as u64 >= *acknowledged;
             assert!(is_whole || log.hard.standing != Standing::Confirmed, "write {acknowledged} is lost silently");
         }

@@ -2,9 +2,9 @@
 
 use std::{cell::Cell, io, rc::Rc};
 
-use gavel_core::{Index, UnixMillis, consensus::Standing};
+use gavel_core::{Index, consensus::Standing};
 use gavel_storage::{
-    Disk, DiskFile, Result,
+    Disk, DiskFile, Result, Start,
     log::{Limits, Log},
     recover,
 };
@@ -85,7 +85,7 @@ impl DiskFile for SmallFile {
 fn start(capacity: u64) -> (SmallDisk, MemoryWitness, Log<SmallDisk, MemoryWitness>) {
     let (disk, witness) = (SmallDisk::default(), MemoryWitness::default());
     disk.capacity.set(capacity);
-    let log = recover(disk.clone(), witness.clone(), LIMITS, None, false, UnixMillis(0)).unwrap().log;
+    let log = recover(disk.clone(), witness.clone(), LIMITS, None, &Start::default()).unwrap().log;
     (disk, witness, log)
 }
 
@@ -125,8 +125,7 @@ fn a_replica_that_was_stopped_by_a_full_disk_starts_again_and_has_lost_nothing()
         let (disk, witness, mut log) = start(capacity);
         let failed = (1..).find(|&index| write(&mut log, index).is_err()).unwrap();
         let snapshot = failed - 20;
-        let recovered =
-            recover(disk, witness, LIMITS, Some(&samples::snapshot(snapshot)), false, UnixMillis(0)).unwrap();
+        let recovered = recover(disk, witness, LIMITS, Some(&samples::snapshot(snapshot)), &Start::default()).unwrap();
         assert_eq!(recovered.contents.hard.standing, Standing::Confirmed);
         assert!(recovered.contents.entries.starts_with(&samples::entries(snapshot + 1..=failed - 1)));
         let mut log = recovered.log;

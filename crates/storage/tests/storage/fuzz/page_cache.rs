@@ -3,8 +3,8 @@
 
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
-use gavel_core::{UnixMillis, consensus::Standing};
-use gavel_storage::{Disk, DiskFile, Result, log::Limits, recover};
+use gavel_core::consensus::Standing;
+use gavel_storage::{Disk, DiskFile, Result, Start, log::Limits, recover};
 
 use super::memory::{MemoryDisk, MemoryWitness};
 use crate::samples;
@@ -179,7 +179,7 @@ impl DiskFile for CachedFile {
 
 /// Starts the replica, and writes one entry at a time until it has `last`.
 fn run(disk: &CachedDisk, witness: &MemoryWitness, last: u64, acknowledged: &mut u64) -> Result<()> {
-    let mut recovered = recover(disk.clone(), witness.clone(), LIMITS, None, false, UnixMillis(0))?;
+    let mut recovered = recover(disk.clone(), witness.clone(), LIMITS, None, &Start::default())?;
     for index in recovered.contents.entries.len() as u64 + 1..=last {
         recovered.log.append(&samples::write(index..=index));
         recovered.log.sync()?;
@@ -192,10 +192,11 @@ fn run(disk: &CachedDisk, witness: &MemoryWitness, last: u64, acknowledged: &mut
 #[track_caller]
 fn assert_survives(files: Files, acknowledged: u64, story: &str) {
     let disk = MemoryDisk(Rc::new(RefCell::new(files)));
-    let log = match recover(disk, MemoryWitness::default(), LIMITS, None, true, UnixMillis(0)) {
-        Ok(recovered) => recovered.contents,
-        Err(error) => panic!("{story}: {error}"),
-    };
+    let log =
+        match recover(disk, MemoryWitness::default(), LIMITS, None, &Start { trust_disk: true, ..Start::default() }) {
+            Ok(recovered) => recovered.contents,
+            Err(error) => panic!("{story}: {error}"),
+        };
     assert_eq!(log.hard.standing, Standing::Confirmed, "{story}");
     assert!(log.entries.starts_with(&samples::entries(1..=acknowledged)), "{story}: an entry is lost");
 }
@@ -234,7 +235,7 @@ fn no_power_cut_harms_a_log_that_was_recovered_after_a_kill_or_a_failed_sync() {
 fn a_start_trims_no_segment_that_the_next_needs_to_find_the_witnesses_mark() {
     let limits = Limits { segment_bytes: u64::MAX, budget_bytes: 0 };
     let (disk, witness) = (MemoryDisk::default(), MemoryWitness::default());
-    let start = |snapshot| recover(disk.clone(), witness.clone(), limits, snapshot, false, UnixMillis(0)).unwrap();
+    let start = |snapshot| recover(disk.clone(), witness.clone(), limits, snapshot, &Start::default()).unwrap();
     let mut log = start(None).log;
     log.append(&samples::write(1..=2));
     log.sync().unwrap();

@@ -2,12 +2,9 @@
 
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
-use gavel_core::{
-    UnixMillis,
-    consensus::{RecoveredLog, Standing, Write},
-};
+use gavel_core::consensus::{RecoveredLog, Standing, Write};
 use gavel_storage::{
-    Disk, DiskFile, Error, Recovered, Result, frame,
+    Disk, DiskFile, Error, Recovered, Result, Start, frame,
     log::{Limits, Log},
     recover,
 };
@@ -93,10 +90,10 @@ impl DiskFile for RecordedFile {
 /// A log with one sync for each entry up to `last`, all in its second segment but the first entry.
 fn log_through(last: u64) -> (Recorder, Log<Recorder, MemoryWitness>) {
     let (disk, witness) = (Recorder::default(), MemoryWitness::default());
-    let mut log = recover(disk.clone(), witness.clone(), LIMITS, None, false, UnixMillis(0)).unwrap().log;
+    let mut log = recover(disk.clone(), witness.clone(), LIMITS, None, &Start::default()).unwrap().log;
     log.append(&samples::write(1..=1));
     log.sync().unwrap();
-    let mut log = recover(disk.clone(), witness, LIMITS, None, false, UnixMillis(0)).unwrap().log;
+    let mut log = recover(disk.clone(), witness, LIMITS, None, &Start::default()).unwrap().log;
     for index in 2..=last {
         log.append(&samples::write(index..=index));
         log.sync().unwrap();
@@ -106,7 +103,8 @@ fn log_through(last: u64) -> (Recorder, Log<Recorder, MemoryWitness>) {
 
 /// Starts with no witness, and with an operator's word that the disk is no old copy.
 fn reboot(disk: &Recorder) -> Result<RecoveredLog> {
-    Ok(recover(disk.clone(), MemoryWitness::default(), LIMITS, None, true, UnixMillis(0))?.contents)
+    Ok(recover(disk.clone(), MemoryWitness::default(), LIMITS, None, &Start { trust_disk: true, ..Start::default() })?
+        .contents)
 }
 
 fn newest(files: &mut Files) -> &mut Vec<u8> {
@@ -195,7 +193,10 @@ fn a_hasty_log_is_not_trusted_after_any_number_of_crashes_until_it_has_been_conf
     reboot(&hasty).unwrap();
     for files in hasty.steps.take().into_iter().chain([hasty.synced()]) {
         let (disk, witness) = (Recorder::holding(files), MemoryWitness::default());
-        let start = || recover(disk.clone(), witness.clone(), LIMITS, None, true, UnixMillis(0)).unwrap();
+        let start = || {
+            recover(disk.clone(), witness.clone(), LIMITS, None, &Start { trust_disk: true, ..Start::default() })
+                .unwrap()
+        };
         for recovered in [start(), start()] {
             assert!(recovered.may_lack_last_write && recovered.contents.hard.standing == Standing::Unvouched);
         }

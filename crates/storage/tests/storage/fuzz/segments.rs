@@ -1,10 +1,7 @@
 //! Recovery from a log with one garbled segment.
 
-use gavel_core::{
-    UnixMillis,
-    consensus::{HardState, RecoveredLog, Standing},
-};
-use gavel_storage::{Error, FORMAT, Result, frame, log::Limits, recover};
+use gavel_core::consensus::{HardState, RecoveredLog, Standing};
+use gavel_storage::{Error, FORMAT, Result, Start, frame, log::Limits, recover};
 use proptest::{collection::vec, prelude::*, sample::Index};
 
 use super::{
@@ -26,7 +23,7 @@ impl History {
     fn new(segment_bytes: u64) -> Self {
         let (disk, witness) = (MemoryDisk::default(), MemoryWitness::default());
         let limits = Limits { segment_bytes, budget_bytes: u64::MAX };
-        let mut log = recover(disk.clone(), witness.clone(), limits, None, false, UnixMillis(0)).unwrap().log;
+        let mut log = recover(disk.clone(), witness.clone(), limits, None, &Start::default()).unwrap().log;
         for index in (1..LAST).step_by(2) {
             log.append(&samples::write(index..=index + 1));
             log.sync().unwrap();
@@ -53,7 +50,7 @@ impl History {
     fn recover(&self, snapshot: u64) -> Result<RecoveredLog> {
         let snapshot = (snapshot > 0).then(|| samples::snapshot(snapshot));
         let (disk, witness) = (self.disk.clone(), self.witness.clone());
-        Ok(within_memory(|| recover(disk, witness, self.limits, snapshot.as_ref(), false, UnixMillis(0)))?.contents)
+        Ok(within_memory(|| recover(disk, witness, self.limits, snapshot.as_ref(), &Start::default()))?.contents)
     }
 
     /// Whatever is lost, nothing is invented, and a disk that has lost anything is not confirmed.
