@@ -31,24 +31,30 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [The lab across machines](decisions/lab-across-machines.md) | current |
 | [The lab: how to record a history that can be believed](decisions/lab-design.md) | current |
 | [Learning addresses](decisions/learning-addresses.md) | partly superseded |
+| [Nothing is dropped at the edge](decisions/nothing-is-dropped-at-the-edge.md) | current |
 | [Old and empty disks](decisions/old-disks.md) | current |
+| [Opening format 4](decisions/opening-format-4.md) | current |
 | [Operating gateways](decisions/operating-gateways.md) | current |
 | [Overload](decisions/overload.md) | partly superseded |
+| [The PostgreSQL shard: poolers, silent servers and passing errors](decisions/postgres-connections-and-conflicts.md) | current |
 | [The PostgreSQL shard](decisions/postgres.md) | current |
 | [A retry budget that binds](decisions/retry-budget.md) | current |
 | [SDKs for Python and Go](decisions/sdks.md) | current |
 | [Security](decisions/security.md) | current |
 | [Seeing into a cluster without slowing it](decisions/seeing.md) | current |
 | [One list of settings](decisions/settings.md) | current |
+| [Telling that a shard and the cluster have the same past](decisions/shard-receipts.md) | current |
 | [A shard's storage](decisions/shard-storage.md) | current |
 | [The simulator's blind spots](decisions/simulator-blind-spots.md) | current |
 | [Carrying the peak through a failover](decisions/surviving-a-failover.md) | partly superseded |
+| [Running the tests in lanes](decisions/tests-in-lanes.md) | current |
 | [Following the bottleneck](decisions/the-bottleneck.md) | current |
 | [The SDKs' rules for gateways](decisions/thin-sdks.md) | current |
 | [Carrying a trace](decisions/traces.md) | current |
 | [Two trade-offs: where to connect, and how soon to give up on a replica](decisions/trade-offs.md) | current |
 | [Truncation](decisions/truncation.md) | current |
 | [Measuring against etcd](decisions/versus-etcd.md) | current |
+| [What surrounds a node cannot stop it](decisions/what-surrounds-a-node-cannot-stop-it.md) | current |
 
 ## Runs
 
@@ -65,6 +71,8 @@ Measurements and checks, as they came.
 - [Mutation testing of consensus, the key store and the state machine](runs/mutation-testing.md)
 - [Trying the runbooks](runs/operations.md)
 - [The scripts that first showed the bugs](runs/original-scripts.md)
+- [Performance before gateways](runs/performance-before-gateways.md)
+- [The promise check on 1ceb87d, before the fixes to wrong answers](runs/promise-check-on-1ceb87d.md)
 - [Every run of the promise check](runs/promise-check-runs.md)
 - [The promises, checked by someone who did not write the code](runs/promise-check.md)
 - [The full load on separate machines](runs/real-machines.md)
@@ -98,9 +106,10 @@ Reviews of the code, and of tests that were changed.
 
 ## Bugs
 
-How each showed, its cause, the fix and the test. The open ones are the [known issues](../docs/known-issues).
+Each with its cause, fix and test. The open ones are the [known issues](../docs/known-issues).
 
 - [A backlog of refused calls outlasts a seed](bugs/a-backlog-outlasts-a-seed.md)
+- [The lab's burst left only when all of it had been made](bugs/a-burst-left-only-when-it-was-whole.md)
 - [A healthy PostgreSQL shard passed for gone](bugs/a-busy-shard-passed-for-gone.md)
 - [A caller that alone could reach a gateway heard no news of it](bugs/a-caller-that-alone-can-reach-a-gateway.md)
 - [A Python worker started jobs that had been cancelled seconds before](bugs/a-cancelled-python-job-starts.md)
@@ -135,6 +144,7 @@ How each showed, its cause, the fix and the test. The open ones are the [known i
 - [Overlapping attempts starved each other](bugs/attempts-starve-each-other.md)
 - [Replicas that were cut off from a living leader were slow to replace it](bugs/backoff-beside-a-living-leader.md)
 - [Three wrong answers: a cancellation, a lease and a clock](bugs/cancellation-leases-and-clocks.md)
+- [Every change before the first release](bugs/changes-before-the-first-release.md)
 - [The new search filled gateways' networks during an outage](bugs/dials-fill-an-outage.md)
 - [Gateways took turns to try a slow follower](bugs/gateways-take-turns-at-a-slow-follower.md)
 - [H1: a follower with a hung disk counted as present](bugs/h1-a-hung-disk-counted-as-present.md)
@@ -175,6 +185,7 @@ How each showed, its cause, the fix and the test. The open ones are the [known i
 - [L6: the PostgreSQL shard answered for work that its standby lacked](bugs/l6-cancelled-wait-for-the-standby.md)
 - [L7: a `lost` job was deleted before anybody had settled it](bugs/l7-lost-job-is-deleted.md)
 - [L8: the last replica set aside the only copy](bugs/l8-the-only-copy-set-aside.md)
+- [The simulator's lease checker counted heartbeats from a stream that the worker had left](bugs/lease-checker-counted-stale-heartbeats.md)
 - [Healthy workers lost their leases while their homes could not reach the leader](bugs/leases-ended-behind-a-wedged-home.md)
 - [A viewer's lists and histories took memory and the disk without bound](bugs/lists-without-bounds.md)
 - [After a restore, one token could use up the room for lists](bugs/one-token-takes-the-room-for-lists.md)

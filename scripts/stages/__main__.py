@@ -47,9 +47,10 @@ def main() -> int:
         signal.signal(number, lambda number, _frame: sys.exit(128 + number))
 
     def run(jobs: list[Job], on: list[list[int]]) -> list[lanes.Result]:
-        print(f"Running {', '.join(job.name for job in jobs)}", flush=True)
+        if jobs:
+            print(f"Running {', '.join(job.name for job in jobs)}", flush=True)
         failed = []
-        for result in lanes.run(jobs, on, LOGS, LIMIT_S if len(on) > 1 else ONE_LANE_LIMIT_S):
+        for result in lanes.run(jobs, on, LOGS, LIMIT_S if len(pinned) > 1 else ONE_LANE_LIMIT_S):
             print(report.progress(result, time.monotonic() - began), flush=True)
             if result.failure:
                 failed.append(result)
@@ -61,7 +62,9 @@ def main() -> int:
     if all(result.job.name in ("clippy", "install-deny") for result in failed):
         # The kernel would write the build out half a minute later, ahead of the clusters' syncs.
         subprocess.run(["sync", "--file-system", TARGET], check=True)
-        failed += run([job for name in stages for job in STAGES[name].jobs(len(pinned))], pinned)
+        jobs = [job for name in stages for job in STAGES[name].jobs(len(pinned))]
+        failed += run([job for job in jobs if not job.alone], pinned)
+        failed += run([job for job in jobs if job.alone], [cores])
 
     for result in failed:
         print(report.output(result))

@@ -15,12 +15,16 @@ GAVEL = TARGET / "debug/gavel"
 CARGO_TEST = ["cargo", "test", "--workspace", "--locked", "--no-fail-fast"]
 # The Rust test targets that a stage names. Any other, such as a new one, runs in `integration`.
 NAMED_TARGETS = {"seeds", "scenarios", "planted_bugs", "e2e", "cluster"}
+# Tests whose limits are so tight that another lane's writes to the disk could break them: those that use `Lab::alone`.
+ALONE = ["faults::retry_storm"]
 
 
 @dataclass(frozen=True)
 class Job:
     name: str
     command: list[str]
+    # It runs after the rest, with the whole machine.
+    alone: bool = False
 
 
 @dataclass(frozen=True)
@@ -63,8 +67,11 @@ def in_parts(name: str, target: str) -> Callable[[int], list[Job]]:
         command = [*CARGO_TEST, f"--test={target}"]
         listed = output_of([*command, "--quiet", "--", "--list"]).splitlines()
         tests = [line.removesuffix(": test") for line in listed if line.endswith(": test")]
-        parts = enumerate(deal(tests, lanes), 1)
-        return [Job(f"{name}-{n}", [*command, "--", "--exact", *part]) for n, part in parts]
+        exactly = [*command, "--", "--exact"]
+        parts = deal([test for test in tests if test not in ALONE], lanes)
+        dealt = [Job(f"{name}-{n}", [*exactly, *part]) for n, part in enumerate(parts, 1)]
+        alone = [test for test in tests if test in ALONE]
+        return [*dealt, Job(f"{name}-alone", [*exactly, *alone], alone=True)] if alone else dealt
 
     return jobs
 
