@@ -1,7 +1,9 @@
-"""The cluster goes back in time while a shard keeps running. The shard has seen deliveries that the cluster has not made,
-and says so when it resumes its session. New transactions must not be answered as applied without taking effect.
+"""The cluster goes back in time while a shard keeps running. The shard has seen deliveries that the cluster
+has not made, and says so when it resumes its session.
+New transactions must not be answered as applied without taking effect.
 
-A group of one is the quickest way to set a cluster back. A majority of old disks, or a wrong `trust-disk`, ends in the same place.
+A group of one is the quickest way to set a cluster back.
+A majority of old disks, or a wrong `trust-disk`, ends in the same place.
 """
 
 import json
@@ -48,4 +50,7 @@ def test():
     if add(node, "new", "right", wait="decided").get("state") == "committed":
         need(add(node, "new", "right")["applied"], "it was not applied")
         right, wrong = count("right"), count("wrong")
-        expect((right, wrong) == (1, 0), f"it is applied, and the shard added {right} of its 1, and {wrong} of another's 100")
+        expect(
+            (right, wrong) == (1, 0),
+            f"it is applied, and the shard added {right} of its 1, and {wrong} of another's 100",
+        )
