@@ -38,10 +38,10 @@ As a second line, a shard stops when the floor passes a delivery that it has not
 
 ## What shows it
 
-The simulator's whole world cannot go back, since that breaks every promise that its referee checks. Seeds from 9,000,000,000 on run the real state and ledgers alone. Three planted bugs stand for the code before: no check of a resumed session,
-no check of the time, and no check of the claim.
+The simulator's whole world cannot go back, since that breaks every promise that its referee checks. Seeds from 9,000,000,000 on run the real state and ledgers alone. Planted bugs stand for the code before: no check of a resumed session,
+no check of the time, and no check of the claim. The last was missed in 1,000 seeds while the simulated shard's votes were deterministic, so it now also refuses by chance.
 
-**Fresh seeds then found a hole** (9000784429). A slow shard sent a claim, and only then took deliveries that the lost history had left in its queue, so the claim vouched for less than the disk held. A shard now takes no work while its latest claim
+**Fresh seeds then found a hole,** once in about 7,400; it is planted too. A slow shard sent a claim, and only then took deliveries that the lost history had left in its queue, so the claim vouched for less than the disk held. A shard now takes no work while its latest claim
 is unanswered. The grant brings that work again, so it costs no round trip, as claiming once more would have.
 
 *Left.* A cluster that goes back while a shard also moves to a copy from the abandoned history, with exactly the reported position, is not noticed by receipts.

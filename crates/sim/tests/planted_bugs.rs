@@ -83,11 +83,18 @@ const BUGS: &[Bug] = &[
         caught_by: DIVERGENCE,
     },
     Bug {
+        name: "taking work from a lost history after a claim",
+        file: "sdk/src/participant.rs",
+        sound: "self.granted < self.claim.serial",
+        broken: "!PLANTED && self.granted < self.claim.serial",
+        caught_by: Tests { verdict: "a shard must not", ..DIVERGENCE },
+    },
+    Bug {
         name: "trusting a copy that a shard has left",
         file: QUARANTINE,
         sound: "|| is_left_copy)",
         broken: "|| (is_left_copy && !PLANTED))",
-        caught_by: Tests { verdict: "Failure { seed", ..DIVERGENCE },
+        caught_by: DIVERGENCE,
     },
     Bug {
         name: "acknowledging before the sync",

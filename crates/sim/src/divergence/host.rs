@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, io};
 
+use fastrand::Rng;
 use gavel_core::{Sequence, state::Grant};
 use gavel_proto::{Vote, request};
 use gavel_sdk::{
@@ -14,11 +15,11 @@ use crate::party::Platter;
 
 const HELD: &str = "held";
 const COMMITTED: &str = "committed ";
-const MOST_HELD: u8 = 2;
+const MOST_HELD: u8 = 4;
 
-/// It has room for a few parts at a time. So two copies that are sent the same numbers can vote differently, if one
-/// runs a prepare that the other is told to skip.
-struct Counter;
+/// It has room for a few parts at a time, and refuses some by chance, as a database that others use does. So two
+/// copies that are sent the same deliveries can vote differently.
+struct Counter(Rng);
 
 fn held(store: &Store) -> io::Result<u8> {
     Ok(store.get(HELD)?.map_or(0, |count| count[0]))
@@ -28,7 +29,7 @@ impl Shard for Counter {
     fn prepare(&mut self, store: &mut Store, _: &Part) -> io::Result<Vote> {
         let held = held(store)?;
         store.put(HELD, vec![held + 1]);
-        Ok(if held < MOST_HELD { Vote::yes("") } else { Vote::not_now("it is full") })
+        Ok(if held < MOST_HELD && self.0.u8(..3) > 0 { Vote::yes("") } else { Vote::not_now("it is busy") })
     }
 
     fn commit(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {
@@ -61,7 +62,7 @@ impl Host {
             next_delivery: Sequence(0),
             inbox: [Event::Connected].into(),
             outbox: VecDeque::new(),
-            ledger: Ledger::open(name, Counter, disk.clone()).expect("it is our own"),
+            ledger: Ledger::open(name, Counter(Rng::with_seed(incarnation)), disk.clone()).expect("it is our own"),
             disk,
             clerk: Clerk::new(name, incarnation),
         }
@@ -76,6 +77,11 @@ impl Host {
         self.grant = None;
         self.outbox.clear();
         self.inbox.push_back(Event::Connected);
+    }
+
+    /// What is still on its way from the old stream arrives only after the shard has claimed on the new one.
+    pub(super) fn overtake_old_stream(&mut self) {
+        self.inbox.push_front(Event::Connected);
     }
 
     pub(super) fn work(&mut self) -> Result<(), Stopped> {

@@ -79,7 +79,7 @@ impl Run {
             192..195 if self.cluster_goes_back => self.cluster_copies.push(self.cluster.copy()),
             195 if self.cluster_goes_back => self.set_cluster_back(),
             192..195 if !self.cluster_goes_back => self.copy_disk(at),
-            195.. if !self.cluster_goes_back => self.restart(at, 1 - self.in_use[at]),
+            195.. if !self.cluster_goes_back => self.fail_over(at),
             _ => {}
         }
     }
@@ -118,7 +118,8 @@ impl Run {
                 self.count("shards ahead of the cluster");
             }
             Err(Stopped::Quarantined(why)) => {
-                assert_ne!(self.in_use[at], self.accepted[at], "a sound shard must not be quarantined: {why}");
+                let is_accepted = self.in_use[at] == self.accepted[at];
+                assert!(!is_accepted, "a shard must not serve on a disk that is then found wanting: {why}");
                 self.count(if why.contains("another copy") { "left copies refused" } else { "shards quarantined" });
             }
             // The cluster has forgotten this process, and remembers an earlier one.
@@ -131,6 +132,14 @@ impl Run {
     fn restart(&mut self, at: usize, disk: usize) {
         self.in_use[at] = disk;
         self.hosts[at] = Host::start(self.hosts[at].name(), self.disks[at][disk].clone(), self.random.u64(..));
+    }
+
+    /// Often, the disk that is left has done work that it never reported.
+    fn fail_over(&mut self, at: usize) {
+        for _ in 0..self.random.usize(..4) {
+            self.work(at);
+        }
+        self.restart(at, 1 - self.in_use[at]);
     }
 
     fn copy_disk(&mut self, at: usize) {
@@ -146,7 +155,12 @@ impl Run {
         self.cluster.go_back_to(copy);
         self.has_gone_back = true;
         self.count("clusters set back");
-        self.hosts.iter_mut().for_each(Host::lose_stream);
+        for host in &mut self.hosts {
+            host.lose_stream();
+            if self.random.bool() {
+                host.overtake_old_stream();
+            }
+        }
         for _ in 0..self.random.usize(..12) {
             self.begin();
         }
