@@ -31,6 +31,11 @@ A part keeps its turn on its keys meanwhile, and gives up its place among the pr
 **The lock timeout was also what broke deadlocks across shards,** and retrying alone would have turned 1 s into the whole vote timeout. Every shard sees transactions in one order, so in any cycle some part waits for a later one. A part whose lock times out gives up if a later one has been undecided on its shard for 1 s.
 That can be wrong when the later part waits for a dead shard; the abort is then retryable. Asking the server who blocks it would be exact, but only while the wait lasts, and on another connection.
 
+## An old snapshot
+
+While one was open, each checkpoint went through every earlier version of the shard's one row: 0.3 ms became 4.9 ms in six minutes. Appending rows would have changed what operators query. Instead the table has no index, and a connection remembers where its last checkpoint left the row.
+A checkpoint then took 0.35 ms before a snapshot, and 0.30 ms after 40 s and 8,600 checkpoints beside one.
+
 ## `retryable`
 
 It is worked out from the cause and the votes, so finished records needed no more than a flag in each vote. A vote timeout, a restore and a write-off are retryable; a superseded attempt is not. Letting the same key try again was rejected: a final state never changes.

@@ -44,4 +44,5 @@ no check of the time, and no check of the claim. The last was missed in 1,000 se
 **Fresh seeds then found a hole,** once in about 7,400; it is planted too. A slow shard sent a claim, and only then took deliveries that the lost history had left in its queue, so the claim vouched for less than the disk held. A shard now takes no work while its latest claim
 is unanswered. The grant brings that work again, so it costs no round trip, as claiming once more would have.
 
-*Left.* A cluster that goes back while a shard also moves to a copy from the abandoned history, with exactly the reported position, is not noticed by receipts.
+*Left.* A shard on an old SDK is unprotected once the cluster has passed its position. Asking it for an inventory would show its keys, but an old PostgreSQL adapter refuses its waiting parts when asked, at every failover.
+A cluster that goes back while a shard also moves to a copy from the abandoned history, with exactly the reported position, is not noticed by receipts.
