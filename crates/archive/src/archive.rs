@@ -1,0 +1,285 @@
+//! What all threads share, and the handle for looking up, copying and repairing.
+
+use std::{
+    hint::black_box,
+    marker::PhantomData,
+    ops::Range,
+    sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard},
+};
+
+use crate::{
+    Codec, Digest, Disk, Error, Key, Mark, POISONED, Result, Settings,
+    block::{Block, Times},
+    index::{self, Entries, Part, filter::Line, run::Run, table::Table},
+    pages::{Pages, checksum, previous_checksum},
+};
+
+/// Keys are probed this many at a time: enough for their cache misses to overlap, and few enough to hold a lock for.
+const PROBE_BATCH: usize = 64;
+
+pub(crate) struct Shared {
+    pub pages: Pages,
+    pub settings: Settings,
+    /// Never locked during a read or a write of the disk.
+    view: RwLock<View>,
+}
+
+/// What look-ups see. The writer only adds parts at the end, and only the maintainer changes or removes one.
+pub(crate) struct View {
+    pub pages: Range<u64>,
+    pub checksum: u64,
+    pub tail: Arc<Block>,
+    /// The entries of the tail, and of every block after the parts.
+    pub table: Table,
+    /// Oldest first.
+    pub parts: Vec<Part>,
+    /// The pages of the newest saved mark.
+    pub saved: Range<u64>,
+    /// Where the pages start again, if catching up has skipped some that had expired.
+    pub first_held: u64,
+}
+
+impl Shared {
+    pub fn open(disk: Arc<dyn Disk>, settings: Settings, mark: &Mark) -> Result<Self> {
+        let pages = Pages::open(disk, mark)?;
+        let parts = index::open(&pages, mark)?;
+        // What was deleted must not come back: after a restore, other records will take those pages' numbers.
+        pages.disk.sync()?;
+        let (tail, table) = (Arc::new(mark.tail.clone()), table_of_tail(mark, &settings));
+        let view = View { pages: mark.pages(), checksum: mark.checksum, tail, table, parts, saved: mark.pages(), first_held: 0 };
+        Ok(Self { pages, settings, view: RwLock::new(view) })
+    }
+
+    pub fn view(&self) -> RwLockReadGuard<'_, View> {
+        self.view.read().expect(POISONED)
+    }
+
+    pub fn view_mut(&self) -> RwLockWriteGuard<'_, View> {
+        self.view.write().expect(POISONED)
+    }
+}
+
+pub(crate) fn table_of_tail(mark: &Mark, settings: &Settings) -> Table {
+    let entry = |digest| (index::hash(digest, mark.layout.secret), mark.pages.end);
+    let mut table = Table::new(mark.pages.end, settings);
+    table.insert(&mark.tail.digests.iter().map(entry).collect::<Vec<_>>(), mark.tail.times);
+    table
+}
+
+/// Somewhere that a key may be.
+enum Place {
+    Tail(Arc<Block>),
+    Block(u64),
+    Run(Arc<Run>),
+    Gap,
+}
+
+/// The reads that will settle whether a key is here. Pass it to [`Archive::read`], on any thread.
+pub struct Probe {
+    digest: Digest,
+    /// Oldest first.
+    places: Vec<Place>,
+}
+
+/// Figures for metrics and alerts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// The pages that have been written and have not expired.
+    pub pages: Range<u64>,
+    pub runs: usize,
+    pub index_disk_bytes: u64,
+    pub table_bytes: u64,
+    pub filter_bytes: u64,
+    /// About how many keys have no filter in memory.
+    pub unfiltered_keys: u64,
+    /// Full tables that wait for the maintainer.
+    pub unwritten_tables: usize,
+    /// Look-ups can get [`Error::Indexing`] while there are any.
+    pub unindexed_pages: u64,
+}
+
+/// A handle that any number of threads may share.
+pub struct Archive<C> {
+    shared: Arc<Shared>,
+    codec: PhantomData<fn() -> C>,
+}
+
+impl<C> Clone for Archive<C> {
+    fn clone(&self) -> Self {
+        Self { shared: self.shared.clone(), codec: PhantomData }
+    }
+}
+
+impl<C: Codec> Archive<C> {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, codec: PhantomData }
+    }
+
+    /// For each key, `None` if it is certainly absent, or else what to read. It uses memory only.
+    pub fn probe(&self, keys: &[Key]) -> Vec<Option<Probe>> {
+        let mut probes: Vec<_> = keys.iter().map(|_| None).collect();
+        for (keys, probes) in keys.chunks(PROBE_BATCH).zip(probes.chunks_mut(PROBE_BATCH)) {
+            probe_batch(&self.shared, keys, probes);
+        }
+        probes
+    }
+
+    /// The newest record that the key had when it was probed. It may wait for the disk, and holds up nothing else.
+    pub fn read(&self, probe: &Probe) -> Result<Option<C::Record>> {
+        for place in probe.places.iter().rev() {
+            let record = match place {
+                Place::Tail(block) => block.find::<C>(&probe.digest)?,
+                Place::Block(page) => self.read_newest(&[*page], &probe.digest)?,
+                Place::Run(run) => {
+                    let pages = run.find(index::hash(&probe.digest, self.shared.pages.layout.secret))?;
+                    self.read_newest(&pages, &probe.digest)?
+                }
+                Place::Gap => return Err(Error::Indexing),
+            };
+            if record.is_some() {
+                return Ok(record);
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_newest(&self, pages: &[u64], digest: &Digest) -> Result<Option<C::Record>> {
+        for &page in pages.iter().rev() {
+            let mut found = None;
+            let result = self.shared.pages.scan(page..page + 1, |_, block| found = Some(block));
+            // Asked after the read, since the segment may be deleted at any moment once it has expired.
+            if page < self.shared.view().pages.start {
+                break;
+            }
+            result?;
+            let block = found.ok_or(Error::Invalid("the index names a page where no block starts"))?;
+            if let Some(record) = block.find::<C>(digest)? {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Probes and reads one key.
+    pub fn get(&self, key: Key) -> Result<Option<C::Record>> {
+        self.probe(&[key]).pop().flatten().map_or(Ok(None), |probe| self.read(&probe))
+    }
+
+    /// Makes durable every page that was written before the call, and so every mark that was taken before it.
+    pub fn sync(&self) -> Result<()> {
+        self.shared.pages.sync()
+    }
+
+    /// Says that the archive will never be opened at an earlier mark than this one, which is now durable.
+    pub fn saved(&self, mark: &Mark) {
+        let mut view = self.shared.view_mut();
+        let is_past = mark.pages.start <= view.pages.start && mark.pages.end <= view.pages.end;
+        if is_past {
+            view.saved = view.saved.start.max(mark.pages.start)..view.saved.end.max(mark.pages.end);
+        }
+        drop(view);
+        assert!(is_past, "a saved mark is one that the writer has taken or adopted");
+    }
+
+    fn check_held(&self, wanted: &Range<u64>) -> Result<Range<u64>> {
+        let view = self.shared.view();
+        let held = view.saved.start.max(view.first_held)..view.pages.end;
+        if wanted.start < held.start || wanted.end > held.end || wanted.start > wanted.end {
+            return Err(Error::OutOfRange { wanted: wanted.clone(), held });
+        }
+        Ok(held)
+    }
+
+    /// The bytes of some pages, checked, for a peer or a backup. They are held in memory, so ask for a few MiB at most.
+    pub fn pages(&self, pages: Range<u64>) -> Result<Vec<u8>> {
+        self.check_held(&pages)?;
+        let result = self.shared.pages.read(pages.clone());
+        self.check_held(&pages)?;
+        result
+    }
+
+    /// Overwrites whichever of these pages are damaged with a peer's copies, durably. Returns how many there were.
+    pub fn repair(&self, first: u64, bytes: &[u8]) -> Result<u64> {
+        let store = &self.shared.pages;
+        let pages = store.check_copy(first, bytes)?;
+        let held = self.check_held(&pages)?;
+        let last = checksum(&bytes[bytes.len() - store.layout.page_bytes..]);
+        if pages.start > held.start {
+            store.check_history(pages.start - 1, |page| checksum(page) == previous_checksum(bytes))?;
+        }
+        let (end, end_checksum) = {
+            let view = self.shared.view();
+            (view.pages.end, view.checksum)
+        };
+        if pages.end < end {
+            store.check_history(pages.end, |page| previous_checksum(page) == last)?;
+        } else if end_checksum != last {
+            return Err(Error::Diverged { page: end - 1 });
+        }
+
+        let mut damaged = Vec::new();
+        for (page, copy) in pages.zip(bytes.chunks(store.layout.page_bytes)) {
+            match store.read_if_intact(page)? {
+                Some(own) if own != copy => return Err(Error::Diverged { page }),
+                Some(_) => {}
+                None => damaged.push((page, copy)),
+            }
+        }
+        damaged.iter().try_for_each(|(page, copy)| store.write(*page, copy))?;
+        store.sync()?;
+        Ok(damaged.len() as u64)
+    }
+
+    pub fn stats(&self) -> Stats {
+        let view = self.shared.view();
+        let mut stats = Stats { pages: view.pages.clone(), table_bytes: view.table.bytes(), ..Stats::default() };
+        for part in &view.parts {
+            stats.filter_bytes += part.filter.bytes();
+            match &part.entries {
+                Entries::Table(table) => {
+                    stats.unwritten_tables += 1;
+                    stats.table_bytes += table.bytes();
+                }
+                Entries::Run(run) => {
+                    stats.runs += 1;
+                    stats.index_disk_bytes += run.shape.bucket_offset(run.buckets);
+                    let filtered = part.filter.bytes() as f64 / (run.shape.filter.lines as f64 * 64.0);
+                    stats.unfiltered_keys += (run.shape.keys as f64 * (1.0 - filtered)) as u64;
+                }
+                Entries::Gap => stats.unindexed_pages += part.pages.end - part.pages.start,
+            }
+        }
+        stats
+    }
+}
+
+fn probe_batch(shared: &Shared, keys: &[Key], probes: &mut [Option<Probe>]) {
+    let hashes: Vec<_> = keys.iter().map(|key| index::hash(&key.digest, shared.pages.layout.secret)).collect();
+    let bits: Vec<_> = hashes.iter().map(|&hash| Line::of(hash)).collect();
+    let times = keys.iter().map(Times::of).fold(Times::NONE, Times::union);
+    let within = |times: Times| (0..keys.len()).filter(move |&nth| times.overlaps(Times::of(&keys[nth])));
+    let mut add = |nth: usize, place: Place| {
+        probes[nth].get_or_insert_with(|| Probe { digest: keys[nth].digest, places: Vec::new() }).places.push(place);
+    };
+
+    let view = shared.view();
+    for part in view.parts.iter().filter(|part| part.pages.end > view.pages.start && part.times.overlaps(times)) {
+        if let Entries::Table(table) = &part.entries {
+            table.prefetch(hashes.iter().copied());
+            within(part.times).for_each(|nth| table.find(hashes[nth]).for_each(|page| add(nth, Place::Block(page))));
+            continue;
+        }
+        // These loads are independent, so their cache misses overlap.
+        black_box(within(part.times).filter_map(|nth| part.filter.line(hashes[nth])).fold(0, |sum, it| sum ^ it.0[0]));
+        for nth in within(part.times).filter(|&nth| part.filter.may_hold(hashes[nth], &bits[nth])) {
+            add(nth, part.run().cloned().map_or(Place::Gap, Place::Run));
+        }
+    }
+
+    view.table.prefetch(hashes.iter().copied());
+    for nth in within(view.table.times) {
+        for page in view.table.find(hashes[nth]) {
+            add(nth, if page == view.pages.end { Place::Tail(view.tail.clone()) } else { Place::Block(page) });
+        }
+    }
+}

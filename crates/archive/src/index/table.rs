@@ -1,0 +1,72 @@
+//! The newest entries, in a hash table with linear probing.
+
+use std::hint::black_box;
+
+use super::{MAX_SPAN, NO_ENTRY, PAGE_MASK, scale};
+use crate::{Layout, Settings, block::Times};
+
+pub struct Table {
+    pub first_page: u64,
+    pub times: Times,
+    pub keys: usize,
+    /// How many slots a hash can start from. Probes run past them and never wrap, so the slots are nearly sorted.
+    homes: u64,
+    slots: Vec<u64>,
+}
+
+impl Table {
+    /// Room for the last probes, so that the slots seldom have to move.
+    const SPARE_SLOTS: usize = 64;
+
+    pub fn new(first_page: u64, settings: &Settings) -> Self {
+        let homes = settings.table_keys * 2;
+        let slots = vec![NO_ENTRY; homes + Self::SPARE_SLOTS];
+        Self { first_page, times: Times::NONE, keys: 0, homes: homes as u64, slots }
+    }
+
+    /// Whether a table of this size should be closed. The limit on pages bounds what a start has to index again.
+    pub fn is_full(keys: usize, pages: u64, settings: &Settings, layout: &Layout) -> bool {
+        const BYTES_PER_KEY: u64 = 128;
+        let max_pages = (settings.table_keys as u64 * BYTES_PER_KEY / layout.page_bytes as u64).min(MAX_SPAN / 2);
+        keys >= settings.table_keys || pages > max_pages
+    }
+
+    /// Loads the hashes' slots into the cache. The loads are independent, so their misses overlap.
+    pub fn prefetch(&self, hashes: impl Iterator<Item = u64>) {
+        black_box(hashes.fold(0, |sum, hash| sum ^ self.slots[scale(hash, self.homes) as usize]));
+    }
+
+    /// Adds hashes, each with the first page of its block.
+    pub fn insert(&mut self, entries: &[(u64, u64)], times: Times) {
+        for entries in entries.chunks(64) {
+            self.prefetch(entries.iter().map(|entry| entry.0));
+            for &(hash, page) in entries {
+                assert!(page - self.first_page < MAX_SPAN, "a table is closed before it spans too much");
+                let entry = hash | (page - self.first_page);
+                match self.slots[scale(hash, self.homes) as usize..].iter_mut().find(|slot| **slot == NO_ENTRY) {
+                    Some(slot) => *slot = entry,
+                    None => self.slots.push(entry),
+                }
+            }
+        }
+        self.keys += entries.len();
+        self.times = self.times.union(times);
+    }
+
+    /// The pages of the blocks that may hold the hash, oldest first.
+    #[inline]
+    pub fn find(&self, hash: u64) -> impl Iterator<Item = u64> {
+        let cluster = self.slots[scale(hash, self.homes) as usize..].iter().take_while(|&&entry| entry != NO_ENTRY);
+        cluster.filter(move |&entry| entry & !PAGE_MASK == hash).map(|entry| self.first_page + (entry & PAGE_MASK))
+    }
+
+    pub fn sorted(&self) -> Vec<u64> {
+        let mut entries: Vec<_> = self.slots.iter().copied().filter(|&entry| entry != NO_ENTRY).collect();
+        entries.sort_unstable();
+        entries
+    }
+
+    pub fn bytes(&self) -> u64 {
+        size_of_val(&self.slots[..]) as u64
+    }
+}

@@ -1,0 +1,185 @@
+//! An append-only store of records by key, whose bytes are the same on every replica.
+//!
+//! Records are packed into *blocks* in the order of appending. A block takes one checksummed *page*, or several if a
+//! record is large, and pages fill *segment* files. Those bytes depend only on the calls to [`Writer::append`],
+//! [`Writer::set_version`] and [`Writer::expire`], and not on batching or restarts. So catching up, repair and backup
+//! copy ranges of pages, and expiry deletes the oldest segment. The *index* is local, and can be rebuilt from the pages.
+//!
+//! The archive has no journal and no threads. The replicated log is its journal: a snapshot holds a [`Mark`], [`open`]
+//! cuts the archive back to that mark, and replaying the log writes the same bytes again.
+//!
+//! ```
+//! use gavel_archive::{Entry, Folder, Key, Layout, Mark, Raw, Settings};
+//!
+//! # let directory = tempfile::tempdir()?;
+//! let disk = || std::sync::Arc::new(Folder(directory.path().into()));
+//! let empty = Mark::empty(Layout::new(0x5ec2e7), 0)?;
+//! let (archive, mut writer, _) = gavel_archive::open::<Raw>(disk(), Settings::default(), &empty)?;
+//! let key = Key { digest: [7; 17], time: None };
+//! writer.append(&[Entry { key, expires: None, record: b"committed".to_vec() }])?;
+//!
+//! let mark = writer.mark()?;
+//! archive.sync()?;
+//! let in_snapshot = mark.to_bytes();
+//! archive.saved(&mark);
+//!
+//! let (archive, _, mut maintainer) =
+//!     gavel_archive::open::<Raw>(disk(), Settings::default(), &Mark::from_bytes(&in_snapshot)?)?;
+//! maintainer.warm_up()?;
+//! assert_eq!(archive.get(key)?, Some(b"committed".to_vec()));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! # Who calls what
+//!
+//! | handle | thread | |
+//! | --- | --- | --- |
+//! | [`Writer`] | one, in the log's order | writes without syncing, and never waits for a merge or a read |
+//! | [`Archive::probe`] | any | memory only. Rules out nearly every new key, and a fresh timed key at almost no cost |
+//! | [`Archive::read`] | a pool | does the reads that a probe left, and holds no lock meanwhile |
+//! | [`Maintainer`] | one in the background | call [`Maintainer::step`] until it is idle, and again after appending, [`Archive::saved`], a repair or [`Error::Indexing`]. Call [`Maintainer::scrub`] at a slow pace |
+//!
+//! A probe sees every append that returned before it began. Of several records under one key, the newest is found.
+//!
+//! # Procedures
+//!
+//! - **Snapshot.** Take [`Writer::mark`] at exactly the snapshot's entry. Then, on any thread: [`Archive::sync`], save
+//!   the snapshot, and [`Archive::saved`]. Nothing is merged or deleted until a saved mark allows it.
+//! - **Start.** [`open`] with the newest saved mark, [`Maintainer::warm_up`], and replay the log.
+//! - **Expiry.** Call [`Writer::expire`] at points that the log decides. Segments go oldest first, so records that are
+//!   kept for good or dated far ahead belong in a second archive, in a directory of its own. Write every record of a
+//!   key to the same one. An expired record is found until its segment goes, so the caller checks its time.
+//! - **Catching up.** Given a peer's mark, pass its [`Archive::pages`] to [`Writer::receive`] until
+//!   [`Writer::missing`] is empty. Then [`Writer::adopt`] the mark, and save the peer's snapshot as above. The sender
+//!   must put off [`Archive::saved`] meanwhile, or the receiver may meet [`Error::OutOfRange`] and need a newer mark;
+//!   what it has received still counts. A restart before the snapshot is saved discards what was received.
+//! - **Backup.** The same, into an archive that is opened at the last backup's mark and whose maintainer never runs;
+//!   or keep the bytes of each range, and receive them in order to restore.
+//! - **Repair.** On [`Error::Damaged`], pass a peer's [`Archive::pages`] to [`Archive::repair`], and try again. A
+//!   damaged index file needs no peer: look-ups that depend on it get [`Error::Indexing`] until the maintainer has
+//!   rebuilt it. No error ever means "absent".
+//! - **Full disk.** A failed append or sync stops the writer until the archive is opened again; look-ups go on. A
+//!   failed [`Maintainer::step`] loses nothing and can be repeated. A merge needs up to 8 free bytes for each key in it.
+//! - **A new record format.** See [`Codec`]. For format 4's keys, see [`Importer`].
+//!
+//! # What to watch
+//!
+//! [`Stats::unfiltered_keys`] rises once an archive of untimed keys outgrows [`Settings::filter_bytes`], and each new
+//! untimed key then costs reads. [`Stats::unwritten_tables`] rises if the maintainer falls behind; each takes 16 bytes
+//! of memory for each of [`Settings::table_keys`], so slow the writer down above a few.
+//!
+//! # Limits
+//!
+//! Every record of a key stays in the index, so a key should be written a few times and not thousands. An old timed key
+//! costs a read in each unfiltered run whose range of times includes it. Only whole segments are freed, from the front.
+
+mod archive;
+mod block;
+mod codec;
+mod disk;
+mod import;
+mod index;
+mod maintainer;
+mod mark;
+pub mod pack;
+mod pages;
+mod writer;
+
+use std::{io, ops::Range, sync::Arc};
+
+pub use archive::{Archive, Probe, Stats};
+pub use codec::{Codec, Raw};
+pub use disk::{Disk, DiskFile, Folder};
+pub use import::Importer;
+pub use maintainer::Maintainer;
+pub use mark::{Layout, Mark};
+pub use writer::Writer;
+
+/// The version of pages, marks and index files. Records have their own: see [`Codec`].
+const FORMAT: u8 = 1;
+const POISONED: &str = "nothing panics under this lock";
+
+/// A key's 135 bits of hash, and its kind.
+pub type Digest = [u8; 17];
+
+/// What a record is stored and found under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key {
+    pub digest: Digest,
+    /// The time that the key carries. It only narrows a search, and must be the same whenever the digest is.
+    pub time: Option<u64>,
+}
+
+/// A record to append.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Entry<R> {
+    pub key: Key,
+    /// The record may be deleted once the horizon has passed this. With `None`, it and all later records stay.
+    pub expires: Option<u64>,
+    pub record: R,
+}
+
+/// One replica's choices. They change no page, and may differ between replicas and between starts.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How many of the newest keys are indexed in memory, at 16 bytes each, before they go to an index file.
+    pub table_keys: usize,
+    /// Memory for filters, at 1.75 bytes a key, newest keys first.
+    pub filter_bytes: u64,
+    /// Index files stop merging at this many pages of records. One is deleted only when all its keys have expired.
+    pub run_pages: u64,
+    /// About how many pages one step of the maintainer reads or writes.
+    pub step_pages: u64,
+}
+
+impl Default for Settings {
+    /// For keys that are kept for good.
+    fn default() -> Self {
+        Self { table_keys: 1 << 20, filter_bytes: 8 << 30, run_pages: index::MAX_SPAN, step_pages: 256 }
+    }
+}
+
+impl Settings {
+    /// For timed keys that expire. New ones need only the newest filters, so memory stays flat.
+    pub fn expiring() -> Self {
+        Self { filter_bytes: 32 << 20, run_pages: 1 << 20, ..Self::default() }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("page {page} of the archive is damaged or missing; fetch it from another replica")]
+    Damaged { page: u64 },
+    #[error("part of the archive's index is being rebuilt; try again shortly")]
+    Indexing,
+    #[error("pages {wanted:?} were wanted, and the archive has {held:?}")]
+    OutOfRange { wanted: Range<u64>, held: Range<u64> },
+    #[error("page {page} belongs to another history than this archive's, such as the other side of a restore")]
+    Diverged { page: u64 },
+    #[error("the archive uses version {version} of {what}, which this program does not know; run a newer one")]
+    UnknownVersion { what: &'static str, version: u8 },
+    #[error("the archive refused its input: {0}")]
+    Invalid(&'static str),
+    #[error("an earlier write to the archive failed; open it again")]
+    Stopped,
+    #[error("the archive's disk: {0}")]
+    Io(#[from] io::Error),
+}
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Opens the archive as it was at `mark`, and deletes whatever came later. No other handle may be using the directory.
+///
+/// It reads one page and each index file's header, and succeeds despite damage, so that damage can be repaired.
+pub fn open<C: Codec>(
+    disk: Arc<dyn Disk>,
+    settings: Settings,
+    mark: &Mark,
+) -> Result<(Archive<C>, Writer<C>, Maintainer)> {
+    if settings.table_keys == 0 || settings.step_pages == 0 || settings.run_pages > index::MAX_SPAN {
+        return Err(Error::Invalid("table_keys and step_pages must be positive, and run_pages under 2^24"));
+    }
+    let codec = mark.tail.resume::<C>()?;
+    let shared = Arc::new(archive::Shared::open(disk, settings, mark)?);
+    Ok((Archive::new(shared.clone()), Writer::new(shared.clone(), mark.clone(), codec), Maintainer::new(shared)))
+}

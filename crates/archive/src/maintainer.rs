@@ -1,0 +1,347 @@
+//! Background work, in bounded steps: writing, merging and rebuilding the index, loading filters, deleting, scrubbing.
+
+use std::{mem, ops::Range, sync::Arc};
+
+use crate::{
+    Error, Result,
+    archive::Shared,
+    block::Times,
+    disk::remove_if_present,
+    index::{
+        self, Entries, Part,
+        filter::LINE_BYTES,
+        merge::{FAN_IN, Merge},
+        run::{Run, Shape},
+        table::Table,
+    },
+};
+
+/// Indexing a gap pauses while this many tables wait to be written, which bounds its memory.
+const MAX_UNWRITTEN_TABLES: usize = 4;
+
+/// One kind of work. It returns whether it found any to do.
+type Task = fn(&mut Maintainer) -> Result<bool>;
+
+/// The handle that does an archive's background work. Nothing that it does changes a page.
+pub struct Maintainer {
+    shared: Arc<Shared>,
+    /// The table that is being written.
+    flush: Option<Merge>,
+    /// Merges under way. The smallest goes first, so that a long one does not let small runs pile up.
+    merges: Vec<Merge>,
+    /// The table that is being filled from the start of a gap, and the next page for it.
+    rebuild: Option<(Table, u64)>,
+    /// Segments before this page are deleted, or are in `garbage`.
+    released: u64,
+    garbage: Vec<String>,
+    scrub: Scrub,
+}
+
+/// What the scrub checks next.
+#[derive(Clone, Copy)]
+enum Scrub {
+    Page(u64),
+    /// A slice of the first run that ends after a page.
+    Run { after: u64, slice: u64 },
+}
+
+impl Maintainer {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        let released = shared.view().saved.start;
+        let scrub = Scrub::Page(0);
+        Self { shared, flush: None, merges: Vec::new(), rebuild: None, released, garbage: Vec::new(), scrub }
+    }
+
+    /// Does the most urgent piece of work, and returns false if there was none.
+    ///
+    /// A step handles about [`Settings::step_pages`](crate::Settings::step_pages) pages, or one record, or sorts one
+    /// table. Work that fails does not hold up the rest: a step that returns an error has done something else if it could.
+    pub fn step(&mut self) -> Result<bool> {
+        self.run_first(&[Self::discard, Self::fit_filters, Self::rebuild, Self::flush, Self::delete, Self::merge])
+    }
+
+    /// Steps until every page is indexed and the filters are loaded. Look-ups before then are slow or refused.
+    pub fn warm_up(&mut self) -> Result<()> {
+        while self.run_first(&[Self::discard, Self::fit_filters, Self::rebuild, Self::flush_for_rebuild])? {}
+        Ok(())
+    }
+
+    fn run_first(&mut self, tasks: &[Task]) -> Result<bool> {
+        let mut failure = None;
+        for task in tasks {
+            match task(self) {
+                Ok(false) => {}
+                // A run has been found damaged, which makes work for the next step.
+                Ok(true) | Err(Error::Indexing) => return failure.map_or(Ok(true), Err),
+                Err(error) => failure = failure.or(Some(error)),
+            }
+        }
+        failure.map_or(Ok(false), Err)
+    }
+
+    /// Takes a damaged or expired run out of the index.
+    fn discard(&mut self) -> Result<bool> {
+        let view = self.shared.view();
+        let expired = view.saved.start;
+        let is_damaged = |part: &Part| part.run().is_some_and(|run| run.is_damaged());
+        let Some(at) = view.parts.iter().position(|part| part.pages.end <= expired || is_damaged(part)) else {
+            return Ok(false);
+        };
+        let (pages, entries) = (view.parts[at].pages.clone(), view.parts[at].entries.clone());
+        drop(view);
+
+        // Deleted now, since the run that replaces it may have the same name.
+        if let Entries::Run(run) = &entries {
+            remove_if_present(&*self.shared.pages.disk, &run.shape.name())?;
+        }
+        let uses_it = |merge: &mut Merge| merge.shape().pages.contains(&pages.start);
+        for merge in self.merges.extract_if(.., uses_it).chain(self.flush.take_if(uses_it)) {
+            // A draft that stays is deleted at the next start.
+            _ = self.shared.pages.disk.remove(&merge.shape().draft_name());
+        }
+        if pages.end <= expired {
+            let part = self.shared.view_mut().parts.remove(at);
+            drop(part);
+        } else {
+            // The filter was checked as it was loaded, so it goes on ruling keys out.
+            self.shared.view_mut().parts[at].entries = Entries::Gap;
+        }
+        Ok(true)
+    }
+
+    /// Deletes an expired segment, or a run that has been merged.
+    fn delete(&mut self) -> Result<bool> {
+        let expired = self.shared.view().saved.start;
+        if self.released < expired {
+            let segments = self.shared.pages.segments()?.into_iter();
+            self.garbage.extend(segments.filter(|(_, pages)| pages.end <= expired).map(|(name, _)| name));
+            self.garbage.sort();
+            self.garbage.dedup();
+            self.released = expired;
+        }
+        let Some(name) = self.garbage.last() else { return Ok(false) };
+        remove_if_present(&*self.shared.pages.disk, name)?;
+        self.garbage.pop();
+        Ok(true)
+    }
+
+    /// Gives the filters' budget to the newest runs: frees what is over it, or else loads one chunk.
+    fn fit_filters(&mut self) -> Result<bool> {
+        let view = self.shared.view();
+        let mut budget = self.shared.settings.filter_bytes;
+        let mut load = None;
+        for (at, part) in view.parts.iter().enumerate().rev() {
+            let filter = &part.filter;
+            let mut allowed = filter.shape.chunks_within(budget);
+            if part.run().is_none() {
+                allowed = allowed.min(filter.loaded());
+            }
+            if filter.loaded() > allowed || (filter.loaded() == allowed && !filter.inherited.is_empty()) {
+                drop(view);
+                let surplus = self.shared.view_mut().parts[at].filter.trim(allowed);
+                drop(surplus);
+                return Ok(true);
+            }
+            if filter.loaded() < allowed && load.is_none() {
+                load = part.run().map(|run| (at, run.clone(), filter.loaded()));
+            }
+            budget -= filter.shape.lines_in(allowed) * LINE_BYTES as u64;
+        }
+        drop(view);
+
+        let Some((at, run, next)) = load else { return Ok(false) };
+        let chunk = run.read_chunk(next)?;
+        self.shared.view_mut().parts[at].filter.push(chunk);
+        Ok(true)
+    }
+
+    /// Indexes some more of the newest gap.
+    fn rebuild(&mut self) -> Result<bool> {
+        let Shared { pages: store, settings, .. } = &*self.shared;
+        let view = self.shared.view();
+        let tables = view.parts.iter().filter(|part| matches!(part.entries, Entries::Table(_))).count();
+        let is_gap = |part: &Part| matches!(part.entries, Entries::Gap);
+        let Some(at) = view.parts.iter().rposition(is_gap).filter(|_| tables < MAX_UNWRITTEN_TABLES) else {
+            return Ok(false);
+        };
+        let gap = view.parts[at].pages.start.max(view.pages.start)..view.parts[at].pages.end;
+        drop(view);
+        if gap.is_empty() {
+            let part = self.shared.view_mut().parts.remove(at);
+            drop(part);
+            return Ok(true);
+        }
+
+        self.rebuild.take_if(|(table, _)| table.first_page != gap.start);
+        let (table, next) = self.rebuild.get_or_insert_with(|| (Table::new(gap.start, settings), gap.start));
+        let is_full = |table: &Table, next: u64| Table::is_full(table.keys, next - gap.start, settings, &store.layout);
+        let mut full_at = None;
+        let scanned = store.scan(*next..gap.end.min(next.saturating_add(settings.step_pages)), |pages, block| {
+            if full_at.is_none() {
+                let entry = |digest| (index::hash(digest, store.layout.secret), pages.start);
+                table.insert(&block.digests.iter().map(entry).collect::<Vec<_>>(), block.times);
+                *next = pages.end;
+                full_at = is_full(table, pages.end).then_some(pages.end);
+            }
+        })?;
+        *next = full_at.unwrap_or(scanned);
+        if full_at.is_none() && *next < gap.end {
+            return Ok(true);
+        }
+
+        let (table, end) = self.rebuild.take().expect("it was just used");
+        assert!(end <= gap.end, "a gap ends where a block does");
+        let mut view = self.shared.view_mut();
+        view.parts[at].pages.start = end;
+        let finished = (end == gap.end).then(|| view.parts.remove(at));
+        view.parts.insert(at, Part::of_table(table, end));
+        drop(view);
+        drop(finished);
+        Ok(true)
+    }
+
+    fn flush_for_rebuild(&mut self) -> Result<bool> {
+        let has_gap = self.shared.view().parts.iter().any(|part| matches!(part.entries, Entries::Gap));
+        if has_gap { self.flush() } else { Ok(false) }
+    }
+
+    /// Writes some more of the oldest full table.
+    fn flush(&mut self) -> Result<bool> {
+        if let Some(merge) = self.flush.take() {
+            self.flush = self.advance(merge)?;
+            return Ok(true);
+        }
+        let table = self.shared.view().parts.iter().position(|part| matches!(part.entries, Entries::Table(_)));
+        self.flush = table.map(|at| self.start(at..at + 1)).transpose()?;
+        Ok(self.flush.is_some())
+    }
+
+    fn merge(&mut self) -> Result<bool> {
+        if let Some(parts) = self.choose_merge() {
+            let merge = self.start(parts)?;
+            self.merges.push(merge);
+            self.merges.sort_by_key(|merge| std::cmp::Reverse(merge.shape().keys));
+            return Ok(true);
+        }
+        let Some(merge) = self.merges.pop() else { return Ok(false) };
+        let unfinished = self.advance(merge)?;
+        self.merges.extend(unfinished);
+        Ok(true)
+    }
+
+    /// The smallest four neighbours of one tier. A run's tier is the logarithm of its keys or, if that is more, a newer
+    /// run's tier, so that the short runs which restarts leave are not stranded between long ones.
+    fn choose_merge(&self) -> Option<Range<usize>> {
+        let view = self.shared.view();
+        let settings = &self.shared.settings;
+        let mut tiers = vec![None; view.parts.len()];
+        let mut tier = 0;
+        for (at, part) in view.parts.iter().enumerate().rev() {
+            let Some(run) = part.run() else { continue };
+            tier = tier.max((run.shape.keys / settings.table_keys as u64).max(1).ilog(FAN_IN as u64));
+            let is_busy = self.merges.iter().any(|merge| merge.shape().pages.contains(&part.pages.start));
+            // A start deletes any run that reaches past its mark, and a long one would take long to make again.
+            if !is_busy && part.pages.end <= view.saved.end {
+                tiers[at] = Some(tier);
+            }
+        }
+
+        let span = |parts: &[Part]| parts[FAN_IN - 1].pages.end - parts[0].pages.start;
+        let windows = view.parts.windows(FAN_IN).zip(tiers.windows(FAN_IN)).enumerate();
+        let eligible = windows.filter(|(_, (parts, tiers))| {
+            tiers.iter().all(|tier| tier.is_some() && *tier == tiers[0])
+                && parts.windows(2).all(|pair| pair[0].pages.end == pair[1].pages.start)
+                && span(parts) <= settings.run_pages
+        });
+        eligible.min_by_key(|(_, (parts, _))| span(parts)).map(|(at, _)| at..at + FAN_IN)
+    }
+
+    fn start(&self, parts: Range<usize>) -> Result<Merge> {
+        let view = self.shared.view();
+        let parts = &view.parts[parts];
+        let pages = parts[0].pages.start..parts[parts.len() - 1].pages.end;
+        let times = parts.iter().fold(Times::NONE, |times, part| times.union(part.times));
+        let inputs: Vec<_> = parts.iter().map(|part| part.entries.clone()).collect();
+        drop(view);
+
+        let shape = Shape::new(pages, times, inputs.iter().map(Entries::keys).sum(), &self.shared.pages.layout);
+        Ok(Merge::start(&self.shared.pages, shape, &inputs)?)
+    }
+
+    /// Steps a merge, and gives it back if it is unfinished. One that fails is deleted, and starts again later.
+    fn advance(&mut self, mut merge: Merge) -> Result<Option<Merge>> {
+        match merge.step(&self.shared.pages, self.shared.settings.step_pages) {
+            Ok(None) => Ok(Some(merge)),
+            Ok(Some(run)) => {
+                self.install(run);
+                Ok(None)
+            }
+            Err(error) => {
+                _ = self.shared.pages.disk.remove(&merge.shape().draft_name());
+                Err(error)
+            }
+        }
+    }
+
+    /// Puts a new run in the place of its inputs.
+    fn install(&mut self, run: Run) {
+        let name = run.shape.name();
+        self.garbage.retain(|garbage| *garbage != name);
+        let mut part = Part::of_run(run);
+        let view = self.shared.view();
+        let first = view.parts.partition_point(|old| old.pages.start < part.pages.start);
+        let end = view.parts.partition_point(|old| old.pages.start < part.pages.end);
+        drop(view);
+
+        let run = part.run().expect("it was made of one").clone();
+        if end == first + 1 {
+            // A table has no filter to hand on. A chunk that cannot be read now is left to `fit_filters`.
+            let chunks = 0..run.shape.filter.chunks_within(self.shared.settings.filter_bytes);
+            chunks.map_while(|chunk| run.read_chunk(chunk).ok()).for_each(|chunk| part.filter.push(chunk));
+        }
+
+        let mut view = self.shared.view_mut();
+        if end > first + 1 {
+            part.filter.inherited = view.parts[first..end].iter_mut().map(|old| mem::take(&mut old.filter)).collect();
+        }
+        let replaced: Vec<_> = view.parts.splice(first..end, [part]).collect();
+        drop(view);
+        assert_eq!(replaced.iter().map(|old| old.entries.keys()).sum::<u64>(), run.shape.keys, "a merge loses no key");
+        self.garbage.extend(replaced.iter().filter_map(Part::run).map(|old| old.shape.name()));
+    }
+
+    /// Checks the next slice of the pages or the index, and returns true when it has been through everything.
+    ///
+    /// It reports each damaged page once in a round, and leaves damaged index files for [`Self::step`] to rebuild.
+    pub fn scrub(&mut self) -> Result<bool> {
+        let step = self.shared.settings.step_pages;
+        match self.scrub {
+            Scrub::Page(next) => {
+                let held = self.shared.view().pages.clone();
+                let start = next.max(held.start);
+                let end = held.end.min(start.saturating_add(step));
+                self.scrub = if end < held.end { Scrub::Page(end) } else { Scrub::Run { after: 0, slice: 0 } };
+                let result = self.shared.pages.read(start..end);
+                if let Err(Error::Damaged { page }) = result {
+                    self.scrub = Scrub::Page(page + 1);
+                }
+                result.map(|_| false)
+            }
+            Scrub::Run { after, slice } => {
+                let view = self.shared.view();
+                let run = view.parts.iter().filter(|part| part.pages.end > after).find_map(Part::run).cloned();
+                drop(view);
+                let Some(run) = run else {
+                    self.scrub = Scrub::Page(0);
+                    return Ok(true);
+                };
+                self.scrub = match run.check_slice(slice, step) {
+                    Ok(true) => Scrub::Run { after, slice: slice + 1 },
+                    Ok(false) | Err(Error::Indexing) => Scrub::Run { after: run.shape.pages.end, slice: 0 },
+                    Err(error) => return Err(error),
+                };
+                Ok(false)
+            }
+        }
+    }
+}

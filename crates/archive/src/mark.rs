@@ -1,0 +1,93 @@
+//! What a snapshot holds of an archive.
+
+use std::{collections::VecDeque, ops::Range};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Error, FORMAT, Result,
+    block::{Block, Times},
+};
+
+/// What every copy of an archive must agree on. It is fixed when the archive is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// A secret of the cluster's, different for each of its archives. It seeds the checksums, so that no other
+    /// archive's page passes, and the index's hash, so that clients cannot choose keys that collide.
+    pub secret: u64,
+    /// A power of two, from 128 to 16,384.
+    pub page_bytes: usize,
+    pub segment_pages: u64,
+}
+
+impl Layout {
+    /// Pages of 4 KiB, in segments of 64 MiB.
+    pub fn new(secret: u64) -> Self {
+        Self { secret, page_bytes: 4 << 10, segment_pages: 1 << 14 }
+    }
+
+    fn check(&self) -> Result<()> {
+        let fits = self.page_bytes.is_power_of_two() && (128..=16 << 10).contains(&self.page_bytes);
+        if !fits || !(1..=1 << 32).contains(&self.segment_pages) {
+            return Err(Error::Invalid("a page is a power of two from 128 to 16,384 bytes, and a segment 1 to 2^32"));
+        }
+        Ok(())
+    }
+}
+
+/// An archive at one point in the log. Equal marks mean equal archives, so replicas can audit each other by them.
+///
+/// It holds the unfinished block, so taking one changes no file. It takes up to a page, and about 12 bytes for each
+/// segment that will expire.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub(crate) layout: Layout,
+    pub(crate) pages: Range<u64>,
+    /// The last page's checksum, which depends on every page before it.
+    pub(crate) checksum: u64,
+    /// The block that is being filled. It will start at `pages.end`.
+    pub(crate) tail: Block,
+    /// The times in the keys of all finished blocks.
+    pub(crate) times: Times,
+    /// The latest expiry of any record so far.
+    pub(crate) expires: u64,
+    /// Segment boundaries, each with the latest expiry in the blocks that start before it.
+    pub(crate) expiries: VecDeque<(u64, u64)>,
+}
+
+impl Mark {
+    /// The mark of a new archive, whose records are in the given version of its codec.
+    pub fn empty(layout: Layout, version: u8) -> Result<Self> {
+        layout.check()?;
+        let (tail, expiries) = (Block::new(version), VecDeque::new());
+        Ok(Self { layout, pages: 0..0, checksum: 0, tail, times: Times::NONE, expires: 0, expiries })
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// The pages that have been written and have not expired.
+    pub fn pages(&self) -> Range<u64> {
+        self.pages.clone()
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_extend(self, vec![FORMAT]).expect("a vector has room");
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        const DAMAGED: Error = Error::Invalid("the mark is damaged");
+        let checked = bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum));
+        let (&version, body) = checked.and_then(|(body, _)| body.split_first()).ok_or(DAMAGED)?;
+        if version != FORMAT {
+            return Err(Error::UnknownVersion { what: "its mark", version });
+        }
+        let mark: Self = postcard::from_bytes(body).map_err(|_| DAMAGED)?;
+        mark.layout.check()?;
+        Ok(mark)
+    }
+}

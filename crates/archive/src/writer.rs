@@ -1,0 +1,264 @@
+//! Appending, expiring and catching up: everything that moves the mark.
+
+use std::{mem, ops::Range, sync::Arc};
+
+use crate::{
+    Codec, Digest, Entry, Error, Mark, Result,
+    archive::{Shared, table_of_tail},
+    block::{MAX_RECORD_BYTES, Times, new_codec},
+    index::{self, Part, table::Table},
+    pages::{self, checksum, previous_checksum},
+};
+
+/// A long batch is written and shown to look-ups in pieces of this size, which bounds how long they wait.
+const PIECE_BYTES: usize = 256 << 10;
+/// A long copy is synced whenever it has this many segments open.
+const MAX_UNSYNCED_SEGMENTS: usize = 8;
+const NEVER: u64 = u64::MAX;
+
+/// The only handle that adds to an archive.
+pub struct Writer<C> {
+    shared: Arc<Shared>,
+    mark: Mark,
+    /// The codec of the mark's tail.
+    codec: C,
+    /// The last finished pages, and the hashes and pages of the keys that look-ups cannot see yet.
+    unwritten: Vec<u8>,
+    unpublished: Vec<(u64, u64)>,
+    unpublished_times: Times,
+    /// Where the view's table starts, and its keys, the unpublished ones included.
+    table_start: u64,
+    table_keys: usize,
+    /// Pages from a peer that are on the disk and not yet adopted, and the last one's checksum.
+    received: Option<(Range<u64>, u64)>,
+    failed: bool,
+}
+
+impl<C: Codec> Writer<C> {
+    pub(crate) fn new(shared: Arc<Shared>, mark: Mark, codec: C) -> Self {
+        Self {
+            table_start: mark.pages.end,
+            table_keys: mark.tail.digests.len(),
+            shared,
+            mark,
+            codec,
+            unwritten: Vec::new(),
+            unpublished: Vec::new(),
+            unpublished_times: Times::NONE,
+            received: None,
+            failed: false,
+        }
+    }
+
+    fn check_running(&self) -> Result<()> {
+        if self.failed || self.shared.pages.sync_failed() { Err(Error::Stopped) } else { Ok(()) }
+    }
+
+    /// Runs a change that leaves the writer unusable if it fails halfway.
+    fn change(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.check_running()?;
+        self.failed = true;
+        change(self)?;
+        self.publish()?;
+        self.failed = false;
+        Ok(())
+    }
+
+    /// Appends records of up to 256 MiB each. Batches of a few hundred are the cheapest. Any error stops the writer.
+    pub fn append(&mut self, entries: &[Entry<C::Record>]) -> Result<()> {
+        self.change(|writer| entries.iter().try_for_each(|entry| writer.add(entry)))
+    }
+
+    fn add(&mut self, entry: &Entry<C::Record>) -> Result<()> {
+        let room = self.mark.layout.page_bytes - pages::HEADER_BYTES;
+        let tail = &mut self.mark.tail;
+        let before = tail.records.len();
+        self.codec.encode(&entry.record, &mut tail.records);
+        if tail.bytes() + size_of::<Digest>() > room && !tail.digests.is_empty() {
+            tail.records.truncate(before);
+            self.seal()?;
+            self.codec.encode(&entry.record, &mut self.mark.tail.records);
+        }
+        if self.mark.tail.records.len() > MAX_RECORD_BYTES {
+            return Err(Error::Invalid("a record is longer than 256 MiB"));
+        }
+
+        let mark = &mut self.mark;
+        mark.tail.digests.push(entry.key.digest);
+        mark.tail.times = mark.tail.times.union(Times::of(&entry.key));
+        mark.expires = mark.expires.max(entry.expires.unwrap_or(NEVER));
+        self.unpublished.push((index::hash(&entry.key.digest, mark.layout.secret), mark.pages.end));
+        self.unpublished_times = self.unpublished_times.union(Times::of(&entry.key));
+        self.table_keys += 1;
+        // A large record has a block to itself, and never stays in a mark.
+        if mark.tail.bytes() > room {
+            self.seal()?;
+        }
+        Ok(())
+    }
+
+    /// Finishes the tail, and starts another block.
+    fn seal(&mut self) -> Result<()> {
+        let mark = &mut self.mark;
+        let first = mark.pages.end;
+        self.shared.pages.frame(mark, &mut self.unwritten);
+        mark.times = mark.times.union(mark.tail.times);
+        mark.tail.clear();
+        self.codec = new_codec(mark.tail.version)?;
+        let boundary = mark.pages.end - mark.pages.end % mark.layout.segment_pages;
+        if boundary > first && mark.expires != NEVER {
+            mark.expiries.push_back((boundary, mark.expires));
+        }
+
+        let end = mark.pages.end;
+        if Table::is_full(self.table_keys, end - self.table_start, &self.shared.settings, &mark.layout) {
+            self.publish()?;
+            let next = Table::new(end, &self.shared.settings);
+            let mut view = self.shared.view_mut();
+            let full = mem::replace(&mut view.table, next);
+            view.parts.push(Part::of_table(full, end));
+            self.table_start = end;
+            self.table_keys = 0;
+        } else if self.unwritten.len() >= PIECE_BYTES {
+            self.publish()?;
+        }
+        Ok(())
+    }
+
+    /// Writes the finished pages, and then lets look-ups see them and the tail.
+    fn publish(&mut self) -> Result<()> {
+        let count = (self.unwritten.len() / self.mark.layout.page_bytes) as u64;
+        self.shared.pages.write(self.mark.pages.end - count, &self.unwritten)?;
+        self.unwritten.clear();
+
+        let tail = Arc::new(self.mark.tail.clone());
+        let mut view = self.shared.view_mut();
+        view.table.insert(&self.unpublished, mem::replace(&mut self.unpublished_times, Times::NONE));
+        view.pages = self.mark.pages();
+        view.checksum = self.mark.checksum;
+        view.tail = tail;
+        self.unpublished.clear();
+        Ok(())
+    }
+
+    /// Encodes later records with another version of the codec. Earlier ones stay as they are.
+    pub fn set_version(&mut self, version: u8) -> Result<()> {
+        let codec = new_codec(version)?;
+        self.change(|writer| {
+            if writer.mark.tail.version != version {
+                if !writer.mark.tail.digests.is_empty() {
+                    writer.seal()?;
+                }
+                writer.mark.tail.version = version;
+                writer.codec = codec;
+            }
+            Ok(())
+        })
+    }
+
+    /// Forgets the oldest segments, as far as all their records expire before `horizon`. It touches no file: they are
+    /// deleted once a later mark is saved.
+    pub fn expire(&mut self, horizon: u64) -> Result<()> {
+        self.change(|writer| {
+            while let Some((boundary, _)) = writer.mark.expiries.pop_front_if(|(_, expires)| *expires < horizon) {
+                writer.mark.pages.start = boundary;
+            }
+            Ok(())
+        })
+    }
+
+    /// The archive as it is now. It can be opened at this mark after the next [`Archive::sync`](crate::Archive::sync).
+    pub fn mark(&self) -> Result<Mark> {
+        self.check_running()?;
+        Ok(self.mark.clone())
+    }
+
+    /// The pages to receive before `target` can be adopted.
+    pub fn missing(&self, target: &Mark) -> Range<u64> {
+        let mut next = self.mark.pages.end.max(target.pages.start);
+        if let Some((pages, _)) = self.received.as_ref().filter(|(pages, _)| pages.start <= next) {
+            next = next.max(pages.end);
+        }
+        next.min(target.pages.end)..target.pages.end
+    }
+
+    /// Stores a peer's pages, which start where [`Self::missing`] says. Look-ups do not see them yet, and appending
+    /// can go on. After an error, the same pages can be offered again.
+    pub fn receive(&mut self, target: &Mark, bytes: &[u8]) -> Result<()> {
+        self.check_target(target)?;
+        let missing = self.missing(target);
+        let pages = self.shared.pages.check_copy(missing.start, bytes)?;
+        if pages.end > missing.end {
+            return Err(Error::OutOfRange { wanted: pages, held: target.pages() });
+        }
+
+        // There is nothing to chain to only if the peer has expired everything that is here.
+        let (start, previous) = match &self.received {
+            _ if pages.start == self.mark.pages.end => (pages.start, Some(self.mark.checksum)),
+            Some((earlier, last)) if earlier.end == pages.start => (earlier.start, Some(*last)),
+            _ => (pages.start, None),
+        };
+        if previous.is_some_and(|previous| previous != previous_checksum(bytes)) {
+            self.received = None;
+            return Err(Error::Diverged { page: pages.start });
+        }
+
+        self.shared.pages.write(pages.start, bytes)?;
+        if self.shared.pages.unsynced_segments() >= MAX_UNSYNCED_SEGMENTS {
+            self.shared.pages.sync()?;
+        }
+        self.received = Some((start..pages.end, checksum(&bytes[bytes.len() - self.mark.layout.page_bytes..])));
+        Ok(())
+    }
+
+    fn check_target(&self, target: &Mark) -> Result<()> {
+        self.check_running()?;
+        let position = |mark: &Mark| (mark.pages.end, mark.tail.digests.len());
+        if target.layout != self.mark.layout {
+            return Err(Error::Invalid("the mark is another archive's"));
+        }
+        if position(target) < position(&self.mark) || target.pages.start < self.mark.pages.start {
+            return Err(Error::Invalid("the mark is behind this archive"));
+        }
+        Ok(())
+    }
+
+    /// Jumps to a peer's mark, once no page is missing. The maintainer then indexes the new pages.
+    pub fn adopt(&mut self, target: &Mark) -> Result<()> {
+        self.check_target(target)?;
+        if !self.missing(target).is_empty() {
+            return Err(Error::Invalid("some of the mark's pages have not been received"));
+        }
+        let end = target.pages.end;
+        let last = if end == self.mark.pages.end {
+            self.mark.checksum
+        } else if target.pages.is_empty() {
+            target.checksum
+        } else {
+            let page = self.shared.pages.read_if_intact(end - 1)?;
+            self.received.take_if(|_| page.as_ref().is_none_or(|page| checksum(page) != target.checksum));
+            checksum(&page.ok_or(Error::Invalid("a received page has been damaged, and is missing again"))?)
+        };
+        if last != target.checksum {
+            return Err(Error::Diverged { page: end.saturating_sub(1) });
+        }
+        let codec = target.tail.resume()?;
+
+        let (tail, table) = (Arc::new(target.tail.clone()), table_of_tail(target, &self.shared.settings));
+        let mut view = self.shared.view_mut();
+        if self.table_start < end {
+            view.parts.push(Part::gap(self.table_start..end, target.times));
+        }
+        view.pages = target.pages();
+        view.checksum = target.checksum;
+        view.tail = tail;
+        view.table = table;
+        // The pages in between were never here, and must not be offered to a peer.
+        if target.pages.start > self.mark.pages.end {
+            view.first_held = target.pages.start;
+        }
+        drop(view);
+        *self = Self::new(self.shared.clone(), target.clone(), codec);
+        Ok(())
+    }
+}
