@@ -46,7 +46,15 @@ impl Shared {
         // What was deleted must not come back: after a restore, other records will take those pages' numbers.
         pages.disk.sync()?;
         let (tail, table) = (Arc::new(mark.tail.clone()), table_of_tail(mark, &settings));
-        let view = View { pages: mark.pages(), checksum: mark.checksum, tail, table, parts, saved: mark.pages(), first_held: 0 };
+        let view = View {
+            pages: mark.pages(),
+            checksum: mark.checksum,
+            tail,
+            table,
+            parts,
+            saved: mark.pages(),
+            first_held: 0,
+        };
         Ok(Self { pages, settings, view: RwLock::new(view) })
     }
 

@@ -81,7 +81,8 @@ impl Block {
         let (count, rest) = rest.split_first_chunk()?;
         let (earliest, rest) = rest.split_first_chunk()?;
         let (latest, rest) = rest.split_first_chunk()?;
-        let (digests, records) = rest.split_at_checked(usize::from(u16::from_le_bytes(*count)) * size_of::<Digest>())?;
+        let (digests, records) =
+            rest.split_at_checked(usize::from(u16::from_le_bytes(*count)) * size_of::<Digest>())?;
         let times = Times { earliest: u64::from_le_bytes(*earliest), latest: u64::from_le_bytes(*latest) };
         Some(Self { version, times, digests: digests.as_chunks().0.to_vec(), records: records.to_vec() })
     }

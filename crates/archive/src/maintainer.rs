@@ -42,7 +42,10 @@ pub struct Maintainer {
 enum Scrub {
     Page(u64),
     /// A slice of the first run that ends after a page.
-    Run { after: u64, slice: u64 },
+    Run {
+        after: u64,
+        slice: u64,
+    },
 }
 
 impl Maintainer {

@@ -2,6 +2,8 @@
 //!
 //! A general compressor does not fit here: its output may change with its version, and replicas' pages would differ.
 
+use std::mem;
+
 /// Writes a number in LEB128.
 #[inline]
 pub fn put_number(mut number: u64, out: &mut Vec<u8>) {
@@ -38,6 +40,18 @@ pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     bytes.split_off(..length)
 }
 
+/// A signed difference in zigzag form, where small ones of either sign are small numbers.
+#[inline]
+fn difference(from: u64, to: u64) -> u64 {
+    let difference = to.wrapping_sub(from).cast_signed();
+    ((difference << 1) ^ (difference >> 63)).cast_unsigned()
+}
+
+#[inline]
+fn add_difference(from: u64, difference: u64) -> u64 {
+    from.wrapping_add((difference >> 1) ^ (difference & 1).wrapping_neg())
+}
+
 /// A field that changes little between records, such as a time. It is written as the signed difference.
 #[derive(Debug, Default)]
 pub struct Delta(u64);
@@ -50,15 +64,12 @@ impl Delta {
 
     #[inline]
     pub fn put(&mut self, value: u64, out: &mut Vec<u8>) {
-        let difference = value.wrapping_sub(self.0).cast_signed();
-        put_number(((difference << 1) ^ (difference >> 63)).cast_unsigned(), out);
-        self.0 = value;
+        put_number(difference(mem::replace(&mut self.0, value), value), out);
     }
 
     #[inline]
     pub fn take(&mut self, bytes: &mut &[u8]) -> Option<u64> {
-        let zigzag = take_number(bytes)?;
-        self.0 = self.0.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg());
+        self.0 = add_difference(self.0, take_number(bytes)?);
         Some(self.0)
     }
 }
@@ -66,18 +77,28 @@ impl Delta {
 /// A field of short texts that repeat but for one number, such as `shard-17` or `{"left":250}`.
 ///
 /// A text is split around its last number, and the rest is its *template*. The first few templates of a block are
-/// remembered, and a text that fits one costs about as much as its number. Any other costs its length and three bytes.
+/// remembered, and a text that fits one costs about as much as the change in its number. Any other costs its length
+/// and three bytes.
 #[derive(Debug, Default)]
 pub struct Texts {
-    /// Each template's bytes, and where its number goes.
-    templates: Vec<(Vec<u8>, usize)>,
+    templates: Vec<Template>,
+}
+
+#[derive(Debug)]
+struct Template {
+    bytes: Vec<u8>,
+    /// Where the number goes.
+    at: usize,
+    /// The last number plus one, or 0 for none.
+    number: u64,
 }
 
 impl Texts {
-    /// A text starts with one number, whose low bits choose a template. The rest are its own number plus one, or 0.
+    /// A text starts with one number, whose low bits choose a template. The rest give the text's own number.
     const TEMPLATE_BITS: u32 = 3;
     /// The choice that means "the template follows".
     const LITERAL: usize = (1 << Self::TEMPLATE_BITS) - 1;
+    /// A difference between two such numbers leaves room for its sign and the template's bits.
     const MAX_DIGITS: usize = 18;
     const MAX_TEMPLATE_BYTES: usize = 256;
 
@@ -85,29 +106,37 @@ impl Texts {
         let (before, digits, after) = Self::split(text);
         let value = digits.iter().fold(0, |value, digit| value * 10 + u64::from(digit - b'0'));
         let number = value + u64::from(!digits.is_empty());
-        let known = self.templates.iter().position(|(template, at)| template.split_at(*at) == (before, after));
-        put_number(number << Self::TEMPLATE_BITS | known.unwrap_or(Self::LITERAL) as u64, out);
-        if known.is_none() {
+        if let Some(known) = self.templates.iter().position(|it| it.bytes.split_at(it.at) == (before, after)) {
+            let last = mem::replace(&mut self.templates[known].number, number);
+            put_number(difference(last, number) << Self::TEMPLATE_BITS | known as u64, out);
+        } else {
+            put_number(number << Self::TEMPLATE_BITS | Self::LITERAL as u64, out);
             put_bytes(before, out);
             put_bytes(after, out);
-            self.remember(before, after);
+            self.remember(before, number, after);
         }
     }
 
     /// Gives the text to `out`, in pieces.
     pub fn take(&mut self, bytes: &mut &[u8], mut out: impl FnMut(&[u8])) -> Option<()> {
         let head = take_number(bytes)?;
+        let mut number = head >> Self::TEMPLATE_BITS;
         let (before, after) = match head as usize & Self::LITERAL {
             Self::LITERAL => {
                 let (before, after) = (take_bytes(bytes)?, take_bytes(bytes)?);
-                self.remember(before, after);
+                self.remember(before, number, after);
                 (before, after)
             }
-            known => self.templates.get(known).map(|(template, at)| template.split_at(*at))?,
+            known => {
+                let template = self.templates.get_mut(known)?;
+                number = add_difference(template.number, number);
+                template.number = number;
+                template.bytes.split_at(template.at)
+            }
         };
 
         out(before);
-        if let Some(mut value) = (head >> Self::TEMPLATE_BITS).checked_sub(1) {
+        if let Some(mut value) = number.checked_sub(1) {
             let mut digits = [0; 20];
             let digits = &mut digits[..value.checked_ilog10().unwrap_or(0) as usize + 1];
             for digit in digits.iter_mut().rev() {
@@ -131,9 +160,9 @@ impl Texts {
         (&text[..start], &text[start..end], &text[end..])
     }
 
-    fn remember(&mut self, before: &[u8], after: &[u8]) {
+    fn remember(&mut self, before: &[u8], number: u64, after: &[u8]) {
         if self.templates.len() < Self::LITERAL && before.len() + after.len() <= Self::MAX_TEMPLATE_BYTES {
-            self.templates.push(([before, after].concat(), before.len()));
+            self.templates.push(Template { bytes: [before, after].concat(), at: before.len(), number });
         }
     }
 }

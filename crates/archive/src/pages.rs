@@ -138,7 +138,9 @@ impl Pages {
             return Err(Error::Invalid("a copy must be one or more whole pages"));
         };
         match self.check(first, bytes) {
-            Err(Error::Damaged { .. }) => return Err(Error::Invalid("a copied page is damaged, or not this archive's")),
+            Err(Error::Damaged { .. }) => {
+                return Err(Error::Invalid("a copied page is damaged, or not this archive's"));
+            }
             result => result?,
         }
         for (page, (before, after)) in (first + 1..).zip(bytes.chunks(size).zip(bytes.chunks(size).skip(1))) {
@@ -213,7 +215,8 @@ impl Pages {
             if own.end > pages.end {
                 bytes.extend(self.read(pages.end..own.end)?);
             }
-            let pieces: Vec<_> = bytes[at..][..self.bytes_in(&own)].chunks(size).map(|it| &it[HEADER_BYTES..]).collect();
+            let pieces: Vec<_> =
+                bytes[at..][..self.bytes_in(&own)].chunks(size).map(|it| &it[HEADER_BYTES..]).collect();
             let block = Block::from_bytes(&pieces.concat()).ok_or(Error::Invalid("a stored block is malformed"))?;
             next = own.end;
             visit(own, block);

@@ -156,7 +156,9 @@ impl Run {
     fn read(&self, offset: u64, size: usize, count: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; size * count];
         let is_sound = match self.file.read(offset, &mut bytes) {
-            Ok(()) => (offset..).step_by(size).zip(bytes.chunks(size)).all(|(at, it)| is_intact(it, self.shape.seed(at))),
+            Ok(()) => {
+                (offset..).step_by(size).zip(bytes.chunks(size)).all(|(at, it)| is_intact(it, self.shape.seed(at)))
+            }
             Err(error) if is_loss(&error) => false,
             Err(error) => return Err(error.into()),
         };

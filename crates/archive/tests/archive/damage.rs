@@ -1,0 +1,142 @@
+//! Damage is an error and never a wrong answer, and a peer's pages mend it.
+
+use fastrand::Rng;
+use gavel_archive::{Disk, Error, Mark};
+
+use crate::replica::*;
+
+/// Scrubs and repairs until all is well, and returns how many pages were fetched.
+fn heal(replica: &mut Replica, peer: &Replica) -> u64 {
+    let mut fetched = 0;
+    loop {
+        match replica.maintainer.scrub() {
+            Ok(false) => {}
+            Ok(true) => break,
+            Err(Error::Damaged { page }) => fetched += replica.repair(page, peer),
+            Err(error) => panic!("{error}"),
+        }
+    }
+    replica.settle().unwrap();
+    replica.check();
+    replica.check_equals(peer);
+    fetched
+}
+
+#[test]
+fn a_flipped_bit_in_any_byte_of_any_file_gives_no_wrong_answer_and_is_mended() {
+    let mut dice = Rng::with_seed(1);
+    let log = Log::random(&mut dice, TINY, 60, false);
+    let peer = Replica::finished(&log, SMALL);
+    assert!(peer.archive.stats().runs >= 2);
+    for (name, bytes) in peer.disk.files("") {
+        for at in 0..bytes.len() {
+            let mut replica = peer.restart_on(peer.disk.after_kill());
+            let is_running = at % 2 == 0;
+            if is_running {
+                replica.maintainer.warm_up().unwrap();
+            }
+            replica.disk.tamper(&name, |bytes| bytes[at] ^= 1 << dice.u8(..8));
+            if !is_running {
+                replica = replica.restart_on(replica.disk.after_kill());
+                _ = replica.maintainer.warm_up();
+            }
+            let errors = replica.errors();
+            assert!(errors.iter().all(|error| matches!(error, Error::Damaged { .. } | Error::Indexing)), "{errors:?}");
+            assert_eq!(heal(&mut replica, &peer), u64::from(name.ends_with(".pages")), "{name} at {at}");
+        }
+    }
+}
+
+#[test]
+fn the_scrub_finds_damage_in_an_index_file_that_nobody_reads() {
+    let log = Log::random(&mut Rng::with_seed(1), TINY, 200, false);
+    let peer = Replica::finished(&log, SMALL);
+    let (name, bytes) = peer.disk.files(".index").pop_first().unwrap();
+    for at in [9, 80, bytes.len() - 1] {
+        let mut replica = Replica::finished(&log, SMALL);
+        replica.disk.tamper(&name, |bytes| bytes[at] ^= 1);
+        let damaged = replica.disk.files(&name).remove(&name).unwrap();
+        heal(&mut replica, &peer);
+        assert!(replica.disk.files(".index").values().all(|bytes| *bytes != damaged));
+    }
+}
+
+#[test]
+fn files_that_are_lost_cut_zeroed_or_swapped_during_merges_give_no_wrong_answer() {
+    for mut dice in seeds(200) {
+        let (layout, expiring) = (random_layout(&mut dice), dice.bool());
+        let log = Log::random(&mut dice, layout, 500, expiring);
+        let peer = Replica::finished(&log, SMALL);
+        let mut replica = Replica::new(&log, random_settings(&mut dice));
+        while !replica.is_done() {
+            replica.act(&mut dice).unwrap();
+        }
+        replica.save().unwrap();
+
+        let files = replica.disk.files("");
+        for name in files.keys().filter(|_| dice.u8(..5) == 0).collect::<Vec<_>>() {
+            let other = dice.choice(files.values()).unwrap().clone();
+            match dice.u8(..5) {
+                0 => replica.disk.remove(name).unwrap(),
+                1 => replica.disk.tamper(name, |bytes| bytes.truncate(dice.usize(..=bytes.len()))),
+                2 => replica.disk.tamper(name, |bytes| bytes.fill(0)),
+                3 => replica.disk.tamper(name, |bytes| bytes.rotate_left(layout.page_bytes.min(files[name].len()))),
+                _ => replica.disk.tamper(name, |bytes| bytes.iter_mut().zip(other).for_each(|(own, it)| *own = it)),
+            }
+        }
+        if dice.bool() {
+            replica = replica.restart_on(replica.disk.after_kill());
+        }
+        for _ in 0..10 {
+            (0..dice.u8(..20)).for_each(|_| _ = replica.maintainer.step());
+            replica.errors();
+        }
+        // A draft that was damaged is found only once it is a run.
+        while let Err(error) = replica.settle() {
+            match error {
+                Error::Damaged { page } => assert_eq!(replica.repair(page, &peer), 1),
+                Error::Io(error) => assert_eq!(error.kind(), std::io::ErrorKind::NotFound),
+                error => panic!("{error}"),
+            }
+        }
+        heal(&mut replica, &peer);
+    }
+}
+
+#[test]
+fn an_emptied_directory_is_not_taken_for_an_empty_archive() {
+    let peer = Replica::finished(&Log::random(&mut Rng::with_seed(1), TINY, 200, true), SMALL);
+    let mut replica = peer.restart_on(Default::default());
+    assert!(matches!(replica.maintainer.warm_up(), Err(Error::Damaged { .. })));
+    assert!(!replica.errors().is_empty());
+    assert_eq!(heal(&mut replica, &peer), peer.mark().pages().count() as u64);
+}
+
+#[test]
+fn a_repair_survives_a_power_cut_and_damaged_pages_are_not_passed_on() {
+    let mut dice = Rng::with_seed(1);
+    let log = Log::random(&mut dice, TINY, 200, false);
+    let (peer, replica) = (Replica::finished(&log, SMALL), Replica::finished(&log, SMALL));
+    replica.disk.tamper("000000000001.pages", |bytes| bytes.fill(9));
+    assert!(matches!(replica.archive.pages(3..12), Err(Error::Damaged { page: 5 })));
+
+    let mut copy = peer.archive.pages(3..12).unwrap();
+    assert!(matches!(replica.archive.repair(4, &copy), Err(Error::Invalid(_))));
+    assert!(matches!(replica.archive.repair(3, &copy[1..]), Err(Error::Invalid(_))));
+    copy[300] ^= 1;
+    assert!(matches!(replica.archive.repair(3, &copy), Err(Error::Invalid(_))));
+    copy[300] ^= 1;
+    assert_eq!(replica.archive.repair(3, &copy).unwrap(), 5);
+    replica.restart_on(replica.disk.after_power_cut(&mut dice)).check_equals(&peer);
+}
+
+#[test]
+fn a_damaged_mark_is_refused() {
+    let bytes = Replica::finished(&Log::random(&mut Rng::with_seed(1), TINY, 100, true), SMALL).snapshot.0;
+    for bit in 0..bytes.len() * 8 {
+        let mut damaged = bytes.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(Mark::from_bytes(&damaged).is_err());
+        assert!(Mark::from_bytes(&bytes[..bit / 8]).is_err());
+    }
+}

@@ -1,0 +1,10 @@
+//! The archive through its public interface, with tiny sizes, against a map.
+
+mod copies;
+mod damage;
+mod disk;
+mod encoding;
+mod faults;
+mod model;
+mod replica;
+mod threads;
