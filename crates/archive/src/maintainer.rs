@@ -98,10 +98,8 @@ impl Maintainer {
             remove_if_present(&*self.shared.pages.disk, &run.shape.name())?;
         }
         let uses_it = |merge: &mut Merge| merge.shape().pages.contains(&pages.start);
-        for merge in self.merges.extract_if(.., uses_it).chain(self.flush.take_if(uses_it)) {
-            // A draft that stays is deleted at the next start.
-            _ = self.shared.pages.disk.remove(&merge.shape().draft_name());
-        }
+        let abandoned = self.merges.extract_if(.., uses_it).chain(self.flush.take_if(uses_it));
+        self.garbage.extend(abandoned.map(|merge| merge.shape().draft_name()));
         if pages.end <= expired {
             let part = self.shared.view_mut().parts.remove(at);
             drop(part);
@@ -112,7 +110,7 @@ impl Maintainer {
         Ok(true)
     }
 
-    /// Deletes an expired segment, or a run that has been merged.
+    /// Deletes an expired segment, a run that has been merged, or an abandoned draft.
     fn delete(&mut self) -> Result<bool> {
         let expired = self.shared.view().saved.start;
         if self.released < expired {
@@ -259,7 +257,7 @@ impl Maintainer {
         eligible.min_by_key(|(_, (parts, _))| span(parts)).map(|(at, _)| at..at + FAN_IN)
     }
 
-    fn start(&self, parts: Range<usize>) -> Result<Merge> {
+    fn start(&mut self, parts: Range<usize>) -> Result<Merge> {
         let view = self.shared.view();
         let parts = &view.parts[parts];
         let pages = parts[0].pages.start..parts[parts.len() - 1].pages.end;
@@ -268,6 +266,7 @@ impl Maintainer {
         drop(view);
 
         let shape = Shape::new(pages, times, inputs.iter().map(Entries::keys).sum(), &self.shared.pages.layout);
+        self.garbage.retain(|name| *name != shape.name() && *name != shape.draft_name());
         Ok(Merge::start(&self.shared.pages, shape, &inputs)?)
     }
 
@@ -280,7 +279,11 @@ impl Maintainer {
                 Ok(None)
             }
             Err(error) => {
-                _ = self.shared.pages.disk.remove(&merge.shape().draft_name());
+                // At once if possible, since the disk may be full and the writer needs the room.
+                let draft = merge.shape().draft_name();
+                if self.shared.pages.disk.remove(&draft).is_err() {
+                    self.garbage.push(draft);
+                }
                 Err(error)
             }
         }
@@ -288,8 +291,6 @@ impl Maintainer {
 
     /// Puts a new run in the place of its inputs.
     fn install(&mut self, run: Run) {
-        let name = run.shape.name();
-        self.garbage.retain(|garbage| *garbage != name);
         let mut part = Part::of_run(run);
         let view = self.shared.view();
         let first = view.parts.partition_point(|old| old.pages.start < part.pages.start);

@@ -70,6 +70,10 @@ fn after_a_restore_nothing_of_the_lost_history_is_found() {
         new = new.restart_on(new.disk.after_power_cut(&mut dice));
         new.finish();
         new.check();
+        let kept = restored.model(0).0;
+        for key in lost.model(0).0.into_keys().filter(|key| !kept.contains_key(key)) {
+            assert_eq!(new.archive.get(key).unwrap(), None);
+        }
         new.check_equals(&Replica::finished(&restored, SMALL));
     }
 }

@@ -45,9 +45,11 @@ impl Codec for Numbered {
 pub const TINY: Layout = Layout { secret: 42, page_bytes: 128, segment_pages: 5 };
 pub const SMALL: Settings = Settings { table_keys: 8, filter_bytes: 1 << 20, run_pages: 1 << 20, step_pages: 2 };
 
+/// As in a real key, the digest covers the time.
 pub fn key(n: u64, time: Option<u64>) -> Key {
     let mut digest = [0; 17];
     digest[..8].copy_from_slice(&n.to_le_bytes());
+    digest[8..16].copy_from_slice(&time.unwrap_or(0).to_le_bytes());
     Key { digest, time }
 }
 
