@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Codec, Digest, Error, Key, Result};
 
 const HEADER_BYTES: usize = 4 + 1 + 2 + 8 + 8;
+const UNREADABLE: Error = Error::Invalid("the codec cannot read a stored record");
 /// The most that one record may take, encoded. A block of the smallest pages must fit in the span of an index file.
 pub const MAX_RECORD_BYTES: usize = 256 << 20;
 
@@ -89,25 +90,21 @@ impl Block {
 
     /// The last record under the digest.
     pub fn find<C: Codec>(&self, digest: &Digest) -> Result<Option<C::Record>> {
-        match self.digests.iter().rposition(|other| other == digest) {
-            Some(row) => Ok(self.decode::<C>(row + 1)?.1),
-            None => Ok(None),
-        }
+        let Some(row) = self.digests.iter().rposition(|other| other == digest) else { return Ok(None) };
+        let (mut codec, mut bytes) = self.skip::<C>(row)?;
+        codec.decode(&mut bytes).ok_or(UNREADABLE).map(Some)
     }
 
     /// The codec as it was after encoding every record here.
     pub fn resume<C: Codec>(&self) -> Result<C> {
-        Ok(self.decode(self.digests.len())?.0)
+        Ok(self.skip(self.digests.len())?.0)
     }
 
-    fn decode<C: Codec>(&self, rows: usize) -> Result<(C, Option<C::Record>)> {
+    fn skip<C: Codec>(&self, rows: usize) -> Result<(C, &[u8])> {
         let mut codec = new_codec::<C>(self.version)?;
         let mut bytes = &self.records[..];
-        let mut last = None;
-        for _ in 0..rows {
-            last = Some(codec.decode(&mut bytes).ok_or(Error::Invalid("the codec cannot read a stored record"))?);
-        }
-        Ok((codec, last))
+        (0..rows).try_for_each(|_| codec.skip(&mut bytes)).ok_or(UNREADABLE)?;
+        Ok((codec, bytes))
     }
 }
 

@@ -18,6 +18,11 @@ pub trait Codec: Sized {
     fn encode(&mut self, record: &Self::Record, out: &mut Vec<u8>);
     /// Takes one record from the front of `bytes`. `None` if they are malformed.
     fn decode(&mut self, bytes: &mut &[u8]) -> Option<Self::Record>;
+
+    /// Has the effect of `decode` without making the record. A read skips half a block, so this is most of its cost.
+    fn skip(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        self.decode(bytes).map(drop)
+    }
 }
 
 /// Stores bytes as they are. Its only version is 0.

@@ -118,6 +118,7 @@ impl Texts {
     }
 
     /// Gives the text to `out`, in pieces.
+    #[inline]
     pub fn take(&mut self, bytes: &mut &[u8], mut out: impl FnMut(&[u8])) -> Option<()> {
         let head = take_number(bytes)?;
         let mut number = head >> Self::TEMPLATE_BITS;

@@ -156,6 +156,29 @@ impl Codec for Packed {
     }
 
     fn decode(&mut self, bytes: &mut &[u8]) -> Option<Record> {
+        let (mut record, parts) = self.take_head(bytes)?;
+        for _ in 0..parts {
+            let (mut name, mut result) = (Text::new(), Text::new());
+            self.names.take(bytes, |piece| name.extend_from_slice(piece))?;
+            self.results[usize::from(record.attempts > 0)].take(bytes, |piece| result.extend_from_slice(piece))?;
+            record.parts.push((name, result));
+        }
+        Some(record)
+    }
+
+    fn skip(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        let (record, parts) = self.take_head(bytes)?;
+        (0..parts).try_for_each(|_| {
+            self.names.take(bytes, |_| {})?;
+            self.results[usize::from(record.attempts > 0)].take(bytes, |_| {})
+        })
+    }
+}
+
+impl Packed {
+    /// A record without its parts, and how many follow.
+    #[inline]
+    fn take_head(&mut self, bytes: &mut &[u8]) -> Option<(Record, u64)> {
         let fingerprint = bytes.split_off(..8)?.try_into().ok()?;
         let flags = *bytes.split_off_first()?;
         let mut count = |small: u8| if small == 3 { take_number(bytes) } else { Some(small.into()) };
@@ -165,7 +188,7 @@ impl Codec for Packed {
             self.epoch.take(bytes)?;
             self.finished.take(bytes)?;
         }
-        let mut record = Record {
+        let record = Record {
             fingerprint,
             outcome: flags & 7,
             entry: self.entry.last(),
@@ -175,12 +198,6 @@ impl Codec for Packed {
             attempts,
             parts: SmallVec::new(),
         };
-        for _ in 0..parts {
-            let (mut name, mut result) = (Text::new(), Text::new());
-            self.names.take(bytes, |piece| name.extend_from_slice(piece))?;
-            self.results[usize::from(attempts > 0)].take(bytes, |piece| result.extend_from_slice(piece))?;
-            record.parts.push((name, result));
-        }
-        Some(record)
+        Some((record, parts))
     }
 }
