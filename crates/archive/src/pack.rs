@@ -93,6 +93,15 @@ struct Template {
     number: u64,
 }
 
+impl Template {
+    /// Compares byte by byte: these are too short to repay a call of `memcmp`.
+    fn is(&self, before: &[u8], after: &[u8]) -> bool {
+        let equal = |own: &[u8], other: &[u8]| own.len() == other.len() && own.iter().zip(other).all(|(a, b)| a == b);
+        let (own_before, own_after) = self.bytes.split_at(self.at);
+        equal(own_before, before) && equal(own_after, after)
+    }
+}
+
 impl Texts {
     /// A text starts with one number, whose low bits choose a template. The rest give the text's own number.
     const TEMPLATE_BITS: u32 = 3;
@@ -106,7 +115,7 @@ impl Texts {
         let (before, digits, after) = Self::split(text);
         let value = digits.iter().fold(0, |value, digit| value * 10 + u64::from(digit - b'0'));
         let number = value + u64::from(!digits.is_empty());
-        if let Some(known) = self.templates.iter().position(|it| it.bytes.split_at(it.at) == (before, after)) {
+        if let Some(known) = self.templates.iter().position(|template| template.is(before, after)) {
             let last = mem::replace(&mut self.templates[known].number, number);
             put_number(difference(last, number) << Self::TEMPLATE_BITS | known as u64, out);
         } else {
