@@ -271,16 +271,21 @@ fn probe_batch(shared: &Shared, keys: &[Key], probes: &mut [Option<Probe>]) {
     };
 
     let view = shared.view();
+    let mut lines = Vec::with_capacity(keys.len());
     for part in view.parts.iter().filter(|part| part.pages.end > view.pages.start && part.times.overlaps(times)) {
         if let Entries::Table(table) = &part.entries {
             table.prefetch(hashes.iter().copied());
             within(part.times).for_each(|nth| table.find(hashes[nth]).for_each(|page| add(nth, Place::Block(page))));
             continue;
         }
-        // These loads are independent, so their cache misses overlap.
-        black_box(within(part.times).filter_map(|nth| part.filter.line(hashes[nth])).fold(0, |sum, it| sum ^ it.0[0]));
-        for nth in within(part.times).filter(|&nth| part.filter.may_hold(hashes[nth], &bits[nth])) {
-            add(nth, part.run().cloned().map_or(Place::Gap, Place::Run));
+        // The addresses come first, so that the loads are close together and as many cache misses as possible overlap.
+        lines.clear();
+        lines.extend(within(part.times).map(|nth| (nth, part.filter.line(hashes[nth]))));
+        black_box(lines.iter().filter_map(|(_, line)| *line).fold(0, |sum, line| sum ^ line.0[0]));
+        for &(nth, line) in &lines {
+            if line.map_or_else(|| part.filter.may_hold(hashes[nth], &bits[nth]), |line| line.contains(&bits[nth])) {
+                add(nth, part.run().cloned().map_or(Place::Gap, Place::Run));
+            }
         }
     }
 

@@ -31,7 +31,7 @@ impl Line {
     }
 
     #[inline]
-    fn contains(&self, bits: &Self) -> bool {
+    pub fn contains(&self, bits: &Self) -> bool {
         self.0.iter().zip(bits.0).fold(0, |missing, (word, bit)| missing | (!word & bit)) == 0
     }
 }
