@@ -61,8 +61,23 @@ impl Table {
     }
 
     pub fn sorted(&self) -> Vec<u64> {
-        let mut entries: Vec<_> = self.slots.iter().copied().filter(|&entry| entry != NO_ENTRY).collect();
-        entries.sort_unstable();
+        // Half the slots are empty, at random, so a branch on that would be mispredicted.
+        let mut entries = vec![NO_ENTRY; self.keys + 1];
+        let mut count = 0;
+        for &entry in &self.slots {
+            entries[count] = entry;
+            count += usize::from(entry != NO_ENTRY);
+        }
+        entries.truncate(count);
+
+        // An insertion sort: an entry is out of place only by as far as it probed.
+        for end in 1..count {
+            let mut at = end;
+            while at > 0 && entries[at - 1] > entries[at] {
+                entries.swap(at - 1, at);
+                at -= 1;
+            }
+        }
         entries
     }
 
