@@ -21,7 +21,10 @@ fn the_bytes_of_format_1_never_change() {
     let log = Arc::new(Log { layout: TINY, commands: (0..203).map(entry).collect() });
     let replica = Replica::finished(&log, SMALL);
     let digest = |suffix| xxh3_64(&replica.disk.files(suffix).into_values().collect::<Vec<_>>().concat());
-    assert_eq!([digest(".pages"), digest(".index"), xxh3_64(&replica.snapshot.0)], [0, 0, 0]);
+    assert_eq!(
+        [digest(".pages"), digest(".index"), xxh3_64(&replica.snapshot.0)],
+        [2407826546541752666, 8289217711877591719, 9083678085760477688]
+    );
 }
 
 #[test]
