@@ -190,8 +190,9 @@ impl Maintainer {
             return Ok(true);
         }
 
-        let (table, end) = self.rebuild.take().expect("it was just used");
-        assert!(end <= gap.end, "a gap ends where a block does");
+        // A part holds the blocks that start in it. Where expiry chose the next part's start, the last can run past.
+        let (table, next) = self.rebuild.take().expect("it was just used");
+        let end = next.min(gap.end);
         let mut view = self.shared.view_mut();
         view.parts[at].pages.start = end;
         let finished = (end == gap.end).then(|| view.parts.remove(at));

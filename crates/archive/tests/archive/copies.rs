@@ -48,6 +48,15 @@ fn a_copy_that_expiry_overtakes_goes_on_to_a_newer_mark() {
     assert!(matches!(replica.writer.adopt(&old), Err(Error::Invalid(_))));
 }
 
+#[test]
+fn pages_that_catching_up_skipped_are_not_reported_as_damage() {
+    let log = Log::random(&mut Rng::with_seed(1), TINY, 600, true);
+    let (peer, mut replica) = (Replica::finished(&log, SMALL), Replica::new(&log, SMALL));
+    replica.writer.receive(&peer.mark(), &peer.archive.pages(peer.mark().pages()).unwrap()).unwrap();
+    replica.writer.adopt(&peer.mark()).unwrap();
+    assert!(matches!(replica.archive.pages(0..1), Err(Error::OutOfRange { .. })));
+}
+
 /// Two logs that share their first 100 commands.
 fn fork() -> (Arc<Log>, Arc<Log>) {
     let one = Log::random(&mut Rng::with_seed(1), TINY, 400, false);

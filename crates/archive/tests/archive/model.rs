@@ -114,6 +114,33 @@ fn with_expiry_the_disk_stays_level_and_new_keys_need_no_filter() {
 }
 
 #[test]
+fn a_block_that_spans_an_expiry_which_was_never_saved_is_found_after_a_restart() {
+    let mut replica = empty(TINY, SMALL);
+    let long = Entry { key: key(0, None), expires: Some(0), record: (0, vec![b'x'; 700]) };
+    replica.writer.append(std::slice::from_ref(&long)).unwrap();
+    append(&mut replica, 1..100, true);
+    replica = replica.restart_on(replica.disk.after_kill());
+    replica.writer.expire(1).unwrap();
+    replica.settle().unwrap();
+
+    replica = replica.restart_on(replica.disk.after_kill());
+    replica.settle().unwrap();
+    assert_eq!(replica.archive.get(long.key).unwrap(), Some(long.record));
+}
+
+#[test]
+fn a_few_keys_behind_a_long_spill_are_found_although_their_hashes_are_far_apart() {
+    for secret in 0..20 {
+        let mut replica = empty(Layout { secret, ..TINY }, Settings { table_keys: 1000, ..SMALL });
+        let number = |n| if n % 400 == 0 { n } else { 1 };
+        let entry = |n| Entry { key: key(number(n), None), expires: None, record: (n, Vec::new()) };
+        replica.writer.append(&(0..4400).map(entry).collect::<Vec<_>>()).unwrap();
+        replica.finish();
+        assert!((0..4400).step_by(400).all(|n| replica.archive.get(key(n, None)).unwrap() == Some((n, Vec::new()))));
+    }
+}
+
+#[test]
 fn many_restarts_leave_few_runs() {
     let mut replica = empty(TINY, Settings { table_keys: 64, ..SMALL });
     let (mut dice, mut done) = (Rng::with_seed(1), 0);
