@@ -38,26 +38,34 @@ impl Line {
 
 pub type Chunk = Box<[Line]>;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct FilterShape {
     pub lines: u64,
-    /// A chunk has 2 to this power lines: 256 KiB with pages of 4 KiB.
-    chunk_bits: u32,
+    /// With pages of 4 KiB, one line short of 256 KiB. The allocator adds a line to align a chunk, and at a power of
+    /// two that would take it into a size class a quarter larger.
+    per_chunk: u64,
+}
+
+impl Default for FilterShape {
+    /// The shape of no filter.
+    fn default() -> Self {
+        Self { lines: 0, per_chunk: 1 }
+    }
 }
 
 impl FilterShape {
     pub fn new(keys: u64, layout: &Layout) -> Self {
         let lines = (keys * BITS_PER_KEY).div_ceil(LINE_BYTES as u64 * 8).max(1);
-        Self { lines, chunk_bits: 2 * (layout.page_bytes / LINE_BYTES).ilog2() }
+        Self { lines, per_chunk: (layout.page_bytes / LINE_BYTES).pow(2) as u64 - 1 }
     }
 
     pub fn chunks(&self) -> usize {
-        self.lines.div_ceil(1 << self.chunk_bits) as usize
+        self.lines.div_ceil(self.per_chunk) as usize
     }
 
     /// How many lines the first `chunks` chunks have.
     pub fn lines_in(&self, chunks: usize) -> u64 {
-        self.lines.min((chunks as u64) << self.chunk_bits)
+        self.lines.min(chunks as u64 * self.per_chunk)
     }
 
     pub fn chunk_lines(&self, chunk: usize) -> usize {
@@ -66,14 +74,14 @@ impl FilterShape {
 
     pub fn chunks_within(&self, bytes: u64) -> usize {
         let lines = bytes / LINE_BYTES as u64;
-        if lines >= self.lines { self.chunks() } else { (lines >> self.chunk_bits) as usize }
+        if lines >= self.lines { self.chunks() } else { (lines / self.per_chunk) as usize }
     }
 
     /// The hash's chunk, and its line there.
     #[inline]
     pub fn place(&self, hash: u64) -> (usize, usize) {
-        let line = scale(hash, self.lines) as usize;
-        (line >> self.chunk_bits, line & ((1 << self.chunk_bits) - 1))
+        let line = scale(hash, self.lines);
+        ((line / self.per_chunk) as usize, (line % self.per_chunk) as usize)
     }
 }
 
