@@ -38,8 +38,26 @@ So it is within a factor of two. On disk, 25 bytes of digest and fingerprint are
 virtual machine with 128 GiB, so the files were in the page cache. Timed and untimed ran side by side. The records are
 synthetic, with the fields and the mix of the lab's, and names as text. Times are processor time on all threads.
 
-RESULTS
+| keys | runs | µs a key | bytes on disk | peak memory | cold start, s |
+| --- | --- | --- | --: | --- | --- |
+| **200M untimed** | 3, at once, beside the next row | 0.75 to 0.76 | 48.1 | 2.28 to 2.30 bytes a key | 0.24 to 0.32 |
+| **200M timed** | 1 | 0.69 | 48.1 | 129 MiB, flat | 0.07 |
 
+The rest are from before the filters' chunks were resized. The roofline's column is the median run of the first row below.
+
+| keys | runs | µs a key | bytes on disk | peak memory | cold start, s |
+| --- | --- | --- | --: | --- | --- |
+| 200M untimed | 3 | 0.61, 0.66, 0.75 | 48.1 | 2.92 to 3.00 bytes a key | 0.23 to 0.25 |
+| 200M timed | 3 | 0.54, 0.58, 0.75 | 48.1 | 138 to 154 MiB, flat | 0.07 to 0.08 |
+| 500M untimed | 1 | 0.76 | 48.1 | 2.75 bytes a key | 0.51 |
+| 500M timed, keeping 100M | 1 | 0.64 | 55.5 for each live key | 145 MiB, flat | 0.07 |
+| 30M untimed, with filters for a third | 1 | 1.67 | 48.0 | 94 MiB | 0.06 |
+| 30M untimed, each result 16 random bytes | 1 | 0.67 | 71.6 | 135 MiB | 0.13 |
+
+At 200 million, 69 bytes were written for each key, and finding an old key took 137 to 258 µs
+from a cold cache and 13 to 24 µs from a warm one.
+
+- About 100 MiB of memory is fixed, so smaller archives take more than 2.5 bytes a key.
 - With expiry the index costs more for each live key, since a run of 67 million keys goes only when all have expired.
   That overhang is at most about 0.5 GB, whatever the retention.
 - Results that no codec can shorten cost their length, so 50 bytes is a figure for the lab's records, not for everybody's.
@@ -59,9 +77,9 @@ between runs, so each part is also given as a share of a part that the change ca
 
 | what lost | |
 | --- | --- |
-| index entries of 8 bytes, where 6 are enough within a bucket | 49.8 bytes a key against 47.8, and no quicker. It is `(5..8)` made empty in `Shape::new` |
+| index entries of 8 bytes, where 6 are enough within a bucket | 49.8 bytes a key against 47.8, and no quicker. Commit WIDE |
 | a table of 262,144 keys (`--table-keys`) | 0.61 and 0.58 µs against 0.46 and 0.52, for 20 MiB less memory |
-| filter chunks of exactly 256 KiB | 2.9 to 3.0 bytes of memory a key at 200 million: see below |
+| filter chunks of exactly 256 KiB | 2.9 to 3.0 bytes of memory a key at 200 million, against 2.3. Commit CHUNKS replaced them |
 
 ## Choices that were argued, and not measured
 
@@ -88,5 +106,5 @@ between runs, so each part is also given as a share of a part that the change ca
   operation in turn found it.
 - **One test was wrong.** The restore test's two histories gave one digest two different times, which no real key can.
   Its digests now cover the time, and it also checks that each key of the lost history is absent.
-- **Of 18 bugs planted by hand, the tests missed two:** an index entry too far from its bucket's first, and offering
+- **Of 18 bugs planted on purpose, the tests missed two:** an index entry too far from its bucket's first, and offering
   pages that catching up had skipped. Each now has a test.
