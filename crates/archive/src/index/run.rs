@@ -62,7 +62,7 @@ impl Shape {
         let homes_of = |bytes: usize| (keys * 100).div_ceil(entries_of(bytes) as u64 * 97).max(1);
         // One spare bit leaves room for the hashes that spill in.
         let fits = |bytes: &usize| 64 - PAGE_BITS - homes_of(*bytes).ilog2() + 1 + page_bits <= *bytes as u32 * 8;
-        let entry_bytes = (8..9).find(fits).unwrap_or(8);
+        let entry_bytes = (5..8).find(fits).unwrap_or(8);
         let identity = [pages.start, pages.end, keys].map(u64::to_le_bytes);
         Self {
             pages,
