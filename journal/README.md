@@ -14,6 +14,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [A hundred machines](decisions/a-hundred-machines.md) | partly superseded |
 | [A thin leader: votes, reads and time all go through the log](decisions/a-thin-leader.md) | current |
 | [An outage in a crowd](decisions/an-outage-in-a-crowd.md) | partly superseded |
+| [The archive: finished keys in blocks that are the same on every replica](decisions/archive.md) | current |
 | [Backup and restore](decisions/backup-and-restore.md) | current |
 | [One entry must not be able to stop the cluster](decisions/bounded-entries.md) | current |
 | [Bounds: what one bad neighbour can take](decisions/bounds.md) | current |
