@@ -77,9 +77,9 @@ between runs, so each part is also given as a share of a part that the change ca
 
 | what lost | |
 | --- | --- |
-| index entries of 8 bytes, where 6 are enough within a bucket | 49.8 bytes a key against 47.8, and no quicker. Commit WIDE |
+| index entries of 8 bytes, where 6 are enough within a bucket | 49.8 bytes a key against 47.8, and no quicker. Commit d013238 |
 | a table of 262,144 keys (`--table-keys`) | 0.61 and 0.58 µs against 0.46 and 0.52, for 20 MiB less memory |
-| filter chunks of exactly 256 KiB | 2.9 to 3.0 bytes of memory a key at 200 million, against 2.3. Commit CHUNKS replaced them |
+| filter chunks of exactly 256 KiB | 2.9 to 3.0 bytes of memory a key at 200 million, against 2.3. Commit 9e3ea92 replaced them |
 
 ## Choices that were argued, and not measured
 
